@@ -1,0 +1,1 @@
+//! The history checker, which shares no logic with the system.

@@ -1,0 +1,7 @@
+//! The data plane.
+
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub enum DataMessage {}
+
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub enum FrontierUpdate {}

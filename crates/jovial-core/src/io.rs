@@ -1,0 +1,117 @@
+//! What passes between a plane and the driver that runs it.
+
+use std::sync::Arc;
+
+use jovial_proto::control::ControlRequest;
+use jovial_proto::data::DataRequest;
+use jovial_proto::read::Query;
+use jovial_proto::{Rejection, Response};
+use jovial_types::{GroupId, NodeId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::control::{ControlMessage, ControlOutput};
+use crate::data::{DataMessage, FrontierUpdate};
+use crate::replica::{LogCommand, LogEvent, ReplicaMessage};
+use crate::storage::{StorageCommand, StorageEvent};
+use crate::timeline::TimelineMessage;
+use crate::{Monotonic, Now};
+
+/// A deterministic state machine. The driver passes a batch of inputs, calls `poll`, executes the
+/// outputs in order, and sleeps until the next input or the returned deadline.
+pub trait Plane {
+    /// Handles one input. Work that benefits from batching is left to `poll`.
+    fn handle_input(&mut self, now: Now, input: Input, outputs: &mut Vec<Output>);
+
+    /// Runs timers and pending work. Returns the latest time for the next call.
+    fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum PlaneKind {
+    Control,
+    Data,
+}
+
+impl PlaneKind {
+    /// Returns the plane that hosts the replicas of `group`.
+    pub fn for_group(group: GroupId) -> Self {
+        if group.is_partition() { Self::Data } else { Self::Control }
+    }
+}
+
+/// A client connection. Never reused within a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// Where the response to a request goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Caller {
+    pub connection: ConnectionId,
+    pub request_id: u64,
+}
+
+/// A message between planes. It may be lost, late, reordered or duplicated.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    Replica(ReplicaMessage),
+    Timeline(TimelineMessage),
+    Control(ControlMessage),
+    Data(DataMessage),
+}
+
+#[derive(Debug)]
+pub enum Input {
+    Peer {
+        from: NodeId,
+        message: PeerMessage,
+    },
+    /// The connection to `node` was closed or refused: a hint that its process has ended.
+    PeerDisconnected {
+        node: NodeId,
+    },
+    /// A request that passed `data::validate_request`. It gets exactly one `Reply` or `Read`.
+    DataRequest {
+        caller: Caller,
+        request: DataRequest,
+    },
+    /// It gets exactly one `Reply`. `principal` is the identity of the caller's credential.
+    ControlRequest {
+        caller: Caller,
+        principal: Arc<str>,
+        request: ControlRequest,
+    },
+    Log(LogEvent),
+    Storage(StorageEvent),
+    /// The process is about to stop: transfer every leadership and accept none.
+    BeginShutdown,
+}
+
+#[derive(Debug)]
+pub enum Output {
+    /// Sends `message` to a plane of node `to`, which may be this node.
+    Send {
+        to: NodeId,
+        plane: PlaneKind,
+        message: PeerMessage,
+    },
+    Reply {
+        caller: Caller,
+        result: Result<Response, Rejection>,
+    },
+    /// Reads one page from the data of `group` as the preceding outputs left it, and sends it to
+    /// `caller` as `DataResponse::Page`.
+    Read {
+        caller: Caller,
+        group: GroupId,
+        timestamp: Timestamp,
+        query: Query,
+    },
+    Log(LogCommand),
+    Storage {
+        group: GroupId,
+        command: StorageCommand,
+    },
+    /// For `data::Publisher::apply_update`.
+    Frontier(FrontierUpdate),
+    Control(ControlOutput),
+}

@@ -1,0 +1,111 @@
+//! The contract with the storage engine.
+//!
+//! The engine keeps each group's collection data and its latest checkpoint. Commands of one group
+//! take effect in order. Only a checkpoint is durable: after a restart the engine has exactly the
+//! data that preceded the latest durable checkpoint, and the Raft log replays the rest.
+
+use bytes::Bytes;
+use jovial_types::{CollectionId, GroupId, LeaseId, NodeId, Rows, Timestamp};
+use serde::{Deserialize, Serialize};
+
+/// A group's state machine after the log entry `index`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub index: u64,
+    /// The replica layer's state at `index`, such as the term and the membership.
+    pub metadata: Bytes,
+    /// The encoded state machine.
+    pub state: Bytes,
+}
+
+/// Rows that are stored but belong to no collection yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StageId {
+    pub lease: LeaseId,
+    pub stage: u64,
+}
+
+/// A snapshot that was received completely and is not installed yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SnapshotId(pub u64);
+
+#[derive(Clone, Debug)]
+pub enum StorageCommand {
+    /// Adds updates. The timestamps of one collection arrive in any order.
+    Write {
+        collection: CollectionId,
+        timestamp: Timestamp,
+        rows: Rows,
+    },
+    Stage {
+        stage: StageId,
+        rows: Rows,
+    },
+    /// Makes all rows of `stage` updates of `collection`, without rewriting them.
+    CommitStage {
+        stage: StageId,
+        collection: CollectionId,
+        timestamp: Timestamp,
+    },
+    DropStage {
+        stage: StageId,
+    },
+    /// Allows consolidation of the updates at or below each timestamp.
+    AdvanceSinces(Vec<(CollectionId, Timestamp)>),
+    /// Deletes the data and the since. The same collection may be written again afterwards.
+    DropCollection {
+        collection: CollectionId,
+    },
+    /// Makes the checkpoint and all preceding commands durable, atomically.
+    Checkpoint(Checkpoint),
+    /// Streams the latest durable checkpoint, with its data, to node `to`.
+    SendSnapshot {
+        to: NodeId,
+        header: Bytes,
+    },
+    /// Replaces the group's data and checkpoint with the snapshot, atomically and durably.
+    InstallSnapshot {
+        snapshot: SnapshotId,
+    },
+    DiscardSnapshot {
+        snapshot: SnapshotId,
+    },
+    /// Deletes the group's data and checkpoint.
+    DestroyGroup,
+}
+
+#[derive(Clone, Debug)]
+pub enum StorageEvent {
+    /// The engine needs a checkpoint of `group`, to free memory or disk space.
+    CheckpointDue {
+        group: GroupId,
+    },
+    CheckpointDurable {
+        group: GroupId,
+        index: u64,
+    },
+    SnapshotSent {
+        group: GroupId,
+        to: NodeId,
+        is_delivered: bool,
+    },
+    /// Must be answered with `InstallSnapshot` or `DiscardSnapshot`.
+    SnapshotReceived {
+        group: GroupId,
+        from: NodeId,
+        header: Bytes,
+        snapshot: SnapshotId,
+        checkpoint: Checkpoint,
+    },
+    SnapshotInstalled {
+        group: GroupId,
+        snapshot: SnapshotId,
+    },
+    GroupDestroyed {
+        group: GroupId,
+    },
+    /// A checksum failed. The replica must be rebuilt from its peers.
+    Corrupt {
+        group: GroupId,
+    },
+}

@@ -1,0 +1,165 @@
+//! Requests to partitions. Each goes to the partition's leader.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use jovial_types::{CollectionId, GroupId, KeyRange, LeaseId, Rows, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::read::{ReadPage, ReadRequest};
+use crate::{Certificate, CollectionTimes};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum DataRequest {
+    /// Returns `Timestamp`: a published time at or above every acknowledged commit. Any node serves it.
+    GetTimestamp,
+    /// Returns `Outcome(Committed)`. Goes to the leader of `parts[0]`, which coordinates.
+    Commit { attempt: Attempt, parts: Vec<TransactionPart> },
+    /// Returns `Outcome`.
+    Mutate { partition: GroupId, attempt: Attempt, mutation: Mutation },
+    /// Returns `Page`.
+    Read(ReadRequest),
+    /// Returns `Descriptions`, linearizably. Waits until the partition has applied the catalog
+    /// through `catalog_version`, so it also confirms a create, a drop or a change of retention.
+    Describe { partition: GroupId, collections: Vec<CollectionId>, catalog_version: u64 },
+    /// Returns `Holds`: those on `collections`, or on every collection if it is empty.
+    ListHolds { partition: GroupId, collections: Vec<CollectionId> },
+    /// Returns `Reserved` when it is this caller's turn on `ranges`. Until the caller commits with
+    /// the same `reservation`, or for at most 250 ms, other writes to the ranges wait or conflict.
+    /// Reservations affect liveness only. Take them in increasing order of partition.
+    Reserve {
+        partition: GroupId,
+        certificate: Certificate,
+        reservation: u64,
+        ranges: Vec<(CollectionId, KeyRange)>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum DataResponse {
+    Timestamp(Timestamp),
+    Outcome(Outcome),
+    Page(ReadPage),
+    /// In the order requested. `None` for a collection that the partition does not serve.
+    Descriptions(Vec<Option<CollectionDescription>>),
+    Holds(Vec<HoldDescription>),
+    Reserved,
+}
+
+/// Identifies an attempt, so that it takes effect once however often it is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    /// May be newer in each send.
+    pub certificate: Certificate,
+    /// Unique within the lease, across all partitions.
+    pub sequence: u64,
+    /// The client sends no attempt below this sequence number again. May be higher in each send.
+    pub watermark: u64,
+}
+
+/// The share of a transaction that one partition owns. A partition appears once in a transaction.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransactionPart {
+    pub partition: GroupId,
+    pub writes: Vec<(CollectionId, Rows)>,
+    pub staged_writes: Vec<(CollectionId, StagedRows)>,
+    pub preconditions: Vec<Precondition>,
+    /// The metadata version that each of these collections must have.
+    pub metadata_versions: Vec<(CollectionId, u64)>,
+    /// The reservation that this commit uses and ends.
+    pub reservation: Option<u64>,
+}
+
+/// Requires that no update to `range` has a timestamp above `read_timestamp`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Precondition {
+    pub collection: CollectionId,
+    pub range: KeyRange,
+    pub read_timestamp: Timestamp,
+}
+
+/// The rows that `chunk_count` `Mutation::Stage` requests of the same lease stored under `stage`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StagedRows {
+    pub stage: u64,
+    pub chunk_count: u32,
+}
+
+/// A change to one partition, other than a transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mutation {
+    /// Supersedes the write handle of each source, of all or none. Refused with `conflict` if an
+    /// expected generation is given and differs. Returns `Writers`.
+    OpenWriters(Vec<(CollectionId, Option<u64>)>),
+    /// Returns `Done`.
+    Append(Append),
+    /// Adds collections to the hold set `hold`, all or none. Returns `Sinces`. A timestamp below
+    /// the collection's since is raised to it, or refused as `compacted` if `is_exact`.
+    AcquireHolds { hold: u64, sinces: CollectionTimes, is_exact: bool },
+    /// Raises holds of the set `hold`, and ignores lower timestamps. Returns `Missing`.
+    DowngradeHolds { hold: u64, sinces: CollectionTimes },
+    /// Removes collections from the set `hold`. Returns `Missing`. To cancel an `AcquireHolds`
+    /// with an unknown outcome, send this with a watermark above that attempt's sequence number.
+    ReleaseHolds { hold: u64, collections: Vec<CollectionId> },
+    /// Replaces the metadata if its version is `expected_version` (0 at first), which then rises
+    /// by one. Returns `Done`.
+    SetMetadata { collection: CollectionId, expected_version: u64, metadata: Bytes },
+    /// Stores one chunk of a large write, invisibly. It is dropped with the lease. Returns `Done`.
+    Stage { collection: CollectionId, stage: u64, rows: Rows },
+    /// Drops an uncommitted stage. Returns `Done`.
+    DropStage { stage: u64 },
+}
+
+/// A compare-and-append on a source. Timestamps are in `expected_upper..new_upper`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Append {
+    pub collection: CollectionId,
+    pub generation: u64,
+    pub expected_upper: Timestamp,
+    pub new_upper: Timestamp,
+    pub updates: Vec<(Timestamp, Rows)>,
+    pub staged_updates: Vec<(Timestamp, StagedRows)>,
+    /// Marks `expected_upper..readable_from` as never computed: reads at those times, and reads of
+    /// updates across them, are refused as `compacted`. Must be below `new_upper`.
+    pub readable_from: Option<Timestamp>,
+}
+
+/// The result of an accepted attempt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Committed(Timestamp),
+    Done,
+    /// The generation and the upper of each opened source, in the order requested.
+    Writers(Vec<(u64, Timestamp)>),
+    /// The timestamp at which each collection is now held.
+    Sinces(CollectionTimes),
+    /// The collections that the partition does not serve. Resolve them again and repeat for them.
+    Missing(Vec<CollectionId>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CollectionDescription {
+    pub since: Timestamp,
+    pub upper: Timestamp,
+    pub retention: Duration,
+    pub is_dropped: bool,
+    pub metadata_version: u64,
+    pub metadata: Bytes,
+    /// The generation of a source's write handle, and the lease that opened it.
+    pub writer: Option<(u64, LeaseId)>,
+    /// The ranges `start..end` above `since` that the source's writer could not compute.
+    pub gaps: Vec<(Timestamp, Timestamp)>,
+    /// The undecided transaction that keeps a table's upper back: its lease and its participants.
+    pub undecided: Option<(LeaseId, Vec<GroupId>)>,
+    /// The lowest hold: its owner and its timestamp.
+    pub lowest_hold: Option<(LeaseId, Timestamp)>,
+}
+
+/// One hold set on one partition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldDescription {
+    pub lease: LeaseId,
+    pub hold: u64,
+    pub acquired_at: Timestamp,
+    pub sinces: CollectionTimes,
+}

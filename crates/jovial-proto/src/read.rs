@@ -1,0 +1,79 @@
+//! Paged reads. Each page is exact or refused, and the client asks for the next one at the same
+//! timestamp, so a large read takes bounded memory and survives a change of leader.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use jovial_types::{CollectionId, GroupId, KeyRange, Rows, Timestamp};
+use serde::{Deserialize, Serialize};
+
+/// The size at which a page ends. A page has at least one row, so it can be larger.
+pub const PAGE_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadRequest {
+    pub partition: GroupId,
+    pub time: ReadTime,
+    pub query: Query,
+    /// How long the leader waits for `time` to become readable before it answers `NotReady`.
+    /// The leader waits at most 5 s.
+    pub max_wait: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadTime {
+    /// A time at or above every commit that was acknowledged before the request.
+    Latest,
+    /// This time. Tables are closed on demand, up to the present.
+    At(Timestamp),
+    /// The highest time that is readable in all targets. For `Query::updates_after`, the leader
+    /// first waits until a target has a readable update, or else for `max_wait`, and then answers
+    /// with whatever progress there is. The page's timestamp is never below `updates_after`.
+    Freshest,
+}
+
+/// What to read, independent of the timestamp.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Query {
+    pub targets: Vec<ReadTarget>,
+    /// `None` reads the consolidated contents at the timestamp, in order of (target, key, value).
+    /// `Some(after)` reads the updates above `after` and at or below the timestamp, consolidated
+    /// and in order of (timestamp, target, key, value). It needs `since <= after`.
+    pub updates_after: Option<Timestamp>,
+    /// The `next` cursor of the previous page.
+    pub cursor: Option<Cursor>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadTarget {
+    pub collection: CollectionId,
+    pub range: KeyRange,
+    /// `Some((index, count))` keeps only the keys whose CRC-32 is `index` modulo `count`.
+    pub shard: Option<(u32, u32)>,
+}
+
+/// The position of the last row that a page covered. The next page starts above it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cursor {
+    pub timestamp: Timestamp,
+    pub target_index: u32,
+    pub key: Bytes,
+    pub value: Bytes,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadPage {
+    /// The timestamp of the read.
+    pub timestamp: Timestamp,
+    pub chunks: Vec<ReadChunk>,
+    /// `None` on the last page.
+    pub next: Option<Cursor>,
+}
+
+/// Rows of one target. In a snapshot, `timestamp` is that of the read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadChunk {
+    pub target_index: u32,
+    pub timestamp: Timestamp,
+    pub rows: Rows,
+}

@@ -1,0 +1,1 @@
+//! The controller, worker and session processes.

@@ -1,0 +1,1 @@
+//! The store node: threads, sockets and disks around the state machines.

@@ -1,0 +1,20 @@
+//! Size limits. Input past one is refused as `invalid`.
+
+/// The longest key.
+pub const MAX_KEY_BYTES: usize = 8 << 10;
+/// The longest key and value of one row, together.
+pub const MAX_ROW_BYTES: usize = 1 << 20;
+/// The most row data in one request. Larger transactions and appends are staged in chunks.
+pub const MAX_REQUEST_ROW_BYTES: usize = 4 << 20;
+/// The most row data in one staged transaction or append.
+pub const MAX_STAGED_BYTES: u64 = 2 << 30;
+/// The most collections that one transaction writes or has preconditions on.
+pub const MAX_TRANSACTION_COLLECTIONS: usize = 4096;
+/// The most key ranges that one transaction requires to be unchanged.
+pub const MAX_PRECONDITIONS: usize = 4096;
+/// The longest metadata of a collection.
+pub const MAX_METADATA_BYTES: usize = 64 << 10;
+/// The longest name of a tenant, collection or role.
+pub const MAX_NAME_BYTES: usize = 255;
+/// The longest frame from a client.
+pub const MAX_FRAME_BYTES: usize = 8 << 20;
