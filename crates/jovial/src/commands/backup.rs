@@ -1,0 +1,14 @@
+//! Commands that copy data: `backup`, `restore`, `import` and `export`.
+
+use clap::Subcommand;
+
+use crate::options::GlobalOptions;
+
+#[derive(Debug, Subcommand)]
+pub enum Command {}
+
+impl Command {
+    pub fn run(self, _options: &GlobalOptions) -> anyhow::Result<()> {
+        match self {}
+    }
+}

@@ -1,0 +1,57 @@
+//! Options that every command accepts.
+
+use std::io::IsTerminal;
+
+use clap::{Args, ValueEnum};
+use tracing_subscriber::EnvFilter;
+
+use crate::output::Output;
+
+const DEFAULT_STORE_ADDRESS: &str = "127.0.0.1:7400";
+
+#[derive(Clone, Debug, Args)]
+#[command(next_help_heading = "Global options")]
+pub struct GlobalOptions {
+    /// Store nodes to contact; any one live node is enough [default: 127.0.0.1:7400]
+    #[arg(long, global = true, env = "JOVIAL_STORE")]
+    #[arg(value_name = "HOST:PORT", value_delimiter = ',')]
+    pub store: Vec<String>,
+    /// Print JSON Lines instead of tables
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// Which logs go to standard error, such as `debug` or `jovial_client=debug`
+    #[arg(long, global = true, env = "JOVIAL_LOG", value_name = "FILTER")]
+    #[arg(default_value = "info,raft=warn")]
+    pub log: String,
+    /// The format of logs
+    #[arg(long, global = true, env = "JOVIAL_LOG_FORMAT", default_value = "text")]
+    pub log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+impl GlobalOptions {
+    /// Returns the addresses in `--store`, or the default address if there are none.
+    pub fn get_store_addresses(&self) -> Vec<String> {
+        if self.store.is_empty() { vec![DEFAULT_STORE_ADDRESS.into()] } else { self.store.clone() }
+    }
+
+    pub fn output(&self) -> Output {
+        Output::new(self.json)
+    }
+
+    pub fn start_logging(&self) {
+        let subscriber = tracing_subscriber::fmt()
+            .with_env_filter(EnvFilter::new(&self.log))
+            .with_ansi(std::io::stderr().is_terminal())
+            .with_writer(std::io::stderr);
+        match self.log_format {
+            LogFormat::Text => subscriber.init(),
+            LogFormat::Json => subscriber.json().init(),
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! What commands print: tables and sentences for people, or JSON Lines with `--json`.
+//!
+//! A failure is named on standard error. With `--json`, standard output also gets
+//! `{"error": KIND, "message": ...}`. KIND is that of the [`Error`] in the failure's chain of
+//! causes, or `invalid` if there is none.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use comfy_table::Table;
+use jovial_types::{Error, ErrorKind};
+use serde::Serialize;
+use serde_json::json;
+
+/// Writes to standard output. Every call flushes.
+#[derive(Clone, Copy, Debug)]
+pub struct Output {
+    is_json: bool,
+}
+
+impl Output {
+    pub fn new(is_json: bool) -> Self {
+        Self { is_json }
+    }
+
+    /// Prints `record` as one JSON line, or else `text` and a newline.
+    pub fn print(self, record: &impl Serialize, text: impl Display) -> io::Result<()> {
+        if self.is_json { print_json_lines([record]) } else { writeln!(io::stdout(), "{text}") }
+    }
+
+    /// Prints one JSON line per record, or else a table with one row per record.
+    pub fn print_table<T: Serialize, const N: usize>(
+        self,
+        records: &[T],
+        header: [&str; N],
+        to_row: impl Fn(&T) -> [String; N],
+    ) -> io::Result<()> {
+        if self.is_json {
+            print_json_lines(records)
+        } else {
+            writeln!(io::stdout(), "{}", format_table(header, records.iter().map(to_row)))
+        }
+    }
+
+    /// Reports the failure of a command, and returns the exit code.
+    pub fn report_failure(self, failure: &anyhow::Error) -> ExitCode {
+        let causes = failure.chain().map(|cause| match cause.downcast_ref::<Error>() {
+            Some(error) => error.message.clone(),
+            None => cause.to_string(),
+        });
+        let message = causes.collect::<Vec<_>>().join(": ");
+        let error = failure.chain().find_map(|cause| cause.downcast_ref::<Error>());
+        let kind = error.map_or(ErrorKind::Invalid, |error| error.kind);
+        let _ = writeln!(io::stderr(), "error: {kind}: {message}");
+        self.print_json_error(&Error {
+            retry_after: error.and_then(|error| error.retry_after),
+            kind,
+            message,
+        });
+        ExitCode::FAILURE
+    }
+
+    /// Prints a command-line error, the help or the version, and exits.
+    pub fn exit_with_usage_error(self, error: &clap::Error) -> ! {
+        if error.use_stderr() {
+            let text = error.to_string();
+            let cause = text.split("\n\n").next().unwrap_or_default();
+            self.print_json_error(&Error::invalid(cause.trim_start_matches("error: ")));
+        }
+        error.exit()
+    }
+
+    fn print_json_error(self, error: &Error) {
+        if self.is_json {
+            let mut record = json!({"error": error.kind, "message": error.message});
+            if let Some(retry_after) = error.retry_after {
+                record["retry_after_secs"] = retry_after.as_secs_f64().into();
+            }
+            // Standard output may be closed, and standard error already has the cause.
+            let _ = print_json_lines([record]);
+        }
+    }
+}
+
+fn print_json_lines(records: impl IntoIterator<Item = impl Serialize>) -> io::Result<()> {
+    let mut stdout = io::BufWriter::new(io::stdout().lock());
+    for record in records {
+        serde_json::to_writer(&mut stdout, &record)?;
+        stdout.write_all(b"\n")?;
+    }
+    stdout.flush()
+}
+
+/// Aligns `rows` in columns. Escapes control characters in cells.
+pub fn format_table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let mut table = Table::new();
+    table.load_preset(comfy_table::presets::NOTHING).set_header(header);
+    table.add_rows(rows.into_iter().map(|row| row.map(|cell| escape_control_characters(&cell))));
+    for column in table.column_iter_mut() {
+        column.set_padding((0, 2));
+    }
+    table.trim_fmt()
+}
+
+/// Replaces control characters with escapes, so that stored text cannot drive the terminal.
+pub fn escape_control_characters(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        if character.is_control() {
+            escaped.extend(character.escape_default());
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
+}
