@@ -1,8 +1,10 @@
 //! Options that every command accepts.
 
 use std::io::IsTerminal;
+use std::time::Duration;
 
 use clap::{Args, ValueEnum};
+use jovial_client::ClientConfig;
 use tracing_subscriber::EnvFilter;
 
 use crate::output::Output;
@@ -19,6 +21,10 @@ pub struct GlobalOptions {
     /// Print JSON Lines instead of tables
     #[arg(long, global = true)]
     pub json: bool,
+    /// The deadline of each call to the store
+    #[arg(long, global = true, env = "JOVIAL_TIMEOUT", value_name = "DURATION")]
+    #[arg(default_value = "10s", value_parser = humantime::parse_duration)]
+    pub timeout: Duration,
     /// Which logs go to standard error, such as `debug` or `jovial_client=debug`
     #[arg(long, global = true, env = "JOVIAL_LOG", value_name = "FILTER")]
     #[arg(default_value = "info,raft=warn")]
@@ -38,6 +44,12 @@ impl GlobalOptions {
     /// Returns the addresses in `--store`, or the default address if there are none.
     pub fn get_store_addresses(&self) -> Vec<String> {
         if self.store.is_empty() { vec![DEFAULT_STORE_ADDRESS.into()] } else { self.store.clone() }
+    }
+
+    pub fn client_config(&self) -> anyhow::Result<ClientConfig> {
+        let mut config = ClientConfig::new(self.get_store_addresses());
+        config.timeout = self.timeout;
+        Ok(config)
     }
 
     pub fn output(&self) -> Output {
