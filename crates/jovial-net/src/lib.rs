@@ -1,1 +1,34 @@
-//! Framed, versioned and authenticated connections.
+//! Framed, versioned and authenticated connections between clients and store nodes.
+//!
+//! A connection starts with a TLS handshake, unless both sides use plaintext on loopback. Each side
+//! then sends a preamble with the wire version, followed by a [`Hello`] or its answer. All that
+//! follows is `postcard` frames, each prefixed with its length as a little-endian `u32`.
+//!
+//! ```no_run
+//! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
+//! use jovial_net::{Hello, Purpose, Security, connect};
+//! use jovial_proto::{Request, RequestFrame, ResponseFrame, admin::AdminRequest};
+//!
+//! let hello = Hello { purpose: Purpose::Client, cluster_id: None };
+//! let (connection, _welcome) = connect("127.0.0.1:7400", &Security::plaintext(), &hello).await?;
+//! let (mut reader, sender) = connection.split(usize::MAX);
+//! sender.send(&RequestFrame { id: 1, request: Request::Admin(AdminRequest::Ping) })?;
+//! let response: ResponseFrame = reader.receive().await?;
+//! # Ok(()) }
+//! ```
+
+mod address_map;
+mod handshake;
+mod principal;
+mod reader;
+mod security;
+mod sender;
+mod stream;
+
+pub use address_map::AddressMap;
+pub use handshake::{Hello, Incoming, Purpose, Welcome, accept, connect};
+pub use principal::{Principal, Role};
+pub use reader::FrameReader;
+pub use security::{Security, SecurityArgs};
+pub use sender::{FrameSender, encode_frame};
+pub use stream::Connection;

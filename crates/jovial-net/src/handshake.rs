@@ -1,0 +1,196 @@
+//! Opening and accepting connections. Neither side has a timeout of its own.
+
+use std::io;
+
+use bytes::BytesMut;
+use jovial_proto::WIRE_VERSION;
+use jovial_types::{Error, ErrorKind, NodeId, Result};
+use rustls::pki_types::ServerName;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::reader::decode_payload;
+use crate::stream::Stream;
+use crate::{Connection, Principal, Role, Security, encode_frame};
+
+/// Starts each direction, followed by the wire version as a little-endian `u32`.
+const MAGIC: [u8; 4] = *b"JOVL";
+const MAX_HANDSHAKE_FRAME_BYTES: u32 = 4096;
+/// The first byte of a TLS handshake record.
+const TLS_HANDSHAKE_BYTE: u8 = 0x16;
+
+/// What a connection carries, which selects the thread that serves it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// `RequestFrame` and `ResponseFrame`.
+    Client,
+    /// Like `Client`, but for small control and admin requests only, such as lease renewals. The
+    /// node serves it on a thread that data traffic cannot delay.
+    Heartbeat,
+    /// Messages for the control plane of node `to`.
+    ControlPeer { from: NodeId, to: NodeId },
+    /// Messages for the data plane of node `to`.
+    DataPeer { from: NodeId, to: NodeId },
+    /// One snapshot for node `to`.
+    Snapshot { from: NodeId, to: NodeId },
+}
+
+/// The first frame of the side that connects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    pub purpose: Purpose,
+    /// The cluster that the node must belong to. A client sets it once it has learned it.
+    pub cluster_id: Option<u64>,
+}
+
+/// The node's answer to a [`Hello`]. Both fields are `None` while the node is blank.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Welcome {
+    pub cluster_id: Option<u64>,
+    pub node: Option<NodeId>,
+}
+
+/// Connects to the store node at `address` (`HOST:PORT`).
+///
+/// Fails with `Denied` if either side refuses the other's credential, `Invalid` for another
+/// protocol, wire version or cluster, `Overloaded` if the node is at its connection limit, and
+/// `Unavailable` otherwise.
+pub async fn connect(
+    address: &str,
+    security: &Security,
+    hello: &Hello,
+) -> Result<(Connection, Welcome)> {
+    let open = async {
+        let socket = TcpStream::connect(address).await.map_err(convert_io_error)?;
+        socket.set_nodelay(true).map_err(convert_io_error)?;
+        let mut stream = match security.get_client_config() {
+            None => Stream::Left(socket),
+            Some(config) => {
+                let name = ServerName::try_from(Security::STORE_DNS_NAME).expect("a DNS name");
+                let tls = TlsConnector::from(config).connect(name, socket).await;
+                Stream::Right(Box::new(TlsStream::from(tls.map_err(convert_io_error)?)))
+            }
+        };
+        let principal = get_peer_principal(&stream)?;
+        if !matches!(principal.role, Role::Store | Role::Local) {
+            return Err(Error::new(ErrorKind::Denied, format!("{principal} is not a store node")));
+        }
+        write_handshake(&mut stream, hello).await?;
+        let welcome = read_handshake::<Result<Welcome>>(&mut stream).await??;
+        Ok((Connection(stream), welcome))
+    };
+    open.await.map_err(|error| Error {
+        message: format!("cannot connect to {address}: {}", error.message),
+        ..error
+    })
+}
+
+/// An authenticated connection whose [`Hello`] awaits an answer.
+pub struct Incoming {
+    pub principal: Principal,
+    pub hello: Hello,
+    stream: Stream,
+}
+
+/// Authenticates an accepted socket and reads its [`Hello`]. Sends the cause of a failure to the
+/// other side too.
+pub async fn accept(socket: TcpStream, security: &Security) -> Result<Incoming> {
+    socket.set_nodelay(true).map_err(convert_io_error)?;
+    let mut first_byte = [0];
+    socket.peek(&mut first_byte).await.map_err(convert_io_error)?;
+    let config = security.get_server_config();
+    let requires_tls = config.is_some();
+    let mut stream = match config.filter(|_| first_byte == [TLS_HANDSHAKE_BYTE]) {
+        None => Stream::Left(socket),
+        Some(config) => {
+            let tls = TlsAcceptor::from(config).accept(socket).await;
+            Stream::Right(Box::new(TlsStream::from(tls.map_err(convert_io_error)?)))
+        }
+    };
+    let identity = read_handshake(&mut stream).await.and_then(|hello| match &stream {
+        Stream::Left(_) if requires_tls => {
+            Err(Error::new(ErrorKind::Denied, "the node requires TLS: pass --tls-dir"))
+        }
+        _ => Ok((hello, get_peer_principal(&stream)?)),
+    });
+    match identity {
+        Ok((hello, principal)) => Ok(Incoming { principal, hello, stream }),
+        Err(error) => {
+            send_refusal(stream, &error).await;
+            Err(error)
+        }
+    }
+}
+
+impl Incoming {
+    /// Completes the handshake.
+    pub async fn welcome(mut self, welcome: Welcome) -> Result<Connection> {
+        write_handshake(&mut self.stream, &Ok::<_, Error>(welcome)).await?;
+        Ok(Connection(self.stream))
+    }
+
+    /// Sends `error` and closes the connection.
+    pub async fn refuse(self, error: &Error) {
+        send_refusal(self.stream, error).await;
+    }
+}
+
+/// Reads until the other side closes, because closing with unread input would reset the
+/// connection and could discard the refusal.
+async fn send_refusal(mut stream: Stream, error: &Error) {
+    if write_handshake(&mut stream, &Err::<Welcome, _>(error)).await.is_ok()
+        && stream.shutdown().await.is_ok()
+    {
+        let _ = tokio::io::copy(&mut stream.take(64 << 10), &mut tokio::io::sink()).await;
+    }
+}
+
+fn get_peer_principal(stream: &Stream) -> Result<Principal> {
+    let Stream::Right(tls) = stream else { return Ok(Principal::local()) };
+    let certificate = tls.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    Principal::from_certificate(certificate.expect("mutual TLS requires a certificate"))
+}
+
+async fn write_handshake<T: Serialize>(stream: &mut Stream, frame: &T) -> Result<()> {
+    let mut buffer = BytesMut::from(&MAGIC[..]);
+    buffer.extend_from_slice(&WIRE_VERSION.to_le_bytes());
+    encode_frame(frame, &mut buffer);
+    stream.write_all(&buffer).await.map_err(convert_io_error)?;
+    stream.flush().await.map_err(convert_io_error)
+}
+
+async fn read_handshake<T: DeserializeOwned>(stream: &mut Stream) -> Result<T> {
+    let mut header = [[0; 4]; 3];
+    stream.read_exact(header.as_flattened_mut()).await.map_err(convert_io_error)?;
+    let (version, frame_bytes) = (u32::from_le_bytes(header[1]), u32::from_le_bytes(header[2]));
+    if header[0] != MAGIC {
+        let start = header.as_flattened().escape_ascii();
+        return Err(Error::invalid(format!("not the Jovial store protocol: received \"{start}\"")));
+    }
+    if version != WIRE_VERSION {
+        return Err(Error::invalid(format!(
+            "unsupported wire version: received={version}, supported={WIRE_VERSION}"
+        )));
+    }
+    if frame_bytes > MAX_HANDSHAKE_FRAME_BYTES {
+        return Err(Error::invalid(format!(
+            "handshake is too large: frame_bytes={frame_bytes}, limit={MAX_HANDSHAKE_FRAME_BYTES}"
+        )));
+    }
+    let mut payload = vec![0; frame_bytes as usize];
+    stream.read_exact(&mut payload).await.map_err(convert_io_error)?;
+    decode_payload(&payload).map_err(|error| Error::invalid(error.to_string()))
+}
+
+fn convert_io_error(error: io::Error) -> Error {
+    match error.get_ref().and_then(|inner| inner.downcast_ref::<rustls::Error>()) {
+        Some(rustls::Error::InvalidMessage(_)) => {
+            Error::invalid(format!("TLS failed, so the other side may not use TLS: {error}"))
+        }
+        Some(_) => Error::new(ErrorKind::Denied, format!("TLS failed: {error}")),
+        None => Error::new(ErrorKind::Unavailable, error.to_string()),
+    }
+}

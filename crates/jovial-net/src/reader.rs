@@ -1,0 +1,93 @@
+//! The receiving direction of a connection.
+
+use std::io;
+
+use bytes::{Buf, BytesMut};
+use serde::de::DeserializeOwned;
+use tokio::io::AsyncReadExt;
+
+use crate::stream::ReadHalf;
+
+const MIN_READ_BYTES: usize = 4 << 10;
+const MAX_READ_BYTES: usize = 256 << 10;
+
+/// Decodes frames. Its buffer grows with the bytes received, not with the length announced.
+///
+/// Errors have the kind `UnexpectedEof` if the other side closed the connection, and `InvalidData`
+/// for a malformed or oversized frame. The reader is unusable after any error.
+pub struct FrameReader {
+    stream: ReadHalf,
+    buffer: BytesMut,
+    max_frame_bytes: usize,
+    /// The space offered to the next read, which follows the traffic.
+    read_bytes: usize,
+    last_frame_bytes: usize,
+}
+
+impl FrameReader {
+    pub(crate) fn new(stream: ReadHalf, max_frame_bytes: usize) -> Self {
+        let buffer = BytesMut::new();
+        Self { stream, buffer, max_frame_bytes, read_bytes: MIN_READ_BYTES, last_frame_bytes: 0 }
+    }
+
+    /// Waits for the next frame. Cancelling the call loses nothing.
+    pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        loop {
+            if let Some(frame) = self.take_buffered()? {
+                return Ok(frame);
+            }
+            self.fill_buffer().await?;
+        }
+    }
+
+    /// Returns the next frame if all of it is buffered.
+    pub fn take_buffered<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
+        let Some((prefix, rest)) = self.buffer.split_first_chunk() else { return Ok(None) };
+        let frame_bytes = u32::from_le_bytes(*prefix) as usize;
+        if frame_bytes > self.max_frame_bytes {
+            let limit = self.max_frame_bytes;
+            let message = format!("frame is too large: frame_bytes={frame_bytes}, limit={limit}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        let Some(payload) = rest.get(..frame_bytes) else { return Ok(None) };
+        let frame = decode_payload(payload)?;
+        self.last_frame_bytes = prefix.len() + frame_bytes;
+        self.buffer.advance(self.last_frame_bytes);
+        Ok(Some(frame))
+    }
+
+    /// Waits for more bytes. Cancelling the call loses nothing.
+    pub async fn fill_buffer(&mut self) -> io::Result<()> {
+        if self.buffer.is_empty() && self.buffer.try_reclaim(4 * self.read_bytes) {
+            self.buffer = BytesMut::new();
+        }
+        self.buffer.reserve(self.read_bytes);
+        let byte_count = self.stream.read_buf(&mut self.buffer).await?;
+        if byte_count == 0 {
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "connection closed"));
+        }
+        let decayed = self.read_bytes - self.read_bytes / 16;
+        self.read_bytes = decayed.max(2 * byte_count).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
+        Ok(())
+    }
+
+    /// Returns the size of the frame that was returned last, with its length prefix.
+    pub fn last_frame_bytes(&self) -> usize {
+        self.last_frame_bytes
+    }
+
+    /// Returns the bytes received and not yet decoded.
+    pub fn buffered_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+}
+
+pub(crate) fn decode_payload<T: DeserializeOwned>(payload: &[u8]) -> io::Result<T> {
+    let reason = match postcard::take_from_bytes(payload) {
+        Ok((frame, [])) => return Ok(frame),
+        Ok((_, rest)) => format!("{} trailing bytes", rest.len()),
+        Err(error) => error.to_string(),
+    };
+    let message = format!("malformed frame: frame_bytes={}: {reason}", payload.len());
+    Err(io::Error::new(io::ErrorKind::InvalidData, message))
+}
