@@ -1,0 +1,171 @@
+//! Tenants, collections and changes to the cluster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jovial_types::limits::MAX_NAME_BYTES;
+use jovial_types::{CollectionId, CollectionKind, Error, GroupId, NodeId, Result, TenantId};
+use serde::{Deserialize, Serialize};
+
+use super::{IdempotencyToken, NodeAddress};
+
+/// The retention of a collection whose creator does not choose one.
+pub const DEFAULT_RETENTION: Duration = Duration::from_secs(5);
+/// The most collections in one request or one page.
+pub const MAX_CATALOG_BATCH: usize = 16_384;
+
+/// Queries are linearizable, except `GetClusterStatus`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CatalogRequest {
+    Mutate {
+        token: IdempotencyToken,
+        mutation: CatalogMutation,
+    },
+    /// Returns `Collections`. Each name is `TENANT/NAME`. A dropped collection has no name.
+    ResolveNames(Vec<String>),
+    /// Returns `Collections`, with the dropped ones that are still held.
+    ResolveIds(Vec<CollectionId>),
+    /// Returns `CollectionPage`: up to `limit` collections with names above `after`, in order of
+    /// name, without the dropped ones.
+    ListCollections {
+        tenant: Option<String>,
+        after: Option<String>,
+        limit: u32,
+    },
+    /// Returns `CollectionChanges`, when a collection of `tenant` (or of any) has changed since
+    /// `version` or after `max_wait`. Start from the version of a listing's first page.
+    WatchCollections {
+        tenant: Option<String>,
+        version: u64,
+        max_wait: Duration,
+    },
+    /// Returns `Tenants`, in order of name.
+    ListTenants,
+    /// Returns `ClusterStatus`.
+    GetClusterStatus,
+    /// Returns `Events`: the latest `limit` with a sequence number above `after`, oldest first.
+    ListEvents {
+        after: u64,
+        limit: u32,
+    },
+}
+
+/// A change to the catalog. It applies to all of its collections or to none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CatalogMutation {
+    /// Returns `Collections`. Creates missing tenants. A name that exists is `already_exists`,
+    /// unless `allow_existing` is set and the kind is the same.
+    CreateCollections { collections: Vec<NewCollection>, allow_existing: bool },
+    /// Returns `Collections`. Frees the names at once. The entries stay until their holds are gone.
+    DropCollections(Vec<CollectionId>),
+    /// Returns `Collections`.
+    SetRetention { collections: Vec<CollectionId>, retention: Duration },
+    /// Returns `Collections`. Starts to move them. A move has finished when `moving_to` is `None`.
+    MoveCollections { collections: Vec<CollectionId>, partition: GroupId },
+    /// Returns `Done`. Creates the tenant if it is missing.
+    SetQuota { tenant: String, quota: Quota },
+    /// Returns `Registered`. An address that is registered keeps its node id.
+    RegisterNode(NodeAddress),
+    /// Returns `Done`. Starts to move everything off the node, or with `false` stops doing so.
+    DrainNode { node: NodeId, is_draining: bool },
+    /// Returns `Done`. Drains the node, alive or dead, and then deletes it from the topology.
+    RemoveNode { node: NodeId },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewCollection {
+    /// `TENANT/NAME`.
+    pub name: String,
+    pub kind: CollectionKind,
+    pub retention: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CollectionEntry {
+    pub id: CollectionId,
+    pub tenant: TenantId,
+    /// `TENANT/NAME`.
+    pub name: Arc<str>,
+    pub kind: CollectionKind,
+    pub retention: Duration,
+    /// The partition that owns the collection, or that owned it when the current move began.
+    pub partition: GroupId,
+    /// The destination of the current move. A move is never cancelled or redirected.
+    pub moving_to: Option<GroupId>,
+    /// The number of finished moves. While it is 0, `partition` creates the collection.
+    pub move_count: u32,
+    pub is_dropped: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantEntry {
+    pub id: TenantId,
+    pub name: Arc<str>,
+    /// The partition that receives the tenant's new collections.
+    pub partition: GroupId,
+    pub quota: Quota,
+    /// The tenant stores more than `quota.storage_bytes`, so new data is refused.
+    pub is_over_storage_quota: bool,
+}
+
+/// Limits on one tenant. `None` is no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quota {
+    pub storage_bytes: Option<u64>,
+    pub write_bytes_per_sec: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantDescription {
+    pub entry: TenantEntry,
+    pub collection_count: u64,
+    /// The size of one replica of the tenant's data, as last reported.
+    pub stored_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CollectionPage {
+    pub version: u64,
+    pub collections: Vec<CollectionEntry>,
+    /// Another page follows the last name.
+    pub has_more: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CollectionChanges {
+    pub version: u64,
+    /// The changes since the requested version are no longer known. List the collections again.
+    pub is_reset: bool,
+    /// The entries that were created, changed or dropped, in the order of the changes.
+    pub collections: Vec<CollectionEntry>,
+}
+
+/// Splits `TENANT/NAME` at the first slash, and checks both parts with [`validate_name`].
+pub fn split_collection_name(name: &str) -> Result<(&str, &str)> {
+    let (tenant, collection) = name.split_once('/').ok_or_else(|| {
+        Error::invalid(format!(
+            "a collection is named TENANT/NAME: name={:?}",
+            &name[..name.floor_char_boundary(MAX_NAME_BYTES)]
+        ))
+    })?;
+    validate_name("tenant", tenant)?;
+    validate_name("collection", collection)?;
+    Ok((tenant, collection))
+}
+
+/// Checks that `name` has 1 to `MAX_NAME_BYTES` bytes and no control character. `subject` says
+/// what it names.
+pub fn validate_name(subject: &str, name: &str) -> Result<()> {
+    if name.is_empty() || name.len() > MAX_NAME_BYTES {
+        return Err(Error::invalid(format!(
+            "{subject} name must have 1 to {MAX_NAME_BYTES} bytes: name_bytes={}",
+            name.len()
+        )));
+    }
+    if name.contains(char::is_control) {
+        return Err(Error::invalid(format!(
+            "{subject} name has a control character: name={name:?}"
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,104 @@
+//! The nodes of a cluster and the placement of its groups.
+
+use std::fmt;
+
+use jovial_types::{Epoch, GroupId, LeaseId, NodeId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+/// The key that signs certificates. Only store nodes have it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterSecret(pub [u8; 32]);
+
+impl fmt::Debug for ClusterSecret {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("ClusterSecret(..)")
+    }
+}
+
+/// The parameters of a new cluster. Every initial node gets the same.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bootstrap {
+    pub cluster_id: u64,
+    pub secret: ClusterSecret,
+    /// The node at index `i` gets the id `i + 1`.
+    pub nodes: Vec<NodeAddress>,
+    /// All zero, unless the cluster succeeds another one.
+    pub floors: Floors,
+}
+
+/// Bounds on what an earlier cluster issued. A new cluster issues only higher values.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Floors {
+    pub timestamp: Timestamp,
+    pub epoch: Epoch,
+    pub lease: LeaseId,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeAddress {
+    /// The advertised `HOST:PORT`.
+    pub address: String,
+    /// The failure domain, which may be empty. A group's replicas spread over zones.
+    pub zone: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Topology {
+    pub cluster_id: u64,
+    /// The catalog version of the latest change to anything here but the leader hints.
+    pub version: u64,
+    /// In order of id.
+    pub nodes: Vec<NodeEntry>,
+    /// The authority, the catalog and the partitions. The index is the group's id.
+    pub groups: Vec<GroupPlacement>,
+}
+
+impl Topology {
+    pub fn get_node(&self, node: NodeId) -> Option<&NodeEntry> {
+        let index = self.nodes.binary_search_by_key(&node, |entry| entry.id).ok()?;
+        Some(&self.nodes[index])
+    }
+
+    pub fn find_node(&self, address: &str) -> Option<&NodeEntry> {
+        self.nodes.iter().find(|entry| entry.address == address)
+    }
+
+    pub fn get_group(&self, group: GroupId) -> Option<&GroupPlacement> {
+        self.groups.get(group.0 as usize)
+    }
+
+    pub fn partitions(&self) -> &[GroupPlacement] {
+        self.groups.get(GroupId::FIRST_PARTITION.0 as usize..).unwrap_or_default()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeEntry {
+    pub id: NodeId,
+    pub address: String,
+    pub zone: String,
+    pub state: NodeState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Active,
+    /// Its replicas move to other nodes.
+    Draining,
+    /// Like `Draining`, and it is deleted when it has no replica.
+    Removing,
+}
+
+/// Where a group should be. Its membership converges to this.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupPlacement {
+    pub group: GroupId,
+    /// The target voters, in order of id. The authority's are also the timeline's replicas.
+    pub replicas: Vec<NodeId>,
+    pub preferred_leader: NodeId,
+    /// No leader has been reported yet, so `replicas` are the initial voters and may create it.
+    pub is_new: bool,
+    /// The leader as last reported. Only the answer to `GetTopology` has it.
+    pub leader_hint: Option<NodeId>,
+}
