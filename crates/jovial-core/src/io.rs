@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use jovial_proto::control::ControlRequest;
 use jovial_proto::data::DataRequest;
-use jovial_proto::read::Query;
+use jovial_proto::read::{Query, ReadPage};
 use jovial_proto::{Rejection, Response};
 use jovial_types::{GroupId, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,11 @@ impl PlaneKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
+impl ConnectionId {
+    /// The data plane itself. The driver answers its `Output::Read` with `Input::Page`.
+    pub const INTERNAL: Self = Self(0);
+}
+
 /// Where the response to a request goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Caller {
@@ -79,6 +84,11 @@ pub enum Input {
         caller: Caller,
         principal: Arc<str>,
         request: ControlRequest,
+    },
+    /// The result of an `Output::Read` for `ConnectionId::INTERNAL`.
+    Page {
+        request_id: u64,
+        result: jovial_types::Result<ReadPage>,
     },
     Log(LogEvent),
     Storage(StorageEvent),

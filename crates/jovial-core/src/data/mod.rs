@@ -1,7 +1,10 @@
 //! The data plane.
 
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-pub enum DataMessage {}
+mod publisher;
+mod validation;
+
+pub use publisher::{FrontierChange, FrontierUpdate, Publisher};
+pub use validation::validate_request;
 
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-pub enum FrontierUpdate {}
+pub enum DataMessage {}

@@ -1,0 +1,147 @@
+//! Checks of a request that need no state. They run before the request reaches the data plane.
+
+use std::collections::BTreeSet;
+
+use jovial_proto::data::{Append, DataRequest, Mutation, TransactionPart};
+use jovial_proto::read::{ReadRequest, ReadTime};
+use jovial_types::limits::{
+    MAX_KEY_BYTES, MAX_METADATA_BYTES, MAX_PRECONDITIONS, MAX_REQUEST_ROW_BYTES,
+    MAX_TRANSACTION_COLLECTIONS,
+};
+use jovial_types::{Error, GroupId, KeyRange, Result, Rows};
+
+/// Returns `invalid` if `request` is malformed or over a limit.
+pub fn validate_request(request: &DataRequest) -> Result<()> {
+    match request {
+        DataRequest::Commit { parts, .. } => validate_transaction(parts),
+        DataRequest::Mutate { mutation, .. } => validate_mutation(mutation),
+        DataRequest::Read(read) => validate_read(read),
+        DataRequest::Reserve { ranges, .. } => {
+            check_limit("range_count", ranges.len(), MAX_PRECONDITIONS)?;
+            ranges.iter().try_for_each(|(_, range)| validate_range(range))
+        }
+        DataRequest::GetTimestamp
+        | DataRequest::Describe { .. }
+        | DataRequest::ListHolds { .. } => Ok(()),
+    }
+}
+
+fn check_limit(name: &str, value: usize, limit: usize) -> Result<()> {
+    if value > limit {
+        return Err(Error::invalid(format!("request is too large: {name}={value}, limit={limit}")));
+    }
+    Ok(())
+}
+
+fn validate_rows<'a>(mut batches: impl Iterator<Item = &'a Rows> + Clone) -> Result<()> {
+    let row_bytes = batches.clone().map(Rows::byte_count).sum();
+    check_limit("row_bytes", row_bytes, MAX_REQUEST_ROW_BYTES)?;
+    batches.try_for_each(Rows::validate)
+}
+
+fn validate_range(range: &KeyRange) -> Result<()> {
+    // The end of a single-key range is one byte longer than the key.
+    let bound_bytes = range.start.len().max(range.end.as_ref().map_or(0, |end| end.len()));
+    check_limit("range_bound_bytes", bound_bytes, MAX_KEY_BYTES + 1)
+}
+
+fn check_distinct<T: Ord + std::fmt::Display + Copy>(
+    name: &str,
+    values: impl Iterator<Item = T>,
+) -> Result<()> {
+    let mut seen = BTreeSet::new();
+    for value in values {
+        if !seen.insert(value) {
+            return Err(Error::invalid(format!("{name} {value} appears twice in the request")));
+        }
+    }
+    Ok(())
+}
+
+fn validate_transaction(parts: &[TransactionPart]) -> Result<()> {
+    if parts.is_empty() {
+        return Err(Error::invalid("the transaction has no writes and no preconditions"));
+    }
+    check_limit("partition_count", parts.len(), MAX_TRANSACTION_COLLECTIONS)?;
+    if parts.len() > 1 {
+        check_distinct::<GroupId>("partition", parts.iter().map(|part| part.partition))?;
+    }
+    let sum_over_parts = |count: fn(&TransactionPart) -> usize| parts.iter().map(count).sum();
+    let write_count = sum_over_parts(|part| part.writes.len() + part.staged_writes.len());
+    check_limit("collection_count", write_count, MAX_TRANSACTION_COLLECTIONS)?;
+    let version_count = sum_over_parts(|part| part.metadata_versions.len());
+    check_limit("metadata_version_count", version_count, MAX_TRANSACTION_COLLECTIONS)?;
+    let precondition_count = sum_over_parts(|part| part.preconditions.len());
+    check_limit("precondition_count", precondition_count, MAX_PRECONDITIONS)?;
+    for part in parts {
+        check_distinct("stage", part.staged_writes.iter().map(|(_, staged)| staged.stage))?;
+        part.preconditions
+            .iter()
+            .try_for_each(|precondition| validate_range(&precondition.range))?;
+    }
+    validate_rows(parts.iter().flat_map(|part| &part.writes).map(|(_, rows)| rows))
+}
+
+fn validate_mutation(mutation: &Mutation) -> Result<()> {
+    match mutation {
+        Mutation::Append(append) => validate_append(append),
+        Mutation::OpenWriters(sources) => {
+            check_distinct("collection", sources.iter().map(|(source, _)| *source))
+        }
+        Mutation::SetMetadata { metadata, .. } => {
+            check_limit("metadata_bytes", metadata.len(), MAX_METADATA_BYTES)
+        }
+        Mutation::Stage { rows, .. } => validate_rows([rows].into_iter()),
+        Mutation::AcquireHolds { .. }
+        | Mutation::DowngradeHolds { .. }
+        | Mutation::ReleaseHolds { .. }
+        | Mutation::DropStage { .. } => Ok(()),
+    }
+}
+
+fn validate_append(append: &Append) -> Result<()> {
+    let Append { expected_upper, new_upper, .. } = *append;
+    if new_upper < expected_upper {
+        return Err(Error::invalid(format!(
+            "an upper cannot move back: expected_upper={expected_upper}, new_upper={new_upper}"
+        )));
+    }
+    let update_times = append.updates.iter().map(|(timestamp, _)| *timestamp);
+    let staged_times = append.staged_updates.iter().map(|(timestamp, _)| *timestamp);
+    let mut timestamps = update_times.chain(staged_times).chain(append.readable_from);
+    if let Some(timestamp) =
+        timestamps.find(|timestamp| !(expected_upper..new_upper).contains(timestamp))
+    {
+        return Err(Error::invalid(format!(
+            "timestamp is outside the append: timestamp={timestamp}, \
+             expected_upper={expected_upper}, new_upper={new_upper}"
+        )));
+    }
+    check_distinct("stage", append.staged_updates.iter().map(|(_, staged)| staged.stage))?;
+    validate_rows(append.updates.iter().map(|(_, rows)| rows))
+}
+
+fn validate_read(read: &ReadRequest) -> Result<()> {
+    if read.query.targets.is_empty() {
+        return Err(Error::invalid("the read has no collections"));
+    }
+    check_limit("collection_count", read.query.targets.len(), MAX_TRANSACTION_COLLECTIONS)?;
+    if let (ReadTime::At(timestamp), Some(after)) = (read.time, read.query.updates_after)
+        && timestamp < after
+    {
+        return Err(Error::invalid(format!(
+            "the read ends before it starts: timestamp={timestamp}, updates_after={after}"
+        )));
+    }
+    for target in &read.query.targets {
+        validate_range(&target.range)?;
+        if let Some((index, count)) = target.shard
+            && index >= count
+        {
+            return Err(Error::invalid(format!(
+                "no such shard: shard_index={index}, shard_count={count}"
+            )));
+        }
+    }
+    Ok(())
+}
