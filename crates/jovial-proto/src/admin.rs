@@ -5,10 +5,14 @@ use std::time::Duration;
 use jovial_types::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::control::Topology;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AdminRequest {
     /// Returns `Pong`.
     Ping,
+    /// Returns `Topology` from the node's cache, or `NotReady` while the node is blank.
+    GetTopology,
     /// Returns `NodeStatus`.
     GetNodeStatus,
     /// Returns `Prepared` from a blank node, which then accepts `Initialize` for `cluster_id`.
@@ -23,6 +27,11 @@ pub enum AdminResponse {
     Pong,
     Done,
     Prepared(Founder),
+    /// `leaders` has the best known leader of each group for which the node knows one.
+    Topology {
+        topology: Topology,
+        leaders: Vec<(GroupId, NodeId)>,
+    },
     NodeStatus(Box<NodeStatus>),
 }
 
@@ -54,6 +63,8 @@ pub struct NodeStatus {
     pub disk_used_bytes: u64,
     /// The space that is left on its file system.
     pub disk_available_bytes: u64,
+    /// Why the node is not ready. A ready node has caught up, and knows a leader of each group.
+    pub unready_reason: Option<String>,
     /// Why the node refuses new rows, if it does.
     pub write_refusal: Option<String>,
     pub client_connection_count: u64,

@@ -1,0 +1,16 @@
+//! Creates clusters: credentials, initialization and local processes.
+//!
+//! `jovial up`, `jovial demo`, the benchmark and the end-to-end tests all start their store
+//! through [`LocalCluster`].
+
+mod admin;
+mod credentials;
+mod local;
+mod port;
+mod process;
+
+pub use admin::{AdminClient, initialize_cluster};
+pub use credentials::CertificateAuthority;
+pub use local::{ClusterOptions, LocalCluster};
+pub use port::ReservedPort;
+pub use process::{Process, ProcessSpec, Signal};
