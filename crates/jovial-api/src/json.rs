@@ -1,0 +1,123 @@
+//! The JSON form of the fields that `serde` does not derive well.
+//!
+//! A byte string is a JSON string if it is UTF-8, and `{"base64": "..."}` otherwise. Both forms are
+//! accepted for any value. An enumeration is its name in snake case.
+
+use std::fmt;
+use std::marker::PhantomData;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
+use serde::de::value::MapAccessDeserializer;
+use serde::de::{DeserializeOwned, Error, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Binary {
+    base64: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+struct Text(#[serde(with = "text")] Bytes);
+
+struct TextVisitor;
+
+impl<'de> Visitor<'de> for TextVisitor {
+    type Value = Bytes;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(r#"a string or {"base64": "..."}"#)
+    }
+
+    fn visit_str<E: Error>(self, text: &str) -> Result<Bytes, E> {
+        Ok(Bytes::copy_from_slice(text.as_bytes()))
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Bytes, A::Error> {
+        let binary = Binary::deserialize(MapAccessDeserializer::new(map))?;
+        let decoded = BASE64_STANDARD.decode(binary.base64);
+        decoded.map(Bytes::from).map_err(|error| Error::custom(format!("invalid base64: {error}")))
+    }
+}
+
+pub mod text {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(bytes: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
+        match str::from_utf8(bytes) {
+            Ok(text) => serializer.serialize_str(text),
+            Err(_) => Binary { base64: BASE64_STANDARD.encode(bytes) }.serialize(serializer),
+        }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+        deserializer.deserialize_any(TextVisitor)
+    }
+}
+
+pub mod optional_text {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(
+        bytes: &Option<Bytes>,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        bytes.clone().map(Text).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Option<Bytes>, D::Error> {
+        Ok(Option::<Text>::deserialize(deserializer)?.map(|text| text.0))
+    }
+}
+
+/// Converts the `i32` in which `prost` stores an enumeration `T`.
+pub struct Enumeration<T>(PhantomData<T>);
+
+impl<T> Enumeration<T>
+where
+    T: Serialize + DeserializeOwned + Into<i32> + TryFrom<i32, Error = prost::UnknownEnumValue>,
+{
+    pub fn serialize<S: Serializer>(number: &i32, serializer: S) -> Result<S::Ok, S::Error> {
+        T::try_from(*number).map_err(serde::ser::Error::custom)?.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<i32, D::Error> {
+        T::deserialize(deserializer).map(Into::into)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json, to_value};
+
+    use crate::{Freshness, ReadRequest, Row, Write};
+
+    #[test]
+    fn encode_non_utf8_bytes_as_base64() {
+        let row = Row { key: "é".into(), value: vec![0xff, 0].into(), ..Row::default() };
+        let encoded = to_value(&row).unwrap();
+        assert_eq!(encoded["key"], json!("é"));
+        assert_eq!(encoded["value"], json!({"base64": "/wA="}));
+        assert_eq!(from_value::<Row>(encoded).unwrap(), row);
+    }
+
+    #[test]
+    fn decode_enumerations_and_optional_bytes() {
+        let request =
+            json!({"freshness": "available", "targets": [{"key": ""}, {"collection": "a/b"}]});
+        let request: ReadRequest = from_value(request).unwrap();
+        assert_eq!(request.freshness(), Freshness::Available);
+        assert_eq!(request.targets[0].key, Some("".into()));
+        assert_eq!(request.targets[1].key, None);
+    }
+
+    #[test]
+    fn reject_unknown_field() {
+        let error = from_value::<Write>(json!({"tabel": "a/b"})).unwrap_err();
+        assert!(error.to_string().contains("unknown field `tabel`"), "{error}");
+    }
+}

@@ -1,0 +1,16 @@
+//! The messages and gRPC stubs of the session API, generated from `proto/`.
+//!
+//! Every message also implements `serde`, which gives the JSON of the HTTP API.
+
+mod json;
+
+include!(concat!(env!("OUT_DIR"), "/jovial.v1.rs"));
+
+/// The encoded descriptors of the API, for gRPC reflection.
+pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
+
+/// The trailer of a failed call that has the kind of error, such as `conflict`.
+pub const ERROR_KIND_TRAILER: &str = "jovial-error-kind";
+
+/// The trailer of a failed call that has the milliseconds to wait before a retry.
+pub const RETRY_AFTER_TRAILER: &str = "jovial-retry-after-ms";

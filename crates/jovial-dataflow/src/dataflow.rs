@@ -1,0 +1,78 @@
+use std::cell::RefCell;
+use std::num::Wrapping;
+use std::rc::Rc;
+
+use differential_dataflow::consolidation::consolidate;
+use differential_dataflow::input::{Input, InputSession};
+use jovial_types::{Row, Rows, Timestamp};
+use timely::WorkerConfig;
+use timely::communication::Allocator;
+use timely::dataflow::ProbeHandle;
+use timely::worker::Worker;
+
+use crate::operator::{Diff, KeyValue, Operator};
+
+type OutputBuffer = Vec<((u64, KeyValue), Diff)>;
+
+/// One running operator. It computes on the calling thread, and keeps its state in memory.
+pub struct OperatorDataflow {
+    inputs: Vec<InputSession<u64, KeyValue, Diff>>,
+    output: Rc<RefCell<OutputBuffer>>,
+    probe: ProbeHandle<u64>,
+    worker: Worker,
+}
+
+impl OperatorDataflow {
+    /// Builds the dataflow of `operator`, with empty inputs.
+    ///
+    /// # Panics
+    ///
+    /// If `input_count` is 0.
+    pub fn new(operator: Operator, input_count: usize) -> Self {
+        let allocator = Allocator::Thread(Default::default());
+        let mut worker = Worker::new(WorkerConfig::default(), allocator, None);
+        let output = Rc::new(RefCell::new(OutputBuffer::new()));
+        let sink = Rc::clone(&output);
+        let (inputs, probe) = worker.dataflow::<u64, _, _>(|scope| {
+            let (inputs, relations) = (0..input_count).map(|_| scope.new_collection()).unzip();
+            let captured = operator.render(relations).inspect(move |(row, timestamp, diff)| {
+                sink.borrow_mut().push(((*timestamp, row.clone()), *diff));
+            });
+            (inputs, captured.probe().0)
+        });
+        Self { inputs, output, probe, worker }
+    }
+
+    /// Adds updates to one input. `timestamp` must be at or above the last `upper` passed to
+    /// [`Self::advance_to`].
+    pub fn insert_rows(&mut self, input_index: usize, timestamp: Timestamp, rows: &Rows) {
+        /// Larger batches are consolidated at once, so that a snapshot is not buffered whole.
+        const MAX_BUFFERED_BYTES: usize = 64 << 10;
+        let input = &mut self.inputs[input_index];
+        for row in rows.iter() {
+            input.update_at((row.key.into(), row.value.into()), timestamp.0, Wrapping(row.diff));
+        }
+        if rows.byte_count() > MAX_BUFFERED_BYTES {
+            input.flush();
+            self.worker.step();
+        }
+    }
+
+    /// Returns the new output updates, consolidated and in timestamp order. Every inserted update
+    /// must be below `upper`.
+    pub fn advance_to(&mut self, upper: Timestamp) -> Vec<(Timestamp, Rows)> {
+        for input in &mut self.inputs {
+            input.advance_to(upper.0);
+            input.flush();
+        }
+        self.worker.step_while(|| self.probe.less_than(&upper.0));
+        let mut updates = self.output.take();
+        consolidate(&mut updates);
+        let batches = updates.chunk_by(|(left, _), (right, _)| left.0 == right.0).map(|batch| {
+            let rows =
+                batch.iter().map(|((_, (key, value)), diff)| Row { key, value, diff: diff.0 });
+            (Timestamp(batch[0].0.0), rows.collect())
+        });
+        batches.collect()
+    }
+}
