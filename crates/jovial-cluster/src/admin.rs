@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use jovial_net::{AddressMap, Hello, Purpose, Security};
 use jovial_proto::admin::{AdminRequest, AdminResponse, NodeStatus};
+use jovial_proto::control::{Bootstrap, ClusterSecret, Floors};
 use jovial_proto::{Rejection, Request, RequestFrame, Response, ResponseFrame};
 use jovial_types::{Error, ErrorKind, Result};
 
@@ -69,17 +70,22 @@ fn describe_unexpected(address: &str, response: &dyn std::fmt::Debug) -> Error {
 ///
 /// Changes nothing unless every node is blank and answers. After that, one initialized node is
 /// enough, because the others learn of the cluster from their seeds.
-pub async fn initialize_cluster(client: &AdminClient, addresses: &[String]) -> Result<u64> {
+pub async fn initialize_cluster(
+    client: &AdminClient,
+    addresses: &[String],
+    floors: Floors,
+) -> Result<u64> {
     // 53 bits, which JSON numbers carry exactly.
     let cluster_id = rand::random::<u64>() >> 11;
-    let founders = try_join_all(addresses.iter().map(async |address| {
+    let nodes = try_join_all(addresses.iter().map(async |address| {
         match client.call(address, AdminRequest::PrepareInitialize { cluster_id }).await? {
-            AdminResponse::Prepared(founder) => Ok(founder),
+            AdminResponse::Prepared(node) => Ok(node),
             other => Err(describe_unexpected(address, &other)),
         }
     }))
     .await?;
-    let request = AdminRequest::Initialize { cluster_id, founders };
+    let secret = ClusterSecret(rand::random());
+    let request = AdminRequest::Initialize(Bootstrap { cluster_id, secret, nodes, floors });
     let results = addresses.iter().map(|address| client.call(address, request.clone()));
     match futures::future::join_all(results).await.into_iter().find_map(Result::err) {
         None => Ok(cluster_id),

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use jovial_net::{AddressMap, Role, Security};
 use jovial_proto::admin::NodeStatus;
+use jovial_proto::control::Floors;
 use serde::Serialize;
 use tempfile::TempDir;
 
@@ -112,7 +113,7 @@ impl LocalCluster {
         }
         let statuses = self.wait_for_statuses(true, |_| true)?;
         if statuses.iter().all(|status| status.cluster_id.is_none()) {
-            block_on(initialize_cluster(&self.admin, &self.addresses))?;
+            block_on(initialize_cluster(&self.admin, &self.addresses, Floors::default()))?;
         }
         self.wait_for_statuses(true, |status| status.unready_reason.is_none()).map(drop)
     }

@@ -5,42 +5,27 @@ use std::time::Duration;
 use jovial_types::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::control::Topology;
+use crate::control::{Bootstrap, NodeAddress};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AdminRequest {
     /// Returns `Pong`.
     Ping,
-    /// Returns `Topology` from the node's cache, or `NotReady` while the node is blank.
-    GetTopology,
     /// Returns `NodeStatus`.
     GetNodeStatus,
     /// Returns `Prepared` from a blank node, which then accepts `Initialize` for `cluster_id`.
     /// Fails with `already_exists` on a node that belongs to a cluster.
     PrepareInitialize { cluster_id: u64 },
-    /// Makes a prepared node a founding member. `founders[i]` gets the id `i + 1`. Returns `Done`.
-    Initialize { cluster_id: u64, founders: Vec<Founder> },
+    /// Makes a prepared node a founding member. Returns `Done`.
+    Initialize(Bootstrap),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AdminResponse {
     Pong,
     Done,
-    Prepared(Founder),
-    /// `leaders` has the best known leader of each group for which the node knows one.
-    Topology {
-        topology: Topology,
-        leaders: Vec<(GroupId, NodeId)>,
-    },
+    Prepared(NodeAddress),
     NodeStatus(Box<NodeStatus>),
-}
-
-/// A node of a new cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Founder {
-    /// The advertised address.
-    pub address: String,
-    pub zone: String,
 }
 
 /// What one node knows about itself.
