@@ -4,6 +4,8 @@
 //! control plane hosts the authority and the catalog, so that load cannot delay a lease. The data
 //! plane hosts partitions and the timeline's replica. The store and the simulator drive the same code.
 
+pub mod authority;
+pub mod catalog;
 pub mod control;
 pub mod data;
 mod io;

@@ -1,7 +1,10 @@
-//! The control plane.
+//! The control plane, and the data plane's link to it.
 
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-pub enum ControlMessage {}
+mod link;
+mod message;
+mod upstream;
 
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-pub enum ControlOutput {}
+pub use link::{CatalogChanges, ControlLink, LinkConfig, REPORT_INTERVAL};
+pub use message::{
+    AuthorityReport, ControlMessage, ControlOutput, GroupReport, NodeReport, PartitionReport,
+};

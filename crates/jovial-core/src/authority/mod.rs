@@ -1,0 +1,6 @@
+//! The authority: leases, elections and liveness.
+
+mod release;
+
+pub(crate) use release::ReleaseSet;
+pub use release::ReleaseUpdate;

@@ -1,0 +1,167 @@
+//! A copy of the catalog, and the deltas that update it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::sync::Arc;
+
+use jovial_proto::control::{CollectionEntry, TenantEntry, Topology};
+use jovial_types::{CollectionId, GroupId, TenantId};
+use serde::{Deserialize, Serialize};
+
+/// The entries that changed between two versions of the catalog.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogDelta {
+    /// The version that the delta applies to. 0 marks a snapshot, which replaces any older view.
+    pub base_version: u64,
+    pub version: u64,
+    pub topology: Option<Topology>,
+    pub tenants: Vec<TenantEntry>,
+    pub collections: Vec<CollectionEntry>,
+    /// Dropped collections that their partitions have deleted.
+    pub removed_collections: Vec<CollectionId>,
+}
+
+impl CatalogDelta {
+    pub fn is_snapshot(&self) -> bool {
+        self.base_version == 0
+    }
+}
+
+/// The catalog at one version. Version 0 is the empty view of a node that has not heard from it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CatalogView {
+    version: u64,
+    topology: Topology,
+    tenants: BTreeMap<TenantId, TenantEntry>,
+    tenant_ids: BTreeMap<Arc<str>, TenantId>,
+    collections: BTreeMap<CollectionId, CollectionEntry>,
+    /// The collections that are not dropped.
+    collection_ids: BTreeMap<Arc<str>, CollectionId>,
+    /// Each collection under its `partition` and its `moving_to`.
+    partition_collections: BTreeMap<GroupId, BTreeSet<CollectionId>>,
+}
+
+impl CatalogView {
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn topology(&self) -> &Topology {
+        &self.topology
+    }
+
+    pub fn get_tenant(&self, tenant: TenantId) -> Option<&TenantEntry> {
+        self.tenants.get(&tenant)
+    }
+
+    pub fn find_tenant(&self, name: &str) -> Option<&TenantEntry> {
+        self.tenants.get(self.tenant_ids.get(name)?)
+    }
+
+    /// Iterates in order of name.
+    pub fn iter_tenants(&self) -> impl ExactSizeIterator<Item = &TenantEntry> {
+        self.tenant_ids.values().map(|tenant| &self.tenants[tenant])
+    }
+
+    /// Also returns a dropped collection, until it is removed.
+    pub fn get_collection(&self, collection: CollectionId) -> Option<&CollectionEntry> {
+        self.collections.get(&collection)
+    }
+
+    /// Returns the collection named `TENANT/NAME`. A dropped one has no name.
+    pub fn find_collection(&self, name: &str) -> Option<&CollectionEntry> {
+        self.collections.get(self.collection_ids.get(name)?)
+    }
+
+    /// Iterates in order of id, with the dropped collections.
+    pub fn iter_collections(&self) -> impl ExactSizeIterator<Item = &CollectionEntry> {
+        self.collections.values()
+    }
+
+    /// Iterates in order of name over the collections, of `tenant` or of all, above `after`.
+    pub fn iter_names(
+        &self,
+        tenant: Option<&str>,
+        after: Option<&str>,
+    ) -> impl Iterator<Item = &CollectionEntry> + use<'_> {
+        let prefix = tenant.map(|tenant| format!("{tenant}/")).unwrap_or_default();
+        // No name equals a prefix, so the bound can always be exclusive.
+        let start = Bound::Excluded(after.unwrap_or_default().max(&prefix));
+        let names = self.collection_ids.range::<str, _>((start, Bound::Unbounded));
+        names
+            .take_while(move |(name, _)| name.starts_with(&prefix))
+            .map(|(_, collection)| &self.collections[collection])
+    }
+
+    /// Iterates in order of id over the collections that `partition` owns or is receiving, with
+    /// the dropped ones.
+    pub fn iter_partition(&self, partition: GroupId) -> impl Iterator<Item = &CollectionEntry> {
+        let collections = self.partition_collections.get(&partition).into_iter().flatten();
+        collections.map(|collection| &self.collections[collection])
+    }
+
+    /// Returns the length of `iter_partition`.
+    pub fn count_partition(&self, partition: GroupId) -> usize {
+        self.partition_collections.get(&partition).map_or(0, BTreeSet::len)
+    }
+
+    pub fn create_snapshot(&self) -> CatalogDelta {
+        CatalogDelta {
+            base_version: 0,
+            version: self.version,
+            topology: Some(self.topology.clone()),
+            tenants: self.tenants.values().cloned().collect(),
+            collections: self.collections.values().cloned().collect(),
+            removed_collections: Vec::new(),
+        }
+    }
+
+    /// Applies `delta` if it follows this version or is a newer snapshot. Returns whether it did.
+    pub fn apply_delta(&mut self, delta: &CatalogDelta) -> bool {
+        if delta.is_snapshot() && delta.version > self.version {
+            *self = Self::default();
+        } else if delta.base_version != self.version || delta.version <= self.version {
+            return false;
+        }
+        self.version = delta.version;
+        if let Some(topology) = &delta.topology {
+            self.topology = topology.clone();
+        }
+        for tenant in &delta.tenants {
+            self.tenant_ids.insert(tenant.name.clone(), tenant.id);
+            self.tenants.insert(tenant.id, tenant.clone());
+        }
+        for entry in &delta.collections {
+            self.remove_collection(entry.id);
+            self.insert_collection(entry.clone());
+        }
+        for &collection in &delta.removed_collections {
+            self.remove_collection(collection);
+        }
+        true
+    }
+
+    fn insert_collection(&mut self, entry: CollectionEntry) {
+        if !entry.is_dropped {
+            self.collection_ids.insert(entry.name.clone(), entry.id);
+        }
+        for partition in [Some(entry.partition), entry.moving_to].into_iter().flatten() {
+            self.partition_collections.entry(partition).or_default().insert(entry.id);
+        }
+        self.collections.insert(entry.id, entry);
+    }
+
+    fn remove_collection(&mut self, collection: CollectionId) {
+        let Some(entry) = self.collections.remove(&collection) else { return };
+        if !entry.is_dropped {
+            self.collection_ids.remove(&entry.name);
+        }
+        for partition in [Some(entry.partition), entry.moving_to].into_iter().flatten() {
+            let collections = self.partition_collections.entry(partition).or_default();
+            collections.remove(&collection);
+            if collections.is_empty() {
+                self.partition_collections.remove(&partition);
+            }
+        }
+    }
+}

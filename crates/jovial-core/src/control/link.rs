@@ -1,0 +1,272 @@
+//! The data plane's connection to the control layer.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use jovial_proto::control::Topology;
+use jovial_types::{CollectionId, GroupId, LeaseId, NodeId, Timestamp};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::upstream::Upstream;
+use super::{AuthorityReport, ControlMessage, ControlOutput, NodeReport};
+use crate::authority::ReleaseSet;
+use crate::catalog::{CatalogDelta, CatalogView};
+use crate::timeline::{TimelineClient, TimelineMessage, TimelineReplica};
+use crate::{Monotonic, Now, Output, PeerMessage, PlaneKind};
+
+/// How often the link asks the authority and reports to the catalog. `set_report` should be called
+/// about as often.
+pub const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug)]
+pub struct LinkConfig {
+    pub node: NodeId,
+    /// Must be drawn anew for each start of the process.
+    pub seed: u64,
+    /// The newest topology that the driver has: saved, fetched from a seed, or the initial one.
+    pub topology: Topology,
+}
+
+/// What changed in the catalog since the previous `take_catalog_changes`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CatalogChanges {
+    /// The view was replaced, so anything may have changed. `collections` is empty.
+    pub is_everything: bool,
+    /// The nodes or the placement of a group changed. Also set with `is_everything`.
+    pub is_topology_changed: bool,
+    /// Collections that were created, changed or removed.
+    pub collections: BTreeSet<CollectionId>,
+}
+
+/// Hosts the node's timeline replica and client, and follows the authority and the catalog.
+#[derive(Debug)]
+pub struct ControlLink {
+    node: NodeId,
+    /// Identifies this process's linearizable read of the timeline's configuration.
+    read_token: u64,
+    timeline: TimelineClient,
+    timeline_replica: TimelineReplica,
+    releases: ReleaseSet,
+    /// At least as new as the topology of `catalog`.
+    topology: Topology,
+    catalog: CatalogView,
+    catalog_changes: Option<CatalogChanges>,
+    has_secret: bool,
+    authority_upstream: Upstream,
+    catalog_upstream: Upstream,
+    report: NodeReport,
+    authority_report: Option<Box<AuthorityReport>>,
+}
+
+impl ControlLink {
+    pub fn new(config: LinkConfig, now: Now) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(config.seed);
+        Self {
+            node: config.node,
+            read_token: random.random(),
+            timeline: TimelineClient::new(config.node, PlaneKind::Data, random.random()),
+            timeline_replica: TimelineReplica::default(),
+            releases: ReleaseSet::default(),
+            topology: config.topology,
+            catalog: CatalogView::default(),
+            catalog_changes: None,
+            has_secret: false,
+            authority_upstream: Upstream::new(GroupId::AUTHORITY, now.monotonic),
+            catalog_upstream: Upstream::new(GroupId::CATALOG, now.monotonic),
+            report: NodeReport::default(),
+            authority_report: None,
+        }
+    }
+
+    pub fn timeline(&self) -> &TimelineClient {
+        &self.timeline
+    }
+
+    /// Requests made through it start in the next `poll`.
+    pub fn timeline_mut(&mut self) -> &mut TimelineClient {
+        &mut self.timeline
+    }
+
+    /// Returns the catalog, which is at version 0 after each start until its leader answers, and
+    /// may then be older than what a partition has already applied.
+    pub fn catalog(&self) -> &CatalogView {
+        &self.catalog
+    }
+
+    /// Returns `None` if the catalog's version has not changed since the previous call.
+    pub fn take_catalog_changes(&mut self) -> Option<CatalogChanges> {
+        self.catalog_changes.take()
+    }
+
+    /// If the holds of `lease` are released, returns a published timestamp at or above its final
+    /// expiry.
+    pub fn get_release_expiry(&self, lease: LeaseId) -> Option<Timestamp> {
+        self.releases.contains(lease).then(|| self.releases.max_expiry())
+    }
+
+    /// Returns a number that rises whenever leases are released.
+    pub fn release_version(&self) -> u64 {
+        self.releases.version()
+    }
+
+    /// Replaces the report. One with new removals or moves is sent at once.
+    pub fn set_report(&mut self, report: NodeReport) {
+        let list_finished = |report: &NodeReport| -> Vec<CollectionId> {
+            let lists = report.partitions.iter().map(|partition| {
+                let moved = partition.moved_collections.iter().map(|(collection, _)| collection);
+                moved.chain(&partition.removed_collections)
+            });
+            lists.flatten().copied().collect()
+        };
+        let finished = list_finished(&report);
+        if !finished.is_empty() && finished != list_finished(&self.report) {
+            self.catalog_upstream.request_soon();
+        }
+        self.report = report;
+    }
+
+    pub fn handle_timeline_message(
+        &mut self,
+        now: Now,
+        from: NodeId,
+        message: TimelineMessage,
+        outputs: &mut Vec<Output>,
+    ) {
+        match message {
+            TimelineMessage::Request(request) => {
+                if let Some(reply) = self.timeline_replica.handle_request(now, request) {
+                    let message = PeerMessage::Timeline(TimelineMessage::Reply(reply));
+                    outputs.push(Output::Send { to: from, plane: request.plane, message });
+                }
+            }
+            TimelineMessage::Reply(reply) => {
+                self.timeline.handle_reply(now, from, reply, Some(&mut self.timeline_replica));
+            }
+        }
+    }
+
+    pub fn handle_control_message(
+        &mut self,
+        now: Now,
+        from: NodeId,
+        message: ControlMessage,
+        outputs: &mut Vec<Output>,
+    ) {
+        match message {
+            ControlMessage::AuthorityUpdate { timeline, releases, read_token } => {
+                self.authority_upstream.record_answer(from);
+                if read_token == Some(self.read_token) {
+                    self.timeline_replica.start(&timeline);
+                }
+                self.timeline_replica.apply_config(&timeline);
+                self.timeline.apply_config(&timeline);
+                if let Some(releases) = releases {
+                    self.releases.apply_update(releases);
+                    self.timeline.observe_published(now, self.releases.max_expiry());
+                }
+                if !self.timeline_replica.is_started() {
+                    self.authority_upstream.request_soon();
+                }
+            }
+            ControlMessage::CatalogUpdate { deltas, secret, leader_hints } => {
+                self.catalog_upstream.record_answer(from);
+                if !std::mem::replace(&mut self.has_secret, true) {
+                    outputs.push(Output::Control(ControlOutput::Secret(secret)));
+                }
+                for delta in deltas {
+                    self.apply_catalog_delta(delta, outputs);
+                }
+                ControlMessage::LeaderHints(leader_hints).send(
+                    self.node,
+                    PlaneKind::Control,
+                    outputs,
+                );
+            }
+            ControlMessage::Redirect { group: GroupId::AUTHORITY, leader } => {
+                self.authority_upstream.record_redirect(from, leader);
+            }
+            ControlMessage::Redirect { leader, .. } => {
+                self.catalog_upstream.record_redirect(from, leader);
+            }
+            ControlMessage::Topology(topology) => self.adopt_topology(&topology, outputs),
+            ControlMessage::AuthorityReport(report) => self.authority_report = Some(report),
+            ControlMessage::FollowAuthority { .. }
+            | ControlMessage::FollowCatalog { .. }
+            | ControlMessage::LeaderHints(_) => {}
+        }
+    }
+
+    /// Starts the requested exchanges and runs timers. Returns the latest time for the next call,
+    /// which is `now` if this call advanced `completed_floor` or `published`.
+    pub fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {
+        let get_progress =
+            |timeline: &TimelineClient| (timeline.completed_floor(), timeline.published());
+        let progress = get_progress(&self.timeline);
+        let deadline = self.timeline.poll(now, Some(&mut self.timeline_replica), outputs);
+        self.follow_authority(now, outputs);
+        self.follow_catalog(now, outputs);
+        if get_progress(&self.timeline) != progress {
+            return now.monotonic;
+        }
+        deadline
+            .min(self.authority_upstream.get_deadline())
+            .min(self.catalog_upstream.get_deadline())
+    }
+
+    fn follow_authority(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        for node in self.authority_upstream.take_targets(now.monotonic, &self.topology) {
+            let message = ControlMessage::FollowAuthority {
+                topology_version: self.topology.version,
+                release_version: self.releases.version(),
+                read_token: (!self.timeline_replica.is_started()).then_some(self.read_token),
+            };
+            message.send(node, PlaneKind::Control, outputs);
+        }
+    }
+
+    fn follow_catalog(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        let targets = self.catalog_upstream.take_targets(now.monotonic, &self.topology);
+        if targets.is_empty() {
+            return;
+        }
+        let message = ControlMessage::FollowCatalog {
+            topology_version: self.topology.version,
+            catalog_version: self.catalog.version(),
+            report: Box::new(self.report.clone()),
+            authority: self.authority_report.take(),
+        };
+        for node in targets {
+            message.clone().send(node, PlaneKind::Control, outputs);
+        }
+    }
+
+    fn apply_catalog_delta(&mut self, delta: Arc<CatalogDelta>, outputs: &mut Vec<Output>) {
+        if !self.catalog.apply_delta(&delta) {
+            return;
+        }
+        let changes = self.catalog_changes.get_or_insert_default();
+        changes.is_everything |= delta.is_snapshot();
+        changes.is_topology_changed |= delta.topology.is_some();
+        if changes.is_everything {
+            changes.collections.clear();
+        } else {
+            changes.collections.extend(delta.collections.iter().map(|entry| entry.id));
+            changes.collections.extend(&delta.removed_collections);
+        }
+        if let Some(topology) = &delta.topology {
+            self.adopt_topology(topology, outputs);
+        }
+        outputs.push(Output::Control(ControlOutput::Catalog(delta)));
+    }
+
+    fn adopt_topology(&mut self, topology: &Topology, outputs: &mut Vec<Output>) {
+        if topology.version > self.topology.version {
+            self.topology = topology.clone();
+            outputs.push(Output::Control(ControlOutput::Topology(topology.clone())));
+            let message = ControlMessage::Topology(Box::new(topology.clone()));
+            message.send(self.node, PlaneKind::Control, outputs);
+        }
+    }
+}

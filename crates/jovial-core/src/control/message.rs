@@ -1,0 +1,107 @@
+//! What data planes and the leaders of the authority and the catalog tell each other.
+
+use std::sync::Arc;
+
+use jovial_proto::control::{ClusterSecret, Topology};
+use jovial_types::{CollectionId, GroupId, NodeId, TenantId};
+use serde::{Deserialize, Serialize};
+
+use crate::authority::ReleaseUpdate;
+use crate::catalog::CatalogDelta;
+use crate::timeline::TimelineConfig;
+use crate::{Output, PeerMessage, PlaneKind};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ControlMessage {
+    /// Asks for an `AuthorityUpdate` now, and for one on each change in the next few seconds.
+    FollowAuthority {
+        topology_version: u64,
+        release_version: u64,
+        /// Asks for a linearizable answer, which repeats this token.
+        read_token: Option<u64>,
+    },
+    AuthorityUpdate {
+        timeline: TimelineConfig,
+        releases: Option<ReleaseUpdate>,
+        read_token: Option<u64>,
+    },
+    /// Asks for a `CatalogUpdate` now, and for one on each change in the next few seconds.
+    FollowCatalog {
+        topology_version: u64,
+        catalog_version: u64,
+        report: Box<NodeReport>,
+        authority: Option<Box<AuthorityReport>>,
+    },
+    CatalogUpdate {
+        deltas: Vec<Arc<CatalogDelta>>,
+        secret: ClusterSecret,
+        /// The groups that a node other than their preferred leader leads.
+        leader_hints: Vec<(GroupId, NodeId)>,
+    },
+    /// The sender believes that `leader` leads `group`.
+    Redirect { group: GroupId, leader: Option<NodeId> },
+    /// For a plane whose topology may be older than the sender's.
+    Topology(Box<Topology>),
+    /// From a data plane to the control plane of its node.
+    LeaderHints(Vec<(GroupId, NodeId)>),
+    /// From the authority's leader to the data plane of its node, which reports it to the catalog.
+    AuthorityReport(Box<AuthorityReport>),
+}
+
+impl ControlMessage {
+    pub(crate) fn send(self, to: NodeId, plane: PlaneKind, outputs: &mut Vec<Output>) {
+        outputs.push(Output::Send { to, plane, message: PeerMessage::Control(self) });
+    }
+}
+
+/// What the driver needs to know. The data plane emits it.
+#[derive(Clone, Debug)]
+pub enum ControlOutput {
+    /// For `CatalogView::apply_delta`. The first one is a snapshot.
+    Catalog(Arc<CatalogDelta>),
+    /// A newer topology, with the addresses of the nodes. The driver saves it for the next start.
+    Topology(Topology),
+    /// Emitted once, when the catalog first answers.
+    Secret(ClusterSecret),
+}
+
+/// What a data plane tells the catalog. It is state: each report replaces the previous one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// The partitions that the node leads.
+    pub partitions: Vec<PartitionReport>,
+    /// The node is shutting down, and should be given nothing.
+    pub is_stopping: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionReport {
+    pub replicas: GroupReport,
+    /// Table writes, appends and reads per second, since the previous report.
+    pub load_per_sec: u64,
+    /// The shares of `load_per_sec` of up to 64 of the busiest collections.
+    pub busiest_collections: Vec<(CollectionId, u64)>,
+    /// Dropped collections that the partition has deleted and the catalog still lists.
+    pub removed_collections: Vec<CollectionId>,
+    /// Finished moves that the catalog still lists, each with the entry's current `move_count`.
+    pub moved_collections: Vec<(CollectionId, u32)>,
+    /// The bytes that each tenant with a storage quota has in this partition.
+    pub tenant_bytes: Vec<(TenantId, u64)>,
+}
+
+/// A leader's view of its group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupReport {
+    pub group: GroupId,
+    pub term: u64,
+    /// In order of id.
+    pub voters: Vec<NodeId>,
+    /// The voters that respond, are caught up and are not recovering, with the leader.
+    pub healthy_voters: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuthorityReport {
+    pub replicas: GroupReport,
+    pub timeline_replicas: Vec<NodeId>,
+}
