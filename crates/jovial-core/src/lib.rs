@@ -9,10 +9,12 @@ pub mod catalog;
 pub mod control;
 pub mod data;
 mod io;
+mod partition;
 pub mod replica;
 pub mod storage;
 mod time;
 pub mod timeline;
+mod transaction;
 
 pub use io::{Caller, ConnectionId, Input, Output, PeerMessage, Plane, PlaneKind};
 pub use time::{Monotonic, Now};

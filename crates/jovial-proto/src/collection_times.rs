@@ -15,6 +15,15 @@ impl CollectionTimes {
         Self(entries)
     }
 
+    /// Raises the timestamp of the entry at `index` to at least `timestamp`.
+    pub fn raise_timestamp(&mut self, index: usize, timestamp: Timestamp) {
+        self.0[index].1 = self.0[index].1.max(timestamp);
+    }
+
+    pub fn retain(&mut self, should_keep: impl Fn(CollectionId) -> bool) {
+        self.0.retain(|(collection, _)| should_keep(*collection));
+    }
+
     pub fn into_vec(self) -> Vec<(CollectionId, Timestamp)> {
         self.0
     }

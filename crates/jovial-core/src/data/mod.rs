@@ -1,10 +1,408 @@
-//! The data plane.
+//! The data plane: the partitions that a node hosts, and its replica of the timeline.
+//!
+//! A commit on one partition takes these steps on the partition's leader:
+//!
+//! 1. It waits in the `FloorQueue` for a floor read that began after it arrived.
+//! 2. It joins the partition's next log entry, which is stamped above that floor. The stamp is
+//!    published on the timeline while the entry replicates.
+//! 3. The entry is applied. The answer waits in the `Outbox` until the stamp is published, and the
+//!    new uppers go to the [`Publisher`] under the same condition.
+//!
+//! All requests that arrive together share the floor read, the entry and the log's sync.
 
+mod floor_queue;
+mod leader;
+mod message;
+mod outbox;
+mod peers;
 mod publisher;
+mod requests;
+mod router;
 mod validation;
 
-pub use publisher::{FrontierChange, FrontierUpdate, Publisher};
-pub use validation::validate_request;
+use std::collections::BTreeMap;
+use std::time::Duration;
 
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-pub enum DataMessage {}
+use bytes::Bytes;
+use jovial_proto::Rejection;
+use jovial_proto::control::Topology;
+use jovial_types::{GroupId, NodeId, TenantId, Timestamp};
+
+use self::floor_queue::FloorQueue;
+use self::leader::{Context, Exports, Leader};
+pub use self::message::{DataMessage, PartitionRequest, PartitionResponse, Pull};
+use self::outbox::Outbox;
+pub use self::publisher::{FrontierChange, FrontierUpdate, Publisher};
+use self::router::Router;
+pub use self::validation::validate_request;
+use crate::control::{
+    ControlLink, GroupReport, LinkConfig, NodeReport, PartitionReport, REPORT_INTERVAL,
+};
+use crate::partition::{Effect, Entry, Partition};
+use crate::replica::{GroupTarget, NodeConfig, ReplicaEvent, ReplicaHost, RestoredState};
+use crate::transaction::{Coordinator, CoordinatorAction};
+use crate::{Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind};
+
+/// How often timeouts are checked while a transaction is undecided, and otherwise.
+const BUSY_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+struct PartitionReplica {
+    state: Partition,
+    applied_index: u64,
+    leader: Option<Leader>,
+}
+
+/// A summary of one local replica of a partition.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PartitionStats {
+    pub partition: GroupId,
+    pub is_leader: bool,
+    pub closed: Timestamp,
+    pub collection_count: usize,
+    pub hold_count: usize,
+    pub undecided_count: usize,
+    /// Table writes, appends and reads per second. Zero on a follower.
+    pub load_per_sec: u64,
+}
+
+pub struct DataPlane {
+    node: NodeId,
+    replicas: ReplicaHost,
+    link: ControlLink,
+    partitions: BTreeMap<GroupId, PartitionReplica>,
+    floor_queue: FloorQueue,
+    outbox: Outbox,
+    router: Router,
+    coordinator: Coordinator,
+    coordinator_actions: Vec<CoordinatorAction>,
+    exports: Exports,
+    tenant_bytes: BTreeMap<GroupId, Vec<(TenantId, u64)>>,
+    is_stopping: bool,
+    next_check_at: Monotonic,
+    next_report_at: Monotonic,
+}
+
+fn create_context<'a>(
+    now: Now,
+    link: &ControlLink,
+    outbox: &'a mut Outbox,
+    outputs: &'a mut Vec<Output>,
+) -> Context<'a> {
+    let timeline = link.timeline();
+    Context {
+        now: now.monotonic,
+        present: timeline.present(now),
+        published: timeline.published(),
+        outbox,
+        outputs,
+    }
+}
+
+impl DataPlane {
+    /// `restored` has the partitions' replicas. `topology` is the newest that the driver has.
+    pub fn new(config: &NodeConfig, now: Now, restored: RestoredState, topology: Topology) -> Self {
+        Self {
+            node: config.node,
+            replicas: ReplicaHost::new(config, PlaneKind::Data, now.monotonic, restored),
+            link: ControlLink::new(
+                LinkConfig { node: config.node, seed: config.seed, topology },
+                now,
+            ),
+            partitions: BTreeMap::new(),
+            floor_queue: FloorQueue::default(),
+            outbox: Outbox::default(),
+            router: Router::default(),
+            coordinator: Coordinator::default(),
+            coordinator_actions: Vec::new(),
+            exports: Exports::default(),
+            tenant_bytes: BTreeMap::new(),
+            is_stopping: false,
+            next_check_at: now.monotonic,
+            next_report_at: now.monotonic,
+        }
+    }
+
+    pub fn replicas(&self) -> &ReplicaHost {
+        &self.replicas
+    }
+
+    /// For an operator's actions. Call `poll` afterwards.
+    pub fn replicas_mut(&mut self) -> &mut ReplicaHost {
+        &mut self.replicas
+    }
+
+    pub fn link(&self) -> &ControlLink {
+        &self.link
+    }
+
+    pub fn list_partition_stats(&self) -> Vec<PartitionStats> {
+        let summarize = |(id, replica): (&GroupId, &PartitionReplica)| PartitionStats {
+            partition: *id,
+            is_leader: replica.leader.is_some(),
+            closed: replica.state.closed(),
+            collection_count: replica.state.collections().len(),
+            hold_count: replica.state.hold_count(),
+            undecided_count: replica.state.undecided().len(),
+            load_per_sec: replica.leader.as_ref().map_or(0, Leader::load_per_sec),
+        };
+        self.partitions.iter().map(summarize).collect()
+    }
+
+    /// Sets the stored bytes of the tenants with a storage quota, for the reports to the catalog.
+    pub fn set_tenant_bytes(&mut self, tenant_bytes: BTreeMap<GroupId, Vec<(TenantId, u64)>>) {
+        self.tenant_bytes = tenant_bytes;
+    }
+
+    fn poll_replicas(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {
+        let mut events = Vec::new();
+        let deadline = self.replicas.poll(now.monotonic, outputs, &mut events);
+        for event in events {
+            self.handle_replica_event(now, event, outputs);
+        }
+        deadline
+    }
+
+    fn handle_replica_event(&mut self, now: Now, event: ReplicaEvent, outputs: &mut Vec<Output>) {
+        match event {
+            ReplicaEvent::Restored { group, index, state } => {
+                self.resign_leader(now, group, outputs);
+                let state =
+                    state.map_or_else(Partition::default, |state| Partition::decode(&state));
+                self.partitions
+                    .insert(group, PartitionReplica { state, applied_index: index, leader: None });
+            }
+            ReplicaEvent::Committed { group, index, data, .. } => {
+                self.apply_entry(now, group, index, &data, outputs)
+            }
+            ReplicaEvent::LeaderReady { group, term } => {
+                let replica = self.partitions.get_mut(&group).expect("a replica is restored first");
+                replica.leader = Some(Leader::new(now.monotonic, group, term, &replica.state));
+                self.next_report_at = now.monotonic;
+                self.coordinator.handle_leader_found(
+                    now.monotonic,
+                    group,
+                    true,
+                    &mut self.coordinator_actions,
+                );
+            }
+            ReplicaEvent::LeaderLost { group } => self.resign_leader(now, group, outputs),
+            ReplicaEvent::CheckpointDue { group, index } => {
+                self.replicas.checkpoint(
+                    group,
+                    index,
+                    self.partitions[&group].state.encode(),
+                    outputs,
+                );
+            }
+            ReplicaEvent::Removed { group } => {
+                self.resign_leader(now, group, outputs);
+                self.partitions.remove(&group);
+            }
+            ReplicaEvent::ReadReady { .. } => unreachable!("the data plane requests no read index"),
+        }
+    }
+
+    fn resign_leader(&mut self, now: Now, group: GroupId, outputs: &mut Vec<Output>) {
+        if let Some(leader) =
+            self.partitions.get_mut(&group).and_then(|replica| replica.leader.take())
+        {
+            let successor = self.replicas.get_leader(group).filter(|node| *node != self.node);
+            leader
+                .resign(&mut create_context(now, &self.link, &mut self.outbox, outputs), successor);
+        }
+    }
+
+    fn apply_entry(
+        &mut self,
+        now: Now,
+        group: GroupId,
+        index: u64,
+        data: &Bytes,
+        outputs: &mut Vec<Output>,
+    ) {
+        let replica = self.partitions.get_mut(&group).expect("a replica is restored first");
+        replica.applied_index = index;
+        let mut effects = Vec::new();
+        let Some(leader) = &mut replica.leader else {
+            replica.state.apply_entry(&Entry::decode(data), &mut effects, drop);
+            outputs.extend(effects.into_iter().filter_map(|effect| match effect {
+                Effect::Storage(command) => Some(Output::Storage { group, command }),
+                _ => None,
+            }));
+            return;
+        };
+        let (entry, responders) = leader.proposals.take_committed(index);
+        let mut results = Vec::with_capacity(entry.commands.len());
+        replica.state.apply_entry(&entry, &mut effects, |applied| results.push(applied));
+        let mut context = create_context(now, &self.link, &mut self.outbox, outputs);
+        leader.proposals.answer_entry(
+            &mut context,
+            group,
+            &replica.state,
+            entry,
+            responders,
+            results,
+        );
+        for effect in effects {
+            leader.handle_effect(&replica.state, effect, outputs);
+        }
+    }
+
+    /// Runs each leader and proposes its commands. Returns the latest time for the next call.
+    fn poll_leaders(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {
+        let changes = self.link.take_catalog_changes();
+        if changes.as_ref().is_some_and(|changes| changes.is_topology_changed) {
+            for placement in self.link.catalog().topology().partitions() {
+                let target = GroupTarget {
+                    voters: placement.replicas.clone(),
+                    preferred_leader: Some(placement.preferred_leader),
+                    is_new: placement.is_new,
+                };
+                self.replicas.set_target(placement.group, target);
+            }
+        }
+        let (mut deadline, mut unpublished) =
+            (Monotonic::MAX, self.outbox.get_awaited_timestamp().unwrap_or_default());
+        let mut context = create_context(now, &self.link, &mut self.outbox, outputs);
+        for (id, PartitionReplica { state, applied_index, leader }) in &mut self.partitions {
+            let Some(leader) = leader else { continue };
+            leader.catalog_sync.follow_catalog(
+                *id,
+                state,
+                self.link.catalog(),
+                changes.as_ref(),
+                &mut leader.proposals,
+            );
+            deadline = deadline.min(leader.poll(&mut context, state, *applied_index, &self.link));
+            let propose = |entry: &Entry| self.replicas.propose(*id, entry.encode()).ok();
+            unpublished = unpublished
+                .max(leader.proposals.propose_entries(&mut context, state, propose))
+                .max(state.closed());
+            deadline = deadline.min(leader.proposals.get_deadline().unwrap_or(Monotonic::MAX));
+            if leader.has_finished_work {
+                self.next_report_at = now.monotonic;
+            }
+        }
+        self.link.timeline_mut().request_publish(unpublished);
+        deadline
+    }
+
+    fn check_timeouts(&mut self, now: Now) {
+        while let Some(caller) = self.floor_queue.pop_expired(now.monotonic) {
+            let reason = "the node cannot reach a majority of the timeline's replicas".to_owned();
+            self.outbox.reject(caller, Rejection::NotReady { reason });
+        }
+        self.outbox.expire_waiting(now.monotonic);
+        self.recover_transactions(now);
+        self.coordinator.check_timeouts(now.monotonic, &mut self.coordinator_actions);
+        self.next_check_at = now.monotonic
+            + if self.coordinator.is_idle() { IDLE_CHECK_INTERVAL } else { BUSY_CHECK_INTERVAL };
+    }
+
+    fn update_report(&mut self, now: Monotonic) {
+        let partitions = self.partitions.iter_mut().filter_map(|(id, replica)| {
+            let report = replica.leader.as_mut()?.build_report(now, self.link.catalog());
+            let replicas = create_group_report(&self.replicas.get_status(*id)?);
+            Some(PartitionReport {
+                replicas,
+                tenant_bytes: self.tenant_bytes.get(id).cloned().unwrap_or_default(),
+                ..report
+            })
+        });
+        let report = NodeReport { partitions: partitions.collect(), is_stopping: self.is_stopping };
+        self.link.set_report(report);
+        self.next_report_at = now + REPORT_INTERVAL;
+    }
+}
+
+impl Plane for DataPlane {
+    fn handle_input(&mut self, now: Now, input: Input, outputs: &mut Vec<Output>) {
+        match input {
+            Input::Peer { from, message } => match message {
+                PeerMessage::Replica(message) => self.replicas.handle_message(from, message),
+                PeerMessage::Timeline(message) => {
+                    self.link.handle_timeline_message(now, from, message, outputs)
+                }
+                PeerMessage::Control(message) => {
+                    self.link.handle_control_message(now, from, message, outputs)
+                }
+                PeerMessage::Data(message) => self.handle_data_message(now, from, message, outputs),
+            },
+            Input::PeerDisconnected { node } => self.replicas.handle_disconnect(node),
+            Input::DataRequest { caller, request } => {
+                if let Err(rejection) = self.admit_request(now, caller, request) {
+                    self.outbox.reject(caller, rejection);
+                }
+            }
+            Input::ControlRequest { .. } => {
+                unreachable!("a control request goes to the control plane")
+            }
+            Input::Page { request_id, result } => {
+                let mut context = create_context(now, &self.link, &mut self.outbox, outputs);
+                self.exports.handle_page(&mut context, request_id, result);
+            }
+            Input::Log(event) => self.replicas.handle_log_event(event),
+            Input::Storage(event) => self.replicas.handle_storage_event(event),
+            Input::BeginShutdown => {
+                self.replicas.begin_shutdown();
+                (self.is_stopping, self.next_report_at) = (true, now.monotonic);
+            }
+        }
+    }
+
+    fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {
+        if now.monotonic >= self.next_check_at {
+            self.check_timeouts(now);
+        }
+        self.floor_queue.request_floor(now.monotonic, self.link.timeline_mut());
+        let mut replica_deadline = self.poll_replicas(now, outputs);
+        // Each pass may produce work for an earlier step, such as a message to a local partition.
+        loop {
+            while let Some(ready) =
+                self.floor_queue.pop_ready(self.link.timeline().completed_floor())
+            {
+                if let Err(rejection) = self.dispatch_request(now, ready.caller, ready.request) {
+                    self.outbox.reject(ready.caller, rejection);
+                }
+            }
+            while self.flush_outbox(now, outputs) {}
+            let leader_deadline = self.poll_leaders(now, outputs);
+            let mut has_work = self.flush_outbox(now, outputs);
+            if now.monotonic >= self.next_report_at {
+                self.update_report(now.monotonic);
+            }
+            let link_deadline = self.link.poll(now, outputs);
+            if self.replicas.needs_poll() {
+                replica_deadline = self.poll_replicas(now, outputs);
+                has_work = true;
+            }
+            if !has_work && link_deadline > now.monotonic {
+                let deadlines = [
+                    replica_deadline,
+                    leader_deadline,
+                    link_deadline,
+                    self.next_check_at,
+                    self.next_report_at,
+                ];
+                return deadlines
+                    .into_iter()
+                    .chain(self.floor_queue.get_deadline())
+                    .fold(Monotonic::MAX, Monotonic::min);
+            }
+        }
+    }
+}
+
+fn create_group_report(status: &crate::replica::GroupStatus) -> GroupReport {
+    let voters = status.members.iter().filter(|member| member.is_voter);
+    GroupReport {
+        group: status.group,
+        term: status.term,
+        voters: voters.clone().map(|member| member.node).collect(),
+        healthy_voters: voters
+            .filter(|member| member.is_caught_up)
+            .map(|member| member.node)
+            .collect(),
+    }
+}

@@ -1,0 +1,234 @@
+//! The volatile state of a partition's leader. It is dropped with the leadership.
+
+mod catalog_sync;
+mod frontiers;
+mod moves;
+mod proposals;
+mod reads;
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use jovial_proto::Rejection;
+use jovial_types::{CollectionId, GroupId, NodeId, Timestamp};
+use rustc_hash::FxHashMap;
+
+use self::catalog_sync::CatalogSync;
+use self::frontiers::Frontiers;
+pub use self::moves::Exports;
+use self::moves::Imports;
+use self::proposals::Proposals;
+pub use self::proposals::{Responder, is_deferrable};
+use self::reads::Reads;
+use super::FrontierUpdate;
+use super::outbox::Outbox;
+use crate::catalog::CatalogView;
+use crate::control::{ControlLink, PartitionReport};
+use crate::partition::{Command, Effect, Partition};
+use crate::transaction::RecoveryTimer;
+use crate::{Monotonic, Output};
+
+/// How often an idle partition's table uppers advance.
+const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(400);
+/// The same while a listen waits, since a view's freshness depends on its slowest input.
+const LISTEN_TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// How often sinces advance and released leases are looked for.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+const REPORTED_COLLECTION_COUNT: usize = 64;
+
+/// The node's state during one step.
+pub struct Context<'a> {
+    pub now: Monotonic,
+    /// The stamp for new entries, which is above every floor that has been read.
+    pub present: Timestamp,
+    pub published: Timestamp,
+    pub outbox: &'a mut Outbox,
+    pub outputs: &'a mut Vec<Output>,
+}
+
+#[derive(Debug)]
+pub struct Leader {
+    id: GroupId,
+    pub term: u64,
+    pub proposals: Proposals,
+    pub reads: Reads,
+    pub catalog_sync: CatalogSync,
+    pub imports: Imports,
+    frontiers: Frontiers,
+    pub recovery: RecoveryTimer,
+    next_maintenance_at: Monotonic,
+    /// The operations on each collection since `load_counted_from`.
+    load: FxHashMap<CollectionId, u64>,
+    load_counted_from: Monotonic,
+    last_report: PartitionReport,
+    /// A move or a removal has finished, so the catalog should be told at once.
+    pub has_finished_work: bool,
+}
+
+impl Leader {
+    pub fn new(now: Monotonic, id: GroupId, term: u64, partition: &Partition) -> Self {
+        Self {
+            id,
+            term,
+            proposals: Proposals::new(partition.closed()),
+            reads: Reads::default(),
+            catalog_sync: CatalogSync::default(),
+            imports: Imports::default(),
+            frontiers: Frontiers::new(partition),
+            recovery: RecoveryTimer::new(now, partition),
+            // Spreads the partitions' maintenance over the interval.
+            next_maintenance_at: now + MAINTENANCE_INTERVAL * (id.0 * 7 % 16) / 16,
+            load: FxHashMap::default(),
+            load_counted_from: now,
+            last_report: PartitionReport::default(),
+            has_finished_work: false,
+        }
+    }
+
+    pub fn load_per_sec(&self) -> u64 {
+        self.last_report.load_per_sec
+    }
+
+    pub fn count_operation(&mut self, collection: CollectionId) {
+        *self.load.entry(collection).or_default() += 1;
+    }
+
+    /// Handles an effect of the entry that `partition` has just applied.
+    pub fn handle_effect(
+        &mut self,
+        partition: &Partition,
+        effect: Effect,
+        outputs: &mut Vec<Output>,
+    ) {
+        match effect {
+            Effect::TableWritten { collection, timestamp, rows } => {
+                self.proposals.recent_writes.record_write(
+                    partition.closed(),
+                    timestamp,
+                    collection,
+                    rows,
+                );
+                self.frontiers.record_commit(collection, timestamp);
+                self.reads.wake_readers(collection);
+                self.count_operation(collection);
+            }
+            Effect::Appended(collection) => {
+                self.frontiers.record_change(partition, collection);
+                self.reads.wake_readers(collection);
+                self.count_operation(collection);
+            }
+            Effect::PlacementChanged(collection) => {
+                self.frontiers.record_change(partition, collection);
+                self.frontiers.skip_pacing();
+                self.reads.wake_readers(collection);
+            }
+            Effect::Removed(collection) => {
+                self.has_finished_work |= self.catalog_sync.removed.insert(collection)
+            }
+            Effect::Imported { collection, move_id } => {
+                // The writes that the collection brought are not in the record of recent ones.
+                self.proposals.recent_writes.forget_through(partition.closed());
+                self.catalog_sync.imported.insert(collection, move_id);
+                self.has_finished_work = true;
+            }
+            Effect::SincesAdvanced => {
+                let served =
+                    partition.collections().iter().filter(|(id, _)| !partition.is_frozen(**id));
+                let sinces = served.map(|(id, state)| (*id, state.since)).collect();
+                self.frontiers.record_sinces(sinces);
+            }
+            Effect::Decided => self.proposals.retry_blocked(),
+            Effect::Storage(command) => outputs.push(Output::Storage { group: self.id, command }),
+        }
+    }
+
+    /// Serves reads, announces frontiers and submits periodic commands. `version` is the applied
+    /// log index. Returns the latest time for the next call.
+    pub fn poll(
+        &mut self,
+        context: &mut Context<'_>,
+        partition: &Partition,
+        version: u64,
+        link: &ControlLink,
+    ) -> Monotonic {
+        let required_closed = self.reads.serve_reads(context, self.id, partition);
+        self.proposals.require_stamp(required_closed);
+        self.frontiers.announce_frontiers(context, self.id, partition, version);
+        if context.now >= self.next_maintenance_at {
+            self.next_maintenance_at = context.now + MAINTENANCE_INTERVAL;
+            self.submit_maintenance(context, partition, link);
+        }
+        let tick_interval =
+            if self.reads.has_parked() { LISTEN_TICK_INTERVAL } else { IDLE_TICK_INTERVAL };
+        let mut tick_at = self.proposals.last_proposed_at + tick_interval;
+        if context.now >= tick_at {
+            self.proposals.require_stamp(context.present);
+            tick_at = context.now + tick_interval;
+        }
+        let pull_at = self.imports.pull_pages(context, partition);
+        let deadlines = [pull_at, self.reads.get_deadline(), self.frontiers.get_deadline()];
+        deadlines.into_iter().flatten().fold(tick_at.min(self.next_maintenance_at), Monotonic::min)
+    }
+
+    fn submit_maintenance(
+        &mut self,
+        context: &mut Context<'_>,
+        partition: &Partition,
+        link: &ControlLink,
+    ) {
+        for caller in self.catalog_sync.take_waiting_callers() {
+            let reason = "the partition has not received this version of the catalog".to_owned();
+            context.outbox.reject(caller, Rejection::NotReady { reason });
+        }
+        if self.proposals.is_stalled() {
+            return;
+        }
+        let find_expiry = |lease| Some((lease, link.get_release_expiry(lease)?));
+        let (leases, expiries): (Vec<_>, Vec<_>) =
+            partition.list_owners().into_iter().filter_map(find_expiry).unzip();
+        if let Some(expiry) = expiries.into_iter().max() {
+            self.proposals.submit_lazily(Command::ReleaseLeases { leases, expiry });
+        }
+        self.proposals.submit_lazily(Command::AdvanceSinces);
+    }
+
+    /// Returns the partition's report, apart from its replicas and its tenants' sizes.
+    pub fn build_report(&mut self, now: Monotonic, catalog: &CatalogView) -> PartitionReport {
+        let elapsed = now - self.load_counted_from;
+        if elapsed >= crate::control::REPORT_INTERVAL / 2 {
+            let get_rate = |count: u64| count * 1000 / elapsed.as_millis() as u64;
+            self.last_report.load_per_sec = get_rate(self.load.values().sum());
+            let mut busiest: Vec<_> = self
+                .load
+                .drain()
+                .map(|(collection, count)| (collection, get_rate(count)))
+                .collect();
+            busiest.sort_unstable_by_key(|(collection, rate)| (Reverse(*rate), *collection));
+            busiest.truncate(REPORTED_COLLECTION_COUNT);
+            (self.last_report.busiest_collections, self.load_counted_from) = (busiest, now);
+        }
+        self.catalog_sync.forget_acknowledged(catalog);
+        self.has_finished_work = false;
+        PartitionReport {
+            removed_collections: self.catalog_sync.removed.iter().copied().collect(),
+            moved_collections: self
+                .catalog_sync
+                .imported
+                .iter()
+                .map(|(collection, move_id)| (*collection, *move_id))
+                .collect(),
+            ..self.last_report.clone()
+        }
+    }
+
+    /// Answers everything that waits on this leader. `successor` is a hint for the callers.
+    pub fn resign(mut self, context: &mut Context<'_>, successor: Option<NodeId>) {
+        for caller in self.reads.into_callers().chain(self.catalog_sync.take_waiting_callers()) {
+            context
+                .outbox
+                .reject(caller, Rejection::NotLeader { group: self.id, leader: successor });
+        }
+        self.proposals.abandon(self.id, successor, context.outbox);
+        context.outputs.push(Output::Frontier(FrontierUpdate::Resign { partition: self.id }));
+    }
+}

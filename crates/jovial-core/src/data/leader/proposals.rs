@@ -1,0 +1,374 @@
+//! Batches commands into log entries, and answers them when they are applied.
+
+use std::collections::VecDeque;
+
+use jovial_proto::data::{DataResponse, Mutation};
+use jovial_proto::{Refusal, Rejection};
+use jovial_types::{CollectionId, Error, ErrorKind, GroupId, NodeId, Timestamp};
+
+use super::Context;
+use crate::data::PartitionResponse;
+use crate::data::outbox::{Outbox, Outgoing};
+use crate::partition::{
+    Applied, Command, Decision, Entry, Partition, Transaction, TransactionId, is_range_written,
+};
+use crate::transaction::{RecentWrites, Reservation, ReservationQueue};
+use crate::{Caller, Monotonic};
+
+const MAX_ENTRY_BYTES: usize = 512 << 10;
+const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
+/// Further commands wait and share an entry, which bounds the cost of replication per second.
+const MAX_IN_FLIGHT_ENTRIES: usize = 4;
+
+/// Who waits for a command's result.
+#[derive(Debug)]
+pub enum Responder {
+    Nobody,
+    Outcome(Caller),
+    Vote(NodeId, TransactionId),
+    Decision(NodeId, TransactionId),
+    Descriptions(Caller, Vec<CollectionId>),
+    Holds(Caller, Vec<CollectionId>),
+    Reserved(Caller),
+}
+
+impl Responder {
+    fn build_answer(
+        self,
+        id: GroupId,
+        partition: &Partition,
+        applied: Applied,
+    ) -> Option<Outgoing> {
+        Some(match (self, applied) {
+            (Self::Outcome(caller), Applied::Outcome(result)) => {
+                Outgoing::Reply(caller, result.map(DataResponse::Outcome))
+            }
+            (Self::Vote(node, transaction), Applied::Vote(vote)) => {
+                Outgoing::respond(node, id, PartitionResponse::Vote { id: transaction, vote })
+            }
+            (Self::Decision(node, transaction), _) => {
+                Outgoing::respond(node, id, PartitionResponse::DecisionLogged(transaction))
+            }
+            (Self::Descriptions(caller, collections), _) => Outgoing::Reply(
+                caller,
+                Ok(DataResponse::Descriptions(partition.describe_collections(&collections))),
+            ),
+            (Self::Holds(caller, collections), _) => {
+                Outgoing::Reply(caller, partition.list_holds(&collections).map(DataResponse::Holds))
+            }
+            (Self::Reserved(caller), _) => Outgoing::Reply(caller, Ok(DataResponse::Reserved)),
+            (Self::Nobody, _) => return None,
+            (responder, applied) => unreachable!("mismatched result: {responder:?}, {applied:?}"),
+        })
+    }
+
+    /// Reports the loss of leadership. `is_proposed` tells whether the command is in the log.
+    pub fn abandon(
+        self,
+        partition: GroupId,
+        leader: Option<NodeId>,
+        is_proposed: bool,
+        outbox: &mut Outbox,
+    ) {
+        match self {
+            Self::Nobody => {}
+            Self::Outcome(caller) if is_proposed => outbox.reject(caller, Rejection::Unknown),
+            Self::Outcome(caller)
+            | Self::Descriptions(caller, _)
+            | Self::Holds(caller, _)
+            | Self::Reserved(caller) => {
+                outbox.reject(caller, Rejection::NotLeader { group: partition, leader });
+            }
+            Self::Vote(node, _) | Self::Decision(node, _) => {
+                outbox.send(Outgoing::respond(node, partition, PartitionResponse::NotLeader))
+            }
+        }
+    }
+}
+
+#[derive(Debug)]
+struct Proposal {
+    command: Command,
+    responder: Responder,
+    /// It has waited through one turn, so a chain of reservations cannot starve it.
+    ignores_reservations: bool,
+}
+
+#[derive(Debug)]
+struct InFlight {
+    index: u64,
+    entry: Entry,
+    responders: Vec<Responder>,
+    byte_count: usize,
+}
+
+fn estimate_bytes(command: &Command) -> usize {
+    const OVERHEAD_BYTES: usize = 64;
+    OVERHEAD_BYTES
+        + match command {
+            Command::Transaction(transaction) => {
+                transaction.part.writes.iter().map(|(_, rows)| rows.byte_count()).sum()
+            }
+            other => {
+                postcard::experimental::serialized_size(other).expect("a command is serializable")
+            }
+        }
+}
+
+#[derive(Debug)]
+pub struct Proposals {
+    queue: VecDeque<Proposal>,
+    /// Commands that join the next entry but do not cause one.
+    lazy_commands: Vec<Command>,
+    awaiting_decision: Vec<Proposal>,
+    awaiting_turn: Vec<Proposal>,
+    in_flight: VecDeque<InFlight>,
+    reservations: ReservationQueue,
+    pub recent_writes: RecentWrites,
+    /// The next entry's stamp is at least this, and one is proposed to reach it.
+    required_stamp: Timestamp,
+    proposed_stamp: Timestamp,
+    /// At or above the closed timestamp after the proposed entries, but for rare commands.
+    predicted_closed: Timestamp,
+    pub last_proposed_at: Monotonic,
+}
+
+impl Proposals {
+    pub fn new(closed: Timestamp) -> Self {
+        Self {
+            queue: VecDeque::new(),
+            lazy_commands: Vec::new(),
+            awaiting_decision: Vec::new(),
+            awaiting_turn: Vec::new(),
+            in_flight: VecDeque::new(),
+            reservations: ReservationQueue::default(),
+            recent_writes: RecentWrites::new(closed),
+            required_stamp: closed,
+            proposed_stamp: closed,
+            predicted_closed: closed,
+            last_proposed_at: Monotonic::ZERO,
+        }
+    }
+
+    /// Queues a command. An attempt needs a completed floor read, or `require_stamp`, first.
+    pub fn submit_command(&mut self, command: Command, responder: Responder) {
+        self.queue.push_back(Proposal { command, responder, ignores_reservations: false });
+    }
+
+    pub fn submit_lazily(&mut self, command: Command) {
+        self.lazy_commands.push(command);
+    }
+
+    /// Raises the closed timestamp to at least `stamp`.
+    pub fn require_stamp(&mut self, stamp: Timestamp) {
+        self.required_stamp = self.required_stamp.max(stamp);
+    }
+
+    /// Returns whether the previous round of maintenance is still to be proposed.
+    pub fn is_stalled(&self) -> bool {
+        self.lazy_commands.iter().any(|command| matches!(command, Command::AdvanceSinces))
+    }
+
+    pub fn request_turn(&mut self, reservation: Reservation, caller: Caller) {
+        self.reservations.request_turn(reservation, caller);
+    }
+
+    pub fn get_deadline(&self) -> Option<Monotonic> {
+        self.reservations.get_deadline()
+    }
+
+    pub fn retry_blocked(&mut self) {
+        self.queue.extend(self.awaiting_decision.drain(..));
+    }
+
+    fn end_turns(&mut self, should_end: impl Fn(&Reservation, Monotonic) -> bool) {
+        if self.reservations.end_turns(should_end) {
+            self.queue.extend(self.awaiting_turn.drain(..));
+        }
+    }
+
+    /// Checks the preconditions against the applied writes and against every proposed one, of
+    /// which `batch` has those in the same entry. The state machine checks the undecided ones.
+    fn find_conflict(
+        &self,
+        transaction: &Transaction,
+        partition: &Partition,
+        batch: &[Command],
+    ) -> Result<(), Refusal> {
+        let conflict = |message| Err(Refusal::Error(Error::new(ErrorKind::Conflict, message)));
+        if self.reservations.is_reserved_against(transaction.id().lease, &transaction.part) {
+            return conflict("it is another transaction's turn on these keys".to_owned());
+        }
+        let proposed =
+            self.in_flight.iter().flat_map(|in_flight| &in_flight.entry.commands).chain(batch);
+        for read in &transaction.part.preconditions {
+            // The refusal stands even if the collection arrives before the entry is applied.
+            let last_write = partition.get_served(read.collection)?.last_write;
+            self.recent_writes.check_precondition(read, last_write)?;
+            let is_overwritten = proposed.clone().any(|command| match command {
+                Command::Transaction(other) => {
+                    other.conflict.is_none()
+                        && is_range_written(&other.part, read.collection, &read.range)
+                }
+                Command::Decide { id, decision: Decision::Commit(_) } => {
+                    let decided = partition.undecided().get(id);
+                    decided.is_some_and(|other| {
+                        is_range_written(&other.transaction.part, read.collection, &read.range)
+                    })
+                }
+                _ => false,
+            });
+            if is_overwritten {
+                return conflict(format!(
+                    "table {} is being written after it was read",
+                    read.collection
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes queued commands for one entry, with their responders and their size.
+    fn take_batch(
+        &mut self,
+        now: Monotonic,
+        partition: &Partition,
+    ) -> (Vec<Command>, Vec<Responder>, usize) {
+        let (mut commands, mut responders, mut byte_count) = (Vec::new(), Vec::new(), 0);
+
+        while byte_count < MAX_ENTRY_BYTES {
+            let Some(mut proposal) = self.queue.pop_front() else {
+                // A turn starts after the writes that precede it, so the owner's read sees them.
+                let granted = self.reservations.grant_turns(now);
+                if granted.is_empty() {
+                    break;
+                }
+                granted.into_iter().for_each(|caller| {
+                    self.submit_command(Command::Barrier, Responder::Reserved(caller))
+                });
+                continue;
+            };
+            if let Command::Transaction(transaction) = &mut proposal.command {
+                let lease = transaction.id().lease;
+                if transaction.is_conditional {
+                    transaction.conflict =
+                        self.find_conflict(transaction, partition, &commands).err().map(Box::new);
+                } else if !proposal.ignores_reservations
+                    && self.reservations.is_reserved_against(lease, &transaction.part)
+                {
+                    self.awaiting_turn.push(Proposal { ignores_reservations: true, ..proposal });
+                    continue;
+                }
+                if let Some(reservation) = transaction.part.reservation {
+                    self.end_turns(|active, _| active.id == (lease, reservation));
+                }
+            }
+            byte_count += estimate_bytes(&proposal.command);
+            commands.push(proposal.command);
+            responders.push(proposal.responder);
+        }
+        (commands, responders, byte_count)
+    }
+
+    /// Proposes what is queued. `propose` appends an entry to the log and returns its index.
+    /// Returns the timestamp to publish, so that publishing overlaps with replication.
+    pub fn propose_entries(
+        &mut self,
+        context: &mut Context<'_>,
+        partition: &Partition,
+        mut propose: impl FnMut(&Entry) -> Option<u64>,
+    ) -> Timestamp {
+        self.end_turns(|_, ends_at| context.now >= ends_at);
+        while self.in_flight.len() < MAX_IN_FLIGHT_ENTRIES
+            && self.in_flight.iter().map(|in_flight| in_flight.byte_count).sum::<usize>()
+                < MAX_IN_FLIGHT_BYTES
+        {
+            let (mut commands, mut responders, byte_count) =
+                self.take_batch(context.now, partition);
+            if commands.is_empty() && self.required_stamp <= self.proposed_stamp {
+                break;
+            }
+            commands.append(&mut self.lazy_commands);
+            responders.resize_with(commands.len(), || Responder::Nobody);
+            let entry = Entry { stamp: context.present.max(self.required_stamp), commands };
+            let Some(index) = propose(&entry) else {
+                // The leadership is ending, and `abandon` will answer these.
+                for (command, responder) in entry.commands.into_iter().zip(responders).rev() {
+                    self.queue.push_front(Proposal {
+                        command,
+                        responder,
+                        ignores_reservations: true,
+                    });
+                }
+                break;
+            };
+            self.predicted_closed =
+                predict_closed(self.predicted_closed.max(partition.closed()), &entry);
+            (self.proposed_stamp, self.last_proposed_at) =
+                (self.proposed_stamp.max(entry.stamp), context.now);
+            self.in_flight.push_back(InFlight { index, entry, responders, byte_count });
+        }
+        self.predicted_closed
+    }
+
+    /// Returns the entry at `index` with its responders.
+    pub fn take_committed(&mut self, index: u64) -> (Entry, Vec<Responder>) {
+        let oldest = self.in_flight.pop_front().expect("a leader applies only its own proposals");
+        assert_eq!(oldest.index, index, "a leader's entries commit in order");
+        (oldest.entry, oldest.responders)
+    }
+
+    pub fn answer_entry(
+        &mut self,
+        context: &mut Context<'_>,
+        id: GroupId,
+        partition: &Partition,
+        entry: Entry,
+        responders: Vec<Responder>,
+        results: Vec<Applied>,
+    ) {
+        for ((command, responder), applied) in
+            entry.commands.into_iter().zip(responders).zip(results)
+        {
+            if applied == Applied::Blocked {
+                self.awaiting_decision.push(Proposal {
+                    command,
+                    responder,
+                    ignores_reservations: true,
+                });
+            } else if let Some(answer) = responder.build_answer(id, partition, applied) {
+                context.outbox.send_when_published(context.now, partition.closed(), answer);
+            }
+        }
+    }
+
+    pub fn abandon(self, partition: GroupId, leader: Option<NodeId>, outbox: &mut Outbox) {
+        let waiting =
+            self.queue.into_iter().chain(self.awaiting_decision).chain(self.awaiting_turn);
+        let turns = self.reservations.into_waiting_callers().map(Responder::Reserved);
+        for responder in waiting.map(|proposal| proposal.responder).chain(turns) {
+            responder.abandon(partition, leader, false, outbox);
+        }
+        for responder in self.in_flight.into_iter().flat_map(|in_flight| in_flight.responders) {
+            responder.abandon(partition, leader, true, outbox);
+        }
+    }
+}
+
+fn predict_closed(closed: Timestamp, entry: &Entry) -> Timestamp {
+    let apply_command = |closed: Timestamp, command: &Command| match command {
+        Command::Transaction(_) | Command::Mutate(..) => closed.next(),
+        Command::Decide { decision: Decision::Commit(timestamp), .. } => closed.max(*timestamp),
+        _ => closed,
+    };
+    entry.commands.iter().fold(closed.max(entry.stamp.previous()), apply_command).max(entry.stamp)
+}
+
+/// Returns whether nobody waits on the latency of `mutation`, so that it may wait for a batch.
+pub fn is_deferrable(mutation: &Mutation) -> bool {
+    match mutation {
+        Mutation::DowngradeHolds { .. } | Mutation::ReleaseHolds { .. } => true,
+        Mutation::Append(append) => append.updates.is_empty() && append.staged_updates.is_empty(),
+        _ => false,
+    }
+}

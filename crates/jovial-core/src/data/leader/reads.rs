@@ -1,0 +1,283 @@
+//! Decides when, and at which timestamp, each read is served.
+//!
+//! A read is served at `t` only if `since <= t < upper` for every target, and, if any target is a
+//! table, `t` is published. Both hold on a deposed leader too, so serving needs no quorum.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use jovial_proto::Rejection;
+use jovial_proto::data::DataResponse;
+use jovial_proto::read::{Query, ReadPage, ReadRequest, ReadTime};
+use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, GroupId, Timestamp};
+
+use super::Context;
+use crate::data::outbox::Outgoing;
+use crate::partition::{Collection, Partition};
+use crate::{Caller, Monotonic, Output};
+
+const MAX_WAIT: Duration = Duration::from_secs(5);
+/// How often a read of a table at a future time checks whether the present has reached it.
+const FUTURE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Debug)]
+struct WaitingRead {
+    caller: Caller,
+    time: ReadTime,
+    /// For `ReadTime::Latest`, a floor whose read began after the request arrived.
+    floor: Timestamp,
+    query: Query,
+    deadline: Monotonic,
+}
+
+enum Step {
+    Serve(Timestamp),
+    /// There is no update to read through this timestamp.
+    ReportProgress(Timestamp),
+    /// Wait until the closed timestamp reaches this time, and is published.
+    AwaitClosed(Timestamp),
+    /// Wait for a write to a target.
+    AwaitWrite,
+}
+
+/// The frontiers of all targets of a read together.
+struct Window<'a> {
+    targets: Vec<(CollectionId, &'a Collection)>,
+    since: Timestamp,
+    source_upper: Timestamp,
+    table_upper: Timestamp,
+    /// Like `table_upper`, but capped by what is published.
+    revealed_upper: Timestamp,
+    last_write: Timestamp,
+}
+
+impl<'a> Window<'a> {
+    fn new(
+        partition: &'a Partition,
+        query: &Query,
+        published: Timestamp,
+    ) -> Result<Self, Rejection> {
+        let (mut since, mut last_write) = (Timestamp::MIN, Timestamp::MIN);
+        let (mut source_upper, mut table_upper, mut revealed_upper) =
+            (Timestamp::MAX, Timestamp::MAX, Timestamp::MAX);
+        let mut targets = Vec::with_capacity(query.targets.len());
+        for target in &query.targets {
+            let state = partition.get_served(target.collection).map_err(Rejection::Refused)?;
+            let upper = partition.get_upper(target.collection, state);
+            match state.kind {
+                CollectionKind::Source => source_upper = source_upper.min(upper),
+                CollectionKind::Table => {
+                    table_upper = table_upper.min(upper);
+                    revealed_upper = table_upper.min(published.next());
+                }
+            }
+            (since, last_write) = (since.max(state.since), last_write.max(state.last_write));
+            targets.push((target.collection, state));
+        }
+        Ok(Self { targets, since, source_upper, table_upper, revealed_upper, last_write })
+    }
+
+    /// Refuses a time that a dropped target will never reach.
+    fn check_reachable(&self, timestamp: Timestamp) -> Result<(), Rejection> {
+        let is_past_end = |state: &Collection| match (state.dropped_at, state.kind) {
+            (None, _) => false,
+            (Some(dropped_at), CollectionKind::Table) => timestamp > dropped_at,
+            (Some(_), CollectionKind::Source) => timestamp >= state.source_upper,
+        };
+        let dropped = self.targets.iter().find(|(_, state)| is_past_end(state));
+        dropped.map_or(Ok(()), |(id, _)| {
+            Err(Rejection::Failed(Error::new(
+                ErrorKind::NotFound,
+                format!("collection {id} was dropped"),
+            )))
+        })
+    }
+
+    fn check_history(&self, first: Timestamp, last: Timestamp) -> Result<(), Rejection> {
+        self.targets
+            .iter()
+            .try_for_each(|(id, state)| state.check_history(*id, first, last))
+            .map_err(Rejection::Failed)
+    }
+}
+
+impl WaitingRead {
+    fn choose_step(
+        &self,
+        partition: &Partition,
+        published: Timestamp,
+        is_expired: bool,
+    ) -> Result<Step, Rejection> {
+        let window = Window::new(partition, &self.query, published)?;
+        let after = self.query.updates_after;
+        let freshest = window.source_upper.min(window.revealed_upper).previous();
+        let timestamp = match (self.time, after) {
+            (ReadTime::At(timestamp), _) => timestamp,
+            // Any later time is the latest too.
+            (ReadTime::Latest, _) => self.floor.max(window.since).max(after.unwrap_or_default()),
+            (ReadTime::Freshest, None) => freshest
+                .max(window.since.min(window.source_upper.min(window.table_upper).previous())),
+            (ReadTime::Freshest, Some(after)) => freshest.max(after.next()),
+        };
+        // A dropped collection must not pass for the present one of the same name.
+        let is_current =
+            self.time == ReadTime::Latest || (self.time, after) == (ReadTime::Freshest, None);
+        window.check_reachable(if is_current { Timestamp::MAX } else { timestamp })?;
+        window.check_history(after.unwrap_or(timestamp), timestamp)?;
+        let is_readable = timestamp < window.source_upper.min(window.revealed_upper);
+        let long_poll_after = after.filter(|_| self.time == ReadTime::Freshest);
+        Ok(match (long_poll_after, is_readable) {
+            (Some(after), false) if is_expired => Step::ReportProgress(after),
+            (Some(after), _) if window.last_write <= after && !is_expired => Step::AwaitWrite,
+            (_, true) if after.is_some_and(|after| window.last_write <= after) => {
+                Step::ReportProgress(timestamp)
+            }
+            (_, true) => Step::Serve(timestamp),
+            (_, false) if timestamp >= window.source_upper => Step::AwaitWrite,
+            (_, false) => Step::AwaitClosed(timestamp),
+        })
+    }
+
+    fn describe_delay(&self, partition: &Partition) -> Rejection {
+        let uppers = self.query.targets.iter().filter_map(|target| {
+            let state = partition.get_served(target.collection).ok()?;
+            Some((partition.get_upper(target.collection, state), target.collection))
+        });
+        let (upper, collection) = uppers.min().unwrap_or_default();
+        Rejection::NotReady {
+            reason: format!(
+                "collection {collection} has not reached the read's time: upper={upper}"
+            ),
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Reads {
+    next_id: u64,
+    /// Reads that are checked on every poll.
+    active: Vec<WaitingRead>,
+    /// Reads that are checked only after a write to one of their targets, or at their deadline.
+    parked: BTreeMap<u64, WaitingRead>,
+    parked_by_collection: BTreeSet<(CollectionId, u64)>,
+    parked_by_deadline: BTreeSet<(Monotonic, u64)>,
+    next_check_at: Option<Monotonic>,
+}
+
+impl Reads {
+    pub fn add_read(
+        &mut self,
+        now: Monotonic,
+        caller: Caller,
+        request: ReadRequest,
+        floor: Timestamp,
+    ) {
+        let ReadRequest { time, query, max_wait, .. } = request;
+        self.active.push(WaitingRead {
+            caller,
+            time,
+            floor,
+            query,
+            deadline: now + max_wait.min(MAX_WAIT),
+        });
+    }
+
+    pub fn has_parked(&self) -> bool {
+        !self.parked.is_empty()
+    }
+
+    pub fn get_deadline(&self) -> Option<Monotonic> {
+        self.parked_by_deadline
+            .first()
+            .map(|(deadline, _)| *deadline)
+            .into_iter()
+            .chain(self.next_check_at)
+            .min()
+    }
+
+    fn park_read(&mut self, read: WaitingRead) {
+        self.next_id += 1;
+        self.parked_by_collection
+            .extend(read.query.targets.iter().map(|target| (target.collection, self.next_id)));
+        self.parked_by_deadline.insert((read.deadline, self.next_id));
+        self.parked.insert(self.next_id, read);
+    }
+
+    fn unpark_read(&mut self, id: u64) {
+        let read = self.parked.remove(&id).expect("the indexes name parked reads");
+        for target in &read.query.targets {
+            self.parked_by_collection.remove(&(target.collection, id));
+        }
+        self.parked_by_deadline.remove(&(read.deadline, id));
+        self.active.push(read);
+    }
+
+    pub fn wake_readers(&mut self, collection: CollectionId) {
+        while let Some(&(_, id)) =
+            self.parked_by_collection.range((collection, 0)..=(collection, u64::MAX)).next()
+        {
+            self.unpark_read(id);
+        }
+    }
+
+    /// Serves the reads that are ready. Returns the closed timestamp that the others need.
+    pub fn serve_reads(
+        &mut self,
+        context: &mut Context<'_>,
+        group: GroupId,
+        partition: &Partition,
+    ) -> Timestamp {
+        while let Some(&(_, id)) =
+            self.parked_by_deadline.first().filter(|(deadline, _)| context.now >= *deadline)
+        {
+            self.unpark_read(id);
+        }
+        let mut required_closed = Timestamp::MIN;
+        self.next_check_at = None;
+        for read in std::mem::take(&mut self.active) {
+            let is_expired = context.now >= read.deadline;
+            let step = read.choose_step(partition, context.published, is_expired);
+            if let Ok(Step::AwaitClosed(timestamp)) = step
+                && timestamp <= context.present
+            {
+                required_closed = required_closed.max(timestamp);
+            }
+            match step {
+                Ok(Step::Serve(timestamp)) => context.outputs.push(Output::Read {
+                    caller: read.caller,
+                    group,
+                    timestamp,
+                    query: read.query,
+                }),
+                Ok(Step::ReportProgress(timestamp)) => {
+                    let page = ReadPage { timestamp, ..ReadPage::default() };
+                    context.outbox.send(Outgoing::Reply(read.caller, Ok(DataResponse::Page(page))));
+                }
+                Err(rejection) => context.outbox.reject(read.caller, rejection),
+                Ok(_) if is_expired => {
+                    context.outbox.reject(read.caller, read.describe_delay(partition))
+                }
+                Ok(Step::AwaitWrite) => self.park_read(read),
+                Ok(Step::AwaitClosed(timestamp)) => {
+                    let mut check_at = read.deadline;
+                    if timestamp > context.present {
+                        check_at = check_at.min(
+                            context.now
+                                + timestamp
+                                    .duration_since(context.present)
+                                    .min(FUTURE_CHECK_INTERVAL),
+                        );
+                    }
+                    self.next_check_at =
+                        Some(self.next_check_at.map_or(check_at, |earlier| earlier.min(check_at)));
+                    self.active.push(read);
+                }
+            }
+        }
+        required_closed
+    }
+
+    pub fn into_callers(self) -> impl Iterator<Item = Caller> {
+        self.active.into_iter().chain(self.parked.into_values()).map(|read| read.caller)
+    }
+}

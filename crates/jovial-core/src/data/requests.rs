@@ -1,0 +1,178 @@
+//! Routes clients' requests to the leaders of this node.
+
+use std::time::Duration;
+
+use jovial_proto::Rejection;
+use jovial_proto::data::{Attempt, DataRequest, DataResponse, Mutation, TransactionPart};
+use jovial_proto::read::ReadTime;
+use jovial_types::{Error, GroupId};
+
+use super::DataPlane;
+use super::floor_queue::QueuedRequest;
+use super::leader::{Leader, Responder, is_deferrable};
+use super::outbox::Outgoing;
+use crate::partition::{Command, Transaction};
+use crate::transaction::Reservation;
+use crate::{Caller, Now};
+
+const BACKLOG_RETRY_AFTER: Duration = Duration::from_millis(50);
+
+/// Returns the partition whose leader must receive `request`.
+fn get_partition(request: &DataRequest) -> Option<GroupId> {
+    match request {
+        DataRequest::GetTimestamp => None,
+        DataRequest::Commit { parts, .. } => Some(parts[0].partition),
+        DataRequest::Read(read) => Some(read.partition),
+        DataRequest::Mutate { partition, .. }
+        | DataRequest::Describe { partition, .. }
+        | DataRequest::ListHolds { partition, .. }
+        | DataRequest::Reserve { partition, .. } => Some(*partition),
+    }
+}
+
+fn adds_rows(request: &DataRequest) -> bool {
+    match request {
+        DataRequest::Commit { .. }
+        | DataRequest::Mutate { mutation: Mutation::Stage { .. }, .. } => true,
+        DataRequest::Mutate { mutation: mutation @ Mutation::Append(_), .. } => {
+            !is_deferrable(mutation)
+        }
+        _ => false,
+    }
+}
+
+impl DataPlane {
+    fn get_leader(&mut self, partition: GroupId) -> Result<&mut Leader, Rejection> {
+        let leader =
+            self.partitions.get_mut(&partition).and_then(|replica| replica.leader.as_mut());
+        leader.ok_or_else(|| {
+            let leader = self.replicas.get_leader(partition).filter(|leader| *leader != self.node);
+            Rejection::NotLeader { group: partition, leader }
+        })
+    }
+
+    pub(super) fn admit_request(
+        &mut self,
+        now: Now,
+        caller: Caller,
+        request: DataRequest,
+    ) -> Result<(), Rejection> {
+        if let Some(partition) = get_partition(&request) {
+            self.get_leader(partition)?;
+            if adds_rows(&request) && self.replicas.is_backlogged(partition) {
+                let message =
+                    format!("the log of partition {partition} is growing faster than it is stored");
+                return Err(Rejection::Failed(Error::overloaded(message, BACKLOG_RETRY_AFTER)));
+            }
+        }
+        let is_deferrable = match &request {
+            DataRequest::Mutate { mutation, .. } => is_deferrable(mutation),
+            DataRequest::Commit { .. } | DataRequest::GetTimestamp => false,
+            DataRequest::Read(read) if read.time == ReadTime::Latest => false,
+            _ => return self.dispatch_request(now, caller, request),
+        };
+        self.floor_queue
+            .push(QueuedRequest { caller, request, arrived_at: now.monotonic }, is_deferrable);
+        Ok(())
+    }
+
+    /// Starts a request whose floor read, if it needs one, has completed.
+    pub(super) fn dispatch_request(
+        &mut self,
+        now: Now,
+        caller: Caller,
+        request: DataRequest,
+    ) -> Result<(), Rejection> {
+        let floor = self.link.timeline().floor();
+        match request {
+            DataRequest::GetTimestamp => {
+                let reply = Outgoing::Reply(caller, Ok(DataResponse::Timestamp(floor)));
+                self.outbox.send_when_published(now.monotonic, floor, reply);
+            }
+            DataRequest::Commit { attempt, parts } => {
+                self.start_commit(now, caller, attempt, parts)?
+            }
+            DataRequest::Mutate { partition, attempt, mutation } => {
+                let command = Command::Mutate(attempt, mutation);
+                self.get_leader(partition)?
+                    .proposals
+                    .submit_command(command, Responder::Outcome(caller));
+            }
+            DataRequest::Read(read) => {
+                let leader = self.get_leader(read.partition)?;
+                leader.count_operation(read.query.targets[0].collection);
+                leader.reads.add_read(now.monotonic, caller, read, floor);
+            }
+            DataRequest::Describe { partition, collections, catalog_version } => {
+                self.get_leader(partition)?.catalog_sync.describe_at(
+                    catalog_version,
+                    caller,
+                    collections,
+                );
+            }
+            DataRequest::ListHolds { partition, collections } => {
+                let responder = Responder::Holds(caller, collections);
+                self.get_leader(partition)?.proposals.submit_command(Command::Barrier, responder);
+            }
+            DataRequest::Reserve { partition, certificate, reservation, ranges } => {
+                let reservation = Reservation { id: (certificate.lease, reservation), ranges };
+                self.get_leader(partition)?.proposals.request_turn(reservation, caller);
+            }
+        }
+        Ok(())
+    }
+
+    fn start_commit(
+        &mut self,
+        now: Now,
+        caller: Caller,
+        attempt: Attempt,
+        mut parts: Vec<TransactionPart>,
+    ) -> Result<(), Rejection> {
+        let is_conditional = parts.iter().any(|part| !part.preconditions.is_empty());
+        if parts.len() == 1 {
+            let part = parts.swap_remove(0);
+            let leader = self.get_leader(part.partition)?;
+            let transaction = Transaction {
+                attempt,
+                part,
+                participants: Vec::new(),
+                is_conditional,
+                conflict: None,
+            };
+            leader
+                .proposals
+                .submit_command(Command::Transaction(transaction), Responder::Outcome(caller));
+            return Ok(());
+        }
+        let participants: Vec<_> = parts.iter().map(|part| part.partition).collect();
+        for partition in participants.iter().copied() {
+            // A vote would hold back tables of healthy partitions until this one answered.
+            if self.find_leader_node(partition).is_none()
+                || self.router.is_unavailable(now.monotonic, partition)
+            {
+                self.probe_partition(now.monotonic, partition);
+                return Err(Rejection::NotReady {
+                    reason: format!("partition {partition} has no known leader"),
+                });
+            }
+        }
+        let create_share = |part| Transaction {
+            attempt,
+            part,
+            participants: participants.clone(),
+            is_conditional,
+            conflict: None,
+        };
+        let (stamp, shares) =
+            (self.link.timeline().present(now), parts.into_iter().map(create_share).collect());
+        self.coordinator.start_commit(
+            now.monotonic,
+            caller,
+            stamp,
+            shares,
+            &mut self.coordinator_actions,
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,83 @@
+//! Tracks which node leads each partition that this node sends requests to.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use jovial_types::{GroupId, NodeId};
+
+use crate::Monotonic;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(15);
+const WIDE_PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// A partition counts as unavailable once probes have had no answer for this long.
+const UNAVAILABLE_AFTER: Duration = Duration::from_millis(80);
+
+#[derive(Debug, Default)]
+struct Route {
+    /// The term and the node of the newest leader that answered a probe.
+    leader: Option<(u64, NodeId)>,
+    /// A node has said that it does not lead, so it dropped the requests that it was sent.
+    has_lost_requests: bool,
+    last_probe_at: Option<Monotonic>,
+    last_wide_probe_at: Monotonic,
+    unanswered_since: Option<Monotonic>,
+}
+
+#[derive(Debug, Default)]
+pub struct Router {
+    routes: BTreeMap<GroupId, Route>,
+}
+
+impl Router {
+    pub fn get_leader(&self, partition: GroupId) -> Option<NodeId> {
+        Some(self.routes.get(&partition)?.leader?.1)
+    }
+
+    pub fn is_unavailable(&self, now: Monotonic, partition: GroupId) -> bool {
+        let unanswered_since = self.routes.get(&partition).and_then(|route| route.unanswered_since);
+        unanswered_since.is_some_and(|since| now >= since + UNAVAILABLE_AFTER)
+    }
+
+    /// Returns whether to probe the replicas of `partition` now.
+    pub fn begin_probe(&mut self, now: Monotonic, partition: GroupId) -> bool {
+        let route = self.routes.entry(partition).or_default();
+        let is_due = route.last_probe_at.is_none_or(|probed_at| now >= probed_at + PROBE_INTERVAL);
+        if is_due {
+            route.last_probe_at = Some(now);
+            route.unanswered_since.get_or_insert(now);
+        }
+        is_due
+    }
+
+    /// Returns whether to probe every node, because the replicas of `partition` do not answer.
+    pub fn begin_wide_probe(&mut self, now: Monotonic, partition: GroupId) -> bool {
+        let is_unavailable = self.is_unavailable(now, partition);
+        let route = self.routes.entry(partition).or_default();
+        let is_due = is_unavailable && now >= route.last_wide_probe_at + WIDE_PROBE_INTERVAL;
+        if is_due {
+            route.last_wide_probe_at = now;
+        }
+        is_due
+    }
+
+    pub fn handle_not_leader(&mut self, partition: GroupId) {
+        self.routes.entry(partition).or_default().has_lost_requests = true;
+    }
+
+    /// Returns `None` for a deposed leader, or else whether outstanding requests are lost.
+    pub fn handle_is_leader(
+        &mut self,
+        partition: GroupId,
+        term: u64,
+        node: NodeId,
+    ) -> Option<bool> {
+        let route = self.routes.entry(partition).or_default();
+        // A forced recovery can lower the term, so any answer to an unanswered probe counts.
+        if route.leader > Some((term, node)) && route.unanswered_since.is_none() {
+            return None;
+        }
+        route.unanswered_since = None;
+        let is_new_leader = route.leader.replace((term, node)) != Some((term, node));
+        Some(std::mem::take(&mut route.has_lost_requests) || is_new_leader)
+    }
+}

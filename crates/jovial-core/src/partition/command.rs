@@ -1,0 +1,144 @@
+//! The log entries of a partition, and what applying them produces.
+
+use bytes::Bytes;
+use jovial_proto::data::{Attempt, Mutation, Outcome, TransactionPart};
+use jovial_proto::{Refusal, Rejection};
+use jovial_types::{CollectionId, GroupId, LeaseId, Rows, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::{ImportPage, Placement};
+use crate::storage::StorageCommand;
+
+/// A batch of commands.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Entry {
+    /// The lowest stamp that a command may take. It is above a floor whose read began after every
+    /// attempt in `commands` arrived.
+    pub stamp: Timestamp,
+    pub commands: Vec<Command>,
+}
+
+impl Entry {
+    pub fn encode(&self) -> Bytes {
+        super::encode_versioned(self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Self {
+        super::decode_versioned(bytes)
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Commits a transaction with one participant, or votes on one with several.
+    Transaction(Transaction),
+    Mutate(Attempt, Mutation),
+    /// Votes no unless there is a vote. `expiry` is that of a certificate that the attempt used.
+    ForceVote {
+        id: TransactionId,
+        expiry: Timestamp,
+    },
+    Decide {
+        id: TransactionId,
+        decision: Decision,
+    },
+    /// Every participant has logged the commit, so none will ask about it again.
+    Settle(TransactionId),
+    /// Drops what `leases` own. `expiry` is at or above the final expiry of each.
+    ReleaseLeases {
+        leases: Vec<LeaseId>,
+        expiry: Timestamp,
+    },
+    AdvanceSinces,
+    /// `None` means that the catalog no longer assigns the collection to this partition.
+    ApplyCatalog {
+        version: u64,
+        placements: Vec<(CollectionId, Option<Placement>)>,
+    },
+    Freeze {
+        collection: CollectionId,
+        move_id: u32,
+    },
+    Import(Box<ImportPage>),
+    /// Does nothing. Its commit proves that the proposer led the partition after the request.
+    Barrier,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TransactionId {
+    pub lease: LeaseId,
+    pub sequence: u64,
+}
+
+/// One participant's share of a transaction.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Transaction {
+    pub attempt: Attempt,
+    pub part: TransactionPart,
+    /// Every participant, or none if this partition is the only one.
+    pub participants: Vec<GroupId>,
+    /// Whether any part has a precondition. Such a transaction never waits, so none deadlocks.
+    pub is_conditional: bool,
+    /// The leader's finding that a precondition fails. Only the leader keeps the recent writes;
+    /// it can check for all replicas because it knows every entry that precedes this one.
+    pub conflict: Option<Box<Refusal>>,
+}
+
+impl Transaction {
+    pub fn id(&self) -> TransactionId {
+        TransactionId { lease: self.attempt.certificate.lease, sequence: self.attempt.sequence }
+    }
+}
+
+/// A participant's durable position on a transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Vote {
+    /// The transaction commits at the highest proposal if every participant votes yes.
+    Yes {
+        proposal: Timestamp,
+    },
+    Committed(Timestamp),
+    /// The participant will never vote yes. The rejection is `Refused` or `Forgotten`.
+    No(Rejection),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Decision {
+    Commit(Timestamp),
+    Abort,
+}
+
+/// The result of one command.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Applied {
+    Outcome(Result<Outcome, Rejection>),
+    Vote(Vote),
+    /// The command must wait for an undecided transaction. Nothing was recorded.
+    Blocked,
+    Done,
+}
+
+/// A change that the storage engine or the leader must know of.
+#[derive(Debug)]
+pub enum Effect {
+    Storage(StorageCommand),
+    /// `rows` is `None` for staged rows, which count as touching every key.
+    TableWritten {
+        collection: CollectionId,
+        timestamp: Timestamp,
+        rows: Option<Rows>,
+    },
+    /// The source's upper changed.
+    Appended(CollectionId),
+    /// The partition started or stopped serving the collection, or dropped it.
+    PlacementChanged(CollectionId),
+    /// The dropped collection is gone, and the catalog may delete it.
+    Removed(CollectionId),
+    /// The collection has moved in, and the catalog may assign it to this partition.
+    Imported {
+        collection: CollectionId,
+        move_id: u32,
+    },
+    SincesAdvanced,
+    Decided,
+}

@@ -1,0 +1,307 @@
+//! The replicated state machine of a partition.
+//!
+//! Applying an [`Entry`] depends only on the state and the entry, so all replicas agree. Each
+//! attempt in an entry takes its own stamp above the *closed timestamp*, which then rises to it.
+//! A table's upper is `closed + 1`, or the lowest proposal of an undecided transaction on that
+//! table, so no update is ever added below an upper.
+
+mod attempts;
+mod collection;
+mod command;
+mod compaction;
+mod holds;
+mod mutations;
+mod placement;
+mod stages;
+mod transactions;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use jovial_proto::data::{CollectionDescription, HoldDescription};
+use jovial_proto::{Refusal, Rejection};
+use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, LeaseId, Rows, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use self::attempts::AttemptTable;
+pub use self::collection::{Collection, Export};
+pub use self::command::{
+    Applied, Command, Decision, Effect, Entry, Transaction, TransactionId, Vote,
+};
+use self::holds::HoldTable;
+pub use self::placement::{Import, ImportPage, ImportProgress, Placement, PlacementRole};
+use self::stages::StageTable;
+pub use self::transactions::is_range_written;
+use self::transactions::{Undecided, Unsettled};
+use crate::storage::StorageCommand;
+
+/// The version of the encoding of entries and checkpoints.
+const FORMAT_VERSION: u8 = 1;
+
+fn encode_versioned(value: &impl Serialize) -> Bytes {
+    let byte_count =
+        postcard::experimental::serialized_size(value).expect("the value is serializable");
+    let mut buffer = Vec::with_capacity(byte_count + 1);
+    buffer.push(FORMAT_VERSION);
+    postcard::to_io(value, &mut buffer).expect("a Vec accepts every write");
+    buffer.into()
+}
+
+/// Panics on an unknown version, because a replica that skipped an entry would diverge.
+fn decode_versioned<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> T {
+    let Some((&FORMAT_VERSION, body)) = bytes.split_first() else {
+        panic!(
+            "unknown partition format: version={:?}, supported_version={FORMAT_VERSION}",
+            bytes.first()
+        );
+    };
+    postcard::from_bytes(body).expect("checksummed partition data is well formed")
+}
+
+fn refuse(kind: ErrorKind, message: String) -> Refusal {
+    Refusal::Error(Error::new(kind, message))
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Partition {
+    /// Every new stamp is above this. It never decreases.
+    closed: Timestamp,
+    /// The catalog version that `collections` and `imports` reflect.
+    catalog_version: u64,
+    collections: BTreeMap<CollectionId, Collection>,
+    /// The collections that are moving out and no longer served. A subset of `collections`.
+    frozen: BTreeSet<CollectionId>,
+    /// The final upper of each dropped table in `collections`.
+    dropped_tables: BTreeMap<CollectionId, Timestamp>,
+    /// The collections that are moving in. Disjoint from `collections`.
+    imports: BTreeMap<CollectionId, Import>,
+    holds: HoldTable,
+    attempts: AttemptTable,
+    stages: StageTable,
+    undecided: BTreeMap<TransactionId, Undecided>,
+    unsettled: BTreeMap<TransactionId, Unsettled>,
+}
+
+impl Partition {
+    pub fn encode(&self) -> Bytes {
+        encode_versioned(self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Self {
+        decode_versioned(bytes)
+    }
+
+    /// Applies `entry`, and passes the result of each command to `handle_result`, in order.
+    pub fn apply_entry(
+        &mut self,
+        entry: &Entry,
+        effects: &mut Vec<Effect>,
+        mut handle_result: impl FnMut(Applied),
+    ) {
+        self.raise_closed(entry.stamp.previous());
+        for command in &entry.commands {
+            handle_result(self.apply_command(command, effects));
+        }
+        self.raise_closed(entry.stamp);
+    }
+
+    fn apply_command(&mut self, command: &Command, effects: &mut Vec<Effect>) -> Applied {
+        match command {
+            Command::Transaction(transaction) => {
+                return self.apply_transaction(transaction, effects);
+            }
+            Command::Mutate(attempt, mutation) => {
+                return self.apply_mutation(attempt, mutation, effects);
+            }
+            Command::ForceVote { id, expiry } => {
+                return Applied::Vote(self.force_vote(*id, *expiry));
+            }
+            Command::Decide { id, decision } => self.decide_transaction(*id, *decision, effects),
+            Command::Settle(id) => drop(self.unsettled.remove(id)),
+            Command::ReleaseLeases { leases, expiry } => {
+                self.release_leases(leases, *expiry, effects)
+            }
+            Command::AdvanceSinces => self.advance_sinces(effects),
+            Command::ApplyCatalog { version, placements } => {
+                self.apply_catalog(*version, placements, effects)
+            }
+            Command::Freeze { collection, move_id } => {
+                self.freeze_collection(*collection, *move_id, effects)
+            }
+            Command::Import(page) => self.import_page(page, effects),
+            Command::Barrier => {}
+        }
+        Applied::Done
+    }
+
+    fn raise_closed(&mut self, timestamp: Timestamp) {
+        self.closed = self.closed.max(timestamp);
+    }
+
+    fn take_stamp(&mut self) -> Timestamp {
+        self.closed = self.closed.next();
+        self.closed
+    }
+
+    /// Closes `expiry` first, so that no later attempt of these leases passes the expiry check.
+    fn release_leases(&mut self, leases: &[LeaseId], expiry: Timestamp, effects: &mut Vec<Effect>) {
+        self.raise_closed(expiry);
+        for lease in leases {
+            self.holds.release_lease(*lease);
+            self.attempts.release_lease(*lease, expiry);
+            self.stages.drop_stages(effects, |stage, _| stage.lease == *lease);
+        }
+    }
+
+    fn write_rows(
+        &mut self,
+        collection: CollectionId,
+        timestamp: Timestamp,
+        rows: &Rows,
+        effects: &mut Vec<Effect>,
+    ) {
+        if !rows.is_empty() {
+            effects.push(Effect::Storage(StorageCommand::Write {
+                collection,
+                timestamp,
+                rows: rows.clone(),
+            }));
+        }
+        self.record_write(collection, timestamp, Some(rows), effects);
+    }
+
+    /// `rows` is `None` for staged rows.
+    fn record_write(
+        &mut self,
+        collection: CollectionId,
+        timestamp: Timestamp,
+        rows: Option<&Rows>,
+        effects: &mut Vec<Effect>,
+    ) {
+        let state =
+            self.collections.get_mut(&collection).expect("a collection outlives its writes");
+        state.last_write = state.last_write.max(timestamp);
+        state.has_unconsolidated_updates = true;
+        if state.kind == CollectionKind::Table {
+            effects.push(Effect::TableWritten { collection, timestamp, rows: rows.cloned() });
+        }
+    }
+
+    /// Returns the collection if the partition serves it.
+    pub fn get_served(&self, collection: CollectionId) -> Result<&Collection, Refusal> {
+        let state =
+            self.collections.get(&collection).filter(|_| !self.frozen.contains(&collection));
+        state.ok_or(Refusal::Moved { collection })
+    }
+
+    /// Returns the collection if it is served and not dropped.
+    fn get_live(&self, collection: CollectionId) -> Result<&Collection, Refusal> {
+        let state = self.get_served(collection)?;
+        if state.is_dropped() {
+            return Err(refuse(
+                ErrorKind::NotFound,
+                format!("collection {collection} was dropped"),
+            ));
+        }
+        Ok(state)
+    }
+
+    fn get_writable(
+        &self,
+        collection: CollectionId,
+        expected_kind: CollectionKind,
+    ) -> Result<&Collection, Refusal> {
+        let state = self.get_live(collection)?;
+        if state.kind != expected_kind {
+            let hint = match state.kind {
+                CollectionKind::Table => "a table, which only transactions write",
+                CollectionKind::Source => "a source, which only its write handle writes",
+            };
+            return Err(refuse(ErrorKind::Invalid, format!("collection {collection} is {hint}")));
+        }
+        Ok(state)
+    }
+
+    pub fn closed(&self) -> Timestamp {
+        self.closed
+    }
+
+    pub fn catalog_version(&self) -> u64 {
+        self.catalog_version
+    }
+
+    /// Includes the frozen collections.
+    pub fn collections(&self) -> &BTreeMap<CollectionId, Collection> {
+        &self.collections
+    }
+
+    pub fn hold_count(&self) -> usize {
+        self.holds.count_holds()
+    }
+
+    pub fn get_upper(&self, collection: CollectionId, state: &Collection) -> Timestamp {
+        match state.kind {
+            CollectionKind::Source => state.source_upper,
+            CollectionKind::Table => {
+                let upper = state.dropped_at.unwrap_or(self.closed).next();
+                self.find_lowest_undecided(collection)
+                    .map_or(upper, |undecided| undecided.proposal.min(upper))
+            }
+        }
+    }
+
+    /// Returns the leases that own anything here.
+    pub fn list_owners(&self) -> BTreeSet<LeaseId> {
+        self.attempts
+            .iter_owners()
+            .chain(self.holds.iter_owners())
+            .chain(self.stages.iter_owners())
+            .collect()
+    }
+
+    pub fn describe_collections(
+        &self,
+        collections: &[CollectionId],
+    ) -> Vec<Option<CollectionDescription>> {
+        let lowest_holds = self.holds.find_lowest(collections);
+        let describe = |(collection, lowest_hold): (&CollectionId, _)| {
+            let state = self.get_served(*collection).ok()?;
+            let undecided =
+                self.find_lowest_undecided(*collection).map(|undecided| &undecided.transaction);
+            Some(CollectionDescription {
+                since: state.since,
+                upper: self.get_upper(*collection, state),
+                retention: state.retention,
+                is_dropped: state.is_dropped(),
+                metadata_version: state.metadata_version,
+                metadata: state.metadata.clone(),
+                writer: state.writer,
+                gaps: state.gaps.clone(),
+                undecided: undecided
+                    .map(|transaction| (transaction.id().lease, transaction.participants.clone())),
+                lowest_hold,
+            })
+        };
+        collections.iter().zip(lowest_holds).map(describe).collect()
+    }
+
+    /// Lists the holds on `collections`, or all of them if it is empty.
+    pub fn list_holds(
+        &self,
+        collections: &[CollectionId],
+    ) -> Result<Vec<HoldDescription>, Rejection> {
+        for collection in collections {
+            self.get_served(*collection).map_err(Rejection::Refused)?;
+        }
+        let mut sets = self.holds.describe_sets(collections);
+        for set in sets.iter_mut().filter(|_| !self.frozen.is_empty()) {
+            set.sinces = set
+                .sinces
+                .iter()
+                .copied()
+                .filter(|(collection, _)| !self.frozen.contains(collection))
+                .collect();
+        }
+        Ok(sets)
+    }
+}

@@ -1,0 +1,203 @@
+//! Appends, write handles, hold changes, metadata and staging. A refused mutation changes nothing.
+
+use jovial_proto::data::{Append, Attempt, Mutation, Outcome};
+use jovial_proto::{CollectionTimes, Refusal};
+use jovial_types::{CollectionId, CollectionKind, ErrorKind, LeaseId, Timestamp};
+
+use super::holds::HoldSetId;
+use super::{Applied, Collection, Effect, Partition, TransactionId, refuse};
+use crate::storage::StageId;
+
+impl Partition {
+    pub(super) fn apply_mutation(
+        &mut self,
+        attempt: &Attempt,
+        mutation: &Mutation,
+        effects: &mut Vec<Effect>,
+    ) -> Applied {
+        if let Some(result) = self.attempts.begin_attempt(attempt) {
+            return Applied::Outcome(result);
+        }
+        if let Mutation::SetMetadata { collection, .. } = mutation
+            && self.is_metadata_guarded(*collection)
+        {
+            return Applied::Blocked;
+        }
+        let lease = attempt.certificate.lease;
+        let result = self
+            .take_lease_stamp(attempt)
+            .and_then(|stamp| self.execute_mutation(lease, stamp, mutation, effects));
+        Applied::Outcome(
+            self.attempts
+                .record_result(TransactionId { lease, sequence: attempt.sequence }, result),
+        )
+    }
+
+    /// Takes a stamp, and refuses it unless it is below the certificate's expiry. This is the fence.
+    pub(super) fn take_lease_stamp(&mut self, attempt: &Attempt) -> Result<Timestamp, Refusal> {
+        let stamp = self.take_stamp();
+        if stamp < attempt.certificate.expiry { Ok(stamp) } else { Err(Refusal::StaleCertificate) }
+    }
+
+    fn execute_mutation(
+        &mut self,
+        lease: LeaseId,
+        stamp: Timestamp,
+        mutation: &Mutation,
+        effects: &mut Vec<Effect>,
+    ) -> Result<Outcome, Refusal> {
+        match mutation {
+            Mutation::OpenWriters(sources) => return self.open_writers(lease, sources),
+            Mutation::AcquireHolds { hold, sinces, is_exact } => {
+                return self.acquire_holds((lease, *hold), sinces, *is_exact, stamp);
+            }
+            Mutation::DowngradeHolds { hold, sinces } => {
+                let frozen = &self.frozen;
+                let mut absent =
+                    self.holds.downgrade_holds((lease, *hold), sinces, |id| frozen.contains(&id));
+                absent.retain(|collection| self.get_served(*collection).is_err());
+                return Ok(Outcome::Missing(absent));
+            }
+            Mutation::ReleaseHolds { hold, collections } => {
+                let (mut served, missing): (Vec<_>, _) =
+                    collections.iter().partition(|id| self.get_served(**id).is_ok());
+                served.sort_unstable();
+                self.holds.release_holds((lease, *hold), &served);
+                return Ok(Outcome::Missing(missing));
+            }
+            Mutation::Append(append) => self.append_updates(lease, append, effects)?,
+            Mutation::SetMetadata { collection, expected_version, metadata } => {
+                self.check_metadata_version(*collection, *expected_version)?;
+                let state = self.get_checked_mut(*collection);
+                state.metadata_version += 1;
+                state.metadata = metadata.clone();
+            }
+            Mutation::Stage { collection, stage, rows } => {
+                self.get_live(*collection)?;
+                let stage = StageId { lease, stage: *stage };
+                if self.is_stage_claimed(stage) {
+                    return Err(refuse(
+                        ErrorKind::Invalid,
+                        format!("stage {} is being committed", stage.stage),
+                    ));
+                }
+                self.stages.add_chunk(stage, *collection, rows, effects)?;
+            }
+            Mutation::DropStage { stage } => {
+                self.stages.drop_stages(effects, |id, _| id == StageId { lease, stage: *stage });
+            }
+        }
+        Ok(Outcome::Done)
+    }
+
+    fn get_checked_mut(&mut self, collection: CollectionId) -> &mut Collection {
+        self.collections.get_mut(&collection).expect("the mutation checked the collection")
+    }
+
+    pub(super) fn check_metadata_version(
+        &self,
+        collection: CollectionId,
+        expected_version: u64,
+    ) -> Result<(), Refusal> {
+        let current_version = self.get_live(collection)?.metadata_version;
+        if current_version != expected_version {
+            let message = format!(
+                "the metadata of collection {collection} changed: expected_version={expected_version}, current_version={current_version}"
+            );
+            return Err(refuse(ErrorKind::Conflict, message));
+        }
+        Ok(())
+    }
+
+    fn open_writers(
+        &mut self,
+        lease: LeaseId,
+        sources: &[(CollectionId, Option<u64>)],
+    ) -> Result<Outcome, Refusal> {
+        for (source, expected_generation) in sources {
+            let current_generation =
+                self.get_writable(*source, CollectionKind::Source)?.generation();
+            if let Some(expected_generation) =
+                expected_generation.filter(|expected| *expected != current_generation)
+            {
+                let message = format!(
+                    "source {source} has another writer: expected_generation={expected_generation}, current_generation={current_generation}"
+                );
+                return Err(refuse(ErrorKind::Conflict, message));
+            }
+        }
+        let open_writer = |(source, _): &(CollectionId, _)| {
+            let state = self.get_checked_mut(*source);
+            state.writer = Some((state.generation() + 1, lease));
+            (state.generation(), state.source_upper)
+        };
+        Ok(Outcome::Writers(sources.iter().map(open_writer).collect()))
+    }
+
+    fn append_updates(
+        &mut self,
+        lease: LeaseId,
+        append: &Append,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), Refusal> {
+        let source = append.collection;
+        let state = self.get_writable(source, CollectionKind::Source)?;
+        if state.writer != Some((append.generation, lease)) {
+            let message = format!(
+                "the write handle of source {source} is superseded: handle_generation={}, current_generation={}",
+                append.generation,
+                state.generation()
+            );
+            return Err(refuse(ErrorKind::Fenced, message));
+        }
+        if state.source_upper != append.expected_upper {
+            return Err(Refusal::UpperMismatch { current_upper: state.source_upper });
+        }
+        for (_, staged) in &append.staged_updates {
+            self.stages.check_complete(lease, source, *staged)?;
+        }
+        for (timestamp, rows) in append.updates.iter().filter(|(_, rows)| !rows.is_empty()) {
+            self.write_rows(source, *timestamp, rows, effects);
+        }
+        for (timestamp, staged) in &append.staged_updates {
+            self.commit_stage(StageId { lease, stage: staged.stage }, source, *timestamp, effects);
+        }
+        let state = self.get_checked_mut(source);
+        state.source_upper = append.new_upper;
+        if let Some(readable_from) =
+            append.readable_from.filter(|from| *from > append.expected_upper)
+        {
+            state.gaps.push((append.expected_upper, readable_from));
+            state.last_write = state.last_write.max(readable_from);
+        }
+        effects.push(Effect::Appended(source));
+        Ok(())
+    }
+
+    fn acquire_holds(
+        &mut self,
+        id: HoldSetId,
+        sinces: &CollectionTimes,
+        is_exact: bool,
+        stamp: Timestamp,
+    ) -> Result<Outcome, Refusal> {
+        let grant_hold = |&(collection, requested): &(CollectionId, Timestamp)| {
+            let state = self.get_served(collection)?;
+            // A dropped collection is readable while it is held, and a long read takes a hold.
+            if state.is_dropped() && self.holds.find_lowest(&[collection])[0].is_none() {
+                self.get_live(collection)?;
+            }
+            if is_exact && requested < state.since {
+                let message = format!(
+                    "collection {collection} is compacted: timestamp={requested}, since={}",
+                    state.since
+                );
+                return Err(refuse(ErrorKind::Compacted, message));
+            }
+            Ok((collection, requested.max(state.since)))
+        };
+        let granted: CollectionTimes = sinces.iter().map(grant_hold).collect::<Result<_, _>>()?;
+        self.holds.acquire_holds(id, &granted, stamp);
+        Ok(Outcome::Sinces(granted))
+    }
+}

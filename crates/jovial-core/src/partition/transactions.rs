@@ -1,0 +1,266 @@
+//! A participant's side of a transaction: the vote, the guards and the decision.
+
+use std::collections::BTreeMap;
+
+use jovial_proto::data::{Outcome, TransactionPart};
+use jovial_proto::{Refusal, Rejection};
+use jovial_types::{CollectionId, CollectionKind, ErrorKind, GroupId, KeyRange, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::attempts::AttemptResult;
+use super::{Applied, Decision, Effect, Partition, Transaction, TransactionId, Vote, refuse};
+use crate::storage::StageId;
+
+/// A transaction that this partition voted yes on. Its tables' uppers stay at or below `proposal`,
+/// and its preconditions guard their ranges.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Undecided {
+    pub proposal: Timestamp,
+    pub transaction: Transaction,
+}
+
+/// A commit that some participant may not have logged. It is kept whatever the client does,
+/// because that participant would take a missing vote for a no.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Unsettled {
+    pub timestamp: Timestamp,
+    pub participants: Vec<GroupId>,
+}
+
+fn iter_written(part: &TransactionPart) -> impl Iterator<Item = CollectionId> {
+    let staged = part.staged_writes.iter().map(|(collection, _)| *collection);
+    part.writes.iter().map(|(collection, _)| *collection).chain(staged)
+}
+
+/// Returns whether `part` may write a key in `range` of `collection`.
+pub fn is_range_written(
+    part: &TransactionPart,
+    collection: CollectionId,
+    range: &KeyRange,
+) -> bool {
+    part.staged_writes.iter().any(|(written, _)| *written == collection)
+        || part.writes.iter().any(|(written, rows)| {
+            *written == collection && rows.iter().any(|row| range.contains(row.key))
+        })
+}
+
+/// Returns a collection in which `writer` may write what `reader` requires to be unchanged.
+fn find_overlap(reader: &TransactionPart, writer: &TransactionPart) -> Option<CollectionId> {
+    let mut preconditions = reader.preconditions.iter();
+    let overlap = preconditions.find(|read| is_range_written(writer, read.collection, &read.range));
+    overlap.map(|precondition| precondition.collection)
+}
+
+fn convert_to_vote(result: AttemptResult) -> Vote {
+    match result {
+        Ok(Outcome::Committed(timestamp)) => Vote::Committed(timestamp),
+        Ok(_) => Vote::No(Rejection::Refused(refuse(
+            ErrorKind::Invalid,
+            "the transaction's sequence number belongs to another mutation".to_owned(),
+        ))),
+        Err(rejection) => Vote::No(rejection),
+    }
+}
+
+impl Partition {
+    fn find_vote(&self, id: TransactionId) -> Option<Vote> {
+        let yes =
+            self.undecided.get(&id).map(|undecided| Vote::Yes { proposal: undecided.proposal });
+        yes.or_else(|| {
+            self.unsettled.get(&id).map(|unsettled| Vote::Committed(unsettled.timestamp))
+        })
+    }
+
+    pub(super) fn apply_transaction(
+        &mut self,
+        transaction: &Transaction,
+        effects: &mut Vec<Effect>,
+    ) -> Applied {
+        let id = transaction.id();
+        let is_distributed = !transaction.participants.is_empty();
+        let convert = |result| {
+            if is_distributed {
+                Applied::Vote(convert_to_vote(result))
+            } else {
+                Applied::Outcome(result)
+            }
+        };
+        if is_distributed && let Some(vote) = self.find_vote(id) {
+            return Applied::Vote(vote);
+        }
+        if let Some(result) = self.attempts.begin_attempt(&transaction.attempt) {
+            return convert(result);
+        }
+        let is_guarded =
+            |guard: &Undecided| find_overlap(&guard.transaction.part, &transaction.part).is_some();
+        if !transaction.is_conditional && self.undecided.values().any(is_guarded) {
+            return Applied::Blocked;
+        }
+        let stamp = self
+            .take_lease_stamp(&transaction.attempt)
+            .and_then(|stamp| self.check_transaction(transaction, stamp).map(|()| stamp));
+        let result = match stamp {
+            Ok(proposal) if is_distributed => {
+                for (_, staged) in &transaction.part.staged_writes {
+                    self.stages.claim_stage(StageId { lease: id.lease, stage: staged.stage });
+                }
+                self.undecided.insert(id, Undecided { proposal, transaction: transaction.clone() });
+                return Applied::Vote(Vote::Yes { proposal });
+            }
+            Ok(timestamp) => {
+                self.write_transaction(transaction, timestamp, effects);
+                Ok(Outcome::Committed(timestamp))
+            }
+            Err(refusal) => Err(refusal),
+        };
+        convert(self.attempts.record_result(id, result))
+    }
+
+    fn check_transaction(
+        &self,
+        transaction: &Transaction,
+        stamp: Timestamp,
+    ) -> Result<(), Refusal> {
+        let part = &transaction.part;
+        for table in iter_written(part).chain(part.preconditions.iter().map(|read| read.collection))
+        {
+            self.get_writable(table, CollectionKind::Table)?;
+        }
+        for (table, staged) in &part.staged_writes {
+            self.stages.check_complete(transaction.id().lease, *table, *staged)?;
+        }
+        for (collection, expected_version) in &part.metadata_versions {
+            self.check_metadata_version(*collection, *expected_version)?;
+        }
+        if !transaction.is_conditional {
+            return Ok(());
+        }
+        if let Some(read) = part.preconditions.iter().find(|read| read.read_timestamp >= stamp) {
+            let message = format!(
+                "the read timestamp is in the future: read_timestamp={}, present={stamp}",
+                read.read_timestamp
+            );
+            return Err(refuse(ErrorKind::Invalid, message));
+        }
+        let mut others = self.undecided.values().map(|undecided| &undecided.transaction.part);
+        if let Some(table) =
+            others.find_map(|other| find_overlap(part, other).or_else(|| find_overlap(other, part)))
+        {
+            return Err(refuse(
+                ErrorKind::Conflict,
+                format!("an undecided transaction uses the same keys of table {table}"),
+            ));
+        }
+        transaction.conflict.as_deref().cloned().map_or(Ok(()), Err)
+    }
+
+    fn write_transaction(
+        &mut self,
+        transaction: &Transaction,
+        timestamp: Timestamp,
+        effects: &mut Vec<Effect>,
+    ) {
+        for (table, rows) in &transaction.part.writes {
+            self.write_rows(*table, timestamp, rows, effects);
+        }
+        for (table, staged) in &transaction.part.staged_writes {
+            let stage = StageId { lease: transaction.id().lease, stage: staged.stage };
+            self.commit_stage(stage, *table, timestamp, effects);
+        }
+    }
+
+    pub(super) fn force_vote(&mut self, id: TransactionId, expiry: Timestamp) -> Vote {
+        self.find_vote(id).unwrap_or_else(|| {
+            let result = self.attempts.find_result(id, expiry);
+            convert_to_vote(
+                result.unwrap_or_else(|| self.attempts.record_result(id, Err(Refusal::Aborted))),
+            )
+        })
+    }
+
+    /// Does nothing without a yes vote: the decision is a duplicate, or an abort that needs no record.
+    pub(super) fn decide_transaction(
+        &mut self,
+        id: TransactionId,
+        decision: Decision,
+        effects: &mut Vec<Effect>,
+    ) {
+        let Some(Undecided { proposal, transaction }) = self.undecided.remove(&id) else { return };
+        let result = match decision {
+            Decision::Commit(timestamp) => {
+                assert!(
+                    timestamp >= proposal,
+                    "commit below its proposal: timestamp={timestamp}, proposal={proposal}"
+                );
+                self.raise_closed(timestamp);
+                self.write_transaction(&transaction, timestamp, effects);
+                self.unsettled
+                    .insert(id, Unsettled { timestamp, participants: transaction.participants });
+                Ok(Outcome::Committed(timestamp))
+            }
+            Decision::Abort => {
+                for (table, staged) in &transaction.part.staged_writes {
+                    self.stages.restore_stage(id.lease, *table, *staged);
+                }
+                Err(Refusal::Aborted)
+            }
+        };
+        let _ = self.attempts.record_result(id, result);
+        effects.push(Effect::Decided);
+    }
+
+    pub fn undecided(&self) -> &BTreeMap<TransactionId, Undecided> {
+        &self.undecided
+    }
+
+    pub fn unsettled(&self) -> &BTreeMap<TransactionId, Unsettled> {
+        &self.unsettled
+    }
+
+    pub(super) fn find_lowest_undecided(&self, table: CollectionId) -> Option<&Undecided> {
+        let writers = self
+            .undecided
+            .values()
+            .filter(|undecided| iter_written(&undecided.transaction.part).any(|id| id == table));
+        writers.min_by_key(|undecided| undecided.proposal)
+    }
+
+    /// Returns the upper of each table that is dropped or that an undecided transaction writes.
+    pub fn list_held_tables(&self) -> BTreeMap<CollectionId, Timestamp> {
+        let mut held_tables = self.dropped_tables.clone();
+        for Undecided { proposal, transaction } in self.undecided.values() {
+            for table in iter_written(&transaction.part) {
+                let upper = held_tables.entry(table).or_insert(*proposal);
+                *upper = (*upper).min(*proposal);
+            }
+        }
+        held_tables
+    }
+
+    fn iter_undecided_parts(&self) -> impl Iterator<Item = &TransactionPart> {
+        self.undecided.values().map(|undecided| &undecided.transaction.part)
+    }
+
+    pub(super) fn is_metadata_guarded(&self, collection: CollectionId) -> bool {
+        self.iter_undecided_parts()
+            .flat_map(|part| &part.metadata_versions)
+            .any(|(id, _)| *id == collection)
+    }
+
+    pub(super) fn is_stage_claimed(&self, stage: StageId) -> bool {
+        let of_lease = self.undecided.iter().filter(|(id, _)| id.lease == stage.lease);
+        of_lease
+            .flat_map(|(_, undecided)| &undecided.transaction.part.staged_writes)
+            .any(|(_, staged)| staged.stage == stage.stage)
+    }
+
+    /// Returns whether an undecided transaction writes or guards `collection`.
+    pub(super) fn has_undecided_on(&self, collection: CollectionId) -> bool {
+        self.find_lowest_undecided(collection).is_some()
+            || self.is_metadata_guarded(collection)
+            || self
+                .iter_undecided_parts()
+                .flat_map(|part| &part.preconditions)
+                .any(|read| read.collection == collection)
+    }
+}

@@ -1,0 +1,326 @@
+//! Drives transactions with several participants to their end.
+//!
+//! The outcome is a function of the participants' logs: the transaction commits, at the highest
+//! proposal, exactly when every vote is yes. A coordinator only collects votes and spreads the
+//! result, so it keeps nothing durable, and any number of them may run for one transaction.
+//!
+//! 1. Ask each participant for its vote: with `Prepare` for a client, or `ForceVote` in recovery.
+//! 2. Answer the client as soon as the outcome is known, and send `Decide` to those that voted yes.
+//! 3. When all have logged a commit, send `Settle`, which lets them forget it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use jovial_proto::Rejection;
+use jovial_proto::data::Outcome;
+use jovial_types::{GroupId, Timestamp};
+
+use crate::data::PartitionRequest;
+use crate::partition::{Decision, Transaction, TransactionId, Vote};
+use crate::{Caller, Monotonic};
+
+/// After this long without an answer, the coordinator looks for the participant's leader.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(60);
+/// After this long without an answer from a live leader, the request counts as lost.
+const RESEND_TIMEOUT: Duration = Duration::from_millis(400);
+/// After this long the coordinator gives up. The client or a participant starts another.
+const TASK_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_RECOVERY_TIMEOUT: Duration = Duration::from_millis(300);
+const MAX_RECOVERY_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Debug)]
+pub enum CoordinatorAction {
+    /// Sends a request to the presumed leader of a partition.
+    Send(GroupId, PartitionRequest),
+    FindLeader(GroupId),
+    Reply(Caller, Result<Outcome, Rejection>),
+}
+
+#[derive(Debug)]
+enum Progress {
+    /// With the request that asks for the vote.
+    Voting(PartitionRequest),
+    VotedYes,
+    /// It voted no or has logged the decision.
+    Finished,
+}
+
+#[derive(Debug)]
+struct Participant {
+    partition: GroupId,
+    progress: Progress,
+    requested_at: Monotonic,
+}
+
+#[derive(Debug)]
+struct Task {
+    participants: Vec<Participant>,
+    /// The highest proposal so far.
+    timestamp: Timestamp,
+    outcome: Option<Result<Timestamp, Rejection>>,
+    callers: Vec<Caller>,
+    started_at: Monotonic,
+}
+
+impl Task {
+    fn get_decision(&self) -> Option<Decision> {
+        self.outcome.as_ref().map(|outcome| {
+            outcome.as_ref().map_or(Decision::Abort, |timestamp| Decision::Commit(*timestamp))
+        })
+    }
+
+    /// Sends the outstanding request of each participant that `should_send` selects.
+    fn send_requests(
+        &mut self,
+        now: Monotonic,
+        id: TransactionId,
+        actions: &mut Vec<CoordinatorAction>,
+        should_send: impl Fn(&Participant) -> bool,
+    ) {
+        let decision = self.get_decision();
+        for participant in
+            self.participants.iter_mut().filter(|participant| should_send(participant))
+        {
+            let request = match (&participant.progress, decision) {
+                (Progress::Voting(request), None) => request.clone(),
+                (Progress::VotedYes, Some(decision))
+                | (Progress::Voting(_), Some(decision @ Decision::Commit(_))) => {
+                    PartitionRequest::Decide { id, decision }
+                }
+                _ => continue,
+            };
+            participant.requested_at = now;
+            actions.push(CoordinatorAction::Send(participant.partition, request));
+        }
+    }
+
+    fn is_awaiting(&self, participant: &Participant) -> bool {
+        match participant.progress {
+            Progress::Voting(_) => !matches!(self.outcome, Some(Err(_))),
+            Progress::VotedYes => self.outcome.is_some(),
+            Progress::Finished => false,
+        }
+    }
+
+    fn reply_to_callers(&mut self, actions: &mut Vec<CoordinatorAction>) {
+        let result =
+            self.outcome.clone().unwrap_or(Err(Rejection::Unknown)).map(Outcome::Committed);
+        actions.extend(
+            self.callers.drain(..).map(|caller| CoordinatorAction::Reply(caller, result.clone())),
+        );
+    }
+}
+
+/// The transactions that one node coordinates.
+#[derive(Debug, Default)]
+pub struct Coordinator {
+    tasks: BTreeMap<TransactionId, Task>,
+    /// A moving average of the time from the start of a transaction to its outcome.
+    average_vote_time: Duration,
+}
+
+impl Coordinator {
+    /// Returns how long a participant waits for a decision before it starts recovery. It grows
+    /// with the load, so that slow votes do not become aborts.
+    pub fn get_recovery_timeout(&self) -> Duration {
+        (self.average_vote_time * 4).clamp(MIN_RECOVERY_TIMEOUT, MAX_RECOVERY_TIMEOUT)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.tasks.is_empty()
+    }
+
+    fn start_task(
+        &mut self,
+        now: Monotonic,
+        id: TransactionId,
+        progress: impl Iterator<Item = (GroupId, Progress)>,
+        outcome: Option<Timestamp>,
+        actions: &mut Vec<CoordinatorAction>,
+    ) -> &mut Task {
+        self.tasks.entry(id).or_insert_with(|| {
+            let participants = progress.map(|(partition, progress)| Participant {
+                partition,
+                progress,
+                requested_at: now,
+            });
+            let mut task = Task {
+                participants: participants.collect(),
+                timestamp: Timestamp::MIN,
+                outcome: outcome.map(Ok),
+                callers: Vec::new(),
+                started_at: now,
+            };
+            task.send_requests(now, id, actions, |_| true);
+            task
+        })
+    }
+
+    /// Starts a client's attempt, or joins the task that runs it. `stamp` is above a floor whose
+    /// read began after the attempt arrived, which spares each participant its own read.
+    pub fn start_commit(
+        &mut self,
+        now: Monotonic,
+        caller: Caller,
+        stamp: Timestamp,
+        shares: Vec<Transaction>,
+        actions: &mut Vec<CoordinatorAction>,
+    ) {
+        let id = shares[0].id();
+        let progress = shares.into_iter().map(|share| {
+            (
+                share.part.partition,
+                Progress::Voting(PartitionRequest::Prepare { stamp, transaction: Box::new(share) }),
+            )
+        });
+        let task = self.start_task(now, id, progress, None, actions);
+        task.callers.push(caller);
+        if task.outcome.is_some() {
+            task.reply_to_callers(actions);
+        }
+    }
+
+    /// Resolves a transaction that a local partition has waited too long for.
+    pub fn start_recovery(
+        &mut self,
+        now: Monotonic,
+        transaction: &Transaction,
+        actions: &mut Vec<CoordinatorAction>,
+    ) {
+        let (id, expiry) = (transaction.id(), transaction.attempt.certificate.expiry);
+        let force_vote = || Progress::Voting(PartitionRequest::ForceVote { id, expiry });
+        self.start_task(
+            now,
+            id,
+            transaction.participants.iter().map(|partition| (*partition, force_vote())),
+            None,
+            actions,
+        );
+    }
+
+    /// Settles a commit whose coordinator did not finish.
+    pub fn start_settlement(
+        &mut self,
+        now: Monotonic,
+        id: TransactionId,
+        timestamp: Timestamp,
+        participants: &[GroupId],
+        actions: &mut Vec<CoordinatorAction>,
+    ) {
+        let progress = participants.iter().map(|partition| (*partition, Progress::VotedYes));
+        self.start_task(now, id, progress, Some(timestamp), actions);
+    }
+
+    pub fn handle_vote(
+        &mut self,
+        now: Monotonic,
+        partition: GroupId,
+        id: TransactionId,
+        vote: Vote,
+        actions: &mut Vec<CoordinatorAction>,
+    ) {
+        let Some(task) = self.tasks.get_mut(&id) else { return };
+        let is_voter = |participant: &&mut Participant| {
+            participant.partition == partition
+                && matches!(participant.progress, Progress::Voting(_))
+        };
+        let Some(participant) = task.participants.iter_mut().find(is_voter) else { return };
+        let outcome = match vote {
+            Vote::Yes { proposal } => {
+                participant.progress = Progress::VotedYes;
+                task.timestamp = task.timestamp.max(proposal);
+                let is_unanimous = task
+                    .participants
+                    .iter()
+                    .all(|participant| matches!(participant.progress, Progress::VotedYes));
+                is_unanimous.then_some(Ok(task.timestamp))
+            }
+            Vote::Committed(timestamp) => {
+                participant.progress = Progress::Finished;
+                Some(Ok(timestamp))
+            }
+            Vote::No(rejection) => {
+                participant.progress = Progress::Finished;
+                Some(Err(rejection))
+            }
+        };
+        if task.outcome.is_some() {
+            task.send_requests(now, id, actions, |participant| participant.partition == partition);
+        } else if outcome.is_some() {
+            task.outcome = outcome;
+            task.reply_to_callers(actions);
+            task.send_requests(now, id, actions, |_| true);
+            // A failed participant is not load, so one sample counts for a bounded amount.
+            let vote_time = (now - task.started_at).min(self.average_vote_time * 2 + PROBE_TIMEOUT);
+            self.average_vote_time = (self.average_vote_time * 31 + vote_time) / 32;
+        }
+        self.finish_task(id, actions);
+    }
+
+    pub fn handle_decision_logged(
+        &mut self,
+        partition: GroupId,
+        id: TransactionId,
+        actions: &mut Vec<CoordinatorAction>,
+    ) {
+        if let Some(task) = self.tasks.get_mut(&id).filter(|task| task.outcome.is_some()) {
+            for participant in task
+                .participants
+                .iter_mut()
+                .filter(|participant| participant.partition == partition)
+            {
+                participant.progress = Progress::Finished;
+            }
+            self.finish_task(id, actions);
+        }
+    }
+
+    fn finish_task(&mut self, id: TransactionId, actions: &mut Vec<CoordinatorAction>) {
+        if self.tasks[&id]
+            .participants
+            .iter()
+            .all(|participant| matches!(participant.progress, Progress::Finished))
+            && let Some(Task { participants, outcome: Some(Ok(_)), .. }) = self.tasks.remove(&id)
+        {
+            let settle = |participant: &Participant| {
+                CoordinatorAction::Send(participant.partition, PartitionRequest::Settle(id))
+            };
+            actions.extend(participants.iter().map(settle));
+        }
+    }
+
+    /// Repeats the requests to `partition`, whose leader has answered a probe.
+    pub fn handle_leader_found(
+        &mut self,
+        now: Monotonic,
+        partition: GroupId,
+        is_new_leader: bool,
+        actions: &mut Vec<CoordinatorAction>,
+    ) {
+        for (id, task) in &mut self.tasks {
+            task.send_requests(now, *id, actions, |participant| {
+                participant.partition == partition
+                    && (is_new_leader || now >= participant.requested_at + RESEND_TIMEOUT)
+            });
+        }
+    }
+
+    pub fn check_timeouts(&mut self, now: Monotonic, actions: &mut Vec<CoordinatorAction>) {
+        self.tasks.retain(|_, task| {
+            if now >= task.started_at + TASK_TIMEOUT {
+                task.reply_to_callers(actions);
+                return false;
+            }
+            let is_late = |participant: &&Participant| {
+                task.is_awaiting(participant) && now >= participant.requested_at + PROBE_TIMEOUT
+            };
+            actions.extend(
+                task.participants
+                    .iter()
+                    .filter(is_late)
+                    .map(|participant| CoordinatorAction::FindLeader(participant.partition)),
+            );
+            true
+        });
+    }
+}

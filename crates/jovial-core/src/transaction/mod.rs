@@ -1,0 +1,12 @@
+//! The volatile parts of the commit protocol, which run on a partition's leader. The durable
+//! parts are in [`crate::partition`].
+
+mod coordinator;
+mod recent_writes;
+mod recovery;
+mod reservations;
+
+pub use coordinator::{Coordinator, CoordinatorAction};
+pub use recent_writes::RecentWrites;
+pub use recovery::RecoveryTimer;
+pub use reservations::{Reservation, ReservationQueue};

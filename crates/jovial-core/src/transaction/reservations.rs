@@ -1,0 +1,96 @@
+//! Turns on contended key ranges, first come first served. They affect liveness only: a commit is
+//! checked in the same way with or without one.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use jovial_proto::data::TransactionPart;
+use jovial_types::{CollectionId, KeyRange, LeaseId};
+
+use crate::partition::is_range_written;
+use crate::{Caller, Monotonic};
+
+/// How long a stuck owner can delay other writers of its ranges.
+const TURN_TIMEOUT: Duration = Duration::from_millis(250);
+
+#[derive(Debug)]
+pub struct Reservation {
+    pub id: (LeaseId, u64),
+    pub ranges: Vec<(CollectionId, KeyRange)>,
+}
+
+impl Reservation {
+    fn overlaps(&self, other: &Self) -> bool {
+        let overlaps_other = |(table, range): &(CollectionId, KeyRange)| {
+            other.ranges.iter().any(|(other_table, other_range)| {
+                table == other_table && range.overlaps(other_range)
+            })
+        };
+        self.id != other.id && self.ranges.iter().any(overlaps_other)
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct ReservationQueue {
+    /// With the time at which each ends, in that order.
+    active: Vec<(Reservation, Monotonic)>,
+    waiting: VecDeque<(Reservation, Caller)>,
+    has_changed: bool,
+}
+
+impl ReservationQueue {
+    pub fn request_turn(&mut self, reservation: Reservation, caller: Caller) {
+        self.waiting.push_back((reservation, caller));
+        self.has_changed = true;
+    }
+
+    /// Returns whether a turn ended.
+    pub fn end_turns(&mut self, should_end: impl Fn(&Reservation, Monotonic) -> bool) -> bool {
+        let has_ended = self
+            .active
+            .extract_if(.., |(reservation, ends_at)| should_end(reservation, *ends_at))
+            .count()
+            > 0;
+        self.has_changed |= has_ended;
+        has_ended
+    }
+
+    /// Starts each turn that overlaps no active or earlier one, and returns the callers.
+    pub fn grant_turns(&mut self, now: Monotonic) -> Vec<Caller> {
+        let mut granted = Vec::new();
+        if std::mem::take(&mut self.has_changed) {
+            for (reservation, caller) in std::mem::take(&mut self.waiting) {
+                let mut earlier = self
+                    .active
+                    .iter()
+                    .map(|(other, _)| other)
+                    .chain(self.waiting.iter().map(|(other, _)| other));
+                if earlier.any(|other| other.overlaps(&reservation)) {
+                    drop(earlier);
+                    self.waiting.push_back((reservation, caller));
+                } else {
+                    self.active.push((reservation, now + TURN_TIMEOUT));
+                    granted.push(caller);
+                }
+            }
+        }
+        granted
+    }
+
+    /// Returns whether `part` writes a range on which it is someone else's turn.
+    pub fn is_reserved_against(&self, lease: LeaseId, part: &TransactionPart) -> bool {
+        let own_id = part.reservation.map(|reservation| (lease, reservation));
+        let others = self.active.iter().filter(|(reservation, _)| Some(reservation.id) != own_id);
+        others
+            .flat_map(|(reservation, _)| &reservation.ranges)
+            .any(|(table, range)| is_range_written(part, *table, range))
+    }
+
+    pub fn get_deadline(&self) -> Option<Monotonic> {
+        self.active.first().map(|(_, ends_at)| *ends_at)
+    }
+
+    pub fn into_waiting_callers(self) -> impl Iterator<Item = Caller> {
+        self.waiting.into_iter().map(|(_, caller)| caller)
+    }
+}
