@@ -48,7 +48,9 @@ impl AttemptTable {
         }
         if expiry <= attempts.released_expiry {
             // Recorded, because the lease may be live and resend with a newer certificate.
-            attempts.outcomes.entry(id.sequence).or_insert(Err(Rejection::Forgotten));
+            return Some(
+                attempts.outcomes.entry(id.sequence).or_insert(Err(Rejection::Forgotten)).clone(),
+            );
         }
         attempts.outcomes.get(&id.sequence).cloned()
     }
@@ -60,7 +62,7 @@ impl AttemptTable {
         while let Some(oldest) = attempts.outcomes.first_entry()
             && *oldest.key() < attempts.watermark
         {
-            oldest.remove();
+            drop(oldest.remove());
         }
         let id = TransactionId { lease: attempt.certificate.lease, sequence: attempt.sequence };
         self.find_result(id, attempt.certificate.expiry)

@@ -13,6 +13,8 @@ mod holds;
 mod mutations;
 mod placement;
 mod stages;
+#[cfg(test)]
+mod tests;
 mod transactions;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -381,3 +381,6 @@ impl Publisher {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

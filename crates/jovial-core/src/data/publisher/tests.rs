@@ -1,0 +1,94 @@
+use super::*;
+
+const PARTITION: GroupId = GroupId(2);
+const TABLE: CollectionId = CollectionId(1);
+const OTHER_TABLE: CollectionId = CollectionId(2);
+const SOURCE: CollectionId = CollectionId(3);
+const CALLER: Caller = Caller { connection: ConnectionId(1), request_id: 1 };
+
+fn advance(publisher: &mut Publisher, version: u64, changes: &[(CollectionId, FrontierChange)]) {
+    let (table_upper, held_tables, changes) = (Timestamp(version), Vec::new(), changes.to_vec());
+    publisher.apply_update(FrontierUpdate::Advance {
+        partition: PARTITION,
+        version,
+        table_upper,
+        held_tables,
+        changes,
+    });
+}
+
+fn poll_frame(publisher: &mut Publisher, now_ms: u64) -> Option<FrontierFrame> {
+    let mut frames = Vec::new();
+    publisher.poll(Duration::from_millis(now_ms), &mut frames);
+    assert!(frames.len() <= 1);
+    frames.pop().map(|(_, frame)| frame)
+}
+
+/// Returns a publisher at version 10, and the first frame of a subscriber that presents `version`.
+fn create_publisher(version: u64) -> (Publisher, PartitionFrontier) {
+    let mut publisher = Publisher::new(10_000);
+    let added = FrontierChange::TableAdded;
+    advance(
+        &mut publisher,
+        10,
+        &[
+            (TABLE, added),
+            (OTHER_TABLE, added),
+            (SOURCE, FrontierChange::SourceUpper(Timestamp(5))),
+        ],
+    );
+    let subscription =
+        PartitionSubscription { partition: PARTITION, version, collections: vec![SOURCE, TABLE] };
+    publisher.subscribe(CALLER, vec![subscription], false);
+    let frontier = poll_frame(&mut publisher, 0).unwrap().partitions.remove(0);
+    (publisher, frontier)
+}
+
+#[test]
+fn reconnect_gets_only_what_changed_after_its_version() {
+    assert_eq!(*create_publisher(9).1.source_uppers, [(SOURCE, Timestamp(5))]);
+    assert_eq!(*create_publisher(10).1.source_uppers, []);
+}
+
+#[test]
+fn only_a_commit_on_a_subscribed_table_is_pushed_at_once() {
+    let (mut publisher, _) = create_publisher(0);
+    advance(&mut publisher, 11, &[(OTHER_TABLE, FrontierChange::TableCommitted)]);
+    assert_eq!(poll_frame(&mut publisher, 1), None);
+    advance(&mut publisher, 12, &[(TABLE, FrontierChange::TableCommitted)]);
+    assert_eq!(poll_frame(&mut publisher, 2).unwrap().partitions[0].table_upper, Timestamp(12));
+    advance(&mut publisher, 13, &[(SOURCE, FrontierChange::SourceUpper(Timestamp(6)))]);
+    assert_eq!(poll_frame(&mut publisher, 3), None);
+    assert_eq!(
+        *poll_frame(&mut publisher, 50).unwrap().partitions[0].source_uppers,
+        [(SOURCE, Timestamp(6))]
+    );
+}
+
+#[test]
+fn congested_subscriber_gets_the_newest_state_once() {
+    let (mut publisher, _) = create_publisher(0);
+    publisher.set_congested(CALLER.connection, true);
+    advance(&mut publisher, 11, &[(TABLE, FrontierChange::Departed)]);
+    for version in 12..=20_000 {
+        advance(
+            &mut publisher,
+            version,
+            &[(SOURCE, FrontierChange::SourceUpper(Timestamp(version)))],
+        );
+    }
+    assert_eq!(poll_frame(&mut publisher, 1_000), None);
+    publisher.set_congested(CALLER.connection, false);
+    let frontier = poll_frame(&mut publisher, 1_001).unwrap().partitions.remove(0);
+    assert_eq!(
+        (&*frontier.source_uppers, frontier.departed),
+        (&[(SOURCE, Timestamp(20_000))][..], vec![TABLE])
+    );
+}
+
+#[test]
+fn lost_leadership_is_reported_at_once() {
+    let (mut publisher, _) = create_publisher(0);
+    publisher.apply_update(FrontierUpdate::Resign { partition: PARTITION });
+    assert_eq!(poll_frame(&mut publisher, 1).unwrap().not_led, [PARTITION]);
+}

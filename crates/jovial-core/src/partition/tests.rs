@@ -1,0 +1,386 @@
+use std::time::Duration;
+
+use jovial_proto::Certificate;
+use jovial_proto::data::{
+    Append, Attempt, Mutation, Outcome, Precondition, StagedRows, TransactionPart,
+};
+use jovial_proto::read::ReadPage;
+use jovial_types::{GroupId, KeyRange, Row};
+
+use super::*;
+
+const TABLE: CollectionId = CollectionId(1);
+const OTHER_TABLE: CollectionId = CollectionId(2);
+const SOURCE: CollectionId = CollectionId(3);
+const LEASE: LeaseId = LeaseId(7);
+const EXPIRY: Timestamp = Timestamp(1_000);
+
+/// A partition that checks after every entry that a replica restored from a checkpoint agrees.
+#[derive(Default)]
+struct Fixture {
+    partition: Partition,
+    effects: Vec<Effect>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let mut fixture = Self::default();
+        fixture.place(TABLE, false, PlacementRole::Owner(None));
+        fixture.place(OTHER_TABLE, false, PlacementRole::Owner(None));
+        fixture.place(SOURCE, false, PlacementRole::Owner(None));
+        fixture
+    }
+
+    fn apply(&mut self, stamp: u64, command: Command) -> Applied {
+        let entry = Entry { stamp: Timestamp(stamp), commands: vec![command] };
+        let mut restored = Partition::decode(&self.partition.encode());
+        restored.apply_entry(&Entry::decode(&entry.encode()), &mut Vec::new(), drop);
+        let mut result = None;
+        self.effects.clear();
+        self.partition.apply_entry(&entry, &mut self.effects, |applied| result = Some(applied));
+        assert_eq!(restored.encode(), self.partition.encode());
+        result.unwrap()
+    }
+
+    fn place(&mut self, collection: CollectionId, is_dropped: bool, role: PlacementRole) {
+        let kind =
+            if collection == SOURCE { CollectionKind::Source } else { CollectionKind::Table };
+        let placement = Placement { kind, retention: Duration::from_micros(10), is_dropped, role };
+        self.apply(
+            0,
+            Command::ApplyCatalog { version: 1, placements: vec![(collection, Some(placement))] },
+        );
+    }
+
+    fn mutate(&mut self, stamp: u64, mutation: Mutation) -> Applied {
+        self.apply(stamp, Command::Mutate(create_attempt(stamp), mutation))
+    }
+
+    fn decide(&mut self, sequence: u64, decision: Decision) {
+        self.apply(0, Command::Decide { id: TransactionId { lease: LEASE, sequence }, decision });
+    }
+
+    fn release_lease(&mut self) {
+        self.apply(0, Command::ReleaseLeases { leases: vec![LEASE], expiry: EXPIRY });
+    }
+
+    fn describe(&self, collection: CollectionId) -> Option<CollectionDescription> {
+        self.partition.describe_collections(&[collection]).remove(0)
+    }
+
+    fn get_frontiers(&self, collection: CollectionId) -> (u64, u64) {
+        let description = self.describe(collection).unwrap();
+        (description.since.0, description.upper.0)
+    }
+
+    fn count_writes(&self) -> usize {
+        let is_write = |effect: &&Effect| {
+            matches!(
+                effect,
+                Effect::Storage(StorageCommand::Write { .. } | StorageCommand::CommitStage { .. })
+            )
+        };
+        self.effects.iter().filter(is_write).count()
+    }
+}
+
+fn create_attempt(sequence: u64) -> Attempt {
+    Attempt {
+        certificate: Certificate { lease: LEASE, expiry: EXPIRY, signature: [0; 16] },
+        sequence,
+        watermark: 0,
+    }
+}
+
+fn create_rows(key: &str) -> Rows {
+    [Row { key: key.as_bytes(), value: b"value", diff: 1 }].into_iter().collect()
+}
+
+fn create_write(sequence: u64, key: &str) -> Transaction {
+    let part =
+        TransactionPart { writes: vec![(TABLE, create_rows(key))], ..TransactionPart::default() };
+    Transaction {
+        attempt: create_attempt(sequence),
+        part,
+        participants: Vec::new(),
+        is_conditional: false,
+        conflict: None,
+    }
+}
+
+fn distribute(transaction: Transaction) -> Transaction {
+    Transaction { participants: vec![GroupId(2), GroupId(3)], ..transaction }
+}
+
+fn require_unchanged(mut transaction: Transaction, key: &'static str) -> Transaction {
+    transaction.part.preconditions.push(Precondition {
+        collection: TABLE,
+        range: KeyRange::single(key),
+        read_timestamp: Timestamp(1),
+    });
+    Transaction { is_conditional: true, ..transaction }
+}
+
+fn create_hold(collection: CollectionId, since: u64) -> Mutation {
+    Mutation::AcquireHolds {
+        hold: 1,
+        sinces: [(collection, Timestamp(since))].into_iter().collect(),
+        is_exact: true,
+    }
+}
+
+fn committed_at(timestamp: u64) -> Applied {
+    Applied::Outcome(Ok(Outcome::Committed(Timestamp(timestamp))))
+}
+
+fn refused_with(refusal: Refusal) -> Applied {
+    Applied::Outcome(Err(Rejection::Refused(refusal)))
+}
+
+#[track_caller]
+fn assert_error_kind(applied: Applied, expected: ErrorKind) {
+    match applied {
+        Applied::Outcome(Err(Rejection::Refused(Refusal::Error(error)))) => {
+            assert_eq!(error.kind, expected)
+        }
+        other => panic!("expected {expected}, got {other:?}"),
+    }
+}
+
+#[test]
+fn stamps_rise_when_an_entry_has_an_older_stamp() {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.apply(100, Command::Transaction(create_write(1, "a"))), committed_at(100));
+    assert_eq!(fixture.apply(50, Command::Transaction(create_write(2, "a"))), committed_at(101));
+}
+
+#[test]
+fn duplicate_has_the_first_outcome_even_after_expiry() {
+    let mut fixture = Fixture::new();
+    fixture.apply(100, Command::Transaction(create_write(1, "a")));
+    assert_eq!(fixture.apply(5_000, Command::Transaction(create_write(1, "a"))), committed_at(100));
+    assert_eq!(fixture.count_writes(), 0);
+}
+
+#[test]
+fn stamp_at_the_expiry_is_refused() {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.apply(999, Command::Transaction(create_write(1, "a"))), committed_at(999));
+    assert_eq!(
+        fixture.apply(999, Command::Transaction(create_write(2, "a"))),
+        refused_with(Refusal::StaleCertificate)
+    );
+}
+
+#[test]
+fn forgotten_outcome_is_never_a_refusal() {
+    let forgotten = Applied::Outcome(Err(Rejection::Forgotten));
+    let mut fixture = Fixture::new();
+    fixture.apply(100, Command::Transaction(create_write(1, "a")));
+    let mut later = create_write(2, "a");
+    later.attempt.watermark = 2;
+    fixture.apply(101, Command::Transaction(later.clone()));
+    assert_eq!(fixture.apply(102, Command::Transaction(create_write(1, "a"))), forgotten);
+    fixture.release_lease();
+    // The forced vote creates a new record of the lease, which must not vouch for the old one.
+    fixture.apply(
+        0,
+        Command::ForceVote { id: TransactionId { lease: LEASE, sequence: 9 }, expiry: EXPIRY },
+    );
+    assert_eq!(fixture.apply(0, Command::Transaction(later)), forgotten);
+}
+
+#[test]
+fn undecided_transaction_holds_back_only_its_tables() {
+    let mut fixture = Fixture::new();
+    let vote = fixture.apply(100, Command::Transaction(distribute(create_write(1, "a"))));
+    assert_eq!(vote, Applied::Vote(Vote::Yes { proposal: Timestamp(100) }));
+    fixture.apply(200, Command::AdvanceSinces);
+    assert_eq!(
+        (fixture.get_frontiers(TABLE), fixture.get_frontiers(OTHER_TABLE)),
+        ((89, 100), (189, 201))
+    );
+    fixture.decide(1, Decision::Commit(Timestamp(300)));
+    assert_eq!((fixture.count_writes(), fixture.get_frontiers(TABLE).1), (1, 301));
+}
+
+#[test]
+fn forced_vote_refuses_a_late_prepare() {
+    let mut fixture = Fixture::new();
+    let no = Applied::Vote(Vote::No(Rejection::Refused(Refusal::Aborted)));
+    assert_eq!(
+        fixture.apply(
+            100,
+            Command::ForceVote { id: TransactionId { lease: LEASE, sequence: 1 }, expiry: EXPIRY }
+        ),
+        no
+    );
+    assert_eq!(fixture.apply(101, Command::Transaction(distribute(create_write(1, "a")))), no);
+}
+
+#[test]
+fn unsettled_commit_outlives_its_lease() {
+    let mut fixture = Fixture::new();
+    fixture.apply(100, Command::Transaction(distribute(create_write(1, "a"))));
+    fixture.decide(1, Decision::Commit(Timestamp(110)));
+    fixture.release_lease();
+    let vote = fixture.apply(
+        0,
+        Command::ForceVote { id: TransactionId { lease: LEASE, sequence: 1 }, expiry: EXPIRY },
+    );
+    assert_eq!(vote, Applied::Vote(Vote::Committed(Timestamp(110))));
+}
+
+#[test]
+fn guard_blocks_blind_writes_and_refuses_conditional_ones() {
+    let mut fixture = Fixture::new();
+    fixture
+        .apply(100, Command::Transaction(distribute(require_unchanged(create_write(1, "b"), "a"))));
+    assert_eq!(fixture.apply(101, Command::Transaction(create_write(2, "a"))), Applied::Blocked);
+    assert_eq!(fixture.apply(102, Command::Transaction(create_write(3, "c"))), committed_at(102));
+    assert_error_kind(
+        fixture.apply(103, Command::Transaction(require_unchanged(create_write(4, "a"), "z"))),
+        ErrorKind::Conflict,
+    );
+    assert_error_kind(
+        fixture.apply(104, Command::Transaction(require_unchanged(create_write(5, "z"), "b"))),
+        ErrorKind::Conflict,
+    );
+    fixture.decide(1, Decision::Commit(Timestamp(200)));
+    assert_eq!(fixture.apply(105, Command::Transaction(create_write(2, "a"))), committed_at(201));
+}
+
+#[test]
+fn since_stops_at_a_hold_until_its_lease_is_released() {
+    let mut fixture = Fixture::new();
+    fixture.apply(100, Command::AdvanceSinces);
+    assert_eq!(fixture.get_frontiers(TABLE), (89, 101));
+    assert_error_kind(fixture.mutate(101, create_hold(TABLE, 88)), ErrorKind::Compacted);
+    fixture.mutate(102, create_hold(TABLE, 89));
+    fixture.mutate(
+        103,
+        Mutation::DowngradeHolds {
+            hold: 1,
+            sinces: [(TABLE, Timestamp(95))].into_iter().collect(),
+        },
+    );
+    fixture.mutate(
+        104,
+        Mutation::DowngradeHolds {
+            hold: 1,
+            sinces: [(TABLE, Timestamp(91))].into_iter().collect(),
+        },
+    );
+    fixture.apply(500, Command::AdvanceSinces);
+    assert_eq!((fixture.get_frontiers(TABLE).0, fixture.get_frontiers(OTHER_TABLE).0), (95, 489));
+    fixture.release_lease();
+    fixture.apply(0, Command::AdvanceSinces);
+    assert_eq!(fixture.get_frontiers(TABLE).0, 990);
+}
+
+#[test]
+fn duplicate_acquire_does_not_revive_a_released_hold() {
+    let mut fixture = Fixture::new();
+    fixture.mutate(100, create_hold(TABLE, 50));
+    fixture.mutate(101, Mutation::ReleaseHolds { hold: 1, collections: vec![TABLE] });
+    fixture.mutate(100, create_hold(TABLE, 50));
+    assert_eq!(fixture.partition.hold_count(), 0);
+}
+
+#[test]
+fn append_needs_the_current_generation_and_upper() {
+    let append = |generation, expected_upper, new_upper| {
+        let (expected_upper, new_upper) = (Timestamp(expected_upper), Timestamp(new_upper));
+        Mutation::Append(Append {
+            collection: SOURCE,
+            generation,
+            expected_upper,
+            new_upper,
+            ..Append::default()
+        })
+    };
+    let mut fixture = Fixture::new();
+    fixture.mutate(100, Mutation::OpenWriters(vec![(SOURCE, Some(0))]));
+    assert_eq!(fixture.mutate(101, append(1, 0, 10)), Applied::Outcome(Ok(Outcome::Done)));
+    assert_eq!(
+        fixture.mutate(102, append(1, 5, 20)),
+        refused_with(Refusal::UpperMismatch { current_upper: Timestamp(10) })
+    );
+    assert_error_kind(
+        fixture.mutate(103, Mutation::OpenWriters(vec![(SOURCE, Some(0))])),
+        ErrorKind::Conflict,
+    );
+    fixture.mutate(104, Mutation::OpenWriters(vec![(SOURCE, None)]));
+    assert_error_kind(fixture.mutate(105, append(1, 10, 20)), ErrorKind::Fenced);
+    assert_eq!(fixture.get_frontiers(SOURCE).1, 10);
+}
+
+#[test]
+fn table_dropped_between_vote_and_decision_still_commits() {
+    let mut fixture = Fixture::new();
+    fixture.apply(100, Command::Transaction(distribute(create_write(1, "a"))));
+    fixture.place(TABLE, true, PlacementRole::Owner(None));
+    fixture.apply(200, Command::AdvanceSinces);
+    assert_error_kind(
+        fixture.apply(201, Command::Transaction(create_write(2, "a"))),
+        ErrorKind::NotFound,
+    );
+    fixture.decide(1, Decision::Commit(Timestamp(100)));
+    assert_eq!((fixture.count_writes(), fixture.get_frontiers(TABLE).1), (1, 101));
+    fixture.apply(300, Command::AdvanceSinces);
+    assert_eq!(fixture.describe(TABLE), None);
+}
+
+#[test]
+fn voted_stage_outlives_its_lease_and_an_unvoted_one_does_not() {
+    let mut fixture = Fixture::new();
+    for stage in [1, 2] {
+        fixture.mutate(
+            100 + stage,
+            Mutation::Stage { collection: TABLE, stage, rows: create_rows("a") },
+        );
+    }
+    let mut transaction = distribute(create_write(1, "a"));
+    transaction.part.staged_writes.push((TABLE, StagedRows { stage: 1, chunk_count: 1 }));
+    fixture.apply(110, Command::Transaction(transaction));
+    fixture.release_lease();
+    assert!(
+        matches!(fixture.effects[..], [Effect::Storage(StorageCommand::DropStage { stage })] if stage.stage == 2)
+    );
+    fixture.decide(1, Decision::Commit(Timestamp(110)));
+    assert_eq!(fixture.count_writes(), 2);
+}
+
+#[test]
+fn move_carries_holds_and_the_closed_timestamp() {
+    let mut origin = Fixture::new();
+    origin.mutate(100, create_hold(TABLE, 50));
+    origin.apply(110, Command::Transaction(distribute(create_write(1, "a"))));
+    origin.place(
+        TABLE,
+        false,
+        PlacementRole::Owner(Some(Export { move_id: 0, destination: GroupId(3) })),
+    );
+    origin.apply(500, Command::Freeze { collection: TABLE, move_id: 0 });
+    assert_eq!(
+        origin.apply(0, Command::Transaction(create_write(2, "a"))),
+        refused_with(Refusal::Moved { collection: TABLE })
+    );
+    assert!(origin.partition.export_collection(TABLE).is_none());
+    origin.decide(1, Decision::Commit(Timestamp(600)));
+
+    let mut destination = Fixture::default();
+    destination.place(TABLE, false, PlacementRole::Destination { move_id: 0, origin: GroupId(2) });
+    assert_eq!(destination.describe(TABLE), None);
+    let moved = origin.partition.export_collection(TABLE);
+    let page = ImportPage {
+        collection: TABLE,
+        move_id: 0,
+        page_index: 0,
+        page: Some(ReadPage::default()),
+        moved,
+    };
+    destination.apply(0, Command::Import(Box::new(page)));
+    assert_eq!(destination.describe(TABLE).unwrap().lowest_hold, Some((LEASE, Timestamp(50))));
+    assert_eq!(destination.apply(0, Command::Transaction(create_write(3, "a"))), committed_at(601));
+}
