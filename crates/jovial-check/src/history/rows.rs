@@ -70,7 +70,7 @@ pub struct Slice {
 }
 
 /// Turns the rows of one read target, in the order returned, into slices that cover its range.
-/// A row that is out of order or out of range lands in the wrong slice, and so fails the check.
+/// A row outside the range, or after a later slice has begun, changes a digest and fails the check.
 #[derive(Debug)]
 pub struct SliceBuilder {
     finished: Vec<Slice>,

@@ -1,0 +1,6 @@
+//! The checker accepts correct histories, and finds a planted violation of each promise.
+
+mod builder;
+mod format;
+mod generated;
+mod planted;
