@@ -1,7 +1,23 @@
 //! The catalog: names, placement and the nodes of the cluster.
+//!
+//! It holds desired state only. Data planes follow it by versioned deltas, bring their partitions
+//! in line with it, and report what they have. The catalog's leader compares those reports with the
+//! desired state and runs the balancer, whose decisions are log entries of its own term: a deposed
+//! leader's plans are never applied. Nothing here is on the commit path.
 
+mod balancer;
+mod collections;
+mod health;
+mod leader;
+mod nodes;
 mod placement;
+mod state;
+#[cfg(test)]
+mod tests;
 mod view;
 
+pub use health::DEFAULT_REBUILD_DELAY;
+pub(crate) use leader::CatalogLeader;
 pub use placement::create_initial_topology;
+pub(crate) use state::CatalogState;
 pub use view::{CatalogDelta, CatalogView};

@@ -25,10 +25,17 @@ impl CatalogDelta {
     pub fn is_snapshot(&self) -> bool {
         self.base_version == 0
     }
+
+    /// Returns the number of entries, as a measure of the delta's size.
+    pub fn count_entries(&self) -> usize {
+        let group_count = self.topology.as_ref().map_or(0, |topology| topology.groups.len());
+        group_count + self.tenants.len() + self.collections.len() + self.removed_collections.len()
+    }
 }
 
 /// The catalog at one version. Version 0 is the empty view of a node that has not heard from it.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(from = "CatalogDelta")]
 pub struct CatalogView {
     version: u64,
     topology: Topology,
@@ -39,6 +46,20 @@ pub struct CatalogView {
     collection_ids: BTreeMap<Arc<str>, CollectionId>,
     /// Each collection under its `partition` and its `moving_to`.
     partition_collections: BTreeMap<GroupId, BTreeSet<CollectionId>>,
+}
+
+impl Serialize for CatalogView {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.create_snapshot().serialize(serializer)
+    }
+}
+
+impl From<CatalogDelta> for CatalogView {
+    fn from(snapshot: CatalogDelta) -> Self {
+        let mut view = Self::default();
+        view.apply_delta(&snapshot);
+        view
+    }
 }
 
 impl CatalogView {

@@ -57,6 +57,7 @@ pub struct ControlLink {
     authority_upstream: Upstream,
     catalog_upstream: Upstream,
     report: NodeReport,
+    busy_percent: u8,
     authority_report: Option<Box<AuthorityReport>>,
 }
 
@@ -76,6 +77,7 @@ impl ControlLink {
             authority_upstream: Upstream::new(GroupId::AUTHORITY, now.monotonic),
             catalog_upstream: Upstream::new(GroupId::CATALOG, now.monotonic),
             report: NodeReport::default(),
+            busy_percent: 0,
             authority_report: None,
         }
     }
@@ -125,6 +127,12 @@ impl ControlLink {
             self.catalog_upstream.request_soon();
         }
         self.report = report;
+    }
+
+    /// Sets the share of recent time in which the data plane's thread was not waiting for input. The
+    /// balancer splits a tenant only if its nodes are busy.
+    pub fn set_busy_percent(&mut self, busy_percent: u8) {
+        self.busy_percent = busy_percent;
     }
 
     pub fn handle_timeline_message(
@@ -235,6 +243,7 @@ impl ControlLink {
             topology_version: self.topology.version,
             catalog_version: self.catalog.version(),
             report: Box::new(self.report.clone()),
+            busy_percent: self.busy_percent,
             authority: self.authority_report.take(),
         };
         for node in targets {

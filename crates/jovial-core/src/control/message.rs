@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use jovial_proto::control::{ClusterSecret, Topology};
+use jovial_proto::control::{ClusterSecret, GroupPlacement, Topology};
 use jovial_types::{CollectionId, GroupId, NodeId, TenantId};
 use serde::{Deserialize, Serialize};
 
 use crate::authority::ReleaseUpdate;
 use crate::catalog::CatalogDelta;
+use crate::replica::{GroupStatus, GroupTarget, MemberStatus};
 use crate::timeline::TimelineConfig;
 use crate::{Output, PeerMessage, PlaneKind};
 
@@ -30,6 +31,7 @@ pub enum ControlMessage {
         topology_version: u64,
         catalog_version: u64,
         report: Box<NodeReport>,
+        busy_percent: u8,
         authority: Option<Box<AuthorityReport>>,
     },
     CatalogUpdate {
@@ -104,4 +106,31 @@ pub struct GroupReport {
 pub struct AuthorityReport {
     pub replicas: GroupReport,
     pub timeline_replicas: Vec<NodeId>,
+}
+
+impl From<&GroupStatus> for GroupReport {
+    fn from(status: &GroupStatus) -> Self {
+        let list_voters = |is_selected: &dyn Fn(&MemberStatus) -> bool| {
+            let voters = status.members.iter().filter(|it| it.is_voter && is_selected(it));
+            let mut voters: Vec<NodeId> = voters.map(|member| member.node).collect();
+            voters.sort_unstable();
+            voters
+        };
+        Self {
+            group: status.group,
+            term: status.term,
+            voters: list_voters(&|_| true),
+            healthy_voters: list_voters(&|it| it.is_caught_up || Some(it.node) == status.leader),
+        }
+    }
+}
+
+impl From<&GroupPlacement> for GroupTarget {
+    fn from(placement: &GroupPlacement) -> Self {
+        Self {
+            voters: placement.replicas.clone(),
+            preferred_leader: Some(placement.preferred_leader),
+            is_new: placement.is_new,
+        }
+    }
 }

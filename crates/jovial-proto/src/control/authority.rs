@@ -45,7 +45,9 @@ pub enum AuthorityRequest {
     ListEvents { after: u64, limit: u32 },
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum OwnerKind {
     #[default]

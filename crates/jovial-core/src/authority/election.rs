@@ -1,0 +1,208 @@
+//! Roles, their queues of candidates, and the child leases of their leaders.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use jovial_proto::control::{CampaignState, EventKind, Leadership, LeaseState};
+use jovial_types::{Epoch, Error, LeaseId, Result};
+use serde::{Deserialize, Serialize};
+
+use super::AuthorityState;
+use super::lease::{EndCause, Lease};
+
+/// The most roles. A role is never forgotten, because its epoch must not repeat.
+const MAX_ROLES: usize = 100_000;
+/// The most campaigns of one lease that are waiting or elected.
+const MAX_OPEN_CAMPAIGNS: usize = 1024;
+/// The ended campaigns of one lease that are remembered individually.
+const MAX_ENDED_CAMPAIGNS: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Role {
+    pub epoch: Epoch,
+    /// The child lease of `epoch`, until it has ended.
+    pub leader: Option<LeaseId>,
+    /// Active leases with their campaign numbers. Empty unless there is a leader.
+    pub candidates: VecDeque<(LeaseId, u64)>,
+}
+
+/// What a child lease won.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Election {
+    pub parent: LeaseId,
+    pub campaign: u64,
+    pub role: Arc<str>,
+    pub epoch: Epoch,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Campaign {
+    Waiting {
+        role: Arc<str>,
+    },
+    Elected {
+        child: LeaseId,
+    },
+    /// Kept so that a late copy of the request does not join the queue again.
+    Ended,
+}
+
+/// The campaigns of one lease, by number.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Campaigns {
+    entries: BTreeMap<u64, Campaign>,
+    /// A number at or below it that is not in `entries` has ended.
+    forgotten: Option<u64>,
+}
+
+impl Campaigns {
+    /// Returns the number and the child lease of each elected campaign.
+    pub fn list_children(&self) -> Vec<(u64, LeaseId)> {
+        let children = self.entries.iter().filter_map(|(&number, campaign)| match campaign {
+            Campaign::Elected { child } => Some((number, *child)),
+            _ => None,
+        });
+        children.collect()
+    }
+
+    fn iter_ended(&self) -> impl Iterator<Item = u64> {
+        self.entries.iter().filter(|(_, it)| **it == Campaign::Ended).map(|(&number, _)| number)
+    }
+
+    fn mark_ended(&mut self, campaign: u64) {
+        self.entries.insert(campaign, Campaign::Ended);
+        if self.iter_ended().count() > MAX_ENDED_CAMPAIGNS {
+            let oldest = self.iter_ended().next().expect("a campaign has ended");
+            self.entries.remove(&oldest);
+            self.forgotten = self.forgotten.max(Some(oldest));
+        }
+    }
+}
+
+impl AuthorityState {
+    pub(super) fn start_campaign(
+        &mut self,
+        principal: &str,
+        lease: LeaseId,
+        campaign: u64,
+        role: &str,
+    ) -> Result<()> {
+        let Lease { campaigns, state, .. } = self.check_owner(principal, lease)?;
+        let is_known =
+            campaigns.entries.contains_key(&campaign) || Some(campaign) <= campaigns.forgotten;
+        if is_known || *state != LeaseState::Active {
+            return Ok(());
+        }
+        if campaigns.entries.len() - campaigns.iter_ended().count() >= MAX_OPEN_CAMPAIGNS {
+            return Err(Error::invalid(format!(
+                "lease has too many campaigns: lease={lease}, limit={MAX_OPEN_CAMPAIGNS}"
+            )));
+        }
+        if self.roles.len() >= MAX_ROLES && !self.roles.contains_key(role) {
+            return Err(Error::invalid(format!("too many roles: limit={MAX_ROLES}")));
+        }
+        let role: Arc<str> = role.into();
+        let vacant = Role { epoch: self.epoch_floor, leader: None, candidates: VecDeque::new() };
+        self.roles.entry(role.clone()).or_insert(vacant).candidates.push_back((lease, campaign));
+        let waiting = Campaign::Waiting { role: role.clone() };
+        self.get_lease_mut(lease).campaigns.entries.insert(campaign, waiting);
+        self.membership.record_role(&role);
+        self.elect_next_candidate(&role);
+        Ok(())
+    }
+
+    pub(super) fn resign_campaign(
+        &mut self,
+        principal: &str,
+        lease: LeaseId,
+        campaign: u64,
+    ) -> Result<()> {
+        match self.check_owner(principal, lease)?.campaigns.entries.get(&campaign) {
+            Some(&Campaign::Elected { child }) => self.stop_renewing(child, EndCause::Closed),
+            _ => self.withdraw_campaign(lease, campaign),
+        }
+        Ok(())
+    }
+
+    /// Withdraws the waiting campaigns of `lease`.
+    pub(super) fn withdraw_campaigns(&mut self, lease: LeaseId) {
+        let entries = self.leases[&lease].campaigns.entries.iter();
+        let waiting = entries.filter(|(_, campaign)| matches!(campaign, Campaign::Waiting { .. }));
+        for campaign in waiting.map(|(&number, _)| number).collect::<Vec<_>>() {
+            self.withdraw_campaign(lease, campaign);
+        }
+    }
+
+    fn withdraw_campaign(&mut self, lease: LeaseId, campaign: u64) {
+        let campaigns = &mut self.get_lease_mut(lease).campaigns;
+        let previous = campaigns.entries.get(&campaign).cloned();
+        campaigns.mark_ended(campaign);
+        if let Some(Campaign::Waiting { role }) = previous {
+            self.get_role_mut(&role).candidates.retain(|&candidate| candidate != (lease, campaign));
+            self.membership.record_role(&role);
+        }
+    }
+
+    /// Passes the role of a child lease that has ended to the next candidate.
+    pub(super) fn finish_election(&mut self, election: &Election) {
+        self.get_lease_mut(election.parent).campaigns.mark_ended(election.campaign);
+        self.get_role_mut(&election.role).leader = None;
+        self.elect_next_candidate(&election.role);
+    }
+
+    fn get_role_mut(&mut self, role: &str) -> &mut Role {
+        self.roles.get_mut(role).expect("a role is never removed")
+    }
+
+    /// The child starts with its parent's expiry, so a dead candidate delays the next one by no
+    /// more than the rest of its own lease.
+    fn elect_next_candidate(&mut self, name: &Arc<str>) {
+        let role = self.get_role_mut(name);
+        if role.leader.is_some() {
+            return;
+        }
+        let Some((parent, campaign)) = role.candidates.pop_front() else { return };
+        role.epoch.0 += 1;
+        let election = Election { parent, campaign, role: name.clone(), epoch: role.epoch };
+        let child = self.insert_lease(Lease {
+            opened_at: self.present,
+            election: Some(election),
+            campaigns: Campaigns::default(),
+            token: None,
+            ..self.leases[&parent].clone()
+        });
+        self.get_role_mut(name).leader = Some(child);
+        self.get_lease_mut(parent).campaigns.entries.insert(campaign, Campaign::Elected { child });
+        let message = format!("elected {}", self.leases[&child].format_subject(child));
+        self.events.record_event(self.present, EventKind::Election, None, message);
+    }
+
+    pub(super) fn get_leadership(&self, child: LeaseId) -> Leadership {
+        let entry = &self.leases[&child];
+        let election = entry.election.as_ref().expect("a child lease has an election");
+        Leadership {
+            campaign: election.campaign,
+            epoch: election.epoch,
+            certificate: entry.create_certificate(child),
+            is_ending: entry.state != LeaseState::Active,
+        }
+    }
+
+    pub(super) fn get_campaign_state(
+        &self,
+        lease: LeaseId,
+        campaign: u64,
+    ) -> Result<CampaignState> {
+        Ok(match self.get_unfenced_lease(lease)?.campaigns.entries.get(&campaign) {
+            Some(Campaign::Waiting { role }) => {
+                let candidates = self.roles[role].candidates.iter();
+                let position = candidates.take_while(|&&it| it != (lease, campaign)).count();
+                CampaignState::Waiting { position: position as u32 }
+            }
+            Some(&Campaign::Elected { child }) => {
+                CampaignState::Elected(self.get_leadership(child))
+            }
+            Some(Campaign::Ended) | None => CampaignState::Ended,
+        })
+    }
+}

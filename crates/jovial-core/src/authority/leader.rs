@@ -1,0 +1,407 @@
+//! What the authority's leader keeps in memory: queued requests, clocks and following nodes.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use jovial_proto::control::{
+    AuthorityRequest, CampaignState, ControlResponse, DEFAULT_LEASE_DURATION, MIN_LEASE_DURATION,
+    validate_name,
+};
+use jovial_types::limits::MAX_NAME_BYTES;
+use jovial_types::{Error, GroupId, NodeId, Result, Timestamp};
+use rand::Rng;
+
+use super::AuthorityState;
+use super::state::{Batch, CEILING_MARGIN, Command};
+use crate::control::{AuthorityReport, Context, ControlMessage, GroupReport, Queries};
+use crate::timeline::{ExchangeReply, TimelineClient};
+use crate::{Caller, Monotonic, Now, PlaneKind};
+
+/// The longest time between two batches.
+const TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// How long renewals are collected after a batch, so that they share an entry.
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(20);
+/// The most batches in the log that are not applied. While the log stalls, so does the silence clock.
+const MAX_PROPOSED_BATCHES: usize = 2;
+const MAX_QUEUED_REQUESTS: usize = 16_384;
+/// The most that one batch adds to the silence clock.
+const MAX_ELAPSED: Duration = Duration::from_secs(2);
+/// A longer gap between batches is an outage, and starts a grace period.
+const OUTAGE_THRESHOLD: Duration = Duration::from_secs(1);
+/// How long owners have to find a new or resumed leader.
+const GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// How long a node gets updates after its last request.
+const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Debug, Default)]
+struct Follower {
+    heard_at: Monotonic,
+    release_version: u64,
+    /// A linearizable read in progress: the node's token, and the confirmation that it needs.
+    read: Option<(u64, u64)>,
+}
+
+/// What the followers last got: the generation, whether it was sealing, and the release version.
+type FeedVersion = (u64, bool, u64);
+
+#[derive(Debug)]
+pub(crate) struct AuthorityLeader {
+    elected_at: Monotonic,
+    timeline: TimelineClient,
+    sealer: Option<TimelineClient>,
+    queued: Vec<(Caller, Arc<str>, AuthorityRequest)>,
+    /// Something in `queued` should not wait for `RENEWAL_INTERVAL`.
+    is_urgent: bool,
+    /// For each entry that is not applied, the callers and their requests.
+    proposed: VecDeque<Vec<(Caller, AuthorityRequest)>>,
+    /// When the silence clock last advanced, under this leader or its predecessor.
+    ticked_at: Monotonic,
+    grace_until: Monotonic,
+    next_fence: Option<Timestamp>,
+    /// The `published` of the latest batch.
+    logged_published: Timestamp,
+    queries: Queries<AuthorityRequest>,
+    followers: BTreeMap<NodeId, Follower>,
+    pushed: (FeedVersion, Timestamp),
+}
+
+impl AuthorityLeader {
+    /// `applied_at` is when this replica last applied an entry.
+    pub fn new(context: &mut Context, state: &AuthorityState, applied_at: Monotonic) -> Self {
+        let mut timeline =
+            TimelineClient::new(context.node, PlaneKind::Control, context.random.random());
+        timeline.apply_config(&state.timeline);
+        timeline.advance_clock(context.now, state.present);
+        Self {
+            elected_at: context.now.monotonic,
+            timeline,
+            sealer: None,
+            queued: Vec::new(),
+            is_urgent: true,
+            proposed: VecDeque::new(),
+            ticked_at: applied_at,
+            grace_until: Monotonic::MAX,
+            next_fence: state.get_next_fence(),
+            logged_published: Timestamp::MIN,
+            queries: Queries::new(GroupId::AUTHORITY),
+            followers: BTreeMap::new(),
+            pushed: Default::default(),
+        }
+    }
+
+    /// Answers everything that is pending, after the loss of leadership.
+    pub fn reject_all(self, context: &mut Context) {
+        for (caller, _, _) in self.queued {
+            context.reject_as_follower(caller, GroupId::AUTHORITY);
+        }
+        for (caller, _) in self.proposed.into_iter().flatten() {
+            context.reject_as_unknown(caller);
+        }
+        self.queries.reject_all(context);
+    }
+
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        principal: Arc<str>,
+        request: AuthorityRequest,
+    ) {
+        if let Err(error) = validate_request(&request) {
+            return context.reply(caller, Err(error));
+        }
+        match request {
+            AuthorityRequest::WatchMembership { max_wait, .. } => {
+                self.queries.add_unconfirmed(context, caller, request, max_wait);
+            }
+            AuthorityRequest::ListLeases { .. } | AuthorityRequest::ListEvents { .. } => {
+                self.queries.add_unconfirmed(context, caller, request, Duration::ZERO);
+            }
+            _ if self.queued.len() >= MAX_QUEUED_REQUESTS => {
+                context.reject_as_not_ready(caller, "the authority's queue is full");
+            }
+            _ => {
+                self.is_urgent |= !matches!(request, AuthorityRequest::RenewLease { .. });
+                self.queued.push((caller, principal, request));
+            }
+        }
+    }
+
+    pub fn handle_follow(
+        &mut self,
+        context: &mut Context,
+        state: &AuthorityState,
+        from: NodeId,
+        release_version: u64,
+        read_token: Option<u64>,
+    ) {
+        let follower = self.followers.entry(from).or_default();
+        follower.heard_at = context.now.monotonic;
+        follower.release_version = release_version;
+        match read_token {
+            Some(token) if follower.read.is_some_and(|(pending, _)| pending == token) => {}
+            Some(token) => {
+                follower.read = Some((token, self.queries.request_confirmation(context)))
+            }
+            None => send_update(context, state, from, follower, None),
+        }
+    }
+
+    pub fn handle_timeline_reply(&mut self, now: Now, from: NodeId, reply: ExchangeReply) {
+        for client in [&mut self.timeline].into_iter().chain(&mut self.sealer) {
+            client.handle_reply(now, from, reply, None);
+        }
+    }
+
+    pub fn handle_read_ready(&mut self, token: u64) {
+        self.queries.confirm(token);
+    }
+
+    /// Takes the results of this leader's oldest proposal, which `state` has just applied.
+    pub fn handle_applied(
+        &mut self,
+        context: &mut Context,
+        state: &AuthorityState,
+        results: Vec<Result<ControlResponse>>,
+    ) {
+        let callers = self.proposed.pop_front().expect("a leader applies only its own proposals");
+        for ((caller, request), result) in callers.into_iter().zip(results) {
+            match (&request, &result) {
+                (
+                    &AuthorityRequest::Campaign { max_wait, .. },
+                    Ok(ControlResponse::Campaign(CampaignState::Waiting { .. })),
+                ) => self.queries.add_confirmed(context, caller, request, max_wait),
+                _ => context.reply(caller, result),
+            }
+        }
+        self.timeline.apply_config(&state.timeline);
+        self.next_fence = state.get_next_fence();
+    }
+
+    /// Returns the latest time for the next call.
+    pub fn poll(&mut self, context: &mut Context, state: &AuthorityState) -> Monotonic {
+        let now = context.now;
+        let version = state.membership.version();
+        let answer = |request: &mut _, is_due| answer_query(state, request, is_due);
+        let mut deadline = self.queries.poll(context, version, answer);
+        if !state.is_initialized() {
+            self.initialize(context);
+            return deadline.min(now.monotonic + TICK_INTERVAL);
+        }
+        self.update_followers(context, state);
+        deadline = deadline.min(self.change_generation(context, state));
+        deadline = deadline.min(self.publish_next_fence(now));
+        deadline = deadline.min(self.propose_batch(context, state));
+        deadline.min(self.timeline.poll(now, None, context.outputs))
+    }
+
+    fn propose(
+        &mut self,
+        context: &mut Context,
+        command: &Command,
+        callers: Vec<(Caller, AuthorityRequest)>,
+    ) {
+        context.propose(GroupId::AUTHORITY, command);
+        self.proposed.push_back(callers);
+    }
+
+    fn initialize(&mut self, context: &mut Context) {
+        if let (Some(bootstrap), true) = (context.bootstrap, self.proposed.is_empty()) {
+            let timeline_replicas = context.get_target_voters(GroupId::AUTHORITY).to_vec();
+            let command = Command::Initialize { floors: bootstrap.floors, timeline_replicas };
+            self.propose(context, &command, Vec::new());
+        }
+    }
+
+    /// Publishes the expiry of an ending lease as soon as the clock reaches it.
+    fn publish_next_fence(&mut self, now: Now) -> Monotonic {
+        let Some(expiry) = self.next_fence else { return Monotonic::MAX };
+        let remaining = expiry.duration_since(self.timeline.get_clock(now));
+        if !remaining.is_zero() {
+            return now.monotonic + remaining;
+        }
+        self.timeline.request_publish(expiry);
+        Monotonic::MAX
+    }
+
+    /// Returns whether the clock follows a majority of the timeline's replicas. A new cluster waits
+    /// briefly for all of them, because one that starts under a raised ceiling has only an estimate.
+    fn has_clock(&self, now: Now, state: &AuthorityState) -> bool {
+        let is_new_cluster = state.timeline.ceiling < state.present + CEILING_MARGIN;
+        self.timeline.is_synchronized()
+            && (!is_new_cluster
+                || self.timeline.has_heard_every_replica()
+                || now.monotonic >= self.elected_at + OUTAGE_THRESHOLD)
+    }
+
+    fn propose_batch(&mut self, context: &mut Context, state: &AuthorityState) -> Monotonic {
+        let now = context.now;
+        if self.proposed.len() >= MAX_PROPOSED_BATCHES || !self.has_clock(now, state) {
+            return now.monotonic + TICK_INTERVAL;
+        }
+        let present = self.timeline.get_clock(now).max(self.timeline.floor().next());
+        let published = self.timeline.published();
+        let can_fence =
+            self.next_fence.is_some_and(|it| self.logged_published < it && it <= published);
+        let has_jumped = present > state.present + OUTAGE_THRESHOLD && self.proposed.is_empty();
+        let interval = if self.queued.is_empty() { TICK_INTERVAL } else { RENEWAL_INTERVAL };
+        if !(self.is_urgent || can_fence || has_jumped) && now.monotonic < self.ticked_at + interval
+        {
+            return self.ticked_at + interval;
+        }
+        let gap = now.monotonic.saturating_sub(self.ticked_at);
+        if gap > OUTAGE_THRESHOLD || self.grace_until == Monotonic::MAX {
+            self.grace_until = now.monotonic + GRACE_PERIOD;
+        }
+        let split = |(caller, principal, request): (_, _, AuthorityRequest)| {
+            ((caller, request.clone()), (principal, request))
+        };
+        let (callers, requests) = self.queued.drain(..).map(split).unzip();
+        let is_grace_period = now.monotonic < self.grace_until;
+        let batch =
+            Batch { present, published, elapsed: gap.min(MAX_ELAPSED), is_grace_period, requests };
+        self.propose(context, &Command::Batch(batch), callers);
+        (self.ticked_at, self.is_urgent, self.logged_published) = (now.monotonic, false, published);
+        // Expiries count from this clock, so the timeline must not fall behind it.
+        self.timeline.request_publish(present);
+        now.monotonic + TICK_INTERVAL
+    }
+
+    /// Moves the timeline to the authority's voters, once they have reached their target.
+    fn change_generation(&mut self, context: &mut Context, state: &AuthorityState) -> Monotonic {
+        let generation = state.timeline.generation;
+        let target = context.get_target_voters(GroupId::AUTHORITY);
+        if !state.timeline.is_sealing {
+            self.sealer = None;
+            if target != state.timeline.replicas
+                && self.proposed.is_empty()
+                && context.create_group_report(GroupId::AUTHORITY).voters == target
+            {
+                self.propose(context, &Command::SealTimeline { generation }, Vec::new());
+            }
+            return Monotonic::MAX;
+        }
+        let sealer = self.sealer.get_or_insert_with(|| {
+            TimelineClient::new_sealer(context.node, context.random.random(), &state.timeline)
+        });
+        let deadline = sealer.poll(context.now, None, context.outputs);
+        if sealer.is_synchronized() && self.proposed.is_empty() {
+            let command = Command::StartTimeline {
+                sealed_generation: generation,
+                replicas: context.create_group_report(GroupId::AUTHORITY).voters,
+                initial: sealer.floor(),
+            };
+            self.propose(context, &command, Vec::new());
+        }
+        deadline
+    }
+
+    /// Answers confirmed reads, and pushes changes. The ceiling is pushed only when it jumps.
+    fn update_followers(&mut self, context: &mut Context, state: &AuthorityState) {
+        let timeline = &state.timeline;
+        let version = (timeline.generation, timeline.is_sealing, state.releases.version());
+        let is_changed =
+            version != self.pushed.0 || timeline.ceiling > self.pushed.1 + OUTAGE_THRESHOLD;
+        self.pushed = (version, timeline.ceiling);
+        let (now, confirmed) = (context.now.monotonic, self.queries.confirmed());
+        self.followers.retain(|&node, follower| {
+            let read = follower.read.take_if(|(_, needed)| *needed <= confirmed);
+            if is_changed || read.is_some() {
+                send_update(context, state, node, follower, read.map(|(token, _)| token));
+            }
+            now < follower.heard_at + FOLLOWER_TIMEOUT
+        });
+    }
+}
+
+fn send_update(
+    context: &mut Context,
+    state: &AuthorityState,
+    node: NodeId,
+    follower: &mut Follower,
+    read_token: Option<u64>,
+) {
+    if !state.is_initialized() {
+        return;
+    }
+    let releases = state.releases.create_update(follower.release_version);
+    follower.release_version = state.releases.version();
+    let timeline = state.timeline.clone();
+    context.send(node, ControlMessage::AuthorityUpdate { timeline, releases, read_token });
+    if node == context.node {
+        let replicas: GroupReport = context.create_group_report(GroupId::AUTHORITY);
+        let report =
+            AuthorityReport { replicas, timeline_replicas: state.timeline.replicas.clone() };
+        context.send(node, ControlMessage::AuthorityReport(Box::new(report)));
+    }
+}
+
+/// Returns `None` if a long poll should go on waiting.
+fn answer_query(
+    state: &AuthorityState,
+    request: &mut AuthorityRequest,
+    is_due: bool,
+) -> Option<Result<ControlResponse>> {
+    match request {
+        AuthorityRequest::WatchMembership { filter, version, .. } => {
+            let delta = state.get_membership(filter, *version);
+            *version = delta.version;
+            let change_count = delta.members.len() + delta.departed.len() + delta.roles.len();
+            (is_due || delta.is_snapshot || change_count > 0)
+                .then_some(Ok(ControlResponse::Membership(delta)))
+        }
+        AuthorityRequest::Campaign { lease, campaign, .. } => {
+            let result = state.get_campaign_state(*lease, *campaign);
+            let is_waiting = matches!(result, Ok(CampaignState::Waiting { .. }));
+            (is_due || !is_waiting).then(|| result.map(ControlResponse::Campaign))
+        }
+        AuthorityRequest::ListLeases { leases } => {
+            Some(Ok(ControlResponse::Leases(state.describe_leases(leases))))
+        }
+        AuthorityRequest::ListEvents { after, limit } => {
+            Some(Ok(ControlResponse::Events(state.events.list_events(*after, *limit))))
+        }
+        _ => unreachable!("not a query: {request:?}"),
+    }
+}
+
+fn validate_request(request: &AuthorityRequest) -> Result<()> {
+    let texts = match request {
+        AuthorityRequest::OpenLease { duration, .. }
+            if !(MIN_LEASE_DURATION..=DEFAULT_LEASE_DURATION).contains(duration) =>
+        {
+            return Err(Error::invalid(format!(
+                "lease duration is out of range: duration={duration:?}, \
+                 min={MIN_LEASE_DURATION:?}, max={DEFAULT_LEASE_DURATION:?}"
+            )));
+        }
+        AuthorityRequest::OpenLease { owner, .. } => vec![
+            ("name", Some(&owner.name)),
+            ("host", Some(&owner.host)),
+            ("cluster", owner.cluster.as_ref()),
+            ("address", owner.address.as_ref()),
+        ],
+        AuthorityRequest::WatchMembership { filter, .. } => vec![
+            ("role_prefix", filter.role_prefix.as_ref()),
+            ("cluster", filter.members.as_ref().and_then(|members| members.cluster.as_ref())),
+        ],
+        AuthorityRequest::Campaign { role, .. } => return validate_name("role", role),
+        AuthorityRequest::ListLeases { leases } if leases.len() > MAX_QUEUED_REQUESTS => {
+            return Err(Error::invalid(format!(
+                "too many leases in one request: lease_count={}, limit={MAX_QUEUED_REQUESTS}",
+                leases.len()
+            )));
+        }
+        _ => return Ok(()),
+    };
+    for (field, text) in texts {
+        let byte_count = text.map_or(0, String::len);
+        if byte_count > MAX_NAME_BYTES {
+            return Err(Error::invalid(format!(
+                "{field} is too long: byte_count={byte_count}, limit={MAX_NAME_BYTES}"
+            )));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,272 @@
+//! The life cycle of a lease.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jovial_proto::Certificate;
+use jovial_proto::control::{
+    EventKind, HOLD_RELEASE_DELAY, IdempotencyToken, LeaseDescription, LeaseGrant, LeaseState,
+    Owner,
+};
+use jovial_types::{Error, ErrorKind, LeaseId, Result, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::AuthorityState;
+use super::election::{Campaigns, Election};
+
+/// The most unreleased leases.
+const MAX_LEASES: usize = 100_000;
+/// How long a lease may be overdue before grace periods stop protecting it. It exceeds what one
+/// failover and its grace period add to the silence clock, so only repeated failovers reach it.
+const MAX_GRACE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum EndCause {
+    Silence,
+    Closed,
+    Revoked,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Lease {
+    pub owner: Owner,
+    pub principal: Arc<str>,
+    pub duration: Duration,
+    pub opened_at: Timestamp,
+    /// Never decreases, and is final unless `state` is `Active`.
+    pub expiry: Timestamp,
+    /// The silence clock at the last renewal.
+    pub renewed_at: Duration,
+    pub state: LeaseState,
+    /// `None` while `state` is `Active`.
+    pub end_cause: Option<EndCause>,
+    /// Set for a child lease, which is active only while its parent is.
+    pub election: Option<Election>,
+    /// Empty for a child lease.
+    pub campaigns: Campaigns,
+    /// `None` for a child lease.
+    pub token: Option<IdempotencyToken>,
+}
+
+impl Lease {
+    pub fn create_certificate(&self, lease: LeaseId) -> Certificate {
+        Certificate { lease, expiry: self.expiry, signature: [0; 16] }
+    }
+
+    /// Names the lease and its owner, for the event log.
+    pub fn format_subject(&self, lease: LeaseId) -> String {
+        let Owner { name, host, pid, .. } = &self.owner;
+        let owner = format!("lease {lease} of {name:?} (host {host:?}, pid {pid})");
+        match &self.election {
+            Some(Election { role, epoch, .. }) => format!("epoch {epoch} of {role:?}, {owner}"),
+            None => owner,
+        }
+    }
+}
+
+impl AuthorityState {
+    /// Returns `fenced` if `lease` has ended or is unknown.
+    pub(super) fn get_unfenced_lease(&self, lease: LeaseId) -> Result<&Lease> {
+        let entry = self.leases.get(&lease).filter(|entry| entry.state != LeaseState::Ended);
+        entry
+            .ok_or_else(|| Error::new(ErrorKind::Fenced, format!("lease has ended: lease={lease}")))
+    }
+
+    /// Checks that `lease` is an unfenced process lease of `principal`.
+    pub(super) fn check_owner(&self, principal: &str, lease: LeaseId) -> Result<&Lease> {
+        let entry = self.get_unfenced_lease(lease)?;
+        if *entry.principal != *principal {
+            let message =
+                format!("another principal owns the lease: lease={lease}, principal={principal:?}");
+            return Err(Error::new(ErrorKind::Denied, message));
+        }
+        if entry.election.is_some() {
+            return Err(Error::invalid(format!(
+                "lease is the child of an election: lease={lease}"
+            )));
+        }
+        Ok(entry)
+    }
+
+    pub(super) fn get_lease_mut(&mut self, lease: LeaseId) -> &mut Lease {
+        self.leases.get_mut(&lease).unwrap_or_else(|| panic!("lease is missing: lease={lease}"))
+    }
+
+    pub(super) fn insert_lease(&mut self, entry: Lease) -> LeaseId {
+        let lease = self.next_lease;
+        self.next_lease.0 += 1;
+        self.membership.record_lease(lease, &entry);
+        self.leases.insert(lease, entry);
+        lease
+    }
+
+    pub(super) fn open_lease(
+        &mut self,
+        principal: &Arc<str>,
+        token: IdempotencyToken,
+        owner: Owner,
+        duration: Duration,
+    ) -> Result<LeaseId> {
+        if let Some(&lease) = self.lease_tokens.get(&token) {
+            return Ok(lease);
+        }
+        if self.leases.len() >= MAX_LEASES {
+            let message = format!("too many leases: limit={MAX_LEASES}");
+            return Err(Error::overloaded(message, Duration::from_secs(1)));
+        }
+        let lease = self.insert_lease(Lease {
+            owner,
+            principal: principal.clone(),
+            duration,
+            opened_at: self.present,
+            expiry: Timestamp::MIN,
+            renewed_at: self.silence_clock,
+            state: LeaseState::Active,
+            end_cause: None,
+            election: None,
+            campaigns: Campaigns::default(),
+            token: Some(token),
+        });
+        self.lease_tokens.insert(token, lease);
+        Ok(lease)
+    }
+
+    pub(super) fn renew_lease(&mut self, principal: &str, lease: LeaseId) -> Result<LeaseGrant> {
+        let children = self.check_owner(principal, lease)?.campaigns.list_children();
+        let (present, silence_clock) = (self.present, self.silence_clock);
+        for renewed in children.iter().map(|&(_, child)| child).chain([lease]) {
+            let entry = self.get_lease_mut(renewed);
+            if entry.state == LeaseState::Active {
+                entry.expiry = entry.expiry.max(present + entry.duration);
+                entry.renewed_at = silence_clock;
+            }
+        }
+        let entry = &self.leases[&lease];
+        let leaderships = children.into_iter().map(|(_, child)| self.get_leadership(child));
+        Ok(LeaseGrant {
+            certificate: entry.create_certificate(lease),
+            is_ending: entry.state != LeaseState::Active,
+            leaderships: leaderships.collect(),
+            present,
+        })
+    }
+
+    pub(super) fn close_lease(&mut self, principal: &str, lease: LeaseId) -> Result<()> {
+        if self.get_unfenced_lease(lease).is_ok() {
+            self.check_owner(principal, lease)?;
+            self.stop_renewing(lease, EndCause::Closed);
+        }
+        Ok(())
+    }
+
+    pub(super) fn revoke_lease(&mut self, principal: &str, lease: LeaseId) -> Result<()> {
+        let Some(entry) = self.leases.get(&lease) else {
+            // A retry may arrive after the release that the first send caused.
+            let is_released = lease.0 > 0 && lease < self.next_lease;
+            let error = Error::new(ErrorKind::NotFound, format!("no such lease: lease={lease}"));
+            return is_released.then_some(()).ok_or(error);
+        };
+        if entry.end_cause != Some(EndCause::Revoked) {
+            let message = format!("revoked {}", entry.format_subject(lease));
+            self.events.record_event(self.present, EventKind::Revocation, Some(principal), message);
+            self.stop_renewing(lease, EndCause::Revoked);
+        }
+        Ok(())
+    }
+
+    /// Makes the expiries of `lease` and its children final, and withdraws its campaigns.
+    pub(super) fn stop_renewing(&mut self, lease: LeaseId, cause: EndCause) {
+        let entry = self.get_lease_mut(lease);
+        if entry.end_cause.is_none() || cause == EndCause::Revoked {
+            entry.end_cause = Some(cause);
+        }
+        let children = entry.campaigns.list_children();
+        if entry.state == LeaseState::Active {
+            entry.state = LeaseState::Ending;
+            self.membership.record_lease(lease, &self.leases[&lease]);
+            self.withdraw_campaigns(lease);
+        }
+        for (_, child) in children {
+            self.stop_renewing(child, cause);
+        }
+    }
+
+    fn list_leases_where(&self, predicate: impl Fn(&Lease) -> bool) -> Vec<LeaseId> {
+        self.leases.iter().filter(|(_, entry)| predicate(entry)).map(|(&lease, _)| lease).collect()
+    }
+
+    pub(super) fn expire_silent_leases(&mut self, is_grace_period: bool) {
+        let grace = if is_grace_period { MAX_GRACE } else { Duration::ZERO };
+        let silent = self.list_leases_where(|entry| {
+            entry.state == LeaseState::Active
+                && entry.election.is_none()
+                && self.silence_clock >= entry.renewed_at + entry.duration + grace
+        });
+        for lease in silent {
+            self.stop_renewing(lease, EndCause::Silence);
+        }
+    }
+
+    /// Returns the lowest expiry that must be published to end a lease.
+    pub(super) fn get_next_fence(&self) -> Option<Timestamp> {
+        let ending = self.leases.values().filter(|entry| entry.state == LeaseState::Ending);
+        ending.map(|entry| entry.expiry).min()
+    }
+
+    /// Ends the leases whose final expiries are at or below `published`.
+    pub(super) fn end_leases(&mut self, published: Timestamp) {
+        let is_due = |entry: &Lease| entry.state == LeaseState::Ending && entry.expiry <= published;
+        for lease in self.list_leases_where(is_due) {
+            self.get_lease_mut(lease).state = LeaseState::Ended;
+            let entry = &self.leases[&lease];
+            self.membership.record_lease(lease, entry);
+            let cause = match entry.end_cause {
+                Some(EndCause::Silence) => Some("its owner was silent"),
+                Some(EndCause::Revoked) => Some("it was revoked"),
+                _ => entry.election.as_ref().map(|_| "its owner resigned"),
+            };
+            if let Some(cause) = cause {
+                let subject = entry.format_subject(lease);
+                let message = format!("fenced {subject} at {}: {cause}", entry.expiry);
+                self.events.record_event(self.present, EventKind::Fence, None, message);
+            }
+            if let Some(election) = entry.election.clone() {
+                self.finish_election(&election);
+            }
+        }
+    }
+
+    pub(super) fn release_leases(&mut self) {
+        let due = self.list_leases_where(|entry| {
+            entry.state == LeaseState::Ended
+                && (entry.end_cause == Some(EndCause::Revoked)
+                    || self.silence_clock >= entry.renewed_at + HOLD_RELEASE_DELAY)
+        });
+        for lease in due {
+            let entry = self.leases.remove(&lease).expect("the lease was listed");
+            if let Some(token) = entry.token {
+                self.lease_tokens.remove(&token);
+            }
+            self.releases.release_lease(lease, entry.expiry);
+        }
+    }
+
+    /// Describes `leases`, or every lease if it is empty.
+    pub(super) fn describe_leases(&self, leases: &[LeaseId]) -> Vec<LeaseDescription> {
+        let describe = |(&lease, entry): (&LeaseId, &Lease)| LeaseDescription {
+            lease,
+            owner: entry.owner.clone(),
+            principal: entry.principal.to_string(),
+            state: entry.state,
+            duration: entry.duration,
+            opened_at: entry.opened_at,
+            expiry: entry.expiry,
+            silence: self.silence_clock - entry.renewed_at,
+            election: entry.election.as_ref().map(|it| (it.parent, it.role.to_string(), it.epoch)),
+        };
+        if leases.is_empty() {
+            return self.leases.iter().map(describe).collect();
+        }
+        leases.iter().filter_map(|lease| self.leases.get_key_value(lease)).map(describe).collect()
+    }
+}

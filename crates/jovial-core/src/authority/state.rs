@@ -1,0 +1,184 @@
+//! The authority's replicated state and its log entries.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use jovial_proto::control::{
+    AuthorityRequest, ControlResponse, DEFAULT_LEASE_DURATION, EventKind, Floors, IdempotencyToken,
+};
+use jovial_types::{Epoch, Error, LeaseId, NodeId, Result, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::election::Role;
+use super::lease::Lease;
+use super::membership::MembershipLog;
+use super::release::ReleaseFeed;
+use crate::control::EventLog;
+use crate::timeline::TimelineConfig;
+
+/// How far the ceiling is above the present.
+pub(super) const CEILING_MARGIN: Duration =
+    DEFAULT_LEASE_DURATION.saturating_add(Duration::from_secs(1));
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Command {
+    Initialize {
+        floors: Floors,
+        timeline_replicas: Vec<NodeId>,
+    },
+    Batch(Batch),
+    SealTimeline {
+        generation: u64,
+    },
+    /// Follows `sealed_generation`, whose final value is `initial`.
+    StartTimeline {
+        sealed_generation: u64,
+        replicas: Vec<NodeId>,
+        initial: Timestamp,
+    },
+}
+
+/// The leader's clocks, and the requests that arrived since its previous batch.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Batch {
+    pub present: Timestamp,
+    /// A timestamp that is published on the timeline.
+    pub published: Timestamp,
+    /// What the batch adds to the silence clock.
+    pub elapsed: Duration,
+    /// Owners may not have found this leader yet.
+    pub is_grace_period: bool,
+    /// Each with the principal that sent it.
+    pub requests: Vec<(Arc<str>, AuthorityRequest)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct AuthorityState {
+    pub(super) timeline: TimelineConfig,
+    /// The highest present of any batch.
+    pub(super) present: Timestamp,
+    /// The sum of every batch's `elapsed`.
+    pub(super) silence_clock: Duration,
+    pub(super) next_lease: LeaseId,
+    /// The leases that are not released.
+    pub(super) leases: BTreeMap<LeaseId, Lease>,
+    pub(super) lease_tokens: BTreeMap<IdempotencyToken, LeaseId>,
+    /// Every role's first epoch is above it.
+    pub(super) epoch_floor: Epoch,
+    pub(super) roles: BTreeMap<Arc<str>, Role>,
+    pub(super) membership: MembershipLog,
+    pub(super) releases: ReleaseFeed,
+    pub(super) events: EventLog,
+}
+
+impl AuthorityState {
+    pub fn timeline(&self) -> &TimelineConfig {
+        &self.timeline
+    }
+
+    pub fn lease_count(&self) -> usize {
+        self.leases.len()
+    }
+
+    /// Applies a log entry. Returns one result for each request in it.
+    pub fn apply_entry(&mut self, data: &[u8]) -> Vec<Result<ControlResponse>> {
+        self.apply_command(postcard::from_bytes(data).expect("an authority entry decodes"))
+    }
+
+    pub(super) fn is_initialized(&self) -> bool {
+        self.timeline.generation > 0
+    }
+
+    pub(super) fn apply_command(&mut self, command: Command) -> Vec<Result<ControlResponse>> {
+        match command {
+            Command::Initialize { floors, timeline_replicas } => {
+                self.initialize(floors, timeline_replicas);
+            }
+            Command::Batch(batch) => return self.apply_batch(batch),
+            Command::SealTimeline { generation } => {
+                self.timeline.is_sealing |= generation == self.timeline.generation;
+            }
+            Command::StartTimeline { sealed_generation, replicas, initial } => {
+                if self.timeline.is_sealing && sealed_generation == self.timeline.generation {
+                    self.start_generation(replicas, initial);
+                }
+            }
+        }
+        Vec::new()
+    }
+
+    fn initialize(&mut self, floors: Floors, timeline_replicas: Vec<NodeId>) {
+        if self.is_initialized() {
+            return;
+        }
+        self.timeline = TimelineConfig {
+            generation: 1,
+            replicas: timeline_replicas,
+            initial: floors.timestamp,
+            is_sealing: false,
+            ceiling: floors.timestamp.next(),
+        };
+        self.present = floors.timestamp;
+        self.next_lease = LeaseId(floors.lease.0.saturating_add(1));
+        self.epoch_floor = floors.epoch;
+        self.releases = ReleaseFeed::new(self.next_lease, floors.timestamp);
+    }
+
+    fn start_generation(&mut self, replicas: Vec<NodeId>, initial: Timestamp) {
+        let generation = self.timeline.generation + 1;
+        let nodes: Vec<u32> = replicas.iter().map(|node| node.0).collect();
+        let message = format!("timeline generation {generation} started on nodes {nodes:?}");
+        self.events.record_event(self.present, EventKind::Timeline, None, message);
+        let ceiling = self.timeline.ceiling;
+        self.timeline =
+            TimelineConfig { generation, replicas, initial, is_sealing: false, ceiling };
+    }
+
+    /// Renewals come before expiry, so a lease whose renewal waited in the leader's queue survives.
+    fn apply_batch(&mut self, batch: Batch) -> Vec<Result<ControlResponse>> {
+        self.present = self.present.max(batch.present);
+        self.timeline.ceiling = self.timeline.ceiling.max(self.present + CEILING_MARGIN);
+        self.silence_clock += batch.elapsed;
+        let requests = batch.requests.into_iter();
+        let results = requests.map(|(principal, request)| self.apply_request(principal, request));
+        let results = results.collect();
+        self.expire_silent_leases(batch.is_grace_period);
+        self.end_leases(batch.published);
+        self.release_leases();
+        results
+    }
+
+    fn apply_request(
+        &mut self,
+        principal: Arc<str>,
+        request: AuthorityRequest,
+    ) -> Result<ControlResponse> {
+        match request {
+            AuthorityRequest::OpenLease { token, owner, duration } => {
+                let lease = self.open_lease(&principal, token, owner, duration)?;
+                self.renew_lease(&principal, lease).map(ControlResponse::Lease)
+            }
+            AuthorityRequest::RenewLease { lease } => {
+                self.renew_lease(&principal, lease).map(ControlResponse::Lease)
+            }
+            AuthorityRequest::CloseLease { lease } => {
+                self.close_lease(&principal, lease).map(|()| ControlResponse::Done)
+            }
+            AuthorityRequest::RevokeLease { lease } => {
+                self.revoke_lease(&principal, lease).map(|()| ControlResponse::Done)
+            }
+            AuthorityRequest::Campaign { lease, campaign, role, .. } => {
+                self.start_campaign(&principal, lease, campaign, &role)?;
+                self.get_campaign_state(lease, campaign).map(ControlResponse::Campaign)
+            }
+            AuthorityRequest::Resign { lease, campaign } => {
+                self.resign_campaign(&principal, lease, campaign)?;
+                self.get_campaign_state(lease, campaign).map(ControlResponse::Campaign)
+            }
+            AuthorityRequest::WatchMembership { .. }
+            | AuthorityRequest::ListLeases { .. }
+            | AuthorityRequest::ListEvents { .. } => Err(Error::invalid("a query is not logged")),
+        }
+    }
+}

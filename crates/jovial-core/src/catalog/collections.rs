@@ -1,0 +1,293 @@
+//! Changes to tenants and collections.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use jovial_proto::control::{
+    CollectionEntry, EventKind, NewCollection, Quota, TenantEntry, split_collection_name,
+};
+use jovial_types::{CollectionId, Error, ErrorKind, GroupId, Result, TenantId};
+
+use super::CatalogState;
+use super::state::Change;
+
+const MAX_COLLECTIONS: usize = 2_000_000;
+/// A tenant gets another partition for its new collections when its current one has this many, and
+/// twice as many as the emptiest.
+const SPILL_COLLECTION_COUNT: usize = 16_384;
+
+/// The number of collections in each partition that may get more.
+struct PartitionSizes(BTreeMap<GroupId, usize>);
+
+impl PartitionSizes {
+    /// Returns the partition for `count` more collections of a tenant that uses `current`.
+    fn place_collections(&mut self, current: Option<GroupId>, count: usize) -> GroupId {
+        let smallest = self.0.iter().min_by_key(|(_, size)| **size);
+        let (&smallest, &smallest_size) = smallest.expect("a cluster has a partition");
+        let limit = SPILL_COLLECTION_COUNT.max(2 * smallest_size);
+        let partition = current.filter(|it| self.0.get(it).is_some_and(|&size| size < limit));
+        let partition = partition.unwrap_or(smallest);
+        *self.0.entry(partition).or_default() += count;
+        partition
+    }
+}
+
+impl CatalogState {
+    fn is_usable_partition(&self, partition: GroupId) -> bool {
+        let placement = self.view.topology().get_group(partition);
+        partition.is_partition()
+            && placement.is_some_and(|it| !it.is_new || partition.0 < self.initial_group_count)
+    }
+
+    fn get_partition_sizes(&self) -> PartitionSizes {
+        let partitions = self.view.topology().partitions().iter().map(|placement| placement.group);
+        let usable = partitions.filter(|&partition| self.is_usable_partition(partition));
+        PartitionSizes(usable.map(|it| (it, self.view.count_partition(it))).collect())
+    }
+
+    /// Returns the entry of `name` with room for `count` more collections, and adds it to `change`
+    /// if it is new or has another partition.
+    fn place_tenant(
+        &self,
+        name: &str,
+        count: usize,
+        sizes: &mut PartitionSizes,
+        change: &mut Change,
+    ) -> TenantEntry {
+        let existing = self.view.find_tenant(name);
+        let partition = sizes.place_collections(existing.map(|entry| entry.partition), count);
+        let entry = match existing {
+            Some(entry) => TenantEntry { partition, ..entry.clone() },
+            None => {
+                let last = change
+                    .delta
+                    .tenants
+                    .iter()
+                    .rev()
+                    .map(|it| it.id)
+                    .find(|&id| id > self.last_tenant);
+                TenantEntry {
+                    id: TenantId(last.unwrap_or(self.last_tenant).0 + 1),
+                    name: name.into(),
+                    partition,
+                    quota: Quota::default(),
+                    is_over_storage_quota: false,
+                }
+            }
+        };
+        if existing != Some(&entry) {
+            change.delta.tenants.push(entry.clone());
+        }
+        entry
+    }
+
+    /// Returns those of `collections` that must be created, each with its tenant's name.
+    fn select_missing<'a>(
+        &self,
+        collections: &'a [NewCollection],
+        allow_existing: bool,
+    ) -> Result<Vec<(&'a str, &'a NewCollection)>> {
+        let mut kinds = BTreeMap::new();
+        let mut missing = Vec::new();
+        for new in collections {
+            let (tenant, _) = split_collection_name(&new.name)?;
+            let existing = self.view.find_collection(&new.name).map(|entry| entry.kind);
+            match existing.or(kinds.insert(&new.name, new.kind)) {
+                None => missing.push((tenant, new)),
+                Some(kind) if allow_existing && kind == new.kind => {}
+                Some(_) if existing.is_none() => {
+                    return Err(Error::invalid(format!(
+                        "collection is named twice: name={:?}",
+                        new.name
+                    )));
+                }
+                Some(kind) => {
+                    let message = format!("collection exists: name={:?}, kind={kind:?}", new.name);
+                    return Err(Error::new(ErrorKind::AlreadyExists, message));
+                }
+            }
+        }
+        let total = self.view.iter_collections().len() + missing.len();
+        if total > MAX_COLLECTIONS
+            || self.last_collection.0.checked_add(missing.len() as u32 + 1).is_none()
+        {
+            return Err(Error::invalid(format!(
+                "too many collections: collection_count={total}, limit={MAX_COLLECTIONS}"
+            )));
+        }
+        Ok(missing)
+    }
+
+    pub(super) fn plan_creation(
+        &self,
+        collections: &[NewCollection],
+        allow_existing: bool,
+    ) -> Result<Change> {
+        let missing = self.select_missing(collections, allow_existing)?;
+        let mut counts = BTreeMap::<&str, usize>::new();
+        for (tenant, _) in &missing {
+            *counts.entry(tenant).or_default() += 1;
+        }
+        // Placing the largest tenants first leaves the small ones to even out the partitions.
+        let mut counts = Vec::from_iter(counts);
+        counts.sort_by_key(|&(_, count)| Reverse(count));
+        let (mut change, mut sizes) = (Change::default(), self.get_partition_sizes());
+        let place = |(name, count)| (name, self.place_tenant(name, count, &mut sizes, &mut change));
+        let tenants: BTreeMap<&str, TenantEntry> = counts.into_iter().map(place).collect();
+        for (id, (tenant, new)) in (self.last_collection.0 + 1..).zip(missing) {
+            change.delta.collections.push(CollectionEntry {
+                id: CollectionId(id),
+                tenant: tenants[tenant].id,
+                name: new.name.as_str().into(),
+                kind: new.kind,
+                retention: new.retention,
+                partition: tenants[tenant].partition,
+                moving_to: None,
+                move_count: 0,
+                is_dropped: false,
+            });
+        }
+        Ok(change)
+    }
+
+    /// Applies `update` to each of `collections`, which must not be dropped, and records an event
+    /// that starts with `action` for those that it changes.
+    fn plan_update(
+        &self,
+        collections: &[CollectionId],
+        (kind, action): (EventKind, String),
+        update: impl Fn(&mut CollectionEntry) -> Result<()>,
+    ) -> Result<Change> {
+        let mut change = Change::default();
+        for &collection in BTreeSet::from_iter(collections) {
+            let entry = self.view.get_collection(collection).filter(|entry| !entry.is_dropped);
+            let entry = entry.ok_or_else(|| {
+                Error::new(
+                    ErrorKind::NotFound,
+                    format!("no such collection: collection={collection}"),
+                )
+            })?;
+            let mut updated = entry.clone();
+            update(&mut updated)?;
+            if updated != *entry {
+                change.delta.collections.push(updated);
+            }
+        }
+        change.events.push((kind, format!("{action} {}", format_names(&change.delta.collections))));
+        Ok(change)
+    }
+
+    pub(super) fn plan_drop(&self, collections: &[CollectionId]) -> Result<Change> {
+        self.plan_update(collections, (EventKind::Collection, "dropped".to_owned()), |entry| {
+            entry.is_dropped = true;
+            Ok(())
+        })
+    }
+
+    pub(super) fn plan_retention(
+        &self,
+        collections: &[CollectionId],
+        retention: Duration,
+    ) -> Result<Change> {
+        let event = (EventKind::Collection, format!("set a retention of {retention:?} on"));
+        self.plan_update(collections, event, |entry| {
+            entry.retention = retention;
+            Ok(())
+        })
+    }
+
+    pub(super) fn plan_move(
+        &self,
+        collections: &[CollectionId],
+        partition: GroupId,
+    ) -> Result<Change> {
+        if !self.is_usable_partition(partition) {
+            let message =
+                format!("no such partition, or it has no leader yet: partition={partition}");
+            return Err(Error::new(ErrorKind::NotFound, message));
+        }
+        let event = (EventKind::Move, format!("started a move to partition {partition} of"));
+        self.plan_update(collections, event, |entry| match entry.moving_to {
+            Some(moving_to) if moving_to != partition => Err(Error::new(
+                ErrorKind::Conflict,
+                format!(
+                    "collection is already moving: name={:?}, moving_to={moving_to}",
+                    entry.name
+                ),
+            )),
+            _ => {
+                entry.moving_to = Some(partition).filter(|_| partition != entry.partition);
+                Ok(())
+            }
+        })
+    }
+
+    /// Starts those of the balancer's `moves` that are still possible.
+    pub(super) fn start_moves(&self, moves: &[(CollectionId, GroupId)], change: &mut Change) {
+        let mut destinations = BTreeMap::<GroupId, Vec<CollectionId>>::new();
+        for &(collection, partition) in moves {
+            let entry = self.view.get_collection(collection);
+            if entry.is_some_and(|it| {
+                !it.is_dropped && it.moving_to.is_none() && it.partition != partition
+            }) {
+                destinations.entry(partition).or_default().push(collection);
+            }
+        }
+        for (partition, collections) in destinations {
+            if let Ok(started) = self.plan_move(&collections, partition) {
+                change.delta.collections.extend(started.delta.collections);
+                change.events.extend(started.events);
+            }
+        }
+    }
+
+    pub(super) fn finish_moves(&self, moves: &[(CollectionId, u32)], change: &mut Change) {
+        let finished = moves.iter().filter_map(|&(collection, move_count)| {
+            let entry =
+                self.view.get_collection(collection).filter(|it| it.move_count == move_count)?;
+            let partition = entry.moving_to?;
+            Some(CollectionEntry {
+                partition,
+                moving_to: None,
+                move_count: move_count + 1,
+                ..entry.clone()
+            })
+        });
+        let finished: Vec<CollectionEntry> = finished.collect();
+        if !finished.is_empty() {
+            change.events.push((
+                EventKind::Move,
+                format!("finished the move of {}", format_names(&finished)),
+            ));
+            change.delta.collections.extend(finished);
+        }
+    }
+
+    pub(super) fn plan_quota(&self, tenant: &str, quota: Quota) -> Change {
+        let mut change = Change::default();
+        let mut entry = self.place_tenant(tenant, 0, &mut self.get_partition_sizes(), &mut change);
+        entry.quota = quota;
+        entry.is_over_storage_quota &= quota.storage_bytes.is_some();
+        change.delta.tenants = vec![entry];
+        let format_limit =
+            |limit: Option<u64>| limit.map_or("unlimited".to_owned(), |it| it.to_string());
+        let message = format!(
+            "set the quota of tenant {tenant:?}: storage_bytes={}, write_bytes_per_sec={}",
+            format_limit(quota.storage_bytes),
+            format_limit(quota.write_bytes_per_sec)
+        );
+        change.events.push((EventKind::Quota, message));
+        change
+    }
+}
+
+/// Names the first few of `entries`, for the event log.
+fn format_names(entries: &[CollectionEntry]) -> String {
+    let names: Vec<String> =
+        entries.iter().take(3).map(|entry| format!("{:?}", entry.name)).collect();
+    match entries.len() - names.len() {
+        0 => names.join(", "),
+        other_count => format!("{} and {other_count} more", names.join(", ")),
+    }
+}

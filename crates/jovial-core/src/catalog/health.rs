@@ -1,0 +1,217 @@
+//! What the nodes have reported to the catalog's current leader.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use jovial_proto::control::{
+    ClusterStatus, GroupHealth, Liveness, NodeEntry, NodeHealth, Topology,
+};
+use jovial_types::{CollectionId, GroupId, NodeId, TenantId};
+
+use super::CatalogView;
+use crate::Monotonic;
+use crate::control::{AuthorityReport, GroupReport, NodeReport};
+
+/// How long a node may be silent before its replicas are rebuilt on other nodes.
+pub const DEFAULT_REBUILD_DELAY: Duration = Duration::from_secs(60);
+/// How long a report counts as current.
+const REPORT_TIMEOUT: Duration = Duration::from_millis(1700);
+/// Each report contributes one part in this many to a smoothed figure.
+const SMOOTHING_DIVISOR: u64 = 4;
+
+#[derive(Debug, Default)]
+pub(super) struct NodeObservation {
+    pub heard_at: Option<Monotonic>,
+    /// When the node first appeared in this leader's topology.
+    pub known_at: Monotonic,
+    pub is_stopping: bool,
+    /// The smoothed share of time in which its data plane was busy.
+    pub busy_percent: u64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct GroupObservation {
+    pub leader: NodeId,
+    pub heard_at: Monotonic,
+    pub replicas: GroupReport,
+    pub smoothed_load: u64,
+    pub latest_load: u64,
+    pub busiest_collections: Vec<(CollectionId, u64)>,
+    pub tenant_bytes: Vec<(TenantId, u64)>,
+}
+
+#[derive(Debug)]
+pub(super) struct ClusterHealth {
+    rebuild_delay: Duration,
+    pub nodes: BTreeMap<NodeId, NodeObservation>,
+    pub groups: BTreeMap<GroupId, GroupObservation>,
+    pub timeline_replicas: Vec<NodeId>,
+}
+
+fn smooth(average: u64, sample: u64) -> u64 {
+    average - average.div_ceil(SMOOTHING_DIVISOR) + sample.div_ceil(SMOOTHING_DIVISOR)
+}
+
+impl ClusterHealth {
+    pub fn new(rebuild_delay: Duration) -> Self {
+        let (nodes, groups) = Default::default();
+        Self { rebuild_delay, nodes, groups, timeline_replicas: Vec::new() }
+    }
+
+    /// Starts to time the silence of new nodes, and forgets removed ones.
+    pub fn update_nodes(&mut self, now: Monotonic, topology: &Topology) {
+        self.nodes.retain(|&node, _| topology.get_node(node).is_some());
+        for node in &topology.nodes {
+            self.nodes
+                .entry(node.id)
+                .or_insert(NodeObservation { known_at: now, ..Default::default() });
+        }
+    }
+
+    pub fn record_node(
+        &mut self,
+        now: Monotonic,
+        node: NodeId,
+        report: NodeReport,
+        busy_percent: u8,
+    ) {
+        let known = NodeObservation { known_at: now, ..Default::default() };
+        let observation = self.nodes.entry(node).or_insert(known);
+        observation.heard_at = Some(now);
+        observation.is_stopping = report.is_stopping;
+        observation.busy_percent = smooth(observation.busy_percent, busy_percent.into());
+        for partition in report.partitions {
+            if let Some(group) = self.record_group(now, node, partition.replicas) {
+                group.smoothed_load = smooth(group.smoothed_load, partition.load_per_sec);
+                group.latest_load = partition.load_per_sec;
+                group.busiest_collections = partition.busiest_collections;
+                group.tenant_bytes = partition.tenant_bytes;
+            }
+        }
+    }
+
+    pub fn record_authority(&mut self, now: Monotonic, node: NodeId, report: AuthorityReport) {
+        if self.record_group(now, node, report.replicas).is_some() {
+            self.timeline_replicas = report.timeline_replicas;
+        }
+    }
+
+    /// Returns `None` if a later leader has already reported.
+    pub fn record_group(
+        &mut self,
+        now: Monotonic,
+        leader: NodeId,
+        report: GroupReport,
+    ) -> Option<&mut GroupObservation> {
+        let group = self.groups.entry(report.group).or_default();
+        if report.term < group.replicas.term {
+            return None;
+        }
+        (group.leader, group.heard_at, group.replicas) = (leader, now, report);
+        Some(group)
+    }
+
+    /// Returns the observation of `group` if its leader has reported recently.
+    pub fn get_current(&self, now: Monotonic, group: GroupId) -> Option<&GroupObservation> {
+        self.groups.get(&group).filter(|group| now < group.heard_at + REPORT_TIMEOUT)
+    }
+
+    pub fn get_load(&self, group: GroupId) -> u64 {
+        self.groups.get(&group).map_or(0, |group| group.smoothed_load)
+    }
+
+    fn get_silence(&self, now: Monotonic, node: NodeId) -> Duration {
+        let heard_at = self.nodes.get(&node).map(|it| it.heard_at.unwrap_or(it.known_at));
+        now.saturating_sub(heard_at.unwrap_or(now))
+    }
+
+    pub fn get_liveness(&self, now: Monotonic, node: NodeId) -> Liveness {
+        let is_running =
+            self.nodes.get(&node).is_some_and(|it| it.heard_at.is_some() && !it.is_stopping);
+        match self.get_silence(now, node) {
+            silence if silence < REPORT_TIMEOUT && is_running => Liveness::Live,
+            silence if silence < self.rebuild_delay => Liveness::Suspect,
+            _ => Liveness::Dead,
+        }
+    }
+
+    /// Returns whether every node has reported, or has had the time to.
+    pub fn is_complete(&self, now: Monotonic) -> bool {
+        self.nodes.values().all(|it| it.heard_at.is_some() || now >= it.known_at + REPORT_TIMEOUT)
+    }
+
+    pub fn list_leader_hints(&self, topology: &Topology) -> Vec<(GroupId, NodeId)> {
+        let leaders = self.groups.iter().map(|(&group, observation)| (group, observation.leader));
+        let is_unexpected = |&(group, leader): &_| {
+            topology.get_group(group).is_some_and(|it| it.preferred_leader != leader)
+        };
+        leaders.filter(is_unexpected).collect()
+    }
+
+    pub fn sum_tenant_bytes(&self) -> BTreeMap<TenantId, u64> {
+        let mut totals = BTreeMap::<TenantId, u64>::new();
+        for &(tenant, byte_count) in self.groups.values().flat_map(|group| &group.tenant_bytes) {
+            *totals.entry(tenant).or_default() += byte_count;
+        }
+        totals
+    }
+
+    pub fn create_status(&self, now: Monotonic, view: &CatalogView) -> ClusterStatus {
+        let topology = view.topology();
+        let groups: Vec<GroupHealth> =
+            topology.groups.iter().map(|it| self.describe_group(now, view, it.group)).collect();
+        let describe_node = |entry: &NodeEntry| NodeHealth {
+            entry: entry.clone(),
+            liveness: self.get_liveness(now, entry.id),
+            silence: self.get_silence(now, entry.id),
+            replica_count: 0,
+            leader_count: 0,
+            load_per_sec: 0,
+        };
+        let mut nodes: BTreeMap<NodeId, NodeHealth> =
+            topology.nodes.iter().map(|it| (it.id, describe_node(it))).collect();
+        for group in &groups {
+            let joining = group.target_voters.iter().filter(|node| !group.voters.contains(node));
+            for &member in group.voters.iter().chain(joining) {
+                let Some(node) = nodes.get_mut(&member) else { continue };
+                node.replica_count += 1;
+                if group.leader == Some(member) {
+                    node.leader_count += 1;
+                    node.load_per_sec += group.load_per_sec;
+                }
+            }
+        }
+        let collection_count = view.iter_collections().len() as u64;
+        // A moving collection is counted in two partitions.
+        let placed_count: u64 = groups.iter().map(|group| group.collection_count).sum();
+        ClusterStatus {
+            cluster_id: topology.cluster_id,
+            catalog_version: view.version(),
+            nodes: nodes.into_values().collect(),
+            groups,
+            timeline_replicas: self.timeline_replicas.clone(),
+            tenant_count: view.iter_tenants().len() as u64,
+            collection_count,
+            moving_collection_count: placed_count - collection_count,
+        }
+    }
+
+    fn describe_group(&self, now: Monotonic, view: &CatalogView, group: GroupId) -> GroupHealth {
+        let target_voters = view.topology().groups[group.0 as usize].replicas.clone();
+        let latest = self.groups.get(&group).map(|observation| &observation.replicas);
+        let current = self.get_current(now, group);
+        let healthy_voters = current.iter().flat_map(|it| &it.replicas.healthy_voters).copied();
+        GroupHealth {
+            group,
+            leader: current.map(|observation| observation.leader),
+            term: latest.map_or(0, |report| report.term),
+            voters: latest.map_or(&target_voters, |report| &report.voters).clone(),
+            healthy_voters: healthy_voters
+                .filter(|&it| self.get_liveness(now, it) == Liveness::Live)
+                .collect(),
+            target_voters,
+            collection_count: view.count_partition(group) as u64,
+            load_per_sec: current.map_or(0, |observation| observation.smoothed_load),
+        }
+    }
+}

@@ -1,0 +1,395 @@
+//! What the catalog's leader keeps in memory: requests, following nodes and their reports.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use jovial_proto::control::{
+    CatalogMutation, CatalogRequest, CollectionPage, ControlResponse, MAX_CATALOG_BATCH,
+    TenantDescription, split_collection_name, validate_name,
+};
+use jovial_types::{CollectionId, Error, GroupId, NodeId, Result, TenantId};
+
+use super::balancer::Balancer;
+use super::health::ClusterHealth;
+use super::state::{Action, Command, Maintenance};
+use super::{CatalogDelta, CatalogState};
+use crate::control::{AuthorityReport, Context, ControlMessage, NodeReport, Queries};
+use crate::{Caller, Monotonic, Now};
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_PROPOSALS: usize = 1024;
+/// How long a node gets deltas after its last request.
+const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long an update may go unacknowledged before it is sent again, and how much longer per entry.
+const RESEND_TIMEOUT: (Duration, Duration) =
+    (Duration::from_millis(150), Duration::from_micros(20));
+
+#[derive(Debug, Default)]
+struct Follower {
+    heard_at: Monotonic,
+    acknowledged_version: u64,
+    sent_version: u64,
+    resend_at: Monotonic,
+}
+
+#[derive(Debug)]
+pub(crate) struct CatalogLeader {
+    /// The caller of each entry that is not applied, or `None` for the leader's own.
+    proposed: VecDeque<Option<Caller>>,
+    queries: Queries<CatalogRequest>,
+    /// Status requests that wait for the first reports.
+    status_callers: Vec<Caller>,
+    followers: BTreeMap<NodeId, Follower>,
+    pushed_version: u64,
+    /// The latest snapshot, which the nodes share when they start together.
+    snapshot: Option<Arc<CatalogDelta>>,
+    health: ClusterHealth,
+    removed_collections: BTreeSet<CollectionId>,
+    finished_moves: BTreeSet<(CollectionId, u32)>,
+    balancer: Balancer,
+    maintain_at: Monotonic,
+}
+
+impl CatalogLeader {
+    pub fn new(now: Now, rebuild_delay: Duration) -> Self {
+        Self {
+            proposed: VecDeque::new(),
+            queries: Queries::new(GroupId::CATALOG),
+            status_callers: Vec::new(),
+            followers: BTreeMap::new(),
+            pushed_version: 0,
+            snapshot: None,
+            health: ClusterHealth::new(rebuild_delay),
+            removed_collections: BTreeSet::new(),
+            finished_moves: BTreeSet::new(),
+            balancer: Balancer::new(now.monotonic),
+            maintain_at: now.monotonic,
+        }
+    }
+
+    /// Answers everything that is pending, after the loss of leadership.
+    pub fn reject_all(self, context: &mut Context) {
+        for caller in self.proposed.into_iter().flatten() {
+            context.reject_as_unknown(caller);
+        }
+        for caller in self.status_callers {
+            context.reject_as_follower(caller, GroupId::CATALOG);
+        }
+        self.queries.reject_all(context);
+    }
+
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        state: &CatalogState,
+        caller: Caller,
+        principal: Arc<str>,
+        request: CatalogRequest,
+    ) {
+        if let Err(error) = validate_request(&request) {
+            return context.reply(caller, Err(error));
+        }
+        let is_full = self.proposed.len() + self.status_callers.len() >= MAX_PROPOSALS;
+        match request {
+            _ if !state.is_initialized() => {
+                context.reject_as_not_ready(caller, "the cluster is starting")
+            }
+            CatalogRequest::Mutate { .. } | CatalogRequest::GetClusterStatus
+                if is_full || context.host.is_backlogged(GroupId::CATALOG) =>
+            {
+                context.reject_as_not_ready(caller, "the catalog's queue is full");
+            }
+            CatalogRequest::Mutate { token, mutation } => {
+                self.propose(context, Some(caller), Action::Mutate { token, principal, mutation });
+            }
+            CatalogRequest::GetClusterStatus => self.status_callers.push(caller),
+            CatalogRequest::WatchCollections { max_wait, .. } => {
+                self.queries.add_unconfirmed(context, caller, request, max_wait);
+            }
+            _ => self.queries.add_unconfirmed(context, caller, request, Duration::ZERO),
+        }
+    }
+
+    pub fn handle_report(
+        &mut self,
+        now: Now,
+        state: &CatalogState,
+        from: NodeId,
+        report: NodeReport,
+        busy_percent: u8,
+        authority: Option<Box<AuthorityReport>>,
+    ) {
+        if state.view.topology().get_node(from).is_none() {
+            return;
+        }
+        for partition in &report.partitions {
+            let is_listed =
+                |&id: &CollectionId| state.view.get_collection(id).is_some_and(|it| it.is_dropped);
+            self.removed_collections
+                .extend(partition.removed_collections.iter().copied().filter(is_listed));
+            self.finished_moves.extend(partition.moved_collections.iter().filter(
+                |(id, move_count)| {
+                    let entry = state.view.get_collection(*id);
+                    entry.is_some_and(|it| it.moving_to.is_some() && it.move_count == *move_count)
+                },
+            ));
+        }
+        if !self.finished_moves.is_empty() {
+            self.maintain_at = now.monotonic;
+        }
+        self.health.record_node(now.monotonic, from, report, busy_percent);
+        if let Some(authority) = authority {
+            self.health.record_authority(now.monotonic, from, *authority);
+        }
+    }
+
+    pub fn handle_follow(
+        &mut self,
+        context: &mut Context,
+        state: &CatalogState,
+        from: NodeId,
+        version: u64,
+    ) {
+        if !state.is_initialized() {
+            return;
+        }
+        let follower = self.followers.entry(from).or_default();
+        let has_restarted = version < follower.acknowledged_version;
+        if has_restarted
+            || version >= follower.sent_version
+            || context.now.monotonic >= follower.resend_at
+        {
+            follower.sent_version = version;
+        }
+        (follower.heard_at, follower.acknowledged_version) = (context.now.monotonic, version);
+        self.send_update(context, state, from);
+    }
+
+    pub fn handle_read_ready(&mut self, token: u64) {
+        self.queries.confirm(token);
+    }
+
+    /// Takes the result of this leader's oldest proposal.
+    pub fn handle_applied(&mut self, context: &mut Context, result: Result<ControlResponse>) {
+        if let Some(caller) =
+            self.proposed.pop_front().expect("a leader applies only its own proposals")
+        {
+            context.reply(caller, result);
+        }
+    }
+
+    /// Returns the latest time for the next call.
+    pub fn poll(&mut self, context: &mut Context, state: &CatalogState) -> Monotonic {
+        let now = context.now.monotonic;
+        if !state.is_initialized() {
+            if let (Some(bootstrap), true) = (context.bootstrap, self.proposed.is_empty()) {
+                self.propose(context, None, Action::Initialize(bootstrap.clone()));
+            }
+            return now + MAINTENANCE_INTERVAL;
+        }
+        if std::mem::replace(&mut self.pushed_version, state.view.version()) != state.view.version()
+        {
+            self.snapshot = None;
+            self.health.update_nodes(now, state.view.topology());
+            self.followers.retain(|_, follower| now < follower.heard_at + FOLLOWER_TIMEOUT);
+            for node in self.followers.keys().copied().collect::<Vec<_>>() {
+                self.send_update(context, state, node);
+            }
+        }
+        let is_maintaining = self.proposed.contains(&None);
+        if now >= self.maintain_at && !is_maintaining {
+            self.maintain_at = now + MAINTENANCE_INTERVAL;
+            self.maintain_cluster(context, state);
+        }
+        if !self.status_callers.is_empty() && self.health.is_complete(now) {
+            let status = self.health.create_status(now, &state.view);
+            for caller in self.status_callers.drain(..) {
+                context.reply(caller, Ok(ControlResponse::ClusterStatus(status.clone())));
+            }
+        }
+        let answer =
+            |request: &mut _, is_due| answer_query(state, &self.health, request, is_due).map(Ok);
+        let deadline = self.queries.poll(context, state.view.version(), answer);
+        deadline.min(if is_maintaining { now + MAINTENANCE_INTERVAL } else { self.maintain_at })
+    }
+
+    fn propose(&mut self, context: &mut Context, caller: Option<Caller>, action: Action) {
+        context.propose(GroupId::CATALOG, &Command { timestamp: context.now.wall, action });
+        self.proposed.push_back(caller);
+    }
+
+    fn send_update(&mut self, context: &mut Context, state: &CatalogState, node: NodeId) {
+        let follower = self.followers.get_mut(&node).expect("the node follows");
+        let deltas: Vec<Arc<CatalogDelta>> = match state.iter_deltas(follower.sent_version) {
+            Some(deltas) => deltas.cloned().collect(),
+            None if follower.sent_version > state.view.version() => return,
+            None => vec![
+                self.snapshot.get_or_insert_with(|| Arc::new(state.view.create_snapshot())).clone(),
+            ],
+        };
+        if !deltas.is_empty() {
+            let entry_count: usize = deltas.iter().map(|delta| delta.count_entries()).sum();
+            let now = context.now.monotonic;
+            // The timeout runs from the oldest unacknowledged update, so later ones do not hide a loss.
+            if follower.sent_version == follower.acknowledged_version {
+                follower.resend_at = now + RESEND_TIMEOUT.0;
+            }
+            follower.resend_at += RESEND_TIMEOUT.1 * entry_count as u32;
+            follower.sent_version = state.view.version();
+        }
+        let leader_hints = self.health.list_leader_hints(state.view.topology());
+        context.send(
+            node,
+            ControlMessage::CatalogUpdate { deltas, secret: state.secret, leader_hints },
+        );
+    }
+
+    fn maintain_cluster(&mut self, context: &mut Context, state: &CatalogState) {
+        let now = context.now.monotonic;
+        self.health.record_group(now, context.node, context.create_group_report(GroupId::CATALOG));
+        let maintenance = Maintenance {
+            topology: self.balancer.plan_topology(now, state.view.topology(), &self.health),
+            removed_collections: std::mem::take(&mut self.removed_collections)
+                .into_iter()
+                .collect(),
+            finished_moves: std::mem::take(&mut self.finished_moves).into_iter().collect(),
+            started_moves: self.balancer.plan_moves(now, &state.view, &self.health),
+            storage_quota_flags: self.list_storage_quota_flags(now, state),
+        };
+        if maintenance != Maintenance::default() {
+            self.propose(context, None, Action::Maintain(maintenance));
+        }
+    }
+
+    /// Returns the tenants whose `is_over_storage_quota` is wrong. The flag is cleared only on the
+    /// word of every partition.
+    fn list_storage_quota_flags(
+        &self,
+        now: Monotonic,
+        state: &CatalogState,
+    ) -> Vec<(TenantId, bool)> {
+        let mut limited = state
+            .view
+            .iter_tenants()
+            .filter_map(|it| Some((it, it.quota.storage_bytes?)))
+            .peekable();
+        if limited.peek().is_none() {
+            return Vec::new();
+        }
+        let partitions = state.view.topology().partitions();
+        let is_complete = partitions
+            .iter()
+            .all(|it| it.is_new || self.health.get_current(now, it.group).is_some());
+        let stored_bytes = self.health.sum_tenant_bytes();
+        let flags = limited.filter_map(|(tenant, limit)| {
+            let is_over =
+                stored_bytes.get(&tenant.id).is_some_and(|&byte_count| byte_count > limit);
+            (is_over != tenant.is_over_storage_quota && (is_over || is_complete))
+                .then_some((tenant.id, is_over))
+        });
+        flags.collect()
+    }
+}
+
+/// Returns `None` if a long poll should go on waiting.
+fn answer_query(
+    state: &CatalogState,
+    health: &ClusterHealth,
+    request: &mut CatalogRequest,
+    is_due: bool,
+) -> Option<ControlResponse> {
+    let view = &state.view;
+    Some(match request {
+        CatalogRequest::ResolveNames(names) => {
+            let collections =
+                names.iter().map(|name| view.find_collection(name).cloned()).collect();
+            ControlResponse::Collections { version: view.version(), collections }
+        }
+        CatalogRequest::ResolveIds(collections) => state.resolve_ids(collections),
+        CatalogRequest::ListCollections { tenant, after, limit } => {
+            let mut entries = view.iter_names(tenant.as_deref(), after.as_deref());
+            let limit = (*limit as usize).clamp(1, MAX_CATALOG_BATCH);
+            let collections = entries.by_ref().take(limit).cloned().collect();
+            let has_more = entries.next().is_some();
+            ControlResponse::CollectionPage(CollectionPage {
+                version: view.version(),
+                collections,
+                has_more,
+            })
+        }
+        CatalogRequest::WatchCollections { tenant, version, .. } => {
+            let changes = state.get_collection_changes(tenant.as_deref(), *version);
+            *version = changes.version;
+            let is_ready = is_due || changes.is_reset || !changes.collections.is_empty();
+            is_ready.then_some(ControlResponse::CollectionChanges(changes))?
+        }
+        CatalogRequest::ListTenants => {
+            let stored_bytes = health.sum_tenant_bytes();
+            let tenants = view.iter_tenants().map(|entry| TenantDescription {
+                entry: entry.clone(),
+                collection_count: view.iter_names(Some(&entry.name), None).count() as u64,
+                stored_bytes: stored_bytes.get(&entry.id).copied().unwrap_or(0),
+            });
+            ControlResponse::Tenants(tenants.collect())
+        }
+        CatalogRequest::ListEvents { after, limit } => {
+            ControlResponse::Events(state.events.list_events(*after, *limit))
+        }
+        CatalogRequest::Mutate { .. } | CatalogRequest::GetClusterStatus => {
+            unreachable!("not a query: {request:?}")
+        }
+    })
+}
+
+fn validate_request(request: &CatalogRequest) -> Result<()> {
+    let check_count = |collection_count: usize| match collection_count {
+        0..=MAX_CATALOG_BATCH => Ok(()),
+        _ => Err(Error::invalid(format!(
+            "too many collections in one request: collection_count={collection_count}, \
+             limit={MAX_CATALOG_BATCH}"
+        ))),
+    };
+    let check_name = |name: &String| split_collection_name(name).map(drop);
+    match request {
+        CatalogRequest::Mutate { mutation, .. } => match mutation {
+            CatalogMutation::CreateCollections { collections, .. } => {
+                check_count(collections.len())?;
+                collections.iter().map(|new| &new.name).try_for_each(check_name)
+            }
+            CatalogMutation::DropCollections(collections)
+            | CatalogMutation::SetRetention { collections, .. }
+            | CatalogMutation::MoveCollections { collections, .. } => {
+                check_count(collections.len())
+            }
+            CatalogMutation::SetQuota { tenant, .. } => validate_tenant(tenant),
+            CatalogMutation::RegisterNode(node) if node.zone.is_empty() => {
+                validate_name("node", &node.address)
+            }
+            CatalogMutation::RegisterNode(node) => {
+                validate_name("node", &node.address).and(validate_name("zone", &node.zone))
+            }
+            CatalogMutation::DrainNode { .. } | CatalogMutation::RemoveNode { .. } => Ok(()),
+        },
+        CatalogRequest::ResolveNames(names) => {
+            check_count(names.len())?;
+            names.iter().try_for_each(check_name)
+        }
+        CatalogRequest::ResolveIds(collections) => check_count(collections.len()),
+        CatalogRequest::ListCollections { tenant, .. }
+        | CatalogRequest::WatchCollections { tenant, .. } => {
+            tenant.as_deref().map_or(Ok(()), validate_tenant)
+        }
+        CatalogRequest::ListTenants
+        | CatalogRequest::GetClusterStatus
+        | CatalogRequest::ListEvents { .. } => Ok(()),
+    }
+}
+
+fn validate_tenant(tenant: &str) -> Result<()> {
+    validate_name("tenant", tenant)?;
+    if tenant.contains('/') {
+        return Err(Error::invalid(format!("tenant name has a slash: name={tenant:?}")));
+    }
+    Ok(())
+}

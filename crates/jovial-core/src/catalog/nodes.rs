@@ -1,0 +1,87 @@
+//! Changes to the set of nodes. The balancer then moves the replicas.
+
+use jovial_proto::control::{
+    ControlResponse, EventKind, NodeAddress, NodeEntry, NodeState, Topology,
+};
+use jovial_types::{Error, ErrorKind, NodeId, Result};
+
+use super::CatalogState;
+use super::state::Change;
+
+const MAX_NODES: usize = 4096;
+/// A node may leave only if this many active nodes remain, so that every group keeps its replicas.
+const MIN_REMAINING_NODES: usize = 3;
+
+impl CatalogState {
+    pub(super) fn plan_registration(&self, node: &NodeAddress) -> Result<Change> {
+        let mut topology = self.view.topology().clone();
+        let NodeAddress { address, zone } = node.clone();
+        let node_count = topology.nodes.len();
+        let id = match topology.nodes.iter_mut().find(|entry| entry.address == address) {
+            Some(entry) if entry.zone == zone => return Ok(Change::default()),
+            Some(entry) => {
+                entry.zone = zone;
+                entry.id
+            }
+            None if node_count >= MAX_NODES => {
+                return Err(Error::invalid(format!("too many nodes: limit={MAX_NODES}")));
+            }
+            None => {
+                let id = NodeId(self.last_node.0 + 1);
+                topology.nodes.push(NodeEntry { id, address, zone, state: NodeState::Active });
+                id
+            }
+        };
+        let message =
+            format!("registered node {id}: address={:?}, zone={:?}", node.address, node.zone);
+        Ok(create_change(topology, message))
+    }
+
+    pub(super) fn describe_registration(&self, node: &NodeAddress) -> Result<ControlResponse> {
+        let topology = self.view.topology();
+        let entry = topology.find_node(&node.address).ok_or_else(|| {
+            Error::new(ErrorKind::NotFound, format!("node was removed: address={:?}", node.address))
+        })?;
+        Ok(ControlResponse::Registered { node: entry.id, topology: topology.clone() })
+    }
+
+    pub(super) fn plan_drain(&self, node: NodeId, is_draining: bool) -> Result<Change> {
+        if is_draining {
+            self.plan_node_state(node, NodeState::Draining, "started to drain")
+        } else {
+            self.plan_node_state(node, NodeState::Active, "stopped draining")
+        }
+    }
+
+    pub(super) fn plan_removal(&self, node: NodeId) -> Result<Change> {
+        self.plan_node_state(node, NodeState::Removing, "started to remove")
+    }
+
+    fn plan_node_state(&self, node: NodeId, state: NodeState, action: &str) -> Result<Change> {
+        let mut topology = self.view.topology().clone();
+        let others =
+            topology.nodes.iter().filter(|it| it.id != node && it.state == NodeState::Active);
+        let remaining_count = others.count();
+        let entry = topology.nodes.iter_mut().find(|entry| entry.id == node);
+        let entry = entry
+            .ok_or_else(|| Error::new(ErrorKind::NotFound, format!("no such node: node={node}")))?;
+        if entry.state == state {
+            return Ok(Change::default());
+        }
+        if state != NodeState::Active && remaining_count < MIN_REMAINING_NODES {
+            return Err(Error::invalid(format!(
+                "too few active nodes would remain; add a node first: node={node}, \
+                 remaining_count={remaining_count}, minimum={MIN_REMAINING_NODES}"
+            )));
+        }
+        entry.state = state;
+        let message = format!("{action} node {node}: address={:?}", entry.address);
+        Ok(create_change(topology, message))
+    }
+}
+
+fn create_change(topology: Topology, message: String) -> Change {
+    let mut change = Change { events: vec![(EventKind::Node, message)], ..Change::default() };
+    change.delta.topology = Some(topology);
+    change
+}

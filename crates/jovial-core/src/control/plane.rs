@@ -1,0 +1,374 @@
+//! The plane that hosts the replicas of the authority and the catalog.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use jovial_proto::control::{
+    AuthorityRequest, Bootstrap, ControlRequest, ControlResponse, Topology,
+};
+use jovial_types::{GroupId, NodeId, Timestamp};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{Context, ControlMessage};
+use crate::authority::{AuthorityLeader, AuthorityState};
+use crate::catalog::{CatalogLeader, CatalogState, DEFAULT_REBUILD_DELAY};
+use crate::replica::{GroupStatus, NodeConfig, ReplicaEvent, ReplicaHost, RestoredState};
+use crate::timeline::TimelineMessage;
+use crate::{Caller, Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind};
+
+/// A node's view of the control layer, for its status and metrics.
+#[derive(Clone, Debug, Default)]
+pub struct ControlStats {
+    /// The local replicas of the authority and the catalog.
+    pub groups: Vec<GroupStatus>,
+    pub topology_version: u64,
+    /// The `RenewLease` requests that this node has received as the authority's leader.
+    pub renewal_count: u64,
+    /// From the local replica of the authority, or 0.
+    pub lease_count: usize,
+    pub timeline_generation: u64,
+    pub timeline_ceiling: Timestamp,
+    /// From the local replica of the catalog, or 0.
+    pub catalog_version: u64,
+    pub collection_count: usize,
+}
+
+pub struct ControlPlane {
+    shared: Shared,
+    groups: Groups,
+}
+
+/// The fields that a [`Context`] borrows.
+struct Shared {
+    node: NodeId,
+    host: ReplicaHost,
+    random: ChaCha8Rng,
+    topology: Topology,
+    bootstrap: Option<Bootstrap>,
+}
+
+/// The state machines, and their leaders' memory.
+#[derive(Default)]
+struct Groups {
+    authority: AuthorityState,
+    /// When `authority` last changed.
+    authority_applied_at: Monotonic,
+    authority_leader: Option<AuthorityLeader>,
+    renewal_count: u64,
+    catalog: CatalogState,
+    catalog_leader: Option<CatalogLeader>,
+    rebuild_delay: Duration,
+}
+
+impl ControlPlane {
+    /// `topology` is the newest that the driver has. `bootstrap` is given, at every start, on the
+    /// initial nodes of the cluster; it is used only until the first entries are committed.
+    pub fn new(
+        config: &NodeConfig,
+        now: Now,
+        restored: RestoredState,
+        topology: Topology,
+        bootstrap: Option<Bootstrap>,
+    ) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(config.seed);
+        // The data plane and the replica host draw from the same seed.
+        random.set_stream(u64::MAX);
+        let mut shared = Shared {
+            node: config.node,
+            host: ReplicaHost::new(config, PlaneKind::Control, now.monotonic, restored),
+            random,
+            topology: Topology::default(),
+            bootstrap,
+        };
+        shared.adopt_topology(&topology);
+        Self {
+            shared,
+            groups: Groups { rebuild_delay: DEFAULT_REBUILD_DELAY, ..Groups::default() },
+        }
+    }
+
+    /// Sets how long a node may be silent before this node, as the catalog's leader, rebuilds its
+    /// replicas elsewhere. Call it before the first `poll`.
+    pub fn set_rebuild_delay(&mut self, rebuild_delay: Duration) {
+        self.groups.rebuild_delay = rebuild_delay;
+    }
+
+    /// Returns the newest topology that the node knows, with leader hints.
+    pub fn get_topology(&self) -> Topology {
+        let mut topology = self.shared.topology.clone();
+        for placement in &mut topology.groups {
+            placement.leader_hint =
+                self.shared.host.get_leader(placement.group).or(placement.leader_hint);
+        }
+        topology
+    }
+
+    pub fn get_stats(&self) -> ControlStats {
+        let Groups { authority, catalog, renewal_count, .. } = &self.groups;
+        ControlStats {
+            groups: self.shared.host.list_statuses(),
+            topology_version: self.shared.topology.version,
+            renewal_count: *renewal_count,
+            lease_count: authority.lease_count(),
+            timeline_generation: authority.timeline().generation,
+            timeline_ceiling: authority.timeline().ceiling,
+            catalog_version: catalog.view().version(),
+            collection_count: catalog.view().iter_collections().len(),
+        }
+    }
+
+    /// Gives access to the operator's recovery actions.
+    pub fn host_mut(&mut self) -> &mut ReplicaHost {
+        &mut self.shared.host
+    }
+
+    fn handle_message(
+        &mut self,
+        now: Now,
+        from: NodeId,
+        message: PeerMessage,
+        outputs: &mut Vec<Output>,
+    ) {
+        match message {
+            PeerMessage::Replica(message) => self.shared.host.handle_message(from, message),
+            PeerMessage::Timeline(TimelineMessage::Reply(reply)) => {
+                if let Some(leader) = &mut self.groups.authority_leader {
+                    leader.handle_timeline_reply(now, from, reply);
+                }
+            }
+            PeerMessage::Control(ControlMessage::Topology(topology)) => {
+                self.shared.adopt_topology(&topology)
+            }
+            PeerMessage::Control(ControlMessage::LeaderHints(hints)) => {
+                self.shared.set_leader_hints(&hints)
+            }
+            PeerMessage::Control(message) => {
+                self.groups.handle_follow(
+                    &mut self.shared.create_context(now, outputs),
+                    from,
+                    message,
+                );
+            }
+            PeerMessage::Timeline(_) | PeerMessage::Data(_) => {}
+        }
+    }
+}
+
+impl Plane for ControlPlane {
+    fn handle_input(&mut self, now: Now, input: Input, outputs: &mut Vec<Output>) {
+        match input {
+            Input::Peer { from, message } => self.handle_message(now, from, message, outputs),
+            Input::ControlRequest { caller, request: ControlRequest::GetTopology, .. } => {
+                let response = ControlResponse::Topology(self.get_topology());
+                self.shared.create_context(now, outputs).reply(caller, Ok(response));
+            }
+            Input::ControlRequest { caller, principal, request } => {
+                let context = &mut self.shared.create_context(now, outputs);
+                self.groups.handle_request(context, caller, principal, request);
+            }
+            Input::PeerDisconnected { node } => self.shared.host.handle_disconnect(node),
+            Input::Log(event) => self.shared.host.handle_log_event(event),
+            Input::Storage(event) => self.shared.host.handle_storage_event(event),
+            Input::BeginShutdown => self.shared.host.begin_shutdown(),
+            Input::DataRequest { .. } | Input::Page { .. } => {
+                unreachable!("the control plane got a data plane's input")
+            }
+        }
+    }
+
+    fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {
+        let mut events = Vec::new();
+        loop {
+            let host_deadline = self.shared.host.poll(now.monotonic, outputs, &mut events);
+            let context = &mut self.shared.create_context(now, outputs);
+            for event in events.drain(..) {
+                self.groups.handle_event(context, event);
+            }
+            let leader_deadline = self.groups.poll_leaders(context);
+            self.shared.adopt_topology(self.groups.catalog.view().topology());
+            if !self.shared.host.needs_poll() {
+                return host_deadline.min(leader_deadline);
+            }
+        }
+    }
+}
+
+impl Shared {
+    fn create_context<'a>(&'a mut self, now: Now, outputs: &'a mut Vec<Output>) -> Context<'a> {
+        let Self { node, host, random, topology, bootstrap } = self;
+        Context { node: *node, now, host, random, topology, bootstrap: bootstrap.as_ref(), outputs }
+    }
+
+    fn adopt_topology(&mut self, topology: &Topology) {
+        if topology.version > self.topology.version {
+            self.topology = topology.clone();
+            for placement in topology.groups.iter().filter(|it| !it.group.is_partition()) {
+                self.host.set_target(placement.group, placement.into());
+            }
+        }
+    }
+
+    fn set_leader_hints(&mut self, hints: &[(GroupId, NodeId)]) {
+        for placement in &mut self.topology.groups {
+            let index = hints.binary_search_by_key(&placement.group, |&(group, _)| group);
+            placement.leader_hint =
+                Some(index.map_or(placement.preferred_leader, |it| hints[it].1));
+        }
+    }
+}
+
+impl Groups {
+    fn handle_request(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        principal: Arc<str>,
+        request: ControlRequest,
+    ) {
+        match (request, &mut self.authority_leader, &mut self.catalog_leader) {
+            (ControlRequest::Authority(request), Some(leader), _) => {
+                let is_renewal = matches!(request, AuthorityRequest::RenewLease { .. });
+                self.renewal_count += u64::from(is_renewal);
+                leader.handle_request(context, caller, principal, request);
+            }
+            (ControlRequest::Catalog(request), _, Some(leader)) => {
+                leader.handle_request(context, &self.catalog, caller, principal, request);
+            }
+            (request, _, _) => {
+                context
+                    .reject_as_follower(caller, request.group().expect("the request has a group"));
+            }
+        }
+    }
+
+    fn handle_follow(&mut self, context: &mut Context, from: NodeId, message: ControlMessage) {
+        let (group, topology_version) = match message {
+            ControlMessage::FollowAuthority { topology_version, release_version, read_token } => {
+                if let Some(leader) = &mut self.authority_leader {
+                    return leader.handle_follow(
+                        context,
+                        &self.authority,
+                        from,
+                        release_version,
+                        read_token,
+                    );
+                }
+                (GroupId::AUTHORITY, topology_version)
+            }
+            ControlMessage::FollowCatalog {
+                topology_version,
+                catalog_version,
+                report,
+                busy_percent,
+                authority,
+            } => {
+                if let Some(leader) = &mut self.catalog_leader {
+                    leader.handle_report(
+                        context.now,
+                        &self.catalog,
+                        from,
+                        *report,
+                        busy_percent,
+                        authority,
+                    );
+                    return leader.handle_follow(context, &self.catalog, from, catalog_version);
+                }
+                (GroupId::CATALOG, topology_version)
+            }
+            _ => return,
+        };
+        if topology_version < context.topology.version {
+            context.send(from, ControlMessage::Topology(Box::new(context.topology.clone())));
+        }
+        context
+            .send(from, ControlMessage::Redirect { group, leader: context.get_leader_hint(group) });
+    }
+
+    fn handle_event(&mut self, context: &mut Context, event: ReplicaEvent) {
+        match event {
+            ReplicaEvent::Restored { group, state, .. } => {
+                self.restore_state(context, group, state)
+            }
+            ReplicaEvent::Removed { group } => self.restore_state(context, group, None),
+            ReplicaEvent::Committed { group: GroupId::AUTHORITY, data, .. } => {
+                let results = self.authority.apply_entry(&data);
+                self.authority_applied_at = context.now.monotonic;
+                if let Some(leader) = &mut self.authority_leader {
+                    leader.handle_applied(context, &self.authority, results);
+                }
+            }
+            ReplicaEvent::Committed { data, .. } => {
+                let result = self.catalog.apply_entry(&data);
+                if let Some(leader) = &mut self.catalog_leader {
+                    leader.handle_applied(context, result);
+                }
+            }
+            ReplicaEvent::LeaderReady { group, .. } => self.start_leading(context, group),
+            ReplicaEvent::LeaderLost { group } => self.stop_leading(context, group),
+            ReplicaEvent::ReadReady { group: GroupId::AUTHORITY, token } => {
+                self.authority_leader.iter_mut().for_each(|leader| leader.handle_read_ready(token));
+            }
+            ReplicaEvent::ReadReady { token, .. } => {
+                self.catalog_leader.iter_mut().for_each(|leader| leader.handle_read_ready(token));
+            }
+            ReplicaEvent::CheckpointDue { group, index } => {
+                let state = match group {
+                    GroupId::AUTHORITY => encode_state(&self.authority),
+                    _ => encode_state(&self.catalog),
+                };
+                context.host.checkpoint(group, index, state, context.outputs);
+            }
+        }
+    }
+
+    fn restore_state(&mut self, context: &mut Context, group: GroupId, state: Option<Bytes>) {
+        self.stop_leading(context, group);
+        if group == GroupId::AUTHORITY {
+            self.authority = decode_state(state);
+            self.authority_applied_at = context.now.monotonic;
+        } else {
+            self.catalog = decode_state(state);
+        }
+    }
+
+    fn start_leading(&mut self, context: &mut Context, group: GroupId) {
+        if group == GroupId::AUTHORITY {
+            let leader = AuthorityLeader::new(context, &self.authority, self.authority_applied_at);
+            self.authority_leader = Some(leader);
+        } else {
+            self.catalog_leader = Some(CatalogLeader::new(context.now, self.rebuild_delay));
+        }
+        for node in &context.topology.nodes {
+            context.send(node.id, ControlMessage::Redirect { group, leader: Some(context.node) });
+        }
+    }
+
+    fn stop_leading(&mut self, context: &mut Context, group: GroupId) {
+        if let Some(leader) = self.authority_leader.take_if(|_| group == GroupId::AUTHORITY) {
+            leader.reject_all(context);
+        }
+        if let Some(leader) = self.catalog_leader.take_if(|_| group == GroupId::CATALOG) {
+            leader.reject_all(context);
+        }
+    }
+
+    fn poll_leaders(&mut self, context: &mut Context) -> Monotonic {
+        let authority = self.authority_leader.as_mut().map(|it| it.poll(context, &self.authority));
+        let catalog = self.catalog_leader.as_mut().map(|it| it.poll(context, &self.catalog));
+        authority.into_iter().chain(catalog).min().unwrap_or(Monotonic::MAX)
+    }
+}
+
+fn encode_state(state: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(state).expect("a state machine encodes").into()
+}
+
+fn decode_state<S: DeserializeOwned + Default>(state: Option<Bytes>) -> S {
+    state
+        .map(|it| postcard::from_bytes(&it).expect("a checksummed checkpoint decodes"))
+        .unwrap_or_default()
+}
