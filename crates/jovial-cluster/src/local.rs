@@ -112,7 +112,7 @@ impl LocalCluster {
             self.spawn_node(index, get_arguments(index))?;
         }
         let statuses = self.wait_for_statuses(true, |_| true)?;
-        if statuses.iter().all(|status| status.cluster_id.is_none()) {
+        if statuses.iter().all(|status| status.is_blank) {
             block_on(initialize_cluster(&self.admin, &self.addresses, Floors::default()))?;
         }
         self.wait_for_statuses(true, |status| status.unready_reason.is_none()).map(drop)

@@ -8,6 +8,7 @@ use tokio::io::AsyncReadExt;
 
 use crate::stream::ReadHalf;
 
+const PREFIX_BYTES: usize = size_of::<u32>();
 const MIN_READ_BYTES: usize = 4 << 10;
 const MAX_READ_BYTES: usize = 256 << 10;
 
@@ -42,16 +43,15 @@ impl FrameReader {
 
     /// Returns the next frame if all of it is buffered.
     pub fn take_buffered<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
-        let Some((prefix, rest)) = self.buffer.split_first_chunk() else { return Ok(None) };
-        let frame_bytes = u32::from_le_bytes(*prefix) as usize;
+        let Some(frame_bytes) = self.next_frame_bytes() else { return Ok(None) };
         if frame_bytes > self.max_frame_bytes {
             let limit = self.max_frame_bytes;
             let message = format!("frame is too large: frame_bytes={frame_bytes}, limit={limit}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
-        let Some(payload) = rest.get(..frame_bytes) else { return Ok(None) };
+        let Some(payload) = self.buffer[PREFIX_BYTES..].get(..frame_bytes) else { return Ok(None) };
         let frame = decode_payload(payload)?;
-        self.last_frame_bytes = prefix.len() + frame_bytes;
+        self.last_frame_bytes = PREFIX_BYTES + frame_bytes;
         self.buffer.advance(self.last_frame_bytes);
         Ok(Some(frame))
     }
@@ -71,9 +71,19 @@ impl FrameReader {
         Ok(())
     }
 
+    /// Reads and drops everything until the connection ends.
+    pub async fn discard_until_closed(mut self) {
+        let _ = tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await;
+    }
+
     /// Returns the size of the frame that was returned last, with its length prefix.
     pub fn last_frame_bytes(&self) -> usize {
         self.last_frame_bytes
+    }
+
+    /// Returns the announced size of the next frame, if its length prefix has arrived.
+    pub fn next_frame_bytes(&self) -> Option<usize> {
+        self.buffer.first_chunk().map(|prefix| u32::from_le_bytes(*prefix) as usize)
     }
 
     /// Returns the bytes received and not yet decoded.

@@ -18,12 +18,15 @@ pub enum AdminRequest {
     PrepareInitialize { cluster_id: u64 },
     /// Makes a prepared node a founding member. Returns `Done`.
     Initialize(Bootstrap),
+    /// Declares that the node's recovering replicas have lost nothing. Returns their `Groups`.
+    VouchForDisk,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AdminResponse {
     Pong,
     Done,
+    Groups(Vec<GroupId>),
     Prepared(NodeAddress),
     NodeStatus(Box<NodeStatus>),
 }
@@ -31,7 +34,9 @@ pub enum AdminResponse {
 /// What one node knows about itself.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
-    /// `None` while the node is blank.
+    /// The node belongs to no cluster, and waits for `jovial init` or for a seed.
+    pub is_blank: bool,
+    /// `None` while the node is blank or opens its disk.
     pub node: Option<NodeId>,
     pub cluster_id: Option<u64>,
     /// The advertised address.
@@ -39,6 +44,8 @@ pub struct NodeStatus {
     /// The release of the `jovial` binary.
     pub version: String,
     pub pid: u32,
+    /// A random number that is drawn at each start of the process.
+    pub instance_id: u64,
     pub uptime: Duration,
     /// User and system time of the process.
     pub cpu_time: Duration,
@@ -56,6 +63,21 @@ pub struct NodeStatus {
     pub counters: NodeCounters,
     /// The groups that this node leads.
     pub led_groups: Vec<GroupId>,
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+/// A group as its replica on this node sees it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub group: GroupId,
+    pub leader: Option<NodeId>,
+    pub term: u64,
+    pub applied_index: u64,
+    /// The disk may have lost writes, and the replica has not caught up since.
+    pub is_recovering: bool,
+    pub voters: Vec<NodeId>,
+    /// Without a leader: the voters that have not supported this replica's latest campaign.
+    pub waiting_for: Vec<NodeId>,
 }
 
 /// Totals since the process started.

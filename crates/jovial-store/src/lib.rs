@@ -1,1 +1,39 @@
-//! The store node: threads, sockets and disks around the state machines.
+//! The store node: threads, sockets and disks around the state machines of `jovial-core`.
+//!
+//! | Thread | Work |
+//! |---|---|
+//! | main | Handshakes, admin requests, snapshot transfer, signals |
+//! | `control` | The control plane, its peer links and heartbeat connections |
+//! | `data` | The data plane and its peer links |
+//! | `client` | Decoding, authorizing and admitting client requests |
+//! | `log` | The write-ahead log of both planes |
+//! | `frontier` | Frontier fan-out |
+//! | `read`, `scan` | Reads that may need the disk |
+//!
+//! The thread that produces a message writes it to the socket, so a commit wakes few threads. The
+//! `control` thread shares nothing with data traffic except the log.
+
+mod admin;
+mod client;
+mod clock;
+mod config;
+mod counters;
+mod dialer;
+mod directory;
+mod frontier;
+mod gate;
+mod join;
+mod listener;
+mod load;
+mod log_writer;
+mod mailbox;
+mod member;
+mod node;
+mod peers;
+mod plane;
+mod reads;
+mod responder;
+mod snapshot;
+
+pub use config::StoreConfig;
+pub use node::run_store;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use clap::{Args, ValueEnum};
 use jovial_client::ClientConfig;
+use jovial_net::{AddressMap, SecurityArgs};
 use tracing_subscriber::EnvFilter;
 
 use crate::output::Output;
@@ -32,6 +33,10 @@ pub struct GlobalOptions {
     /// The format of logs
     #[arg(long, global = true, env = "JOVIAL_LOG_FORMAT", default_value = "text")]
     pub log_format: LogFormat,
+    #[command(flatten)]
+    pub security: SecurityArgs,
+    #[command(flatten)]
+    pub address_map: AddressMap,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]

@@ -149,6 +149,11 @@ impl DataPlane {
         self.partitions.iter().map(summarize).collect()
     }
 
+    /// Sets the share of time that the plane's thread is busy, for the reports to the catalog.
+    pub fn set_busy_percent(&mut self, busy_percent: u8) {
+        self.link.set_busy_percent(busy_percent);
+    }
+
     /// Sets the stored bytes of the tenants with a storage quota, for the reports to the catalog.
     pub fn set_tenant_bytes(&mut self, tenant_bytes: BTreeMap<GroupId, Vec<(TenantId, u64)>>) {
         self.tenant_bytes = tenant_bytes;

@@ -1,0 +1,143 @@
+//! Requests that the node answers itself, with or without a quorum.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use jovial_core::control::ControlPlane;
+use jovial_core::data::DataPlane;
+use jovial_core::replica::{GroupStatus, Trust};
+use jovial_proto::admin::{AdminRequest, AdminResponse, NodeStatus, ReplicaStatus};
+use jovial_types::{Error, ErrorKind, Result};
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
+
+use crate::gate::describe_pressure;
+use crate::member::Member;
+use crate::node::Node;
+
+/// The status is reported without the replicas if a plane takes longer.
+const INSPECTION_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub async fn handle_admin_request(
+    node: &Arc<Node>,
+    request: AdminRequest,
+) -> Result<AdminResponse> {
+    let own = node.config.get_node_address();
+    match request {
+        AdminRequest::Ping => Ok(AdminResponse::Pong),
+        AdminRequest::GetNodeStatus => {
+            Ok(AdminResponse::NodeStatus(Box::new(get_node_status(node).await)))
+        }
+        AdminRequest::PrepareInitialize { cluster_id } => {
+            node.initializer.prepare(&own, cluster_id).map(|()| AdminResponse::Prepared(own))
+        }
+        AdminRequest::Initialize(bootstrap) => {
+            node.initializer.initialize(&own, bootstrap).map(|()| AdminResponse::Done)
+        }
+        AdminRequest::VouchForDisk => {
+            let planes = &get_member(node)?.planes;
+            let control =
+                planes.inspect(|plane: &mut ControlPlane| plane.host_mut().vouch_for_disk());
+            let data =
+                planes.inspect(|plane: &mut DataPlane| plane.replicas_mut().vouch_for_disk());
+            let groups = [control.await, data.await].concat();
+            tracing::warn!(?groups, "an operator vouched for the disk");
+            Ok(AdminResponse::Groups(groups))
+        }
+    }
+}
+
+fn get_member(node: &Node) -> Result<&Arc<Member>> {
+    node.member
+        .get()
+        .ok_or_else(|| Error::new(ErrorKind::Unavailable, node.describe_absent_member()))
+}
+
+pub async fn get_node_status(node: &Arc<Node>) -> NodeStatus {
+    let measured = node.clone();
+    let space = tokio::task::spawn_blocking(move || measured.directory.measure_space());
+    let space = tokio::time::timeout(INSPECTION_TIMEOUT, space).await.ok().and_then(Result::ok);
+    let (disk_used_bytes, disk_available_bytes) = space.unwrap_or_default();
+    let usage = getrusage(UsageWho::RUSAGE_SELF).expect("the arguments are valid");
+    let mut status = NodeStatus {
+        is_blank: node.initializer.is_blank(),
+        address: node.config.get_node_address().address,
+        version: env!("CARGO_PKG_VERSION").into(),
+        pid: std::process::id(),
+        instance_id: node.instance_id,
+        cpu_time: Duration::from_micros(
+            (usage.user_time() + usage.system_time()).num_microseconds().unsigned_abs(),
+        ),
+        rss_bytes: read_memory_field("VmRSS:").unwrap_or(0),
+        peak_rss_bytes: read_memory_field("VmHWM:").unwrap_or(0),
+        disk_used_bytes,
+        disk_available_bytes,
+        unready_reason: Some(node.describe_absent_member().into()),
+        client_connection_count: node.client_connection_count.load(Ordering::Relaxed),
+        counters: node.counters.read(),
+        ..NodeStatus::default()
+    };
+    if let Some(member) = node.member.get() {
+        (status.node, status.cluster_id) =
+            (Some(member.dialer.node), Some(member.dialer.cluster_id));
+        status.write_refusal =
+            member.engine.write_pressure().map(|pressure| describe_pressure(pressure).message);
+        status.unready_reason =
+            Some(format!("a plane did not answer within {INSPECTION_TIMEOUT:?}"));
+        let _ = tokio::time::timeout(INSPECTION_TIMEOUT, add_replicas(member, &mut status)).await;
+    }
+    NodeStatus { uptime: node.clock.read_monotonic(), ..status }
+}
+
+/// Returns a field of `/proc/self/status`, in bytes.
+fn read_memory_field(name: &str) -> Option<u64> {
+    let text = std::fs::read_to_string("/proc/self/status").ok()?;
+    let value = text.lines().find_map(|line| line.strip_prefix(name))?;
+    Some(value.trim_end_matches("kB").trim().parse::<u64>().ok()? << 10)
+}
+
+async fn add_replicas(member: &Member, status: &mut NodeStatus) {
+    let node = member.dialer.node;
+    let plane_reason = member.planes.inspect(get_unready_reason).await;
+    let replicas: Vec<_> = member.list_replicas().await.into_iter().map(convert_replica).collect();
+    let topology = member.topology.borrow();
+    let mut assigned =
+        topology.groups.iter().filter(|placement| placement.replicas.contains(&node));
+    let replica_reason = assigned.find_map(|placement| {
+        let group = placement.group;
+        match replicas.iter().find(|replica| replica.group == group) {
+            None => Some(format!("it has no replica of group {group} yet")),
+            Some(ReplicaStatus { leader: None, .. }) => {
+                Some(format!("group {group} has no leader"))
+            }
+            Some(replica) => {
+                replica.is_recovering.then(|| format!("its replica of group {group} is recovering"))
+            }
+        }
+    });
+    status.unready_reason = replica_reason.or(plane_reason.map(String::from));
+    let led = replicas.iter().filter(|replica| replica.leader == Some(node));
+    status.led_groups = led.map(|replica| replica.group).collect();
+    status.replicas = replicas;
+}
+
+fn get_unready_reason(plane: &mut DataPlane) -> Option<&'static str> {
+    if plane.link().catalog().version() == 0 {
+        return Some("it has not heard from the catalog's leader");
+    }
+    (!plane.link().timeline().is_synchronized()).then_some("it has not reached the timeline")
+}
+
+fn convert_replica(status: GroupStatus) -> ReplicaStatus {
+    let voters = status.members.iter().filter(|member| member.is_voter);
+    ReplicaStatus {
+        group: status.group,
+        leader: status.leader,
+        term: status.term,
+        applied_index: status.applied_index,
+        is_recovering: status.trust != Trust::Trusted,
+        voters: voters.map(|member| member.node).collect(),
+        waiting_for: status.waiting_for,
+    }
+}

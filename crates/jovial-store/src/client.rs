@@ -1,0 +1,277 @@
+//! One client connection: decodes its requests, passes them through the gate and routes them.
+//!
+//! A frame that cannot be decoded is answered with request id 0, and ends the connection.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use jovial_core::{Caller, ConnectionId};
+use jovial_net::{Connection, FrameReader, Principal};
+use jovial_proto::admin::{AdminRequest, AdminResponse};
+use jovial_proto::control::ControlRequest;
+use jovial_proto::data::DataRequest;
+use jovial_proto::frontier::FrontierRequest;
+use jovial_proto::{Rejection, Request, RequestFrame, Response};
+use jovial_types::Error;
+use jovial_types::limits::MAX_FRAME_BYTES;
+use rustc_hash::FxHashMap;
+use tokio::sync::Semaphore;
+
+use crate::admin::handle_admin_request;
+use crate::frontier::FrontierEvent;
+use crate::gate::{Requester, VerifiedCertificates, authorize_admin};
+use crate::member::Member;
+use crate::node::Node;
+use crate::plane::Event;
+use crate::responder::{ClientHandle, MAX_QUEUED_RESPONSE_BYTES, Responder};
+
+const MAX_HEARTBEAT_FRAME_BYTES: usize = 64 << 10;
+const MAX_PENDING_REQUESTS: usize = 65_536;
+const MAX_SUBSCRIPTIONS: usize = 4096;
+/// Counts the partitions and the collections of all subscriptions of a connection.
+const MAX_SUBSCRIPTION_ENTRIES: usize = 1 << 20;
+/// A longer frame is received under a share of `LARGE_FRAME_MEMORY`, within `LARGE_FRAME_TIMEOUT`.
+const LARGE_FRAME_BYTES: usize = 128 << 10;
+const LARGE_FRAME_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection whose machine has vanished is closed after about this long.
+const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The bytes of large frames that are partly received, in the whole process.
+static LARGE_FRAME_MEMORY: Semaphore = Semaphore::const_new(128 << 20);
+
+struct ClientConnection {
+    node: Arc<Node>,
+    client: Arc<ClientHandle>,
+    is_heartbeat: bool,
+    verified_certificates: VerifiedCertificates,
+    /// The number of entries of each subscription, by request id.
+    subscriptions: FxHashMap<u64, usize>,
+    has_subscribed: bool,
+    /// Admitted requests that go to the data plane together.
+    data_events: Vec<Event>,
+}
+
+/// Serves `connection` until it closes.
+pub async fn serve_client(
+    node: Arc<Node>,
+    connection: Connection,
+    id: ConnectionId,
+    principal: Principal,
+    is_heartbeat: bool,
+) {
+    let keepalive = socket2::TcpKeepalive::new()
+        .with_time(DEAD_PEER_TIMEOUT / 2)
+        .with_interval(DEAD_PEER_TIMEOUT / 6);
+    if socket2::SockRef::from(connection.socket())
+        .set_tcp_keepalive(&keepalive.with_retries(3))
+        .is_err()
+    {
+        return;
+    }
+    let (reader, sender) =
+        connection.split(if is_heartbeat { MAX_HEARTBEAT_FRAME_BYTES } else { MAX_FRAME_BYTES });
+    let client = ClientHandle {
+        requester: Requester { connection: id, identity: principal.to_string().into(), principal },
+        sender,
+        counters: node.counters.clone(),
+        pending_request_count: AtomicUsize::new(0),
+    };
+    node.client_connection_count.fetch_add(1, Ordering::Relaxed);
+    let mut connection = ClientConnection {
+        node,
+        client: Arc::new(client),
+        is_heartbeat,
+        verified_certificates: VerifiedCertificates::default(),
+        subscriptions: FxHashMap::default(),
+        has_subscribed: false,
+        data_events: Vec::new(),
+    };
+    connection.serve(reader).await;
+    if let Some(member) = connection.node.member.get().filter(|_| connection.has_subscribed) {
+        member.frontier_events.push(FrontierEvent::ConnectionClosed(id));
+    }
+    connection.client.sender.close();
+    connection.node.client_connection_count.fetch_sub(1, Ordering::Relaxed);
+}
+
+impl ClientConnection {
+    async fn serve(&mut self, mut reader: FrameReader) {
+        let Err(error) = self.receive_requests(&mut reader).await;
+        if error.kind() == io::ErrorKind::InvalidData {
+            tracing::warn!(principal = %self.client.requester.principal, %error, "closing a client connection");
+            self.client
+                .enqueue_response(0, Err(Rejection::Failed(Error::invalid(error.to_string()))));
+            self.flush();
+            // Closing with unread input would reset the connection, and could discard the error.
+            let _ =
+                tokio::time::timeout(Duration::from_secs(1), reader.discard_until_closed()).await;
+        }
+    }
+
+    async fn receive_requests(
+        &mut self,
+        reader: &mut FrameReader,
+    ) -> io::Result<std::convert::Infallible> {
+        loop {
+            let frame = match reader.next_frame_bytes() {
+                Some(frame_bytes) if frame_bytes > LARGE_FRAME_BYTES => {
+                    Some(receive_large_frame(reader, frame_bytes).await?)
+                }
+                _ => reader.fill_buffer().await.map(|()| None)?,
+            };
+            let is_large_batch = frame.is_some() || reader.buffered_bytes() > LARGE_FRAME_BYTES / 4;
+            if let Some(frame) = frame {
+                self.handle_frame(frame, reader.last_frame_bytes());
+            }
+            while let Some(frame) = reader.take_buffered()? {
+                self.handle_frame(frame, reader.last_frame_bytes());
+            }
+            if self.flush() > MAX_QUEUED_RESPONSE_BYTES {
+                self.client.sender.wait_for_capacity(MAX_QUEUED_RESPONSE_BYTES).await;
+            }
+            if is_large_batch {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    /// Returns the bytes of responses that remain queued.
+    fn flush(&mut self) -> usize {
+        if let Some(member) = self.node.member.get() {
+            member.planes.data.extend(self.data_events.drain(..));
+        }
+        self.client.sender.flush()
+    }
+
+    fn handle_frame(&mut self, RequestFrame { id, request }: RequestFrame, frame_bytes: usize) {
+        if let Err(rejection) = self.route_request(id, request, frame_bytes) {
+            self.client.enqueue_response(id, Err(rejection));
+        }
+    }
+
+    fn route_request(
+        &mut self,
+        id: u64,
+        request: Request,
+        frame_bytes: usize,
+    ) -> Result<(), Rejection> {
+        if self.client.pending_request_count.load(Ordering::Relaxed) >= MAX_PENDING_REQUESTS {
+            let message = format!(
+                "too many unanswered requests on the connection: limit={MAX_PENDING_REQUESTS}"
+            );
+            return Err(Rejection::Failed(Error::overloaded(message, Duration::from_millis(100))));
+        }
+        match request {
+            Request::Admin(request) => self.route_admin_request(id, request),
+            Request::Control(request) => self.route_control_request(id, request, frame_bytes),
+            Request::Data(_) | Request::Frontier(_) if self.is_heartbeat => Err(Rejection::Failed(
+                Error::invalid("a heartbeat connection carries control requests only"),
+            )),
+            Request::Data(request) => self.route_data_request(id, request, frame_bytes),
+            Request::Frontier(request) => self.route_frontier_request(id, request),
+        }
+    }
+
+    fn route_admin_request(&self, id: u64, request: AdminRequest) -> Result<(), Rejection> {
+        authorize_admin(&self.client.requester.principal, &request)?;
+        if matches!(request, AdminRequest::Ping) {
+            self.client.enqueue_response(id, Ok(Response::Admin(AdminResponse::Pong)));
+            return Ok(());
+        }
+        let (node, responder) = (self.node.clone(), Responder::new(self.client.clone(), id, None));
+        self.node.runtimes.main.spawn(async move {
+            let result = handle_admin_request(&node, request).await;
+            responder
+                .respond(result.map(Response::Admin).map_err(Rejection::Failed))
+                .sender
+                .flush();
+        });
+        Ok(())
+    }
+
+    fn route_control_request(
+        &self,
+        id: u64,
+        request: ControlRequest,
+        frame_bytes: usize,
+    ) -> Result<(), Rejection> {
+        let member = get_member(&self.node)?;
+        let permit =
+            member.gate.check_control_request(&self.client.requester, &request, frame_bytes)?;
+        self.node.counters.heartbeats.fetch_add(self.is_heartbeat.into(), Ordering::Relaxed);
+        let responder = Responder::new(self.client.clone(), id, Some(permit));
+        member.planes.control.push(Event::ControlRequest(responder, request));
+        Ok(())
+    }
+
+    fn route_data_request(
+        &mut self,
+        id: u64,
+        request: DataRequest,
+        frame_bytes: usize,
+    ) -> Result<(), Rejection> {
+        let (gate, requester) = (&get_member(&self.node)?.gate, &self.client.requester);
+        let permit = gate.check_data_request(
+            requester,
+            &mut self.verified_certificates,
+            &request,
+            frame_bytes,
+        )?;
+        let responder = Responder::new(self.client.clone(), id, Some(permit));
+        self.data_events.push(Event::DataRequest(responder, request));
+        Ok(())
+    }
+
+    fn route_frontier_request(
+        &mut self,
+        id: u64,
+        request: FrontierRequest,
+    ) -> Result<(), Rejection> {
+        let member = get_member(&self.node)?;
+        match &request {
+            FrontierRequest::Subscribe { partitions, .. } => {
+                let entry_count =
+                    partitions.iter().map(|partition| 1 + partition.collections.len()).sum();
+                let total = self.subscriptions.values().sum::<usize>() + entry_count;
+                if self.subscriptions.len() >= MAX_SUBSCRIPTIONS || total > MAX_SUBSCRIPTION_ENTRIES
+                {
+                    return Err(Rejection::Failed(Error::invalid(format!(
+                        "a connection may have {MAX_SUBSCRIPTIONS} subscriptions with {MAX_SUBSCRIPTION_ENTRIES} \
+                         collections in all: subscription_count={}, collection_count={total}",
+                        self.subscriptions.len() + 1
+                    ))));
+                }
+                member.gate.check_subscription(&self.client.requester, partitions)?;
+                self.subscriptions.insert(id, entry_count);
+                self.has_subscribed = true;
+            }
+            FrontierRequest::Unsubscribe { subscription } => {
+                if self.subscriptions.remove(subscription).is_none() {
+                    return Ok(());
+                }
+            }
+        }
+        let caller = Caller { connection: self.client.requester.connection, request_id: id };
+        member.frontier_events.push(FrontierEvent::Request {
+            caller,
+            sender: self.client.sender.clone(),
+            request,
+        });
+        Ok(())
+    }
+}
+
+fn get_member(node: &Node) -> Result<&Member, Rejection> {
+    let member = node.member.get().map(Arc::as_ref);
+    member.ok_or_else(|| Rejection::NotReady { reason: node.describe_absent_member().into() })
+}
+
+async fn receive_large_frame(
+    reader: &mut FrameReader,
+    frame_bytes: usize,
+) -> io::Result<RequestFrame> {
+    let _memory = LARGE_FRAME_MEMORY.acquire_many(frame_bytes as u32).await;
+    tokio::time::timeout(LARGE_FRAME_TIMEOUT, reader.receive()).await?
+}

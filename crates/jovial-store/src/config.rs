@@ -1,0 +1,98 @@
+//! The settings of a node.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use jovial_proto::control::NodeAddress;
+use serde::Deserialize;
+
+const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
+
+/// The keys of a configuration file, which are also the options of `jovial store`.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
+pub struct StoreConfig {
+    /// The `HOST:PORT` to listen on.
+    pub listen: String,
+    /// The `HOST:PORT` at which others reach this node, and which identifies it. Defaults to `listen`.
+    pub advertise: Option<String>,
+    /// Nodes to ask for the cluster while this one is blank.
+    pub join: Vec<String>,
+    pub data_dir: Option<PathBuf>,
+    /// The failure domain, which is recorded when the node first joins.
+    pub zone: String,
+    /// A directory on a memory file system that outlives the process and not the machine's boot.
+    pub marker_dir: PathBuf,
+    /// The budget for caches, memtables, Raft logs and requests in flight.
+    pub memory_limit: ByteSize,
+    /// The bytes per second of all outgoing snapshots together.
+    pub snapshot_rate: ByteSize,
+    /// How long a node may be silent before its replicas are rebuilt on others.
+    #[serde(with = "humantime_serde")]
+    pub rebuild_delay: Duration,
+    /// The most frontier frames per second. More lowers commit-to-visible latency and costs CPU.
+    pub frontier_rate: u32,
+    /// The most table writes in flight, which bounds queueing delay under overload.
+    pub admission_limit: u64,
+    /// The threads that decode client requests.
+    pub client_threads: usize,
+}
+
+impl Default for StoreConfig {
+    fn default() -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            listen: "127.0.0.1:7400".into(),
+            advertise: None,
+            join: Vec::new(),
+            data_dir: None,
+            zone: String::new(),
+            marker_dir: jovial_log::DEFAULT_MARKER_DIRECTORY.into(),
+            memory_limit: ByteSize::mib(512),
+            snapshot_rate: ByteSize::mib(64),
+            rebuild_delay: jovial_core::catalog::DEFAULT_REBUILD_DELAY,
+            frontier_rate: 2500 * core_count.min(6) as u32,
+            admission_limit: 4096,
+            client_threads: 1,
+        }
+    }
+}
+
+impl StoreConfig {
+    /// Returns the advertised address and the zone.
+    pub fn get_node_address(&self) -> NodeAddress {
+        let address = self.advertise.as_ref().unwrap_or(&self.listen).clone();
+        NodeAddress { address, zone: self.zone.clone() }
+    }
+
+    /// Returns `1 / divisor` of the memory limit, in bytes.
+    pub(crate) fn get_memory_share(&self, divisor: u64) -> usize {
+        usize::try_from(self.memory_limit.0 / divisor).unwrap_or(usize::MAX)
+    }
+
+    pub(crate) fn validate(&self) -> Result<()> {
+        let advertised = self.get_node_address().address;
+        for address in self.join.iter().chain([&advertised]) {
+            let port = address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
+            ensure!(port.is_some_and(|port| port > 0), "expected HOST:PORT: address={address:?}");
+        }
+        ensure!(
+            !advertised
+                .parse()
+                .is_ok_and(|address: std::net::SocketAddr| address.ip().is_unspecified()),
+            "other machines cannot connect to {advertised}: pass --advertise HOST:PORT"
+        );
+        ensure!(
+            self.memory_limit >= MIN_MEMORY_LIMIT,
+            "memory-limit is too low: memory-limit={}, minimum={MIN_MEMORY_LIMIT}",
+            self.memory_limit
+        );
+        ensure!(self.snapshot_rate.0 > 0, "snapshot-rate must be above 0");
+        ensure!(self.frontier_rate > 0, "frontier-rate must be above 0");
+        ensure!(self.admission_limit > 0, "admission-limit must be above 0");
+        ensure!(self.client_threads <= 64, "client-threads must be at most 64");
+        Ok(())
+    }
+}

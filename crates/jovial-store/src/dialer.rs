@@ -1,0 +1,28 @@
+//! Connections to other nodes, by id.
+
+use jovial_net::{AddressMap, Connection, Hello, Purpose, Security};
+use jovial_proto::control::Topology;
+use jovial_types::{Error, ErrorKind, NodeId, Result};
+use tokio::sync::watch;
+
+pub struct Dialer {
+    pub cluster_id: u64,
+    /// This node.
+    pub node: NodeId,
+    pub security: Security,
+    pub address_map: AddressMap,
+    pub topology: watch::Receiver<Topology>,
+}
+
+impl Dialer {
+    /// Has no timeout of its own.
+    pub async fn dial(&self, peer: NodeId, purpose: Purpose) -> Result<Connection> {
+        let address = self.topology.borrow().get_node(peer).map(|entry| entry.address.clone());
+        let address = address.ok_or_else(|| {
+            Error::new(ErrorKind::Unavailable, format!("the address of node {peer} is unknown"))
+        })?;
+        let hello = Hello { purpose, cluster_id: Some(self.cluster_id) };
+        let dialled = self.address_map.translate(&address);
+        Ok(jovial_net::connect(dialled, &self.security, &hello).await?.0)
+    }
+}

@@ -1,0 +1,202 @@
+//! The data directory: its lock, the node's identity and the last known topology.
+//!
+//! ```text
+//! lock        locked while a process uses the directory
+//! identity    the cluster, its secret, the node id and its address; absent on a blank node
+//! topology    the addresses of the other nodes, for the next start
+//! log/        the write-ahead log
+//! data/       the storage engine
+//! ```
+
+use std::fs::{DirBuilder, File, TryLockError};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use jovial_proto::control::{Bootstrap, ClusterSecret, Topology};
+use jovial_types::NodeId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub cluster_id: u64,
+    pub node: NodeId,
+    /// The advertised address.
+    pub address: String,
+    /// `None` until a node that joined hears from the catalog.
+    pub secret: Option<ClusterSecret>,
+    /// The parameters of `jovial init`, if it initialized this disk.
+    pub bootstrap: Option<Bootstrap>,
+}
+
+/// A data directory that no other process uses.
+#[derive(Debug)]
+pub struct DataDirectory {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl DataDirectory {
+    /// Creates the directory if it is missing, and locks it.
+    pub fn open(path: &Path) -> Result<Self> {
+        let open_lock = || {
+            DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+            let path = path.canonicalize()?;
+            File::open(path.parent().unwrap_or(&path))?.sync_all()?;
+            File::options().create(true).append(true).open(path.join("lock"))
+        };
+        let context = || format!("cannot use the data directory {}", path.display());
+        let lock = open_lock().with_context(context)?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("{}: another process is using it", context()),
+            result => result.with_context(context)?,
+        }
+        Ok(Self { path: path.into(), _lock: lock })
+    }
+
+    pub fn get_log_path(&self) -> PathBuf {
+        self.path.join("log")
+    }
+
+    pub fn get_engine_path(&self) -> PathBuf {
+        self.path.join("data")
+    }
+
+    /// Returns `None` for a blank node.
+    pub fn read_identity(&self) -> Result<Option<Identity>> {
+        let identity = self.read_record("identity")?;
+        ensure!(
+            identity.is_some()
+                || !(self.get_log_path().exists() || self.get_engine_path().exists()),
+            "{} has a log or data but no identity file: empty it to rebuild the node from its peers",
+            self.path.display()
+        );
+        Ok(identity)
+    }
+
+    pub fn write_identity(&self, identity: &Identity) -> Result<()> {
+        self.write_record("identity", identity)
+    }
+
+    pub fn read_topology(&self) -> Result<Option<Topology>> {
+        self.read_record("topology")
+    }
+
+    pub fn write_topology(&self, topology: &Topology) -> Result<()> {
+        self.write_record("topology", topology)
+    }
+
+    /// Returns the space that the directory takes, and the space left on its file system.
+    pub fn measure_space(&self) -> (u64, u64) {
+        let available = nix::sys::statvfs::statvfs(&self.path)
+            .map_or(0, |statistics| statistics.blocks_available() * statistics.fragment_size());
+        (measure_tree(&self.path), available)
+    }
+
+    /// Reads a header line `jovial VERSION CRC32`, followed by JSON.
+    fn read_record<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        let path = self.path.join(name);
+        let read = || {
+            let text = match std::fs::read_to_string(&path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+                result => result?,
+            };
+            let (header, body) = text.split_once('\n').unwrap_or_default();
+            let ["jovial", version, ..] = header.split(' ').collect::<Vec<_>>()[..] else {
+                bail!("the header is corrupt")
+            };
+            ensure!(
+                version == FORMAT_VERSION.to_string(),
+                "unsupported format version: found={version:?}, supported={FORMAT_VERSION}"
+            );
+            ensure!(header == format_header(body), "the checksum does not match");
+            Ok(Some(serde_json::from_str(body)?))
+        };
+        read().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// Replaces the file atomically and durably.
+    fn write_record(&self, name: &str, record: &impl Serialize) -> Result<()> {
+        let (path, temporary_path) = (self.path.join(name), self.path.join(format!("{name}.tmp")));
+        let body = serde_json::to_string(record)? + "\n";
+        let write = || {
+            let mut file = File::create(&temporary_path)?;
+            file.write_all(format!("{}\n{body}", format_header(&body)).as_bytes())?;
+            file.sync_all()?;
+            std::fs::rename(&temporary_path, &path)?;
+            File::open(&self.path)?.sync_all()
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+fn format_header(body: &str) -> String {
+    format!("jovial {FORMAT_VERSION} {:08x}", crc32fast::hash(body.as_bytes()))
+}
+
+/// Skips files that are deleted meanwhile.
+fn measure_tree(path: &Path) -> u64 {
+    let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
+    let sizes = entries.filter_map(|entry| {
+        let metadata = entry.metadata().ok()?;
+        Some(if metadata.is_dir() { measure_tree(&entry.path()) } else { metadata.blocks() * 512 })
+    });
+    sizes.sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn open_with_identity(path: &Path) -> (DataDirectory, Identity) {
+        let directory = DataDirectory::open(path).unwrap();
+        let identity = Identity {
+            cluster_id: 7,
+            node: NodeId(2),
+            address: "a:1".into(),
+            secret: None,
+            bootstrap: None,
+        };
+        directory.write_identity(&identity).unwrap();
+        (directory, identity)
+    }
+
+    #[test]
+    fn refuse_second_open() {
+        let root = tempfile::tempdir().unwrap();
+        let (directory, identity) = open_with_identity(root.path());
+        let error = DataDirectory::open(root.path()).unwrap_err();
+        assert!(error.to_string().contains("another process"), "{error}");
+        drop(directory);
+        let reopened = DataDirectory::open(root.path()).unwrap();
+        assert_eq!(reopened.read_identity().unwrap(), Some(identity));
+    }
+
+    #[test]
+    fn refuse_corrupt_identity_and_unknown_version() {
+        let root = tempfile::tempdir().unwrap();
+        let (directory, _) = open_with_identity(root.path());
+        let path = root.path().join("identity");
+        let text = std::fs::read_to_string(&path).unwrap();
+        for (from, to, expected) in
+            [("a:1", "a:2", "checksum"), ("jovial 1", "jovial 9", "version")]
+        {
+            std::fs::write(&path, text.replace(from, to)).unwrap();
+            let error = format!("{:#}", directory.read_identity().unwrap_err());
+            assert!(error.contains(expected), "{error}");
+        }
+    }
+
+    #[test]
+    fn refuse_data_without_identity() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::open(root.path()).unwrap();
+        assert_eq!(directory.read_identity().unwrap(), None);
+        std::fs::create_dir(directory.get_log_path()).unwrap();
+        assert!(directory.read_identity().is_err());
+    }
+}

@@ -1,0 +1,103 @@
+//! The thread that runs the frontier publisher, so that fan-out never delays a commit.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use jovial_core::data::{FrontierUpdate, Publisher};
+use jovial_core::{Caller, ConnectionId};
+use jovial_net::FrameSender;
+use jovial_proto::frontier::FrontierRequest;
+use jovial_proto::{Response, ResponseFrame};
+use rustc_hash::FxHashMap;
+
+use crate::clock::Clock;
+use crate::counters::Counters;
+use crate::mailbox::Mailbox;
+
+/// A connection gets no frames while more than this is queued for it.
+const MAX_QUEUED_BYTES: usize = 64 << 10;
+const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+pub enum FrontierEvent {
+    Update(FrontierUpdate),
+    Request { caller: Caller, sender: FrameSender, request: FrontierRequest },
+    ConnectionClosed(ConnectionId),
+}
+
+pub struct FrontierDriver {
+    publisher: Publisher,
+    counters: Arc<Counters>,
+    senders: FxHashMap<ConnectionId, FrameSender>,
+    congested: Vec<ConnectionId>,
+}
+
+impl FrontierDriver {
+    pub fn new(max_frames_per_sec: u32, counters: Arc<Counters>) -> Self {
+        let publisher = Publisher::new(max_frames_per_sec);
+        Self { publisher, counters, senders: FxHashMap::default(), congested: Vec::new() }
+    }
+
+    /// Parks the thread between rounds, because a runtime's timers round up to a millisecond.
+    pub fn run(mut self, clock: Clock, mailbox: &Mailbox<FrontierEvent>) -> ! {
+        let (mut events, mut frames) = (Vec::new(), Vec::new());
+        loop {
+            mailbox.take_all(&mut events);
+            events.drain(..).for_each(|event| self.handle_event(event));
+            self.resume_drained_connections();
+            let deadline = self.publisher.poll(clock.read_monotonic(), &mut frames);
+            for (caller, frame) in frames.drain(..) {
+                self.send_frame(caller, Response::Frontier(frame));
+            }
+            let mut timeout = deadline.saturating_sub(clock.read_monotonic());
+            if !self.congested.is_empty() {
+                timeout = timeout.min(CONGESTION_POLL_INTERVAL);
+            }
+            mailbox.block_until_nonempty(Some(timeout));
+        }
+    }
+
+    fn handle_event(&mut self, event: FrontierEvent) {
+        match event {
+            FrontierEvent::Update(update) => self.publisher.apply_update(update),
+            FrontierEvent::Request { caller, sender, request } => match request {
+                FrontierRequest::Subscribe { partitions, include_sinces } => {
+                    self.senders.insert(caller.connection, sender);
+                    self.publisher.subscribe(caller, partitions, include_sinces);
+                    if self.congested.contains(&caller.connection) {
+                        self.publisher.set_congested(caller.connection, true);
+                    }
+                }
+                FrontierRequest::Unsubscribe { subscription } => {
+                    self.publisher.unsubscribe(Caller { request_id: subscription, ..caller });
+                }
+            },
+            FrontierEvent::ConnectionClosed(connection) => {
+                self.senders.remove(&connection);
+                self.congested.retain(|other| *other != connection);
+                self.publisher.close_connection(connection);
+            }
+        }
+    }
+
+    fn resume_drained_connections(&mut self) {
+        let is_drained = |connection: &mut ConnectionId| {
+            self.senders[connection].queued_bytes() <= MAX_QUEUED_BYTES
+        };
+        for connection in self.congested.extract_if(.., is_drained) {
+            self.publisher.set_congested(connection, false);
+        }
+    }
+
+    fn send_frame(&mut self, caller: Caller, response: Response) {
+        let sender = &self.senders[&caller.connection];
+        let frame = ResponseFrame { id: caller.request_id, result: Ok(response) };
+        let Ok(frame_bytes) = sender.enqueue(&frame) else { return };
+        self.counters.frontier_messages.fetch_add(1, Ordering::Relaxed);
+        self.counters.frontier_bytes.fetch_add(frame_bytes as u64, Ordering::Relaxed);
+        if sender.flush() > MAX_QUEUED_BYTES && !self.congested.contains(&caller.connection) {
+            self.congested.push(caller.connection);
+            self.publisher.set_congested(caller.connection, true);
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! Admission control and quotas.
+//!
+//! Writes, reads, hold changes and catalog requests each have their own [`FairLimiter`], so an
+//! excess of one kind refuses only that kind. Lease requests are never refused for load.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use jovial_core::ConnectionId;
+use jovial_proto::control::{CatalogRequest, ControlRequest};
+use jovial_proto::data::{DataRequest, Mutation};
+use jovial_storage::WritePressure;
+use jovial_types::{Error, Result};
+use parking_lot::Mutex;
+
+use super::footprint::Footprint;
+use super::limiter::{FairLimiter, Ticket};
+use super::tenants::TenantIndex;
+
+/// The unit of cost is one table write, or this many bytes of a request.
+const BYTES_PER_COST_UNIT: usize = 1024;
+/// The memory that a request in flight takes beyond its frame.
+const REQUEST_OVERHEAD_BYTES: usize = 512;
+const BUSY_RETRY_AFTER: Duration = Duration::from_millis(20);
+const FLUSH_RETRY_AFTER: Duration = Duration::from_millis(100);
+const SPACE_RETRY_AFTER: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug)]
+enum Class {
+    /// Keyed by tenant.
+    Writes,
+    /// Keyed by tenant.
+    Reads,
+    /// Keyed by connection.
+    Holds,
+    /// Keyed by connection.
+    Catalog,
+}
+
+struct Charge {
+    class: Class,
+    key: u64,
+    cost: u64,
+}
+
+pub struct Admission {
+    max_bytes: usize,
+    state: Mutex<State>,
+}
+
+struct State {
+    bytes_in_flight: usize,
+    /// Indexed by `Class`.
+    limiters: [FairLimiter; 4],
+}
+
+/// The share of the limits that a request has until it is dropped.
+pub struct Permit {
+    admission: Arc<Admission>,
+    byte_count: usize,
+    ticket: Option<(Class, Ticket)>,
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let mut state = self.admission.state.lock();
+        state.bytes_in_flight -= self.byte_count;
+        if let Some((class, ticket)) = self.ticket {
+            state.limiters[class as usize].release(ticket);
+        }
+    }
+}
+
+impl Admission {
+    /// `limit` is the cost that each class may have in flight, and `max_bytes` the memory of all.
+    pub fn new(limit: u64, max_bytes: usize) -> Self {
+        let limiters = std::array::from_fn(|_| FairLimiter::new(limit, Instant::now()));
+        Self { max_bytes, state: Mutex::new(State { bytes_in_flight: 0, limiters }) }
+    }
+
+    pub(super) fn admit_data(
+        self: &Arc<Self>,
+        connection: ConnectionId,
+        footprint: &Footprint<'_>,
+        tenants: &TenantIndex,
+        frame_bytes: usize,
+    ) -> Result<Permit> {
+        let byte_cost = (frame_bytes / BYTES_PER_COST_UNIT) as u64;
+        let charge_tenant = |class, count: usize| {
+            let first = footprint.try_visit(|touch| Err(touch.collection)).err();
+            let tenant = first.and_then(|collection| tenants.get_collection(collection));
+            let key = tenant.map_or(u64::MAX, |entry| entry.tenant.0.into());
+            Some(Charge { class, key, cost: count.max(1) as u64 + byte_cost })
+        };
+        let charge = match footprint.0 {
+            DataRequest::Commit { parts, .. } => {
+                charge_tenant(Class::Writes, parts.iter().map(|part| part.writes.len()).sum())
+            }
+            DataRequest::Mutate {
+                mutation: Mutation::Append(_) | Mutation::Stage { .. }, ..
+            } => charge_tenant(Class::Writes, 1),
+            // A listen's long poll costs nothing while it waits.
+            DataRequest::Read(read) if read.query.updates_after.is_some() => None,
+            DataRequest::Read(read) => charge_tenant(Class::Reads, 2 * read.query.targets.len()),
+            DataRequest::GetTimestamp | DataRequest::Reserve { .. } => None,
+            // An entry of these takes a few bytes, and far more work than a byte of a row.
+            DataRequest::Mutate { .. }
+            | DataRequest::Describe { .. }
+            | DataRequest::ListHolds { .. } => {
+                Some(Charge { class: Class::Holds, key: connection.0, cost: 1 + 4 * byte_cost })
+            }
+        };
+        self.admit(charge, frame_bytes + REQUEST_OVERHEAD_BYTES)
+    }
+
+    pub(super) fn admit_control(
+        self: &Arc<Self>,
+        connection: ConnectionId,
+        request: &ControlRequest,
+        frame_bytes: usize,
+    ) -> Result<Permit> {
+        let ControlRequest::Catalog(request) = request else { return self.admit(None, 0) };
+        let cost = match request {
+            CatalogRequest::WatchCollections { .. } => 0,
+            CatalogRequest::ListCollections { limit, .. } => 1 + u64::from(*limit) / 64,
+            _ => 1 + (4 * frame_bytes / BYTES_PER_COST_UNIT) as u64,
+        };
+        let charge = Charge { class: Class::Catalog, key: connection.0, cost };
+        self.admit(Some(charge), frame_bytes + REQUEST_OVERHEAD_BYTES)
+    }
+
+    fn admit(self: &Arc<Self>, charge: Option<Charge>, byte_count: usize) -> Result<Permit> {
+        let mut state = self.state.lock();
+        // Large requests stop at half of the memory, which leaves the rest to small ones.
+        let max_bytes = if byte_count > 64 << 10 { self.max_bytes / 2 } else { self.max_bytes };
+        if byte_count > 0 && state.bytes_in_flight >= max_bytes {
+            let message = format!("too many request bytes in flight: limit={max_bytes}");
+            return Err(Error::overloaded(message, BUSY_RETRY_AFTER));
+        }
+        let acquire = |Charge { class, key, cost }| {
+            let ticket = state.limiters[class as usize].try_acquire(Instant::now(), key, cost);
+            ticket
+                .map(|ticket| (class, ticket))
+                .ok_or_else(|| Error::overloaded(class.describe_excess(), BUSY_RETRY_AFTER))
+        };
+        let ticket = charge.map(acquire).transpose()?;
+        state.bytes_in_flight += byte_count;
+        Ok(Permit { admission: self.clone(), byte_count, ticket })
+    }
+}
+
+impl Class {
+    fn describe_excess(self) -> &'static str {
+        match self {
+            Self::Writes => "the tenant has its share of the node's writes in flight",
+            Self::Reads => "the tenant has its share of the node's reads in flight",
+            Self::Holds => "the client has its share of the node's hold changes in flight",
+            Self::Catalog => "the client has its share of the catalog's requests in flight",
+        }
+    }
+}
+
+/// Returns the refusal that new rows get under `pressure`.
+pub fn describe_pressure(pressure: WritePressure) -> Error {
+    match pressure {
+        WritePressure::FlushBacklog => {
+            Error::overloaded("writes are faster than the disk", FLUSH_RETRY_AFTER)
+        }
+        WritePressure::DiskNearlyFull => {
+            Error::overloaded("the disk is nearly full", SPACE_RETRY_AFTER)
+        }
+    }
+}
+
+/// Refuses a request that adds rows under storage pressure or over a quota. Otherwise charges the
+/// rows to their tenants' write rates.
+pub(super) fn check_new_rows(
+    footprint: &Footprint<'_>,
+    tenants: &TenantIndex,
+    pressure: Option<WritePressure>,
+) -> Result<()> {
+    if pressure.is_none() && !tenants.has_quotas() {
+        return Ok(());
+    }
+    let now = Instant::now();
+    let mut writes = Vec::new();
+    footprint.try_visit(|touch| {
+        if touch.row_bytes > 0 {
+            pressure.map(describe_pressure).map_or(Ok(()), Err)?;
+            writes.extend(
+                tenants.get_owner(touch.collection).map(|tenant| (tenant, touch.row_bytes)),
+            );
+        }
+        Ok::<_, Error>(())
+    })?;
+    for (tenant, _) in &writes {
+        let (name, quota) = (&tenant.entry.name, tenant.entry.quota);
+        if let Some(limit) = quota.storage_bytes.filter(|_| tenant.entry.is_over_storage_quota) {
+            let message =
+                format!("tenant {name:?} is over its storage quota: storage_bytes={limit}");
+            return Err(Error::overloaded(message, SPACE_RETRY_AFTER));
+        }
+        if let Some((delay, limit)) = tenant.get_write_delay(now).zip(quota.write_bytes_per_sec) {
+            let message =
+                format!("tenant {name:?} is over its write quota: write_bytes_per_sec={limit}");
+            return Err(Error::overloaded(message, delay));
+        }
+    }
+    writes.into_iter().for_each(|(tenant, row_bytes)| tenant.charge_write(now, row_bytes));
+    Ok(())
+}

@@ -1,0 +1,269 @@
+//! What each role may do. Anything not allowed here is denied.
+
+use jovial_net::{Principal, Role};
+use jovial_proto::Rejection;
+use jovial_proto::admin::AdminRequest;
+use jovial_proto::control::{
+    AuthorityRequest, CatalogMutation, CatalogRequest, ControlRequest, ControlResponse, Owner,
+    OwnerKind,
+};
+use jovial_proto::data::DataRequest;
+use jovial_types::limits::MAX_NAME_BYTES;
+use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind};
+
+use super::footprint::Footprint;
+use super::tenants::TenantIndex;
+
+/// The tenant of the tables that sessions, controllers and workers coordinate through.
+const SYSTEM_TENANT: &str = "system";
+const VIEWS_TABLE: &str = "views";
+/// Followed by the name of a compute cluster.
+const ASSIGNMENTS_TABLE_PREFIX: &str = "assignments.";
+
+type Verdict = Result<(), Rejection>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Resolve, describe, read, hold or watch.
+    Read,
+    /// Commit, append or set metadata.
+    Write,
+    Create,
+    /// Drop or change the retention.
+    Alter,
+}
+
+pub fn deny(principal: &Principal, action: &str) -> Rejection {
+    Rejection::Failed(Error::new(ErrorKind::Denied, format!("{principal} may not {action}")))
+}
+
+fn require(
+    is_allowed: bool,
+    principal: &Principal,
+    describe_action: impl FnOnce() -> String,
+) -> Verdict {
+    if is_allowed { Ok(()) } else { Err(deny(principal, &describe_action())) }
+}
+
+fn is_unrestricted(role: &Role) -> bool {
+    matches!(role, Role::Local | Role::Operator | Role::Store)
+}
+
+fn can_read_all(role: &Role) -> bool {
+    !matches!(role, Role::Tenant { .. })
+}
+
+/// Bounds the length of a caller's text in a message.
+fn quote(text: &str) -> String {
+    format!("{:?}", &text[..text.floor_char_boundary(2 * MAX_NAME_BYTES + 1)])
+}
+
+/// Returns whether `role` has `access` to the collection named `TENANT/NAME`.
+fn is_allowed(role: &Role, access: Access, name: &str, kind: CollectionKind) -> bool {
+    let (owner, name) = name.split_once('/').unwrap_or((name, ""));
+    let is_system = owner == SYSTEM_TENANT;
+    match role {
+        Role::Local | Role::Operator | Role::Store => true,
+        Role::Tenant { tenant } => owner == tenant && !is_system,
+        _ if access == Access::Read => true,
+        Role::Session => !is_system || (name == VIEWS_TABLE && access != Access::Alter),
+        Role::Controller { cluster } => {
+            let is_own = name.strip_prefix(ASSIGNMENTS_TABLE_PREFIX) == Some(cluster);
+            is_system && (is_own || (name == VIEWS_TABLE && access == Access::Create))
+        }
+        Role::Worker => !is_system && access == Access::Write && kind == CollectionKind::Source,
+    }
+}
+
+impl Access {
+    fn get_verb(self) -> &'static str {
+        match self {
+            Self::Read => "read",
+            Self::Write => "write",
+            Self::Create => "create",
+            Self::Alter => "drop or alter",
+        }
+    }
+}
+
+fn authorize_name(
+    principal: &Principal,
+    access: Access,
+    name: &str,
+    kind: CollectionKind,
+) -> Verdict {
+    require(is_allowed(&principal.role, access, name, kind), principal, || {
+        format!("{} {}", access.get_verb(), quote(name))
+    })
+}
+
+pub fn authorize_collection(
+    principal: &Principal,
+    access: Access,
+    collection: CollectionId,
+    tenants: &TenantIndex,
+) -> Verdict {
+    let role = &principal.role;
+    if is_unrestricted(role) || (access == Access::Read && can_read_all(role)) {
+        return Ok(());
+    }
+    match tenants.get_collection(collection) {
+        // A tenant's client must not learn another tenant's names from the message.
+        Some(entry) if !can_read_all(role) => {
+            require(is_allowed(role, access, &entry.name, entry.kind), principal, || {
+                format!("{} collection {collection}", access.get_verb())
+            })
+        }
+        Some(entry) => authorize_name(principal, access, &entry.name, entry.kind),
+        // Ids are never reused, so the partition will answer that it has no such collection.
+        None if tenants.is_removed(collection) => Ok(()),
+        None => Err(Rejection::NotReady {
+            reason: format!("the node does not know collection {collection} yet"),
+        }),
+    }
+}
+
+pub fn authorize_data(
+    principal: &Principal,
+    footprint: &Footprint<'_>,
+    tenants: &TenantIndex,
+) -> Verdict {
+    if is_unrestricted(&principal.role) {
+        return Ok(());
+    }
+    if let DataRequest::ListHolds { collections, .. } = footprint.0 {
+        let is_allowed = can_read_all(&principal.role) || !collections.is_empty();
+        require(is_allowed, principal, || "list the holds of all tenants".into())?;
+    }
+    footprint
+        .try_visit(|touch| authorize_collection(principal, touch.access, touch.collection, tenants))
+}
+
+pub fn authorize_admin(principal: &Principal, request: &AdminRequest) -> Verdict {
+    let is_allowed = is_unrestricted(&principal.role) || matches!(request, AdminRequest::Ping);
+    require(is_allowed, principal, || "administer a node".into())
+}
+
+pub fn authorize_control(
+    principal: &Principal,
+    request: &ControlRequest,
+    tenants: &TenantIndex,
+) -> Verdict {
+    match request {
+        _ if is_unrestricted(&principal.role) => Ok(()),
+        ControlRequest::GetTopology => Ok(()),
+        ControlRequest::Authority(request) => authorize_authority(principal, request),
+        ControlRequest::Catalog(request) => authorize_catalog(principal, request, tenants),
+    }
+}
+
+/// The authority itself checks that a lease belongs to the principal that uses it.
+fn authorize_authority(principal: &Principal, request: &AuthorityRequest) -> Verdict {
+    let role = &principal.role;
+    match request {
+        AuthorityRequest::OpenLease { owner, .. } => {
+            require(can_register_as(role, owner), principal, || {
+                let cluster = owner
+                    .cluster
+                    .as_deref()
+                    .map(|cluster| format!(" of cluster {}", quote(cluster)));
+                format!("register as a {:?}{}", owner.kind, cluster.unwrap_or_default())
+                    .to_lowercase()
+            })
+        }
+        AuthorityRequest::Campaign { role: name, .. } => {
+            require(owns_election(role, name), principal, || {
+                format!("campaign for {}", quote(name))
+            })
+        }
+        AuthorityRequest::WatchMembership { filter, .. } => {
+            let is_own = filter.members.is_none()
+                && filter.role_prefix.iter().all(|prefix| owns_election(role, prefix));
+            require(can_read_all(role) || is_own, principal, || {
+                "watch other tenants' processes".into()
+            })
+        }
+        AuthorityRequest::RenewLease { .. }
+        | AuthorityRequest::CloseLease { .. }
+        | AuthorityRequest::Resign { .. } => Ok(()),
+        AuthorityRequest::ListLeases { .. } => {
+            require(can_read_all(role), principal, || "list leases".into())
+        }
+        _ => Err(deny(principal, "administer leases")),
+    }
+}
+
+fn can_register_as(role: &Role, owner: &Owner) -> bool {
+    match (owner.kind, role) {
+        (OwnerKind::Controller, Role::Controller { cluster }) => {
+            owner.cluster.as_ref() == Some(cluster)
+        }
+        (OwnerKind::Worker, Role::Worker) | (OwnerKind::Session, Role::Session) => true,
+        (kind, _) => kind == OwnerKind::Client && owner.cluster.is_none(),
+    }
+}
+
+/// Returns whether the election `name` is in the namespace of `role`.
+fn owns_election(role: &Role, name: &str) -> bool {
+    match (role, name.split_once('/')) {
+        (Role::Controller { cluster }, Some(("controller", rest))) => rest == cluster,
+        (Role::Session, Some(("session", _))) | (Role::Worker, Some(("worker", _))) => true,
+        (Role::Tenant { tenant }, Some(("tenant", rest))) => {
+            rest.split_once('/').is_some_and(|(owner, _)| owner == tenant)
+        }
+        _ => false,
+    }
+}
+
+fn authorize_catalog(
+    principal: &Principal,
+    request: &CatalogRequest,
+    tenants: &TenantIndex,
+) -> Verdict {
+    let role = &principal.role;
+    match request {
+        CatalogRequest::Mutate {
+            mutation: CatalogMutation::CreateCollections { collections, .. },
+            ..
+        } => collections
+            .iter()
+            .try_for_each(|new| authorize_name(principal, Access::Create, &new.name, new.kind)),
+        CatalogRequest::Mutate {
+            mutation:
+                CatalogMutation::DropCollections(collections)
+                | CatalogMutation::SetRetention { collections, .. },
+            ..
+        } => collections
+            .iter()
+            .try_for_each(|id| authorize_collection(principal, Access::Alter, *id, tenants)),
+        CatalogRequest::ResolveNames(names) => names.iter().try_for_each(|name| {
+            authorize_name(principal, Access::Read, name, CollectionKind::Table)
+        }),
+        // See `redact_response`.
+        CatalogRequest::ResolveIds(_) => Ok(()),
+        CatalogRequest::ListCollections { tenant, .. }
+        | CatalogRequest::WatchCollections { tenant, .. } => {
+            let is_own = tenant.as_ref().is_some_and(|tenant| {
+                is_allowed(role, Access::Read, tenant, CollectionKind::Table)
+            });
+            require(can_read_all(role) || is_own, principal, || {
+                "list other tenants' collections".into()
+            })
+        }
+        CatalogRequest::ListTenants => {
+            require(can_read_all(role), principal, || "list tenants".into())
+        }
+        _ => Err(deny(principal, "administer the cluster")),
+    }
+}
+
+/// Reports the collections that `principal` may not read as absent.
+pub fn redact_response(principal: &Principal, response: &mut ControlResponse) {
+    if let ControlResponse::Collections { collections, .. } = response {
+        for entry in collections {
+            entry.take_if(|entry| {
+                !is_allowed(&principal.role, Access::Read, &entry.name, entry.kind)
+            });
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! The collections that a data request touches.
+
+use jovial_proto::Certificate;
+use jovial_proto::data::{DataRequest, Mutation};
+use jovial_types::CollectionId;
+
+use super::authorization::Access;
+
+/// One use of a collection.
+#[derive(Clone, Copy)]
+pub struct Touch {
+    pub collection: CollectionId,
+    pub access: Access,
+    /// The size of the rows that the request adds to the collection.
+    pub row_bytes: usize,
+}
+
+pub struct Footprint<'a>(pub &'a DataRequest);
+
+impl Footprint<'_> {
+    pub fn get_certificate(&self) -> Option<&Certificate> {
+        match self.0 {
+            DataRequest::Commit { attempt, .. } | DataRequest::Mutate { attempt, .. } => {
+                Some(&attempt.certificate)
+            }
+            DataRequest::Reserve { certificate, .. } => Some(certificate),
+            DataRequest::GetTimestamp
+            | DataRequest::Read(_)
+            | DataRequest::Describe { .. }
+            | DataRequest::ListHolds { .. } => None,
+        }
+    }
+
+    /// Calls `visit` for each use of a collection, and stops at its first error.
+    pub fn try_visit<E>(&self, mut visit: impl FnMut(Touch) -> Result<(), E>) -> Result<(), E> {
+        let mut touch =
+            |collection, access, row_bytes| visit(Touch { collection, access, row_bytes });
+        match self.0 {
+            DataRequest::GetTimestamp => Ok(()),
+            DataRequest::Commit { parts, .. } => parts.iter().try_for_each(|part| {
+                part.writes
+                    .iter()
+                    .try_for_each(|(id, rows)| touch(*id, Access::Write, rows.byte_count()))?;
+                part.staged_writes.iter().try_for_each(|(id, _)| touch(*id, Access::Write, 0))?;
+                part.preconditions
+                    .iter()
+                    .try_for_each(|guard| touch(guard.collection, Access::Read, 0))?;
+                part.metadata_versions.iter().try_for_each(|(id, _)| touch(*id, Access::Read, 0))
+            }),
+            DataRequest::Reserve { ranges, .. } => {
+                ranges.iter().try_for_each(|(id, _)| touch(*id, Access::Read, 0))
+            }
+            DataRequest::Read(read) => read
+                .query
+                .targets
+                .iter()
+                .try_for_each(|target| touch(target.collection, Access::Read, 0)),
+            DataRequest::Describe { collections, .. }
+            | DataRequest::ListHolds { collections, .. } => {
+                collections.iter().try_for_each(|id| touch(*id, Access::Read, 0))
+            }
+            DataRequest::Mutate { mutation, .. } => match mutation {
+                Mutation::OpenWriters(sources) => {
+                    sources.iter().try_for_each(|(id, _)| touch(*id, Access::Write, 0))
+                }
+                Mutation::Append(append) => {
+                    let row_bytes = append.updates.iter().map(|(_, rows)| rows.byte_count()).sum();
+                    touch(append.collection, Access::Write, row_bytes)
+                }
+                Mutation::AcquireHolds { sinces, .. } => {
+                    sinces.iter().try_for_each(|(id, _)| touch(*id, Access::Read, 0))
+                }
+                Mutation::SetMetadata { collection, .. } => touch(*collection, Access::Write, 0),
+                Mutation::Stage { collection, rows, .. } => {
+                    touch(*collection, Access::Write, rows.byte_count())
+                }
+                // These change only what the lease already has.
+                Mutation::DowngradeHolds { .. }
+                | Mutation::ReleaseHolds { .. }
+                | Mutation::DropStage { .. } => Ok(()),
+            },
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! A limit on work in flight that no single key can exhaust.
+//!
+//! A key may have in flight at most half of what is unused, so one busy key settles at a third of
+//! the limit, and a key with nothing in flight is admitted unless the whole limit is used. There is
+//! no queue: work over the limit is refused at once.
+//!
+//! Work counts for two epochs at most. Requests that wait for a failed partition therefore do not
+//! keep other partitions' requests out.
+
+use std::time::{Duration, Instant};
+
+use rustc_hash::FxHashMap;
+
+const EPOCH_DURATION: Duration = Duration::from_millis(100);
+
+/// Admitted work, to pass to [`FairLimiter::release`].
+#[derive(Clone, Copy, Debug)]
+pub struct Ticket {
+    key: u64,
+    cost: u64,
+    epoch: u64,
+}
+
+#[derive(Default)]
+struct Usage {
+    total: u64,
+    by_key: FxHashMap<u64, u64>,
+}
+
+pub struct FairLimiter {
+    limit: u64,
+    epoch: u64,
+    epoch_started_at: Instant,
+    /// The work in flight that was admitted in epoch `e` is at index `e % 2`.
+    usage: [Usage; 2],
+}
+
+impl FairLimiter {
+    pub fn new(limit: u64, now: Instant) -> Self {
+        Self { limit, epoch: 0, epoch_started_at: now, usage: Default::default() }
+    }
+
+    /// Returns `None` if `key` has its share in flight.
+    pub fn try_acquire(&mut self, now: Instant, key: u64, cost: u64) -> Option<Ticket> {
+        self.advance_epoch(now);
+        let total: u64 = self.usage.iter().map(|usage| usage.total).sum();
+        let used_by_key: u64 = self.usage.iter().filter_map(|usage| usage.by_key.get(&key)).sum();
+        if 2 * used_by_key >= self.limit.saturating_sub(total) {
+            return None;
+        }
+        // One large request takes its key's whole share, and no more.
+        let cost = cost.min(self.limit.div_ceil(3));
+        let usage = &mut self.usage[self.epoch as usize % 2];
+        usage.total += cost;
+        *usage.by_key.entry(key).or_default() += cost;
+        Some(Ticket { key, cost, epoch: self.epoch })
+    }
+
+    pub fn release(&mut self, ticket: Ticket) {
+        if ticket.epoch + 1 >= self.epoch {
+            let usage = &mut self.usage[ticket.epoch as usize % 2];
+            usage.total -= ticket.cost;
+            *usage.by_key.entry(ticket.key).or_default() -= ticket.cost;
+        }
+    }
+
+    fn advance_epoch(&mut self, now: Instant) {
+        let elapsed = now.saturating_duration_since(self.epoch_started_at);
+        for _ in (1..=2).take_while(|count| elapsed >= *count * EPOCH_DURATION) {
+            self.epoch += 1;
+            self.epoch_started_at = now;
+            let usage = &mut self.usage[self.epoch as usize % 2];
+            usage.total = 0;
+            usage.by_key.clear();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn fill_share(limiter: &mut FairLimiter, now: Instant, key: u64) -> Vec<Ticket> {
+        std::iter::from_fn(|| limiter.try_acquire(now, key, 1)).collect()
+    }
+
+    #[test]
+    fn leave_capacity_for_other_keys() {
+        let now = Instant::now();
+        let mut limiter = FairLimiter::new(900, now);
+        let tickets = fill_share(&mut limiter, now, 1);
+        assert_eq!(tickets.len(), 300);
+        assert_eq!(fill_share(&mut limiter, now, 2).len(), 200);
+        tickets.into_iter().for_each(|ticket| limiter.release(ticket));
+        assert_eq!(fill_share(&mut limiter, now, 1).len(), 234);
+    }
+
+    #[test]
+    fn admit_request_above_limit_alone() {
+        let now = Instant::now();
+        let mut limiter = FairLimiter::new(900, now);
+        assert!(limiter.try_acquire(now, 1, 5000).is_some());
+        assert!(limiter.try_acquire(now, 1, 1).is_none());
+        assert!(limiter.try_acquire(now, 2, 1).is_some());
+    }
+
+    #[test]
+    fn stop_counting_stalled_work() {
+        let now = Instant::now();
+        let mut limiter = FairLimiter::new(900, now);
+        let stalled = fill_share(&mut limiter, now, 1);
+        assert!(fill_share(&mut limiter, now + EPOCH_DURATION, 1).is_empty());
+        let later = now + 2 * EPOCH_DURATION;
+        assert_eq!(fill_share(&mut limiter, later, 1).len(), 300);
+        stalled.into_iter().for_each(|ticket| limiter.release(ticket));
+        assert!(fill_share(&mut limiter, later, 1).is_empty());
+    }
+}

@@ -1,0 +1,162 @@
+//! What a request must pass before a plane sees it: validation, authorization, the check of its
+//! lease certificate, quotas and admission control. A refused request has no effect.
+
+mod admission;
+mod authorization;
+mod footprint;
+mod limiter;
+mod signature;
+mod tenants;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use jovial_core::ConnectionId;
+use jovial_core::catalog::CatalogDelta;
+use jovial_net::Principal;
+use jovial_proto::Rejection;
+use jovial_proto::control::{ClusterSecret, ControlRequest, ControlResponse};
+use jovial_proto::data::DataRequest;
+use jovial_proto::frontier::PartitionSubscription;
+use jovial_storage::Engine;
+use jovial_types::{CollectionId, TenantId};
+use parking_lot::RwLock;
+
+pub use self::admission::{Admission, Permit, describe_pressure};
+pub use self::authorization::authorize_admin;
+use self::authorization::{Access, deny};
+use self::footprint::Footprint;
+use self::signature::Signer;
+pub use self::signature::VerifiedCertificates;
+use self::tenants::TenantIndex;
+
+/// The client at the other end of a connection.
+pub struct Requester {
+    pub connection: ConnectionId,
+    pub principal: Principal,
+    /// The name and the role, which own leases and are covered by their signatures.
+    pub identity: Arc<str>,
+}
+
+pub struct Gate {
+    tenants: RwLock<TenantIndex>,
+    /// Empty until a node that joined with a blank disk hears from the catalog.
+    signer: OnceLock<Signer>,
+    admission: Arc<Admission>,
+    engine: Arc<Engine>,
+}
+
+impl Gate {
+    pub fn new(admission: Admission, engine: Arc<Engine>) -> Self {
+        Self {
+            tenants: RwLock::default(),
+            signer: OnceLock::new(),
+            admission: admission.into(),
+            engine,
+        }
+    }
+
+    pub fn apply_catalog_delta(&self, delta: &CatalogDelta) {
+        self.tenants.write().apply_delta(delta);
+    }
+
+    /// Sums the bytes of collections by tenant, for the tenants that have a storage quota.
+    pub fn sum_quota_bytes(&self, collections: &[(CollectionId, u64)]) -> Vec<(TenantId, u64)> {
+        let (tenants, mut sums) = (self.tenants.read(), BTreeMap::new());
+        for (collection, byte_count) in collections {
+            if let Some(owner) = tenants.get_owner(*collection)
+                && owner.entry.quota.storage_bytes.is_some()
+            {
+                *sums.entry(owner.entry.id).or_default() += byte_count;
+            }
+        }
+        sums.into_iter().collect()
+    }
+
+    pub fn has_quotas(&self) -> bool {
+        self.tenants.read().has_quotas()
+    }
+
+    pub fn set_secret(&self, secret: &ClusterSecret) {
+        self.signer.get_or_init(|| Signer::new(secret));
+    }
+
+    /// `frame_bytes` is the size of the encoded request.
+    pub fn check_data_request(
+        &self,
+        requester: &Requester,
+        verified: &mut VerifiedCertificates,
+        request: &DataRequest,
+        frame_bytes: usize,
+    ) -> Result<Permit, Rejection> {
+        let footprint = Footprint(request);
+        let tenants = self.tenants.read();
+        authorization::authorize_data(&requester.principal, &footprint, &tenants)?;
+        if let Some(certificate) = footprint.get_certificate()
+            && !verified.verify(self.get_signer()?, certificate, &requester.identity)
+        {
+            let action = format!(
+                "use a certificate of lease {} that was not issued to it",
+                certificate.lease
+            );
+            return Err(deny(&requester.principal, &action));
+        }
+        let admit = || {
+            let permit = self.admission.admit_data(
+                requester.connection,
+                &footprint,
+                &tenants,
+                frame_bytes,
+            )?;
+            jovial_core::data::validate_request(request)?;
+            admission::check_new_rows(&footprint, &tenants, self.engine.write_pressure())?;
+            Ok(permit)
+        };
+        admit().map_err(Rejection::Failed)
+    }
+
+    pub fn check_control_request(
+        &self,
+        requester: &Requester,
+        request: &ControlRequest,
+        frame_bytes: usize,
+    ) -> Result<Permit, Rejection> {
+        authorization::authorize_control(&requester.principal, request, &self.tenants.read())?;
+        if matches!(request, ControlRequest::Authority(_)) {
+            self.get_signer()?;
+        }
+        self.admission
+            .admit_control(requester.connection, request, frame_bytes)
+            .map_err(Rejection::Failed)
+    }
+
+    pub fn check_subscription(
+        &self,
+        requester: &Requester,
+        partitions: &[PartitionSubscription],
+    ) -> Result<(), Rejection> {
+        let tenants = self.tenants.read();
+        let mut collections = partitions.iter().flat_map(|partition| &partition.collections);
+        collections.try_for_each(|collection| {
+            authorization::authorize_collection(
+                &requester.principal,
+                Access::Read,
+                *collection,
+                &tenants,
+            )
+        })
+    }
+
+    /// Signs the certificates in `response`, and removes what `requester` may not see.
+    pub fn prepare_response(&self, requester: &Requester, response: &mut ControlResponse) {
+        authorization::redact_response(&requester.principal, response);
+        if let Some(signer) = self.signer.get() {
+            signer.sign_response(response, &requester.identity);
+        }
+    }
+
+    fn get_signer(&self) -> Result<&Signer, Rejection> {
+        let reason = "the node has not received the cluster's secret yet";
+        self.signer.get().ok_or_else(|| Rejection::NotReady { reason: reason.into() })
+    }
+}

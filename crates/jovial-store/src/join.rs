@@ -1,0 +1,240 @@
+//! How a node gets its identity.
+//!
+//! A blank node never creates a cluster by itself. It waits until `jovial init` makes it a founder,
+//! or until a seed reports a cluster. In that cluster it takes the id of its advertised address,
+//! which is the case of a wiped disk, or else registers as a new node.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{bail, ensure};
+use futures::future::join_all;
+use jovial_core::catalog::create_initial_topology;
+use jovial_proto::control::{
+    Bootstrap, CatalogMutation, CatalogRequest, ControlRequest, ControlResponse, NodeAddress,
+    Topology,
+};
+use jovial_proto::{Rejection, Request, Response};
+use jovial_types::{Error, ErrorKind, GroupId, NodeId, Result};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::directory::Identity;
+use crate::node::Node;
+
+const SEED_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// How long a prepared node ignores its seeds and other initializations.
+const PREPARED_TIMEOUT: Duration = Duration::from_secs(5);
+
+enum State {
+    Blank,
+    Prepared {
+        cluster_id: u64,
+        until: Instant,
+    },
+    Initialized(Box<Bootstrap>),
+    /// The node has an identity, or has chosen its cluster.
+    Member,
+}
+
+/// Decides between `jovial init` and joining, so that only one of them happens.
+pub struct Initializer {
+    state: Mutex<State>,
+    initialized: Notify,
+}
+
+impl Initializer {
+    pub fn new(is_blank: bool) -> Self {
+        let state = if is_blank { State::Blank } else { State::Member };
+        Self { state: Mutex::new(state), initialized: Notify::new() }
+    }
+
+    pub fn is_blank(&self) -> bool {
+        matches!(*self.state.lock(), State::Blank | State::Prepared { .. })
+    }
+
+    pub fn prepare(&self, own: &NodeAddress, cluster_id: u64) -> Result<()> {
+        let (mut state, address) = (self.state.lock(), &own.address);
+        match *state {
+            State::Initialized(_) | State::Member => Err(Error::new(
+                ErrorKind::AlreadyExists,
+                format!("{address} already belongs to a cluster"),
+            )),
+            State::Prepared { cluster_id: other, until }
+                if other != cluster_id && Instant::now() < until =>
+            {
+                let message = format!(
+                    "another initialization of {address} began within {PREPARED_TIMEOUT:?}: retry then"
+                );
+                Err(Error::new(ErrorKind::Conflict, message))
+            }
+            _ => {
+                *state = State::Prepared { cluster_id, until: Instant::now() + PREPARED_TIMEOUT };
+                Ok(())
+            }
+        }
+    }
+
+    pub fn initialize(&self, own: &NodeAddress, bootstrap: Bootstrap) -> Result<()> {
+        let addresses: Vec<_> = bootstrap.nodes.iter().map(|node| &node.address).collect();
+        let distinct: std::collections::BTreeSet<_> = addresses.iter().copied().collect();
+        if distinct.len() != addresses.len() || !distinct.contains(&own.address) {
+            return Err(Error::invalid(format!(
+                "the nodes must advertise distinct addresses, among them {}: addresses={addresses:?}",
+                own.address
+            )));
+        }
+        let mut state = self.state.lock();
+        if !matches!(*state, State::Prepared { cluster_id, .. } if cluster_id == bootstrap.cluster_id)
+        {
+            let message =
+                format!("{} is not prepared for cluster {}", own.address, bootstrap.cluster_id);
+            return Err(Error::new(ErrorKind::Conflict, message));
+        }
+        *state = State::Initialized(Box::new(bootstrap));
+        self.initialized.notify_one();
+        Ok(())
+    }
+
+    fn get_bootstrap(&self) -> Option<Bootstrap> {
+        let State::Initialized(bootstrap) = &*self.state.lock() else { return None };
+        Some((**bootstrap).clone())
+    }
+
+    /// Rules out initialization, unless one is under way.
+    fn try_choose_joining(&self) -> bool {
+        let mut state = self.state.lock();
+        match *state {
+            State::Initialized(_) => false,
+            State::Prepared { until, .. } if Instant::now() < until => false,
+            _ => {
+                *state = State::Member;
+                true
+            }
+        }
+    }
+}
+
+/// Returns the node's identity and its newest topology. Waits as long as the node is blank.
+pub async fn establish_identity(node: &Node) -> anyhow::Result<(Identity, Topology)> {
+    let Some(identity) = node.directory.read_identity()? else {
+        let (identity, topology) = create_identity(node).await?;
+        node.directory.write_topology(&topology)?;
+        node.directory.write_identity(&identity)?;
+        return Ok((identity, topology));
+    };
+    let address = node.config.get_node_address().address;
+    ensure!(
+        identity.address == address,
+        "the data directory belongs to node {} at {}, and this process advertises {address}: \
+         pass --advertise {1}, or use an empty directory",
+        identity.node,
+        identity.address
+    );
+    let saved = node.directory.read_topology().unwrap_or_else(|error| {
+        tracing::warn!("{error:#}");
+        None
+    });
+    let mut topology = saved;
+    loop {
+        if let Some(topology) =
+            topology.filter(|topology| topology.cluster_id == identity.cluster_id)
+        {
+            return Ok((identity, topology));
+        }
+        tokio::time::sleep(SEED_POLL_INTERVAL).await;
+        topology =
+            fetch_topology(node).await.or(identity.bootstrap.as_ref().map(create_initial_topology));
+    }
+}
+
+async fn create_identity(node: &Node) -> anyhow::Result<(Identity, Topology)> {
+    tracing::info!(seeds = ?node.config.join, "the node is blank: waiting for `jovial init` or for a seed");
+    let (own, initializer) = (node.config.get_node_address(), &node.initializer);
+    loop {
+        let bootstrap = initializer.get_bootstrap();
+        let mut topology = match &bootstrap {
+            Some(bootstrap) => Some(create_initial_topology(bootstrap)),
+            None => tokio::select! {
+                topology = fetch_topology(node) => topology.filter(|_| initializer.try_choose_joining()),
+                () = initializer.initialized.notified() => continue,
+            },
+        };
+        if let Some(known) = topology.as_ref().filter(|_| bootstrap.is_none()) {
+            ensure_address_is_own(node, &own.address).await?;
+            if known.find_node(&own.address).is_none() {
+                topology = register_node(node, &own, known).await?;
+            }
+        }
+        if let Some(topology) = topology
+            && let Some(entry) = topology.find_node(&own.address)
+        {
+            let secret = bootstrap.as_ref().map(|bootstrap| bootstrap.secret);
+            let (cluster_id, address) = (topology.cluster_id, own.address);
+            return Ok((
+                Identity { cluster_id, node: entry.id, address, secret, bootstrap },
+                topology,
+            ));
+        }
+        let _ = tokio::time::timeout(SEED_POLL_INTERVAL, initializer.initialized.notified()).await;
+    }
+}
+
+/// Returns the newest topology that the seeds have.
+async fn fetch_topology(node: &Node) -> Option<Topology> {
+    let requests = node.config.join.iter().map(async |seed| {
+        match node
+            .seed_client
+            .send_request(seed, Request::Control(ControlRequest::GetTopology))
+            .await
+        {
+            Ok(Ok(Response::Control(ControlResponse::Topology(topology)))) => {
+                return Some(topology);
+            }
+            Err(error) if error.kind != ErrorKind::Unavailable => {
+                tracing::warn!(%error, "cannot ask a seed")
+            }
+            _ => {}
+        }
+        None
+    });
+    join_all(requests).await.into_iter().flatten().max_by_key(|topology| topology.version)
+}
+
+/// Keeps a mistaken `--advertise` from giving two running processes one id.
+async fn ensure_address_is_own(node: &Node, address: &str) -> anyhow::Result<()> {
+    match node.seed_client.get_node_status(address).await {
+        Ok(status) if status.instance_id != node.instance_id => {
+            bail!(
+                "another store node answers at the advertised address {address}: pid={}",
+                status.pid
+            )
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns the topology that has this node, or `None` if the catalog has no leader now.
+async fn register_node(
+    node: &Node,
+    own: &NodeAddress,
+    topology: &Topology,
+) -> Result<Option<Topology>> {
+    let mutation = CatalogMutation::RegisterNode(own.clone());
+    let request =
+        ControlRequest::Catalog(CatalogRequest::Mutate { token: rand::random(), mutation });
+    let voters: &[NodeId] =
+        topology.get_group(GroupId::CATALOG).map_or(&[], |group| &group.replicas);
+    for entry in voters.iter().filter_map(|voter| topology.get_node(*voter)) {
+        match node.seed_client.send_request(&entry.address, Request::Control(request.clone())).await
+        {
+            Ok(Ok(Response::Control(ControlResponse::Registered { topology, .. }))) => {
+                return Ok(Some(topology));
+            }
+            Ok(Err(Rejection::Failed(error))) if error.kind != ErrorKind::Overloaded => {
+                return Err(error);
+            }
+            _ => {}
+        }
+    }
+    Ok(None)
+}

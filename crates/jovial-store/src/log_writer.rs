@@ -1,0 +1,33 @@
+//! The thread that writes the log. All commands that arrive during one sync share the next.
+
+use jovial_core::replica::LogCommand;
+use jovial_core::{Input, PlaneKind};
+use jovial_log::{Log, LogError};
+
+use crate::mailbox::Mailbox;
+use crate::plane::PlaneMailboxes;
+
+/// Returns only when a write fails, after which the node must stop.
+pub fn run_log_writer(
+    mut log: Log,
+    commands: &Mailbox<LogCommand>,
+    planes: &PlaneMailboxes,
+) -> LogError {
+    let mut batch = Vec::new();
+    loop {
+        commands.block_until_nonempty(None);
+        commands.take_all(&mut batch);
+        if batch.is_empty() {
+            continue;
+        }
+        if let Err(error) = log.write(&batch) {
+            return error;
+        }
+        for plane in [PlaneKind::Data, PlaneKind::Control] {
+            if let Some(command) = batch.iter().rfind(|command| command.plane == plane) {
+                planes.send_input(plane, Input::Log(command.to_event()));
+            }
+        }
+        batch.clear();
+    }
+}

@@ -1,0 +1,244 @@
+//! A node that belongs to a cluster: its disk, its planes and the threads around them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use jovial_core::control::ControlPlane;
+use jovial_core::data::DataPlane;
+use jovial_core::replica::{GroupStatus, LogCommand, NodeConfig, RestoredState};
+use jovial_core::storage::StorageEvent;
+use jovial_core::{Input, PlaneKind};
+use jovial_log::{Log, LogConfig, OpenedLog};
+use jovial_proto::control::{ClusterSecret, Topology};
+use jovial_storage::Engine;
+use tokio::sync::{oneshot, watch};
+use tokio::task::spawn_blocking;
+
+use crate::clock::Clock;
+use crate::dialer::Dialer;
+use crate::directory::Identity;
+use crate::frontier::{FrontierDriver, FrontierEvent};
+use crate::gate::{Admission, Gate};
+use crate::load::measure_load;
+use crate::log_writer::run_log_writer;
+use crate::mailbox::Mailbox;
+use crate::node::Node;
+use crate::plane::{PlaneDriver, PlaneMailboxes};
+use crate::reads::ReadPool;
+use crate::snapshot::SnapshotSender;
+
+/// The longest that a stopping node waits for others to take its leaderships.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a stopping node redirects clients after its last leadership has moved.
+const REDIRECT_PERIOD: Duration = Duration::from_millis(100);
+
+pub struct Member {
+    pub clock: Clock,
+    pub dialer: Arc<Dialer>,
+    pub planes: PlaneMailboxes,
+    pub engine: Arc<Engine>,
+    pub gate: Gate,
+    pub reads: ReadPool,
+    pub snapshots: Arc<SnapshotSender>,
+    pub log_commands: Mailbox<LogCommand>,
+    pub frontier_events: Mailbox<FrontierEvent>,
+    pub topology: watch::Sender<Topology>,
+    identity: watch::Sender<Identity>,
+}
+
+impl Member {
+    /// Opens the disk, starts the planes and sets `node.member`. Returns only on a failure that
+    /// must stop the node.
+    pub async fn run(node: &Arc<Node>, identity: Identity, topology: Topology) -> Result<()> {
+        let planes = PlaneMailboxes::default();
+        let (log, engine, mut restored) = {
+            let (node, identity, planes) = (node.clone(), identity.clone(), planes.clone());
+            spawn_blocking(move || open_disk(&node, &identity, planes)).await??
+        };
+        let member = Arc::new(Self::new(node, &identity, &topology, planes, engine)?);
+        let (identity_changes, topology_changes) =
+            (member.identity.subscribe(), member.topology.subscribe());
+
+        let create_config = || NodeConfig {
+            log_memory_bytes: node.config.get_memory_share(4),
+            ..NodeConfig::new(identity.node, rand::random())
+        };
+        let (now, restored_control) = (node.clock.read(), restored.take_plane(PlaneKind::Control));
+        let mut control = ControlPlane::new(
+            &create_config(),
+            now,
+            restored_control,
+            topology.clone(),
+            identity.bootstrap.clone(),
+        );
+        control.set_rebuild_delay(node.config.rebuild_delay);
+        let data = DataPlane::new(&create_config(), now, restored, topology);
+        node.runtimes
+            .control
+            .spawn(PlaneDriver::new(PlaneKind::Control, member.clone()).run(control));
+        node.runtimes.data.spawn(PlaneDriver::new(PlaneKind::Data, member.clone()).run(data));
+
+        let frontier = FrontierDriver::new(node.config.frontier_rate, node.counters.clone());
+        member.spawn_thread("frontier", move |member| {
+            frontier.run(member.clock, &member.frontier_events)
+        })?;
+        let (report_failure, log_failure) = oneshot::channel();
+        member.spawn_thread("log", move |member| {
+            let _ = report_failure.send(run_log_writer(log, &member.log_commands, &member.planes));
+        })?;
+        tokio::spawn(measure_load(member.clone(), node.runtimes.data.metrics()));
+        node.member.get_or_init(|| member);
+
+        tokio::select! {
+            error = log_failure => Err(error?).context("cannot write the log"),
+            result = save_changes(node, identity_changes, topology_changes) => result,
+        }
+    }
+
+    fn new(
+        node: &Node,
+        identity: &Identity,
+        topology: &Topology,
+        planes: PlaneMailboxes,
+        engine: Engine,
+    ) -> Result<Self> {
+        let (config, engine) = (&node.config, Arc::new(engine));
+        let topology = watch::Sender::new(topology.clone());
+        let dialer = Arc::new(Dialer {
+            cluster_id: identity.cluster_id,
+            node: identity.node,
+            security: node.seed_client.security.clone(),
+            address_map: node.seed_client.address_map.clone(),
+            topology: topology.subscribe(),
+        });
+        let gate = Gate::new(
+            Admission::new(config.admission_limit, config.get_memory_share(8)),
+            engine.clone(),
+        );
+        identity.secret.inspect(|secret| gate.set_secret(secret));
+        let snapshots = SnapshotSender::new(
+            engine.clone(),
+            dialer.clone(),
+            planes.clone(),
+            config.snapshot_rate.0,
+        );
+        Ok(Self {
+            clock: node.clock,
+            dialer,
+            planes,
+            engine,
+            gate,
+            reads: ReadPool::start()?,
+            snapshots: Arc::new(snapshots),
+            log_commands: Mailbox::default(),
+            frontier_events: Mailbox::default(),
+            topology,
+            identity: watch::Sender::new(identity.clone()),
+        })
+    }
+
+    fn spawn_thread(
+        self: &Arc<Self>,
+        name: &str,
+        run: impl FnOnce(&Self) + Send + 'static,
+    ) -> Result<()> {
+        let member = self.clone();
+        std::thread::Builder::new().name(name.into()).spawn(move || run(&member))?;
+        Ok(())
+    }
+
+    /// Starts using the secret, and has it saved, so that leases do not depend on the catalog.
+    pub fn set_secret(&self, secret: ClusterSecret) {
+        self.gate.set_secret(&secret);
+        self.identity.send_if_modified(|identity| identity.secret.replace(secret).is_none());
+    }
+
+    /// Returns the status of each replica of both planes, in order of group.
+    pub async fn list_replicas(&self) -> Vec<GroupStatus> {
+        let control =
+            self.planes.inspect(|plane: &mut ControlPlane| plane.host_mut().list_statuses());
+        let data = self.planes.inspect(|plane: &mut DataPlane| plane.replicas().list_statuses());
+        [control.await, data.await].concat()
+    }
+
+    /// Waits until no group that could have another leader is led by this node.
+    pub async fn hand_over_leaderships(&self) {
+        tracing::info!("handing over leaderships");
+        self.planes.send_input(PlaneKind::Control, Input::BeginShutdown);
+        self.planes.send_input(PlaneKind::Data, Input::BeginShutdown);
+        let node = self.dialer.node;
+        let can_hand_over = |status: &GroupStatus| {
+            let mut successors = status.members.iter().filter(|member| member.node != node);
+            status.leader == Some(node)
+                && successors.any(|member| member.is_voter && member.is_reachable)
+        };
+        let wait = async {
+            while self.list_replicas().await.iter().any(can_hand_over) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            tokio::time::sleep(REDIRECT_PERIOD).await;
+        };
+        if tokio::time::timeout(HANDOVER_TIMEOUT, wait).await.is_err() {
+            tracing::info!(timeout = ?HANDOVER_TIMEOUT, "no other node took some leaderships");
+        }
+    }
+}
+
+fn open_disk(
+    node: &Node,
+    identity: &Identity,
+    planes: PlaneMailboxes,
+) -> Result<(Log, Engine, RestoredState)> {
+    let log_config = LogConfig {
+        directory: node.directory.get_log_path(),
+        marker_directory: node.config.marker_dir.clone(),
+    };
+    let OpenedLog { log, groups, trust } = Log::open(&log_config).context("cannot open the log")?;
+    let mut options = jovial_storage::Options::default();
+    options.memory_limit_bytes = node.config.get_memory_share(2) as u64;
+    let send_event = move |event: StorageEvent| {
+        let (StorageEvent::CheckpointDue { group }
+        | StorageEvent::CheckpointDurable { group, .. }
+        | StorageEvent::SnapshotSent { group, .. }
+        | StorageEvent::SnapshotReceived { group, .. }
+        | StorageEvent::SnapshotInstalled { group, .. }
+        | StorageEvent::GroupDestroyed { group }
+        | StorageEvent::Corrupt { group }) = event;
+        planes.send_input(PlaneKind::for_group(group), Input::Storage(event));
+    };
+    let (engine, checkpoints) =
+        Engine::open(&node.directory.get_engine_path(), options, send_event)
+            .context("cannot open the storage engine")?;
+    tracing::info!(node = %identity.node, cluster_id = identity.cluster_id, disk = ?trust, "opened the data directory");
+    Ok((log, engine, RestoredState::new(groups, checkpoints)))
+}
+
+/// Saves the identity and the topology when they change. Both can be learned again from the other
+/// nodes, so a failure to save, such as on a full disk, does not stop the node.
+async fn save_changes(
+    node: &Arc<Node>,
+    mut identity: watch::Receiver<Identity>,
+    mut topology: watch::Receiver<Topology>,
+) -> Result<()> {
+    loop {
+        let writer = node.clone();
+        let saved = tokio::select! {
+            _ = identity.changed() => {
+                let identity = identity.borrow_and_update().clone();
+                spawn_blocking(move || writer.directory.write_identity(&identity))
+            }
+            _ = topology.changed() => {
+                let topology = topology.borrow_and_update().clone();
+                let id = identity.borrow().node;
+                if topology.get_node(id).is_none() {
+                    bail!("node {id} was removed from the cluster: empty its data directory to join as a new node");
+                }
+                spawn_blocking(move || writer.directory.write_topology(&topology))
+            }
+        };
+        if let Err(error) = saved.await? {
+            tracing::warn!("{error:#}");
+        }
+    }
+}

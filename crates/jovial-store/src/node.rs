@@ -1,0 +1,142 @@
+//! The life of a store process: listen, get an identity, serve, hand over.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use jovial_cluster::AdminClient;
+use jovial_net::{AddressMap, Role, Security};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tokio::runtime::Handle;
+
+use crate::clock::Clock;
+use crate::counters::Counters;
+use crate::directory::DataDirectory;
+use crate::join::{self, Initializer};
+use crate::member::Member;
+use crate::{StoreConfig, listener};
+
+/// The timeout of a request to a seed.
+const SEED_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What a process has from its start, even while it is blank.
+pub struct Node {
+    pub config: StoreConfig,
+    pub directory: DataDirectory,
+    /// Has the node's credential and address map.
+    pub seed_client: AdminClient,
+    pub instance_id: u64,
+    pub clock: Clock,
+    pub counters: Arc<Counters>,
+    pub client_connection_count: AtomicU64,
+    pub runtimes: Runtimes,
+    pub initializer: Initializer,
+    /// Set once the node has an identity and has opened its disk.
+    pub member: OnceLock<Arc<Member>>,
+}
+
+/// One single-threaded runtime per thread, so that no task waits behind another thread's work.
+pub struct Runtimes {
+    pub main: Handle,
+    pub control: Handle,
+    pub data: Handle,
+    pub clients: Vec<Handle>,
+}
+
+impl Runtimes {
+    fn start(client_thread_count: usize) -> Result<Self> {
+        let data = start_runtime("data")?;
+        let mut clients = (0..client_thread_count)
+            .map(|_| start_runtime("client"))
+            .collect::<Result<Vec<_>>>()?;
+        if clients.is_empty() {
+            clients.push(data.clone());
+        }
+        Ok(Self { main: Handle::current(), control: start_runtime("control")?, data, clients })
+    }
+}
+
+fn start_runtime(name: &str) -> Result<Handle> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let handle = runtime.handle().clone();
+    let run = move || runtime.block_on(std::future::pending::<()>());
+    std::thread::Builder::new().name(name.into()).spawn(run)?;
+    Ok(handle)
+}
+
+/// Runs a store node until `stop` completes and its leaderships are handed over, or until it fails.
+///
+/// The node's threads are never joined, so the caller must exit the process afterwards. A panic on
+/// any thread aborts the process.
+pub async fn run_store(
+    config: StoreConfig,
+    security: Security,
+    address_map: AddressMap,
+    stop: impl Future<Output = ()>,
+) -> Result<()> {
+    config.validate()?;
+    let principal = security.get_principal();
+    ensure!(
+        matches!(principal.role, Role::Store | Role::Local),
+        "a store node needs a credential of role store, not {principal}"
+    );
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report_panic(panic);
+        std::process::abort();
+    }));
+    let (_, max_file_count) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, max_file_count, max_file_count)?;
+
+    let directory =
+        DataDirectory::open(config.data_dir.as_ref().context("--data-dir is required")?)?;
+    let socket = security.listen(&config.listen).await?;
+    tracing::info!(
+        address = config.listen,
+        is_tls_enabled = security.directory().is_some(),
+        "listening"
+    );
+    let node = Arc::new(Node {
+        runtimes: Runtimes::start(config.client_threads)?,
+        initializer: Initializer::new(directory.read_identity()?.is_none()),
+        config,
+        directory,
+        seed_client: AdminClient { security, address_map, timeout: SEED_TIMEOUT },
+        instance_id: rand::random(),
+        clock: Clock::start(),
+        counters: Arc::default(),
+        client_connection_count: AtomicU64::new(0),
+        member: OnceLock::new(),
+    });
+    // Half of the descriptors stay free for files and peers.
+    tokio::spawn(listener::accept_connections(node.clone(), socket, max_file_count / 2));
+
+    let mut serve = std::pin::pin!(async {
+        let (identity, topology) = join::establish_identity(&node).await?;
+        Member::run(&node, identity, topology).await
+    });
+    let hand_over = async {
+        stop.await;
+        if let Some(member) = node.member.get() {
+            member.hand_over_leaderships().await;
+        }
+    };
+    tokio::select! {
+        result = &mut serve => result?,
+        () = hand_over => {}
+    }
+    tracing::info!("stopped");
+    Ok(())
+}
+
+impl Node {
+    /// Returns why `member` is not set.
+    pub fn describe_absent_member(&self) -> &'static str {
+        if self.initializer.is_blank() {
+            "the node belongs to no cluster yet: run `jovial init`, or start it with --join"
+        } else {
+            "the node is starting"
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! The loop around a plane: take a batch of events, poll, execute the outputs, flush the sockets.
+//!
+//! It is a task on the same thread as the plane's peer links, and writes to sockets itself, so a
+//! message from a peer is answered without waking another thread.
+
+use std::any::Any;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+
+use jovial_core::control::{ControlOutput, ControlPlane};
+use jovial_core::data::DataPlane;
+use jovial_core::replica::LogCommand;
+use jovial_core::storage::StorageCommand;
+use jovial_core::{
+    Caller, ConnectionId, Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind,
+};
+use jovial_proto::control::ControlRequest;
+use jovial_proto::data::DataRequest;
+use jovial_proto::read::Query;
+use jovial_proto::{Rejection, Response};
+use jovial_types::{GroupId, NodeId, Timestamp};
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+
+use crate::frontier::FrontierEvent;
+use crate::mailbox::Mailbox;
+use crate::member::Member;
+use crate::peers::{LinkEvent, PeerLinks};
+use crate::reads::{self, Reader};
+use crate::responder::{ClientHandle, Responder};
+
+pub trait HostedPlane: Plane + Send + 'static {
+    const KIND: PlaneKind;
+}
+
+impl HostedPlane for ControlPlane {
+    const KIND: PlaneKind = PlaneKind::Control;
+}
+
+impl HostedPlane for DataPlane {
+    const KIND: PlaneKind = PlaneKind::Data;
+}
+
+type Inspection = Box<dyn FnOnce(&mut dyn Any) + Send>;
+
+pub enum Event {
+    Input(Input),
+    DataRequest(Responder, DataRequest),
+    ControlRequest(Responder, ControlRequest),
+    Link(LinkEvent),
+    /// A message from the data plane for the control plane of another node.
+    Forward(NodeId, PeerMessage),
+    Inspect(Inspection),
+}
+
+#[derive(Clone, Default)]
+pub struct PlaneMailboxes {
+    pub control: Mailbox<Event>,
+    pub data: Mailbox<Event>,
+}
+
+impl PlaneMailboxes {
+    pub fn get(&self, plane: PlaneKind) -> &Mailbox<Event> {
+        match plane {
+            PlaneKind::Control => &self.control,
+            PlaneKind::Data => &self.data,
+        }
+    }
+
+    pub fn send_input(&self, plane: PlaneKind, input: Input) {
+        self.get(plane).push(Event::Input(input));
+    }
+
+    /// Runs `inspect` on the plane's thread, between two batches.
+    pub async fn inspect<P: HostedPlane, T: Send + 'static>(
+        &self,
+        inspect: impl FnOnce(&mut P) -> T + Send + 'static,
+    ) -> T {
+        let (sender, receiver) = oneshot::channel();
+        self.get(P::KIND).push(Event::Inspect(Box::new(move |plane| {
+            let _ = sender.send(inspect(plane.downcast_mut().expect("the mailbox belongs to P")));
+        })));
+        receiver.await.expect("a plane runs until the process exits")
+    }
+}
+
+pub struct PlaneDriver {
+    kind: PlaneKind,
+    member: Arc<Member>,
+    peers: PeerLinks,
+    /// The plane sees the driver's request ids, because a client may repeat its own.
+    responders: FxHashMap<u64, Responder>,
+    last_request_id: u64,
+    unflushed_clients: FxHashMap<ConnectionId, Arc<ClientHandle>>,
+    log_commands: Vec<LogCommand>,
+    frontier_events: Vec<FrontierEvent>,
+}
+
+impl PlaneDriver {
+    pub fn new(kind: PlaneKind, member: Arc<Member>) -> Self {
+        Self {
+            kind,
+            peers: PeerLinks::new(kind, member.dialer.clone(), member.planes.clone()),
+            member,
+            responders: FxHashMap::default(),
+            last_request_id: 0,
+            unflushed_clients: FxHashMap::default(),
+            log_commands: Vec::new(),
+            frontier_events: Vec::new(),
+        }
+    }
+
+    /// Runs `plane` until the process exits.
+    pub async fn run(mut self, mut plane: impl HostedPlane) {
+        let (clock, mailbox) = (self.member.clock, self.member.planes.get(self.kind).clone());
+        let (mut events, mut outputs) = (Vec::new(), Vec::new());
+        let mut timer = pin!(tokio::time::sleep_until(clock.to_instant(Monotonic::ZERO).into()));
+        loop {
+            mailbox.take_all(&mut events);
+            let now = clock.read();
+            for event in events.drain(..) {
+                self.handle_event(now, event, &mut plane, &mut outputs);
+            }
+            let deadline = plane.poll(now, &mut outputs);
+            outputs.drain(..).for_each(|output| self.execute_output(output));
+            self.flush();
+
+            if deadline <= now.monotonic || !mailbox.is_empty() {
+                // Lets the runtime read the sockets.
+                tokio::task::yield_now().await;
+                continue;
+            }
+            // A timer that is too early costs one idle poll, which is cheaper than moving it often.
+            let deadline =
+                clock.to_instant(deadline.min(now.monotonic + Monotonic::from_secs(1))).into();
+            if timer.is_elapsed() || deadline < timer.deadline() {
+                timer.as_mut().reset(deadline);
+            }
+            poll_fn(|context| match mailbox.poll_nonempty(context) {
+                std::task::Poll::Pending => timer.as_mut().poll(context),
+                ready => ready,
+            })
+            .await;
+        }
+    }
+
+    fn handle_event(
+        &mut self,
+        now: Now,
+        event: Event,
+        plane: &mut impl HostedPlane,
+        outputs: &mut Vec<Output>,
+    ) {
+        let input = match event {
+            Event::Input(input) => input,
+            Event::DataRequest(responder, request) => {
+                Input::DataRequest { caller: self.register_caller(responder), request }
+            }
+            Event::ControlRequest(responder, request) => {
+                let principal = responder.client.requester.identity.clone();
+                Input::ControlRequest {
+                    caller: self.register_caller(responder),
+                    principal,
+                    request,
+                }
+            }
+            Event::Link(event) => match self.peers.handle_event(event) {
+                Some(input) => input,
+                None => return,
+            },
+            Event::Forward(to, message) => return self.peers.send(to, PlaneKind::Control, message),
+            Event::Inspect(inspect) => return inspect(plane),
+        };
+        plane.handle_input(now, input, outputs);
+    }
+
+    fn register_caller(&mut self, responder: Responder) -> Caller {
+        self.last_request_id += 1;
+        let connection = responder.client.requester.connection;
+        self.responders.insert(self.last_request_id, responder);
+        Caller { connection, request_id: self.last_request_id }
+    }
+
+    fn execute_output(&mut self, output: Output) {
+        let member = &self.member;
+        match output {
+            Output::Send { to, plane, message } if to == member.dialer.node => {
+                member.planes.send_input(plane, Input::Peer { from: to, message });
+            }
+            Output::Send { to, plane: PlaneKind::Control, message }
+                if self.kind == PlaneKind::Data =>
+            {
+                member.planes.control.push(Event::Forward(to, message));
+            }
+            Output::Send { to, plane, message } => self.peers.send(to, plane, message),
+            Output::Reply { caller, result } => {
+                if let Some(responder) = self.responders.remove(&caller.request_id) {
+                    self.respond(responder, result);
+                }
+            }
+            Output::Read { caller, group, timestamp, query } => {
+                self.start_read(caller, group, timestamp, query)
+            }
+            Output::Log(command) => self.log_commands.push(command),
+            Output::Storage { group, command: StorageCommand::SendSnapshot { to, header } } => {
+                member.snapshots.start_transfer(group, to, header);
+            }
+            Output::Storage { group, command } => member.engine.execute(group, command),
+            Output::Frontier(update) => self.frontier_events.push(FrontierEvent::Update(update)),
+            Output::Control(ControlOutput::Catalog(delta)) => {
+                member.gate.apply_catalog_delta(&delta)
+            }
+            Output::Control(ControlOutput::Topology(topology)) => {
+                drop(member.topology.send_replace(topology))
+            }
+            Output::Control(ControlOutput::Secret(secret)) => member.set_secret(secret),
+        }
+    }
+
+    fn respond(&mut self, responder: Responder, mut result: Result<Response, Rejection>) {
+        if let Ok(Response::Control(response)) = &mut result {
+            self.member.gate.prepare_response(&responder.client.requester, response);
+        }
+        let client = responder.respond(result);
+        self.unflushed_clients.insert(client.requester.connection, client);
+    }
+
+    fn start_read(&mut self, caller: Caller, group: GroupId, timestamp: Timestamp, query: Query) {
+        let is_scan = reads::is_scan(&query);
+        let read = self.member.engine.pin_read(group, timestamp, query);
+        let reader = if caller.connection == ConnectionId::INTERNAL {
+            Reader::Plane { request_id: caller.request_id, mailboxes: self.member.planes.clone() }
+        } else {
+            let Some(responder) = self.responders.remove(&caller.request_id) else { return };
+            if read.is_cheap() {
+                let page = reads::check_congestion(&responder).and_then(|()| read.read_page());
+                return self.respond(responder, reads::convert_page(page));
+            }
+            Reader::Client(responder)
+        };
+        self.member.reads.submit(read, is_scan, reader);
+    }
+
+    /// Starts with what other commits wait for.
+    fn flush(&mut self) {
+        self.member.log_commands.extend(self.log_commands.drain(..));
+        self.peers.flush();
+        self.member.frontier_events.extend(self.frontier_events.drain(..));
+        for (_, client) in self.unflushed_clients.drain() {
+            client.sender.flush();
+        }
+    }
+}

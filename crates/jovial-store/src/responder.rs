@@ -1,0 +1,70 @@
+//! The way back to a client.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use jovial_net::FrameSender;
+use jovial_proto::data::{DataResponse, Outcome};
+use jovial_proto::{Rejection, Response, ResponseFrame};
+use jovial_types::ErrorKind;
+
+use crate::counters::Counters;
+use crate::gate::{Permit, Requester};
+
+/// While more than this is queued for a client, its requests are not read and its reads not run.
+pub const MAX_QUEUED_RESPONSE_BYTES: usize = 4 << 20;
+
+/// The part of a client connection that other threads use.
+pub struct ClientHandle {
+    pub requester: Requester,
+    pub sender: FrameSender,
+    pub counters: Arc<Counters>,
+    /// The number of its `Responder`s.
+    pub pending_request_count: AtomicUsize,
+}
+
+impl ClientHandle {
+    /// Queues a response until the next `sender.flush()`. Drops it if the connection is closed.
+    pub fn enqueue_response(&self, id: u64, result: Result<Response, Rejection>) {
+        let counter = match &result {
+            Ok(Response::Data(DataResponse::Outcome(Outcome::Committed(_)))) => {
+                Some(&self.counters.commits)
+            }
+            Ok(Response::Data(DataResponse::Page(_))) => Some(&self.counters.reads),
+            Err(Rejection::Failed(error)) => match error.kind {
+                ErrorKind::Overloaded => Some(&self.counters.overloaded_requests),
+                ErrorKind::Denied => Some(&self.counters.denied_requests),
+                _ => None,
+            },
+            _ => None,
+        };
+        counter.map(|counter| counter.fetch_add(1, Ordering::Relaxed));
+        let _ = self.sender.enqueue(&ResponseFrame { id, result });
+    }
+}
+
+/// An admitted request that awaits its response.
+pub struct Responder {
+    pub client: Arc<ClientHandle>,
+    request_id: u64,
+    _permit: Option<Permit>,
+}
+
+impl Responder {
+    pub fn new(client: Arc<ClientHandle>, request_id: u64, permit: Option<Permit>) -> Self {
+        client.pending_request_count.fetch_add(1, Ordering::Relaxed);
+        Self { client, request_id, _permit: permit }
+    }
+
+    /// Queues the response. The caller flushes the returned client's sender.
+    pub fn respond(self, result: Result<Response, Rejection>) -> Arc<ClientHandle> {
+        self.client.enqueue_response(self.request_id, result);
+        self.client.clone()
+    }
+}
+
+impl Drop for Responder {
+    fn drop(&mut self) {
+        self.client.pending_request_count.fetch_sub(1, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,59 @@
+//! `jovial init`.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use jovial_cluster::{AdminClient, initialize_cluster};
+use jovial_proto::control::Floors;
+use jovial_types::{Error, ErrorKind};
+use serde_json::json;
+
+use super::create_admin_client;
+use crate::options::GlobalOptions;
+use crate::runtime;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+pub fn initialize_nodes(options: &GlobalOptions) -> Result<()> {
+    let (client, addresses) = (create_admin_client(options)?, options.get_store_addresses());
+    let cluster_id = runtime::block_on(async {
+        wait_for_nodes(&client, &addresses, false).await?;
+        let cluster_id = initialize_cluster(&client, &addresses, Floors::default()).await?;
+        wait_for_nodes(&client, &addresses, true).await.map_err(|error| {
+            let message = format!(
+                "cluster {cluster_id} was created and does not serve yet: {}",
+                error.message
+            );
+            Error::new(ErrorKind::Indeterminate, message)
+        })?;
+        Ok(cluster_id)
+    })?;
+    let text = format!("Created cluster {cluster_id} on {}.", addresses.join(", "));
+    Ok(options.output().print(&json!({"cluster_id": cluster_id, "nodes": addresses}), text)?)
+}
+
+/// Waits up to the client's timeout until every node answers and, if `requires_ready`, is ready.
+async fn wait_for_nodes(
+    client: &AdminClient,
+    addresses: &[String],
+    requires_ready: bool,
+) -> Result<(), Error> {
+    let deadline = Instant::now() + client.timeout;
+    for address in addresses {
+        loop {
+            let error =
+                match client.get_node_status(address).await.map(|status| status.unready_reason) {
+                    Ok(Some(reason)) if requires_ready => {
+                        Error::new(ErrorKind::Unavailable, format!("{address}: {reason}"))
+                    }
+                    Ok(_) => break,
+                    Err(error) => error,
+                };
+            if error.kind != ErrorKind::Unavailable || Instant::now() > deadline {
+                return Err(error);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+    Ok(())
+}

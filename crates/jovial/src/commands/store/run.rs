@@ -1,0 +1,80 @@
+//! `jovial store`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use jovial_net::SecurityArgs;
+use jovial_store::StoreConfig;
+use serde::Serialize;
+
+use crate::options::GlobalOptions;
+use crate::runtime;
+
+/// The serialized fields override the keys of the same names in the configuration file.
+#[derive(Debug, Args, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub struct StoreArgs {
+    /// A TOML file whose keys are the options below, and tls-dir. Options override it
+    #[arg(long, env = "JOVIAL_CONFIG", value_name = "FILE")]
+    #[serde(skip)]
+    config: Option<PathBuf>,
+    /// The directory of the node's data, which is created if it is missing (required)
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// The address to listen on. One beyond loopback needs --tls-dir [default: 127.0.0.1:7400]
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: Option<String>,
+    /// The address at which others reach the node, and which identifies it [default: --listen]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// Nodes to ask for the cluster when the data directory is empty
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    join: Option<Vec<String>>,
+    /// The node's failure domain. A group's replicas spread over zones
+    #[arg(long)]
+    zone: Option<String>,
+    /// A directory that survives a restart of the process, and not a reboot [default: /dev/shm]
+    #[arg(long, value_name = "DIR")]
+    marker_dir: Option<PathBuf>,
+    /// The budget for caches, memtables, Raft logs and requests [default: 512MiB]
+    #[arg(long, value_name = "SIZE")]
+    memory_limit: Option<String>,
+    /// The bytes per second of all outgoing snapshots together [default: 64MiB]
+    #[arg(long, value_name = "SIZE")]
+    snapshot_rate: Option<String>,
+    /// How long a node may be silent before its replicas are rebuilt on others [default: 60s]
+    #[arg(long, value_name = "DURATION")]
+    rebuild_delay: Option<String>,
+    /// The most frontier frames per second [default: 2500 per core, at most 15000]
+    #[arg(long, value_name = "COUNT")]
+    frontier_rate: Option<u32>,
+    /// The most table writes in flight, beyond which busy tenants are refused [default: 4096]
+    #[arg(long, value_name = "COUNT")]
+    admission_limit: Option<u32>,
+    /// The threads that decode client requests. 0 uses the data plane's thread [default: 1]
+    #[arg(long, value_name = "COUNT")]
+    client_threads: Option<u8>,
+}
+
+pub fn run_node(arguments: StoreArgs, options: &GlobalOptions) -> Result<()> {
+    let mut settings =
+        arguments.config.as_deref().map(read_config_file).transpose()?.unwrap_or_default();
+    let tls_dir = settings
+        .remove("tls-dir")
+        .map(|value| value.try_into())
+        .transpose()
+        .context("invalid tls-dir")?;
+    let security = SecurityArgs { tls_dir: options.security.tls_dir.clone().or(tls_dir) }.load()?;
+    settings.extend(toml::Table::try_from(&arguments)?);
+    let config: StoreConfig = settings.try_into().context("invalid configuration")?;
+    runtime::block_on(async {
+        let stop = runtime::catch_stop_signals()?;
+        jovial_store::run_store(config, security, options.address_map.clone(), stop).await
+    })
+}
+
+fn read_config_file(path: &Path) -> Result<toml::Table> {
+    let read = || anyhow::Ok(std::fs::read_to_string(path)?.parse()?);
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
