@@ -40,6 +40,11 @@ impl Rows {
         self.0.len()
     }
 
+    /// Returns the buffer: each [`Row`] in `postcard` encoding, with nothing between them.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
     /// Iterates over the rows. Stops at the first malformed one, which [`Rows::validate`] reports.
     pub fn iter(&self) -> impl Iterator<Item = Row<'_>> + Clone {
         let mut remaining = &self.0[..];
