@@ -1,18 +1,69 @@
-//! The replicas of one plane.
-#![allow(unused_variables, dead_code)]
+//! The replicas of one plane, and the batching of their messages and writes.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use jovial_types::{GroupId, NodeId};
 
+use super::checkpoint::limit_log_memory;
+use super::group::Replica;
+use super::message::{Body, GroupMessage, Origin};
+use super::node_state::NodeState;
+use super::sync_queue::SyncQueue;
+use super::timing::TICK;
 use super::{
-    GroupStatus, GroupTarget, LogEvent, NodeConfig, NotLeader, ReplicaEvent, ReplicaMessage,
-    RestoredState,
+    GroupLog, GroupStatus, GroupTarget, GroupWrite, LogCommand, LogEvent, NodeConfig, NotLeader,
+    Position, ReplicaEvent, ReplicaMessage, ReplicaState, RestoredState, Trust,
 };
-use crate::storage::StorageEvent;
-use crate::{Monotonic, Output, PlaneKind};
+use crate::storage::{StorageCommand, StorageEvent};
+use crate::{Monotonic, Output, PeerMessage, PlaneKind};
+
+/// The entry data at which the messages for one peer are split. One entry may exceed it.
+const MAX_MESSAGE_PAYLOAD_BYTES: usize = 1 << 20;
+
+/// The replicas, and those among them that have work for the next poll.
+#[derive(Default)]
+struct Replicas {
+    by_group: BTreeMap<GroupId, Box<Replica>>,
+    active: Vec<GroupId>,
+}
+
+impl Replicas {
+    /// Returns the replica of `group`, and queues it for the next poll.
+    fn activate(&mut self, group: GroupId) -> Option<&mut Replica> {
+        let replica = self.by_group.get_mut(&group)?;
+        if !std::mem::replace(&mut replica.is_active, true) {
+            self.active.push(group);
+        }
+        Some(replica)
+    }
+
+    fn activate_all(&mut self) -> impl Iterator<Item = &mut Replica> {
+        self.active = self.by_group.keys().copied().collect();
+        self.by_group.values_mut().for_each(|replica| replica.is_active = true);
+        self.by_group.values_mut().map(|replica| &mut **replica)
+    }
+}
 
 /// The Raft replicas of one plane. Inputs are buffered; only `poll` and `checkpoint` have outputs.
-pub struct ReplicaHost {}
+pub struct ReplicaHost {
+    plane: PlaneKind,
+    node_state: NodeState,
+    replicas: Replicas,
+    targets: BTreeMap<GroupId, GroupTarget>,
+    /// The `vote_floor` of each group whose replica was destroyed.
+    tombstones: BTreeMap<GroupId, Position>,
+    /// Groups whose data the storage engine is deleting. Their events describe the old replica.
+    destroying: BTreeSet<GroupId>,
+    sync_queue: SyncQueue,
+    outgoing: BTreeMap<NodeId, Vec<GroupMessage>>,
+    /// Commands for groups that have no replica.
+    storage_commands: Vec<(GroupId, StorageCommand)>,
+    next_tick: Monotonic,
+    log_budget_bytes: usize,
+    /// The memory of all logs at the latest tick.
+    log_bytes: usize,
+}
 
 impl ReplicaHost {
     /// Starts the replicas in `restored` that belong to `plane`.
@@ -20,69 +71,281 @@ impl ReplicaHost {
         config: &NodeConfig,
         plane: PlaneKind,
         now: Monotonic,
-        restored: RestoredState,
+        mut restored: RestoredState,
     ) -> Self {
-        todo!()
+        let mut host = Self {
+            plane,
+            node_state: NodeState::new(config.node, config.seed ^ plane as u64),
+            replicas: Replicas::default(),
+            targets: BTreeMap::new(),
+            tombstones: BTreeMap::new(),
+            destroying: BTreeSet::new(),
+            sync_queue: SyncQueue::default(),
+            outgoing: BTreeMap::new(),
+            storage_commands: Vec::new(),
+            next_tick: now + TICK,
+            log_budget_bytes: config.log_memory_bytes
+                / if plane == PlaneKind::Control { 4 } else { 1 },
+            log_bytes: 0,
+        };
+        for (group, stored) in restored.take_plane(plane).groups {
+            if stored.log.state.is_removed {
+                host.tombstones.insert(group, stored.log.state.vote_floor);
+                host.destroy_data(group);
+            } else if stored.log != GroupLog::default() || stored.checkpoint.is_some() {
+                let incarnation = host.node_state.draw_incarnation();
+                host.insert_replica(Replica::restore(
+                    group,
+                    config.node,
+                    incarnation,
+                    stored.log,
+                    stored.checkpoint,
+                ));
+            }
+            if let Some(voters) = stored.initial_voters {
+                host.bootstrap_group(group, &voters);
+            }
+        }
+        host
     }
+
+    fn insert_replica(&mut self, mut replica: Replica) {
+        let group = replica.group;
+        replica.target = self.targets.get(&group).cloned().unwrap_or_default();
+        self.replicas.by_group.insert(group, Box::new(replica));
+        self.replicas.activate(group);
+    }
+
+    /// Creates an empty replica unless there is one. It is stale, since this node may have forgotten the group.
+    fn create_replica(&mut self, group: GroupId, contact: Option<NodeId>) {
+        if !self.replicas.by_group.contains_key(&group) && !self.destroying.contains(&group) {
+            let vote_floor = self.tombstones.remove(&group).unwrap_or_default();
+            let state = ReplicaState { trust: Trust::Stale, vote_floor, ..ReplicaState::default() };
+            let log = GroupLog { state, entries: Vec::new() };
+            let incarnation = self.node_state.draw_incarnation();
+            let mut replica = Replica::restore(group, self.node_state.node, incarnation, log, None);
+            replica.require_rewrite();
+            replica.election.last_leader = contact;
+            self.insert_replica(replica);
+        }
+    }
+
+    fn bootstrap_group(&mut self, group: GroupId, voters: &[NodeId]) {
+        if voters.contains(&self.node_state.node) && !self.tombstones.contains_key(&group) {
+            self.create_replica(group, None);
+            if let Some(replica) = self.replicas.activate(group) {
+                replica.bootstrap(voters);
+            }
+        }
+    }
+
+    fn destroy_data(&mut self, group: GroupId) {
+        self.destroying.insert(group);
+        self.storage_commands.push((group, StorageCommand::DestroyGroup));
+    }
+
     /// Sets the desired placement. Call it on every node, for every group of the plane.
     pub fn set_target(&mut self, group: GroupId, target: GroupTarget) {
-        todo!()
+        if target.is_new {
+            self.bootstrap_group(group, &target.voters);
+        }
+        if let Some(replica) = self.replicas.by_group.get_mut(&group) {
+            replica.target = target.clone();
+        }
+        self.targets.insert(group, target);
     }
-    /// Appends `data` and returns its index. Succeeds only after `LeaderReady`; if it fails after that, `LeaderLost` follows.
+
+    /// Appends `data` and returns its index. Succeeds only after `LeaderReady`; if it fails after
+    /// that, `LeaderLost` follows before any proposal succeeds again.
     pub fn propose(&mut self, group: GroupId, data: Bytes) -> Result<u64, NotLeader> {
-        todo!()
+        self.replicas.activate(group).ok_or(NotLeader { leader: None })?.propose(data)
     }
+
     /// Requests a `ReadReady` with `token`. The reads of one poll share a round trip.
     pub fn read_index(&mut self, group: GroupId, token: u64) -> Result<(), NotLeader> {
-        todo!()
+        self.replicas.activate(group).ok_or(NotLeader { leader: None })?.read_index(token)
     }
+
+    /// Handles a message from the same plane of node `from`.
     pub fn handle_message(&mut self, from: NodeId, message: ReplicaMessage) {
-        todo!()
+        if from == self.node_state.node || from == NodeId::default() {
+            return;
+        }
+        self.node_state.record_message(from, &message);
+        for GroupMessage { group, term, mut body } in message.messages {
+            // `raft` takes a message without a term for a local command.
+            let is_termless = term == 0 && !matches!(body, Body::CheckMembership { .. });
+            if is_termless || PlaneKind::for_group(group) != self.plane {
+                continue;
+            }
+            let creates_replica = match &body {
+                Body::Append(_) | Body::Heartbeat(_) => true,
+                Body::VoteRequest(request) => {
+                    self.tombstones.get(&group).is_none_or(|floor| request.last >= *floor)
+                }
+                _ => false,
+            };
+            if creates_replica {
+                self.create_replica(group, Some(from));
+            }
+            // The leader sends dropped entries again, after a heartbeat.
+            if let Body::Append(append) = &mut body
+                && self.is_log_full(group, 3 * self.log_budget_bytes / 2)
+            {
+                append.entries.clear();
+            }
+            if let Some(replica) = self.replicas.activate(group) {
+                replica.handle_message(Origin { node: from, term }, body, &mut self.node_state);
+            }
+        }
     }
+
+    /// Handles the sync of log commands.
     pub fn handle_log_event(&mut self, event: LogEvent) {
-        todo!()
+        while let Some(batch) = self.sync_queue.pop_synced(event.synced_sequence) {
+            for (group, position) in batch.positions {
+                if let Some(replica) = self.replicas.activate(group) {
+                    replica.handle_synced(position);
+                }
+            }
+            for (to, message) in batch.messages {
+                queue_message(&mut self.outgoing, to, message);
+            }
+        }
     }
+
+    /// Handles an event for a group of this plane.
     pub fn handle_storage_event(&mut self, event: StorageEvent) {
-        todo!()
+        let (StorageEvent::CheckpointDue { group }
+        | StorageEvent::CheckpointDurable { group, .. }
+        | StorageEvent::SnapshotSent { group, .. }
+        | StorageEvent::SnapshotReceived { group, .. }
+        | StorageEvent::SnapshotInstalled { group, .. }
+        | StorageEvent::GroupDestroyed { group }
+        | StorageEvent::Corrupt { group }) = event;
+        let Some(replica) = self.replicas.activate(group) else {
+            return self.handle_event_without_replica(group, event);
+        };
+        match event {
+            StorageEvent::CheckpointDue { .. } => replica.checkpoints.set_due(),
+            StorageEvent::CheckpointDurable { index, .. } => {
+                replica.handle_checkpoint_durable(index)
+            }
+            StorageEvent::SnapshotSent { to, is_delivered, .. } => {
+                replica.handle_snapshot_sent(to, is_delivered)
+            }
+            StorageEvent::SnapshotReceived { from, snapshot, checkpoint, .. } => {
+                replica.handle_snapshot_received(from, snapshot, checkpoint)
+            }
+            StorageEvent::SnapshotInstalled { snapshot, .. } => {
+                replica.handle_snapshot_installed(snapshot)
+            }
+            StorageEvent::GroupDestroyed { .. } => {}
+            StorageEvent::Corrupt { .. } => replica.handle_corrupt(),
+        }
     }
+
+    fn handle_event_without_replica(&mut self, group: GroupId, event: StorageEvent) {
+        match event {
+            StorageEvent::SnapshotReceived { snapshot, .. } => {
+                self.storage_commands.push((group, StorageCommand::DiscardSnapshot { snapshot }))
+            }
+            StorageEvent::GroupDestroyed { .. } => drop(self.destroying.remove(&group)),
+            StorageEvent::Corrupt { .. } if !self.destroying.contains(&group) => {
+                self.destroy_data(group)
+            }
+            _ => {}
+        }
+    }
+
+    /// Starts elections at once in the groups that `node` leads. If it is alive, their pre-votes fail.
     pub fn handle_disconnect(&mut self, node: NodeId) {
-        todo!()
+        if node != self.node_state.node {
+            self.node_state.record_disconnect(node);
+            self.replicas
+                .activate_all()
+                .for_each(|replica| replica.suspect_leader(node, &mut self.node_state));
+        }
     }
-    /// Transfers every leadership and accepts none.
+
+    /// Transfers every leadership, and accepts none while another voter can lead.
     pub fn begin_shutdown(&mut self) {
-        todo!()
+        self.node_state.is_shutting_down = true;
+        self.next_tick = Monotonic::ZERO;
     }
-    /// Declares, on an operator's word, that the local recovering replicas have lost nothing. Returns their groups.
+
+    /// Declares, on an operator's word, that the recovering local replicas of groups without a
+    /// leader have lost nothing. Returns their groups. If one has, acknowledged writes may be lost.
     pub fn vouch_for_disk(&mut self) -> Vec<GroupId> {
-        todo!()
+        let is_stuck = |replica: &&mut Replica| {
+            replica.identity.trust != Trust::Trusted && replica.get_leader().is_none()
+        };
+        let vouch = |replica: &mut Replica| {
+            replica.become_trusted();
+            replica.group
+        };
+        self.replicas.activate_all().filter(is_stuck).map(vouch).collect()
     }
-    /// Makes the local replica the only voter of `group`, after a permanent loss of quorum. Returns whether it did.
+
+    /// Makes the local replica the only voter of `group`, after a permanent loss of quorum. The
+    /// group then grows to its target. Entries that this replica lacks are lost. Returns `false`
+    /// if the group has a leader, or the replica is missing or empty.
     pub fn force_sole_voter(&mut self, group: GroupId) -> bool {
-        todo!()
+        self.replicas.activate(group).is_some_and(Replica::force_sole_voter)
     }
+
     /// Returns the leader as the local replica knows it; `None` if there is no local replica.
     pub fn get_leader(&self, group: GroupId) -> Option<NodeId> {
-        todo!()
+        self.replicas.by_group.get(&group)?.get_leader()
     }
+
     /// Returns `false` if `node` is known to be down or silent.
     pub fn is_reachable(&self, node: NodeId) -> bool {
-        todo!()
+        self.node_state.is_reachable(node)
     }
+
     /// Returns whether new client work for `group` should be refused as overloaded, to bound the log's memory.
     pub fn is_backlogged(&self, group: GroupId) -> bool {
-        todo!()
+        let replica = self.replicas.by_group.get(&group);
+        let uncommitted_bytes =
+            replica.map_or(0, |replica| replica.log().get_bytes_after(replica.commit));
+        uncommitted_bytes > self.log_budget_bytes / 8
+            || self.is_log_full(group, 5 * self.log_budget_bytes / 4)
     }
+
+    /// Returns whether the log of `group` must wait for a sync, or for a checkpoint because the logs exceed `limit_bytes`.
+    fn is_log_full(&self, group: GroupId, limit_bytes: usize) -> bool {
+        let is_large = |replica: &Replica| {
+            let reclaimable_bytes =
+                replica.log().get_bytes_after(0) - replica.log().get_bytes_after(replica.commit);
+            reclaimable_bytes > limit_bytes / self.replicas.by_group.len() / 2
+        };
+        self.sync_queue.unsynced_bytes() > self.log_budget_bytes / 2
+            || (self.log_bytes > limit_bytes
+                && self.replicas.by_group.get(&group).is_some_and(|it| is_large(it)))
+    }
+
+    /// Returns the status of the local replica of `group`.
     pub fn get_status(&self, group: GroupId) -> Option<GroupStatus> {
-        todo!()
+        Some(self.replicas.by_group.get(&group)?.get_status(&self.node_state))
     }
+
     /// Returns the status of every local replica.
     pub fn list_statuses(&self) -> Vec<GroupStatus> {
-        todo!()
+        self.replicas
+            .by_group
+            .values()
+            .map(|replica| replica.get_status(&self.node_state))
+            .collect()
     }
+
     /// Returns whether `poll` has work now, such as proposals made while handling its events.
     pub fn needs_poll(&self) -> bool {
-        todo!()
+        !self.replicas.active.is_empty()
+            || !self.outgoing.is_empty()
+            || !self.storage_commands.is_empty()
     }
+
     /// Runs timers and pending work. Returns the latest time for the next call.
     pub fn poll(
         &mut self,
@@ -90,8 +353,33 @@ impl ReplicaHost {
         outputs: &mut Vec<Output>,
         events: &mut Vec<ReplicaEvent>,
     ) -> Monotonic {
-        todo!()
+        if now >= self.next_tick {
+            self.next_tick = (self.next_tick + TICK).max(now + TICK / 2);
+            self.tick();
+        }
+        let mut active = std::mem::take(&mut self.replicas.active);
+        let sequence = self.sync_queue.next_sequence();
+        let writes: Vec<_> = active
+            .iter()
+            .filter_map(|group| self.flush_replica(*group, sequence, events))
+            .collect();
+        if !writes.is_empty() {
+            self.sync_queue.push_batch(&writes);
+            outputs.push(Output::Log(LogCommand { plane: self.plane, sequence, writes }));
+        }
+        for group in active.drain(..) {
+            self.route_outbox(group);
+        }
+        self.replicas.active = active;
+        outputs.extend(
+            self.storage_commands
+                .drain(..)
+                .map(|(group, command)| Output::Storage { group, command }),
+        );
+        self.send_outgoing(outputs);
+        self.next_tick
     }
+
     /// Answers `CheckpointDue`.
     pub fn checkpoint(
         &mut self,
@@ -100,6 +388,101 @@ impl ReplicaHost {
         state: Bytes,
         outputs: &mut Vec<Output>,
     ) {
-        todo!()
+        if let Some(replica) = self.replicas.by_group.get_mut(&group) {
+            let command = StorageCommand::Checkpoint(replica.create_checkpoint(index, state));
+            outputs.push(Output::Storage { group, command });
+        }
     }
+
+    fn tick(&mut self) {
+        self.node_state.tick();
+        let is_sync_stalled = self.sync_queue.tick();
+        if is_sync_stalled && !self.node_state.is_sync_stalled {
+            tracing::warn!(plane = ?self.plane, "a sync of the write-ahead log has stalled: transferring leaderships");
+        }
+        self.node_state.is_sync_stalled = is_sync_stalled;
+        let mut replicas: Vec<&mut Replica> = self.replicas.activate_all().collect();
+        if self.node_state.is_heartbeat_tick() {
+            let mut peers: BTreeSet<NodeId> =
+                replicas.iter().flat_map(|replica| replica.membership.nodes()).collect();
+            peers.remove(&self.node_state.node);
+            self.node_state.set_shared_peers(&peers);
+            for peer in peers {
+                self.outgoing.entry(peer).or_default();
+            }
+        }
+        replicas.iter_mut().for_each(|replica| replica.tick(&mut self.node_state));
+        self.log_bytes = limit_log_memory(&mut replicas, self.log_budget_bytes);
+    }
+
+    /// Collects the events and storage commands of an active replica, and returns its log write.
+    fn flush_replica(
+        &mut self,
+        group: GroupId,
+        sequence: u64,
+        events: &mut Vec<ReplicaEvent>,
+    ) -> Option<GroupWrite> {
+        let replica = self.replicas.by_group.get_mut(&group)?;
+        replica.is_active = false;
+        if replica.destruction.is_none() {
+            replica.deliver_events(events);
+            replica.flush_leader();
+        }
+        self.storage_commands
+            .extend(replica.storage_commands.drain(..).map(|command| (group, command)));
+        let Some(vote_floor) = replica.destruction else { return replica.take_write(sequence) };
+
+        replica.announce_leader_lost(events);
+        events.push(ReplicaEvent::Removed { group });
+        let vote_floor = vote_floor.max(replica.vote_floor);
+        self.replicas.by_group.remove(&group);
+        self.tombstones.insert(group, vote_floor);
+        self.destroy_data(group);
+        let state = ReplicaState { vote_floor, is_removed: true, ..ReplicaState::default() };
+        Some(GroupWrite { group, is_reset: true, entries: Vec::new(), state })
+    }
+
+    /// Queues a replica's messages, each either for sending or behind the sync that it depends on.
+    fn route_outbox(&mut self, group: GroupId) {
+        let Some(replica) = self.replicas.by_group.get_mut(&group) else { return };
+        let is_leader = replica.leadership.is_some();
+        for (to, message) in replica.outbox.drain(..) {
+            let sequence = match message.body.needs_sync() {
+                true => replica.written.last_sequence,
+                // A sole voter is elected before its term is synced, and must not lead that term twice.
+                false if is_leader => replica.written.vote_sequence,
+                false => 0,
+            };
+            match self.sync_queue.get_waiting_messages(sequence) {
+                Some(waiting) => waiting.push((to, message)),
+                None => queue_message(&mut self.outgoing, to, message),
+            }
+        }
+    }
+
+    fn send_outgoing(&mut self, outputs: &mut Vec<Output>) {
+        while let Some((to, mut messages)) = self.outgoing.pop_first() {
+            let mut payload_bytes = 0;
+            let last_offset = messages.iter().position(|message| {
+                payload_bytes += message.body.get_payload_bytes();
+                payload_bytes >= MAX_MESSAGE_PAYLOAD_BYTES
+            });
+            if let Some(offset) = last_offset.filter(|offset| offset + 1 < messages.len()) {
+                self.outgoing.insert(to, messages.split_off(offset + 1));
+            }
+            let (is_healthy, hears_recipient) =
+                (self.node_state.is_healthy(), self.node_state.hears(to));
+            let message =
+                PeerMessage::Replica(ReplicaMessage { is_healthy, hears_recipient, messages });
+            outputs.push(Output::Send { to, plane: self.plane, message });
+        }
+    }
+}
+
+fn queue_message(
+    outgoing: &mut BTreeMap<NodeId, Vec<GroupMessage>>,
+    to: NodeId,
+    message: GroupMessage,
+) {
+    outgoing.entry(to).or_default().push(message);
 }

@@ -76,7 +76,7 @@ pub struct GroupStatus {
     pub trust: Trust,
     /// The voters and learners. Only the leader knows all their fields.
     pub members: Vec<MemberStatus>,
-    /// Without a leader: the voters that have not supported this replica's latest campaign.
+    /// Without a leader: the voters that cannot be reached.
     pub waiting_for: Vec<NodeId>,
 }
 

@@ -8,14 +8,38 @@
 //!
 //! - An entry is delivered as [`ReplicaEvent::Committed`] only after a quorum has synced it, and
 //!   every replica delivers the same entries in the same order.
-//! - A replica whose disk is not [`Trust::Trusted`] is *recovering*. It counts toward a quorum only
-//!   if that quorum is large enough to outvote it.
+//! - That holds while at most one voter of a group has lost writes without knowing it. Voters that
+//!   know of their loss never cause a wrong result, however many they are: the group waits.
 //! - The outputs are a function of the inputs and of [`NodeConfig::seed`].
+//!
+//! # Disk recovery
+//!
+//! A replica that is not [`Trust::Trusted`] is *recovering*. Three rules make that safe:
+//!
+//! 1. Votes, commits, reads and the leader's quorum check all use one quorum rule (`quorum.rs`).
+//!    A recovering replica counts only in a quorum that is large enough to outvote it.
+//! 2. Each start of a replica has a random *incarnation*. A leader forgets a follower's progress
+//!    when that changes, and a replica ignores votes and commit indexes meant for another one.
+//! 3. When a leader meets a recovering incarnation, it appends a *rejoin entry*. The replica is
+//!    trusted once that entry is committed and it has synced it. A vote that it forgot is then
+//!    harmless: that candidate lacks the rejoin entry, so the entry's quorum refuses it.
 
+mod checkpoint;
 mod durable;
+mod election;
+mod follower;
+mod group;
 mod host;
 mod interface;
+mod leader;
+mod membership;
+mod memory_log;
 mod message;
+mod node_state;
+mod placement;
+mod quorum;
+mod sync_queue;
+mod timing;
 
 pub use durable::{
     Entry, EntryKind, GroupLog, GroupWrite, LogCommand, LogEvent, Position, ReplicaState,

@@ -1,0 +1,92 @@
+//! The members of a group. A membership entry holds the complete set, and takes effect when applied.
+
+use bytes::Bytes;
+use jovial_types::NodeId;
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState};
+use serde::{Deserialize, Serialize};
+
+use super::message::to_raft_id;
+use super::{Entry, EntryKind};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// Sorted.
+    pub voters: Vec<NodeId>,
+    /// Sorted, and disjoint from `voters`.
+    pub learners: Vec<NodeId>,
+}
+
+impl Membership {
+    pub fn from_voters(voters: &[NodeId]) -> Self {
+        voters.iter().fold(Self::default(), |membership, voter| membership.with_voter(*voter))
+    }
+
+    /// Decodes an entry of kind `Membership`.
+    pub fn from_entry(entry: &Entry) -> Self {
+        postcard::from_bytes(&entry.data).unwrap_or_else(|error| {
+            panic!("invalid membership entry: index={}, error={error}", entry.index)
+        })
+    }
+
+    pub fn to_entry(&self, term: u64, index: u64) -> Entry {
+        let data = Bytes::from(postcard::to_stdvec(self).expect("a membership is serializable"));
+        Entry { index, term, kind: EntryKind::Membership, data }
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.voters.iter().chain(&self.learners).copied()
+    }
+
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.nodes().any(|member| member == node)
+    }
+
+    pub fn without(&self, node: NodeId) -> Self {
+        let filter =
+            |nodes: &[NodeId]| nodes.iter().copied().filter(|member| *member != node).collect();
+        Self { voters: filter(&self.voters), learners: filter(&self.learners) }
+    }
+
+    pub fn with_voter(&self, node: NodeId) -> Self {
+        let mut next = self.without(node);
+        next.voters.push(node);
+        next.voters.sort_unstable();
+        next
+    }
+
+    pub fn with_learner(&self, node: NodeId) -> Self {
+        let mut next = self.without(node);
+        next.learners.push(node);
+        next.learners.sort_unstable();
+        next
+    }
+
+    pub fn to_conf_state(&self) -> ConfState {
+        let convert = |nodes: &[NodeId]| nodes.iter().copied().map(to_raft_id).collect();
+        ConfState {
+            voters: convert(&self.voters),
+            learners: convert(&self.learners),
+            ..ConfState::default()
+        }
+    }
+
+    /// Returns the single-node changes from `self` to `next`. No prefix of them leaves the group without voters.
+    pub fn list_changes(&self, next: &Self) -> Vec<ConfChangeV2> {
+        let voters = next.voters.iter().copied().filter(|node| !self.voters.contains(node));
+        let learners = next.learners.iter().copied().filter(|node| !self.learners.contains(node));
+        let removed = self.nodes().filter(|node| !next.contains(*node));
+        voters
+            .map(|node| (node, ConfChangeType::AddNode))
+            .chain(learners.map(|node| (node, ConfChangeType::AddLearnerNode)))
+            .chain(removed.map(|node| (node, ConfChangeType::RemoveNode)))
+            .map(|(node, change_type)| {
+                let change = ConfChangeSingle {
+                    change_type,
+                    node_id: to_raft_id(node),
+                    ..Default::default()
+                };
+                ConfChangeV2 { changes: vec![change].into(), ..Default::default() }
+            })
+            .collect()
+    }
+}

@@ -1,0 +1,197 @@
+//! A group's retained entries. They are all in memory: the write-ahead log is read only at start.
+
+use std::collections::VecDeque;
+use std::mem::size_of;
+
+use bytes::Bytes;
+use raft::eraftpb::{self, ConfState, EntryType, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+
+use super::{Entry, EntryKind, Position};
+
+/// The allocator's overhead for an entry's data, and the count of its references.
+const ALLOCATION_OVERHEAD_BYTES: usize = 48;
+
+/// Distinguishes a command, which may have no data, from the empty entry that starts a term.
+const COMMAND_CONTEXT: Bytes = Bytes::from_static(b"c");
+
+struct Slot {
+    entry: Entry,
+    /// The memory of this entry and of all before it, discarded ones included.
+    end_offset: usize,
+}
+
+pub struct MemoryLog {
+    truncated: Position,
+    truncated_offset: usize,
+    /// Consecutive entries from `truncated.index + 1`.
+    slots: VecDeque<Slot>,
+    /// Read once, by `Raft::new`.
+    initial_state: RaftState,
+    /// The index of the latest durable checkpoint. At least `truncated.index`.
+    pub checkpoint_index: u64,
+}
+
+impl MemoryLog {
+    pub fn new(
+        truncated: Position,
+        checkpoint_index: u64,
+        hard_state: HardState,
+        conf_state: ConfState,
+    ) -> Self {
+        let initial_state = RaftState::new(hard_state, conf_state);
+        Self {
+            truncated,
+            truncated_offset: 0,
+            slots: VecDeque::new(),
+            initial_state,
+            checkpoint_index,
+        }
+    }
+
+    pub fn truncated(&self) -> Position {
+        self.truncated
+    }
+
+    pub fn last(&self) -> Position {
+        self.slots.back().map_or(self.truncated, |slot| slot.entry.position())
+    }
+
+    /// Returns the position of entry `index`, if it is retained or the last one discarded.
+    pub fn get_position(&self, index: u64) -> Option<Position> {
+        match index.checked_sub(self.truncated.index)? {
+            0 => Some(self.truncated),
+            count => self.slots.get(count as usize - 1).map(|slot| slot.entry.position()),
+        }
+    }
+
+    /// Returns the retained entries after `index`.
+    pub fn entries_after(&self, index: u64) -> impl DoubleEndedIterator<Item = &Entry> {
+        self.slots.range(self.count_through(index)..).map(|slot| &slot.entry)
+    }
+
+    /// Returns the memory of the retained entries after `index`.
+    pub fn get_bytes_after(&self, index: u64) -> usize {
+        self.get_offset(u64::MAX) - self.get_offset(index)
+    }
+
+    /// Stores `entry`, replacing the entries from its index on.
+    pub fn append(&mut self, entry: Entry) {
+        self.slots.truncate(self.count_through(entry.index - 1));
+        assert_eq!(entry.index, self.last().index + 1, "the log would have a gap");
+        let end_offset = self.get_offset(u64::MAX)
+            + size_of::<Slot>()
+            + ALLOCATION_OVERHEAD_BYTES
+            + entry.data.len();
+        self.slots.push_back(Slot { entry, end_offset });
+    }
+
+    /// Discards the entries up to `index`, which a durable checkpoint must cover.
+    pub fn truncate(&mut self, index: u64) {
+        assert!(
+            index <= self.checkpoint_index,
+            "index={index} exceeds checkpoint_index={}",
+            self.checkpoint_index
+        );
+        if let Some(position) = self.get_position(index) {
+            self.truncated_offset = self.get_offset(index);
+            self.slots.drain(..self.count_through(index));
+            self.slots.shrink_to(2 * self.slots.len());
+            self.truncated = position;
+        }
+    }
+
+    fn count_through(&self, index: u64) -> usize {
+        index.saturating_sub(self.truncated.index).min(self.slots.len() as u64) as usize
+    }
+
+    fn get_offset(&self, index: u64) -> usize {
+        self.count_through(index)
+            .checked_sub(1)
+            .map_or(self.truncated_offset, |slot| self.slots[slot].end_offset)
+    }
+}
+
+impl raft::Storage for MemoryLog {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(self.initial_state.clone())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        if low <= self.truncated.index {
+            return Err(StorageError::Compacted.into());
+        }
+        let max_bytes = max_size.into().unwrap_or(u64::MAX);
+        let start_offset = self.get_offset(low - 1);
+        let slots = self.slots.range(self.count_through(low - 1)..self.count_through(high - 1));
+        Ok(slots
+            .take_while(|slot| {
+                slot.entry.index == low || (slot.end_offset - start_offset) as u64 <= max_bytes
+            })
+            .map(|slot| slot.entry.clone().into_raft())
+            .collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        let error = if index < self.truncated.index {
+            StorageError::Compacted
+        } else {
+            StorageError::Unavailable
+        };
+        self.get_position(index).map(|position| position.term).ok_or(error.into())
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.truncated.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last().index)
+    }
+
+    /// Returns the index alone. The storage engine transfers the contents.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        let mut snapshot = Snapshot::default();
+        snapshot.mut_metadata().index = self.checkpoint_index;
+        Ok(snapshot)
+    }
+}
+
+impl Entry {
+    /// Returns the entry's term and index.
+    pub fn position(&self) -> Position {
+        Position { term: self.term, index: self.index }
+    }
+
+    /// `raft` needs the type to postpone campaigns until a membership entry is applied. It never
+    /// decodes the data, because proposals bypass `MsgPropose`.
+    pub(super) fn into_raft(self) -> eraftpb::Entry {
+        let is_membership = self.kind == EntryKind::Membership;
+        let entry_type =
+            if is_membership { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
+        let context = if self.kind == EntryKind::Command { COMMAND_CONTEXT } else { Bytes::new() };
+        eraftpb::Entry {
+            entry_type,
+            term: self.term,
+            index: self.index,
+            data: self.data,
+            context,
+            ..Default::default()
+        }
+    }
+
+    pub(super) fn from_raft(entry: eraftpb::Entry) -> Self {
+        let kind = match entry.entry_type {
+            EntryType::EntryNormal if entry.context.is_empty() => EntryKind::Empty,
+            EntryType::EntryNormal => EntryKind::Command,
+            EntryType::EntryConfChange | EntryType::EntryConfChangeV2 => EntryKind::Membership,
+        };
+        Self { index: entry.index, term: entry.term, kind, data: entry.data }
+    }
+}

@@ -1,0 +1,75 @@
+//! Log commands that are not synced yet, and the messages that wait for them.
+
+use std::collections::VecDeque;
+
+use jovial_types::{GroupId, NodeId};
+
+use super::message::GroupMessage;
+use super::timing::SYNC_STALL_TICKS;
+use super::{GroupWrite, Position};
+
+#[derive(Default)]
+pub struct UnsyncedBatch {
+    /// The last entry that the batch wrote to each group.
+    pub positions: Vec<(GroupId, Position)>,
+    pub messages: Vec<(NodeId, GroupMessage)>,
+    bytes: usize,
+    age_ticks: u32,
+}
+
+#[derive(Default)]
+pub struct SyncQueue {
+    synced_sequence: u64,
+    /// The commands from `synced_sequence + 1` on.
+    batches: VecDeque<UnsyncedBatch>,
+    unsynced_bytes: usize,
+}
+
+impl SyncQueue {
+    pub fn next_sequence(&self) -> u64 {
+        self.synced_sequence + self.batches.len() as u64 + 1
+    }
+
+    pub fn unsynced_bytes(&self) -> usize {
+        self.unsynced_bytes
+    }
+
+    /// Records the command with sequence `next_sequence()`.
+    pub fn push_batch(&mut self, writes: &[GroupWrite]) {
+        let positions =
+            writes.iter().filter_map(|write| Some((write.group, write.entries.last()?.position())));
+        let bytes =
+            writes.iter().flat_map(|write| &write.entries).map(|entry| entry.data.len()).sum();
+        self.unsynced_bytes += bytes;
+        self.batches.push_back(UnsyncedBatch {
+            positions: positions.collect(),
+            bytes,
+            ..UnsyncedBatch::default()
+        });
+    }
+
+    /// Returns the messages that wait for the command `sequence`, or `None` if it is synced.
+    pub fn get_waiting_messages(
+        &mut self,
+        sequence: u64,
+    ) -> Option<&mut Vec<(NodeId, GroupMessage)>> {
+        let offset = sequence.checked_sub(self.synced_sequence + 1)?;
+        Some(&mut self.batches[offset as usize].messages)
+    }
+
+    /// Removes the oldest batch if its sequence is at most `synced_sequence`.
+    pub fn pop_synced(&mut self, synced_sequence: u64) -> Option<UnsyncedBatch> {
+        let batch = self.batches.pop_front_if(|_| self.synced_sequence < synced_sequence)?;
+        self.synced_sequence += 1;
+        self.unsynced_bytes -= batch.bytes;
+        Some(batch)
+    }
+
+    /// Ages the oldest batch, and returns whether its sync has stalled.
+    pub fn tick(&mut self) -> bool {
+        self.batches.front_mut().is_some_and(|batch| {
+            batch.age_ticks += 1;
+            batch.age_ticks >= SYNC_STALL_TICKS
+        })
+    }
+}
