@@ -26,6 +26,10 @@ pub struct GlobalOptions {
     #[arg(long, global = true, env = "JOVIAL_TIMEOUT", value_name = "DURATION")]
     #[arg(default_value = "10s", value_parser = humantime::parse_duration)]
     pub timeout: Duration,
+    #[command(flatten)]
+    pub security: SecurityArgs,
+    #[command(flatten)]
+    pub address_map: AddressMap,
     /// Which logs go to standard error, such as `debug` or `jovial_client=debug`
     #[arg(long, global = true, env = "JOVIAL_LOG", value_name = "FILTER")]
     #[arg(default_value = "info,raft=warn")]
@@ -54,6 +58,8 @@ impl GlobalOptions {
     pub fn client_config(&self) -> anyhow::Result<ClientConfig> {
         let mut config = ClientConfig::new(self.get_store_addresses());
         config.timeout = self.timeout;
+        config.security = self.security.load()?;
+        config.address_map = self.address_map.clone();
         Ok(config)
     }
 

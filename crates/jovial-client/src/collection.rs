@@ -1,0 +1,270 @@
+//! Resolved collections, the cache of names, and requests that span partitions.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use jovial_proto::Refusal;
+use jovial_proto::control::CollectionEntry;
+use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, GroupId, Result};
+use parking_lot::RwLock;
+use tokio::time::Instant;
+
+use crate::Client;
+use crate::backoff::Backoff;
+use crate::transport::Failure;
+
+/// A resolved collection. It is cheap to clone, and compares and hashes by id.
+///
+/// It follows the collection when that moves to another partition. It does not follow the name: a
+/// collection that is dropped and created again has another id.
+#[derive(Clone)]
+pub struct Collection(Arc<Identity>);
+
+struct Identity {
+    id: CollectionId,
+    name: Arc<str>,
+    kind: CollectionKind,
+    partition: AtomicU32,
+}
+
+impl Collection {
+    pub(crate) fn new(id: CollectionId, name: Arc<str>, kind: CollectionKind, partition: GroupId) -> Self {
+        Self(Arc::new(Identity { id, name, kind, partition: partition.0.into() }))
+    }
+
+    /// Returns the id, which is never reused.
+    pub fn id(&self) -> CollectionId {
+        self.0.id
+    }
+
+    /// Returns `TENANT/NAME`.
+    pub fn name(&self) -> &str {
+        &self.0.name
+    }
+
+    /// Returns how the collection is written.
+    pub fn kind(&self) -> CollectionKind {
+        self.0.kind
+    }
+
+    /// Returns the last known partition.
+    pub fn partition(&self) -> GroupId {
+        GroupId(self.0.partition.load(Ordering::Relaxed))
+    }
+
+    pub(crate) fn set_partition(&self, partition: GroupId) {
+        self.0.partition.store(partition.0, Ordering::Relaxed);
+    }
+
+    pub(crate) fn build_dropped_error(&self) -> Error {
+        Error::new(ErrorKind::NotFound, format!("collection {self} was dropped"))
+    }
+
+    pub(crate) fn require_kind(&self, kind: CollectionKind) -> Result<()> {
+        let problem = match self.kind() {
+            actual_kind if actual_kind == kind => return Ok(()),
+            CollectionKind::Table => "is a table, so it is written by transactions",
+            CollectionKind::Source => "is a source, so it is written through a write handle",
+        };
+        Err(Error::invalid(format!("collection {self} {problem}")))
+    }
+}
+
+impl PartialEq for Collection {
+    fn eq(&self, other: &Self) -> bool {
+        self.id() == other.id()
+    }
+}
+
+impl Eq for Collection {}
+
+impl PartialOrd for Collection {
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Ord for Collection {
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        self.id().cmp(&other.id())
+    }
+}
+
+impl Hash for Collection {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.id().hash(hasher);
+    }
+}
+
+/// Formats as `TENANT/NAME`.
+impl fmt::Display for Collection {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.name())
+    }
+}
+
+impl fmt::Debug for Collection {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{self}#{}", self.id())
+    }
+}
+
+/// The collections that this client has resolved and does not know to be dropped.
+#[derive(Default)]
+pub(crate) struct NameCache(RwLock<HashMap<Arc<str>, Collection>>);
+
+impl NameCache {
+    pub fn get(&self, name: &str) -> Option<Collection> {
+        self.0.read().get(name).cloned()
+    }
+
+    /// Updates the cache from `entry`, and returns its collection.
+    pub fn adopt(&self, entry: &CollectionEntry) -> Collection {
+        let mut names = self.0.write();
+        let cached = names.get(&entry.name);
+        let is_newest = cached.is_none_or(|cached| cached.id() <= entry.id);
+        let collection = match cached {
+            Some(cached) if cached.id() == entry.id => cached.clone(),
+            _ => Collection::new(entry.id, entry.name.clone(), entry.kind, entry.partition),
+        };
+        collection.set_partition(entry.partition);
+        if is_newest && entry.is_dropped {
+            names.remove(&entry.name);
+        } else if is_newest {
+            names.insert(entry.name.clone(), collection.clone());
+        }
+        collection
+    }
+
+    pub fn evict(&self, collection: &Collection) {
+        let mut names = self.0.write();
+        if names.get(collection.name()) == Some(collection) {
+            names.remove(collection.name());
+        }
+    }
+
+    /// Evicts `collections` if `error` says that one of them does not exist.
+    pub fn evict_if_not_found<'a>(&self, error: &Error, collections: impl IntoIterator<Item = &'a Collection>) {
+        if error.kind == ErrorKind::NotFound {
+            collections.into_iter().for_each(|collection| self.evict(collection));
+        }
+    }
+}
+
+impl Client {
+    /// Looks up `collections`, each of which its partition did not serve, and updates their
+    /// placement. Returns for each whether it still exists.
+    pub(crate) async fn relocate_collections(
+        &self,
+        collections: &[(&Collection, GroupId)],
+        deadline: Instant,
+    ) -> Result<Vec<bool>> {
+        let ids: Vec<_> = collections.iter().map(|(collection, _)| collection.id()).collect();
+        let entries = self.fetch_entries(&ids, deadline).await?;
+        let update = |(&(collection, tried_partition), entry): (&(&Collection, GroupId), Option<CollectionEntry>)| {
+            if entry.as_ref().is_none_or(|entry| entry.is_dropped) {
+                self.shared.names.evict(collection);
+            }
+            entry.is_some_and(|entry| {
+                collection.set_partition(entry.partition);
+                // The partition removes a dropped collection before the catalog does.
+                !entry.is_dropped || entry.moving_to.is_some() || entry.partition != tried_partition
+            })
+        };
+        Ok(collections.iter().zip(entries).map(update).collect())
+    }
+
+    /// Prepares the retry of a request for `collections` that was refused as `Moved`. Fails with
+    /// `NotFound` if one of them no longer exists.
+    pub(crate) async fn follow_moves(
+        &self,
+        collections: &[(&Collection, GroupId)],
+        backoff: &Backoff,
+        deadline: Instant,
+    ) -> Result<()> {
+        let exists = self.relocate_collections(collections, deadline).await?;
+        if let Some(index) = exists.iter().position(|exists| !exists) {
+            return Err(collections[index].0.build_dropped_error());
+        }
+        wait_unless_moved(collections, backoff, deadline).await
+    }
+
+    /// Calls `send` for each partition of `collections`, concurrently, with the indexes of its
+    /// collections. `send` returns a result for each index, or `None` if the partition does not
+    /// serve it, in which case it is repeated at its new partition.
+    ///
+    /// Returns `None` for the collections that no longer exist. A failure on one partition does
+    /// not cancel the requests to the others.
+    pub(crate) async fn call_partitions<T, F>(
+        &self,
+        collections: &[Collection],
+        deadline: Instant,
+        send: impl Fn(GroupId, Vec<usize>) -> F,
+    ) -> Result<Vec<Option<T>>>
+    where
+        F: Future<Output = Result<Vec<Option<T>>, Failure>>,
+    {
+        let mut results: Vec<_> = collections.iter().map(|_| None).collect();
+        let mut remaining: Vec<_> = (0..collections.len()).collect();
+        let backoff = Backoff::default();
+        loop {
+            let batches = group_by_partition(remaining, |index| collections[*index].partition());
+            let sends: Vec<_> = batches.iter().map(|(partition, indexes)| send(*partition, indexes.clone())).collect();
+            let responses = futures::future::join_all(sends).await;
+            let (mut unserved_indexes, mut unserved) = (Vec::new(), Vec::new());
+            for ((partition, indexes), response) in batches.into_iter().zip(responses) {
+                let mut values = match response {
+                    Err(Failure::Refused(Refusal::Moved { .. })) => Vec::new().into_iter(),
+                    other => other.map_err(Error::from).inspect_err(|error| self.shared.names.evict_if_not_found(error, collections))?.into_iter(),
+                };
+                for index in indexes {
+                    results[index] = values.next().flatten();
+                    if results[index].is_none() {
+                        unserved_indexes.push(index);
+                        unserved.push((&collections[index], partition));
+                    }
+                }
+            }
+            let exists = self.relocate_collections(&unserved, deadline).await?;
+            let existing = unserved_indexes.into_iter().zip(unserved).zip(exists);
+            (remaining, unserved) = existing.filter_map(|(pair, exists)| exists.then_some(pair)).unzip();
+            if remaining.is_empty() {
+                return Ok(results);
+            }
+            wait_unless_moved(&unserved, &backoff, deadline).await?;
+        }
+    }
+}
+
+/// Backs off if the catalog still places every collection on the partition that refused it.
+async fn wait_unless_moved(
+    collections: &[(&Collection, GroupId)],
+    backoff: &Backoff,
+    deadline: Instant,
+) -> Result<()> {
+    if collections.iter().any(|(collection, tried)| collection.partition() != *tried) {
+        return Ok(());
+    }
+    backoff.wait_within(deadline, "a collection is being moved or created").await
+}
+
+/// Fails with `NotFound` at the first of `collections` that has no result.
+pub(crate) fn require_all<T>(collections: &[Collection], results: Vec<Option<T>>) -> Result<Vec<T>> {
+    let pairs = collections.iter().zip(results);
+    pairs.map(|(collection, result)| result.ok_or_else(|| collection.build_dropped_error())).collect()
+}
+
+/// Keeps the order of `items` within each partition.
+pub(crate) fn group_by_partition<T>(
+    items: impl IntoIterator<Item = T>,
+    get_partition: impl Fn(&T) -> GroupId,
+) -> BTreeMap<GroupId, Vec<T>> {
+    let mut batches = BTreeMap::<_, Vec<_>>::new();
+    for item in items {
+        batches.entry(get_partition(&item)).or_default().push(item);
+    }
+    batches
+}

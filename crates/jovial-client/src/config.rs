@@ -1,0 +1,31 @@
+//! How to reach the store.
+
+use std::time::Duration;
+
+use jovial_net::{AddressMap, Security};
+
+/// How to reach the store. Start from [`ClientConfig::new`].
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct ClientConfig {
+    /// Addresses of store nodes, as `HOST:PORT`. Any one live node is enough.
+    pub store: Vec<String>,
+    /// The deadline of each call, 10 s by default.
+    pub timeout: Duration,
+    /// The credential for mutual TLS. The default is plaintext, for a store on loopback.
+    pub security: Security,
+    /// The addresses to dial in place of advertised ones, and of those in `store`.
+    pub address_map: AddressMap,
+}
+
+impl ClientConfig {
+    /// Returns the defaults for the nodes at `store`.
+    pub fn new(store: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self {
+            store: store.into_iter().map(Into::into).collect(),
+            timeout: Duration::from_secs(10),
+            security: Security::plaintext(),
+            address_map: AddressMap::default(),
+        }
+    }
+}

@@ -1,0 +1,364 @@
+//! Read holds, which keep sinces from advancing.
+//!
+//! The changes to one hold set are sent one batch at a time. A send whose outcome is unknown could
+//! still arrive after a later batch:
+//!
+//! 1. An acquire times out or is cancelled, while its send is delayed.
+//! 2. The release that cleans up after it is applied, and finds nothing.
+//! 3. The acquire arrives, and the hold stays until the lease ends.
+//!
+//! So after such a batch, an acquire or a release first waits until the lease's watermark has
+//! passed it, which makes the partition ignore the delayed send.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jovial_proto::data::{Mutation, Outcome};
+use jovial_proto::read::ReadTime;
+use jovial_types::{CollectionId, Error, ErrorKind, Result, Timestamp};
+use parking_lot::Mutex;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::time::Instant;
+
+use crate::backoff::add_jitter;
+use crate::collection::require_all;
+use crate::transport::{Failure, extract_response};
+use crate::{Collection, Lease};
+
+/// How long a downgrade waits for others to share its request.
+const COALESCING_DELAY: Duration = Duration::from_millis(200);
+/// Bounds how long an unavailable partition delays the next background batch for the others.
+const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What to do when a collection's since is already above the requested timestamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HoldMode {
+    /// Fail with `Compacted`.
+    Exact,
+    /// Hold the collection at its since.
+    AtLeast,
+}
+
+/// Holds on a set of collections, each at its own timestamp. While the lease lives, no collection
+/// is compacted past its hold.
+///
+/// Dropping it releases the holds in the background.
+pub struct ReadHold(Arc<HoldSet>);
+
+struct HoldSet {
+    lease: Lease,
+    id: u64,
+    state: Mutex<State>,
+    /// Locked while a batch is sent. Says whether an earlier batch has an unknown outcome.
+    has_unresolved_batch: tokio::sync::Mutex<bool>,
+}
+
+#[derive(Default)]
+struct State {
+    holds: FxHashMap<CollectionId, Hold>,
+    /// Collections that the store may hold, and that the owner does not want held.
+    pending_releases: Vec<Collection>,
+    /// A background task will send the changes made so far.
+    is_flush_scheduled: bool,
+}
+
+struct Hold {
+    collection: Collection,
+    since: Timestamp,
+    /// What the store has accepted. It is at most `since`.
+    confirmed_since: Timestamp,
+}
+
+impl Lease {
+    /// Holds each collection at its timestamp, with one request per partition. After an error or a
+    /// cancellation, whatever was acquired is released in the background.
+    pub async fn acquire_holds(&self, sinces: &[(Collection, Timestamp)], mode: HoldMode) -> Result<ReadHold> {
+        let hold = ReadHold(Arc::new(HoldSet {
+            lease: self.clone(),
+            id: self.allocate_handle_id(),
+            state: Mutex::default(),
+            has_unresolved_batch: tokio::sync::Mutex::default(),
+        }));
+        hold.add(sinces, mode).await?;
+        Ok(hold)
+    }
+
+    /// Picks one timestamp for `collections`, as a read at `time` would, and holds them all there.
+    pub async fn hold_timestamp(&self, collections: &[Collection], time: ReadTime) -> Result<(Timestamp, ReadHold)> {
+        let timestamp = self.client().choose_timestamp(collections, time, self.client().get_deadline()).await?;
+        let mode = if matches!(time, ReadTime::At(_)) { HoldMode::Exact } else { HoldMode::AtLeast };
+        let sinces: Vec<_> = collections.iter().map(|collection| (collection.clone(), timestamp)).collect();
+        let hold = self.acquire_holds(&sinces, mode).await?;
+        let timestamp = hold.0.state.lock().holds.values().map(|hold| hold.since).fold(timestamp, Timestamp::max);
+        hold.downgrade_all(timestamp);
+        Ok((timestamp, hold))
+    }
+}
+
+impl ReadHold {
+    /// Returns the timestamp at which `collection` is held, with every downgrade applied.
+    pub fn get_since(&self, collection: &Collection) -> Option<Timestamp> {
+        self.0.state.lock().holds.get(&collection.id()).map(|hold| hold.since)
+    }
+
+    /// Returns every hold, in order of collection.
+    pub fn list_sinces(&self) -> Vec<(Collection, Timestamp)> {
+        let mut sinces: Vec<_> =
+            self.0.state.lock().holds.values().map(|hold| (hold.collection.clone(), hold.since)).collect();
+        sinces.sort_unstable();
+        sinces
+    }
+
+    /// Raises the hold on `collection` to `since`. Ignores a lower `since` and a collection that is
+    /// not held. Downgrades are coalesced, and sent in the background within 250 ms.
+    pub fn downgrade(&self, collection: &Collection, since: Timestamp) {
+        let mut state = self.0.state.lock();
+        if let Some(hold) = state.holds.get_mut(&collection.id()).filter(|hold| hold.since < since) {
+            hold.since = since;
+            self.0.schedule_flush(&mut state, COALESCING_DELAY);
+        }
+    }
+
+    /// Like [`Self::downgrade`], for every collection.
+    pub fn downgrade_all(&self, since: Timestamp) {
+        self.downgrade_each(|_| since);
+    }
+
+    /// Like [`Self::downgrade`], for every collection. `get_since` must not call this `ReadHold`.
+    pub fn downgrade_each(&self, mut get_since: impl FnMut(&Collection) -> Timestamp) {
+        let mut state = self.0.state.lock();
+        let mut has_downgrades = false;
+        for hold in state.holds.values_mut() {
+            hold.since = hold.since.max(get_since(&hold.collection));
+            has_downgrades |= hold.confirmed_since < hold.since;
+        }
+        if has_downgrades {
+            self.0.schedule_flush(&mut state, COALESCING_DELAY);
+        }
+    }
+
+    /// Sends the pending downgrades and releases now, and waits until the store has accepted them.
+    pub async fn flush(&self) -> Result<()> {
+        self.0.flush(self.0.lease.client().get_deadline()).await
+    }
+
+    /// Like [`Lease::acquire_holds`], into this set. A collection that is already held at or below
+    /// its timestamp keeps that hold. One that is held above it fails with `Invalid`.
+    pub async fn add(&self, sinces: &[(Collection, Timestamp)], mode: HoldMode) -> Result<()> {
+        let (set, deadline) = (&self.0, self.0.lease.client().get_deadline());
+        let mut has_unresolved_batch = set.lock_batches(deadline).await?;
+        set.send_releases(&mut has_unresolved_batch, deadline).await?;
+        let (collections, requested) = set.select_unheld(sinces)?;
+        set.resolve_earlier_batches(&mut has_unresolved_batch, deadline).await?;
+        let mut acquisition = Acquisition { set, collections };
+        *has_unresolved_batch = true;
+        let granted = set.send_acquires(&acquisition.collections, &requested, mode, deadline).await?;
+        *has_unresolved_batch = false;
+        let holds = acquisition.collections.drain(..).zip(granted);
+        let holds = holds.map(|(collection, since)| (collection.id(), Hold { collection, since, confirmed_since: since }));
+        set.state.lock().holds.extend(holds);
+        Ok(())
+    }
+
+    /// Releases the holds on `collections`. After an error, that goes on in the background.
+    pub async fn remove(&self, collections: &[Collection]) -> Result<()> {
+        {
+            let state = &mut *self.0.state.lock();
+            let removed = collections.iter().filter_map(|collection| state.holds.remove(&collection.id()));
+            state.pending_releases.extend(removed.map(|hold| hold.collection));
+            self.0.schedule_flush(state, COALESCING_DELAY);
+        }
+        self.flush().await
+    }
+
+    /// Releases every hold. After an error, that goes on in the background.
+    pub async fn release(self) -> Result<()> {
+        self.0.state.lock().remove_all();
+        self.flush().await
+    }
+}
+
+impl Drop for ReadHold {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        state.remove_all();
+        if !state.pending_releases.is_empty() {
+            self.0.schedule_flush(&mut state, Duration::ZERO);
+        }
+    }
+}
+
+impl std::fmt::Debug for ReadHold {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("ReadHold").field("lease", &self.0.lease.id()).field("id", &self.0.id).finish()
+    }
+}
+
+impl State {
+    fn remove_all(&mut self) {
+        self.pending_releases.extend(self.holds.drain().map(|(_, hold)| hold.collection));
+    }
+}
+
+/// Collections that are being acquired. Those that remain when it is dropped are released.
+struct Acquisition<'a> {
+    set: &'a Arc<HoldSet>,
+    collections: Vec<Collection>,
+}
+
+impl Drop for Acquisition<'_> {
+    fn drop(&mut self) {
+        if !self.collections.is_empty() {
+            let mut state = self.set.state.lock();
+            state.pending_releases.append(&mut self.collections);
+            self.set.schedule_flush(&mut state, Duration::ZERO);
+        }
+    }
+}
+
+impl HoldSet {
+    fn schedule_flush(self: &Arc<Self>, state: &mut State, delay: Duration) {
+        if std::mem::replace(&mut state.is_flush_scheduled, true) {
+            return;
+        }
+        let set = self.clone();
+        self.lease.spawn_cleanup(move |_| set.clone().flush_until_confirmed(delay));
+    }
+
+    async fn flush_until_confirmed(self: Arc<Self>, mut delay: Duration) -> Result<()> {
+        loop {
+            tokio::time::sleep(add_jitter(std::mem::replace(&mut delay, COALESCING_DELAY))).await;
+            let result = self.flush(Instant::now() + BACKGROUND_TIMEOUT).await;
+            let mut state = self.state.lock();
+            let is_confirmed = state.pending_releases.is_empty()
+                && state.holds.values().all(|hold| hold.confirmed_since == hold.since);
+            if is_confirmed || result.is_err() {
+                // The caller repeats this function after a transient error.
+                state.is_flush_scheduled = result.as_ref().is_err_and(crate::backoff::is_transient);
+                return result;
+            }
+        }
+    }
+
+    async fn lock_batches(&self, deadline: Instant) -> Result<tokio::sync::MutexGuard<'_, bool>> {
+        self.lease.get_certificate()?;
+        tokio::time::timeout_at(deadline, self.has_unresolved_batch.lock()).await.map_err(|_| build_busy_error())
+    }
+
+    async fn resolve_earlier_batches(&self, has_unresolved_batch: &mut bool, deadline: Instant) -> Result<()> {
+        if *has_unresolved_batch {
+            tokio::time::timeout_at(deadline, self.lease.wait_for_earlier_attempts()).await.map_err(|_| build_busy_error())?;
+            *has_unresolved_batch = false;
+        }
+        Ok(())
+    }
+
+    async fn flush(&self, deadline: Instant) -> Result<()> {
+        let mut has_unresolved_batch = self.lock_batches(deadline).await?;
+        let downgraded = self.send_downgrades(&mut has_unresolved_batch, deadline).await;
+        let released = self.send_releases(&mut has_unresolved_batch, deadline).await;
+        downgraded.and(released)
+    }
+
+    /// Returns the collections of `sinces` that are not held, each once, with its lowest timestamp.
+    fn select_unheld(&self, sinces: &[(Collection, Timestamp)]) -> Result<(Vec<Collection>, Vec<Timestamp>)> {
+        let state = self.state.lock();
+        let mut unheld = Vec::with_capacity(sinces.len());
+        for (collection, since) in sinces {
+            match state.holds.get(&collection.id()) {
+                None => unheld.push((collection.clone(), *since)),
+                Some(hold) if hold.since <= *since => {}
+                Some(hold) => {
+                    return Err(Error::invalid(format!(
+                        "cannot lower the hold on {collection}: held_since={}, since={since}",
+                        hold.since
+                    )));
+                }
+            }
+        }
+        unheld.sort_unstable();
+        unheld.dedup_by_key(|(collection, _)| collection.id());
+        Ok(unheld.into_iter().unzip())
+    }
+
+    /// Returns the timestamp at which each of `collections` is held.
+    async fn send_acquires(
+        &self,
+        collections: &[Collection],
+        requested: &[Timestamp],
+        mode: HoldMode,
+        deadline: Instant,
+    ) -> Result<Vec<Timestamp>> {
+        let acquire = |partition, indexes: Vec<usize>| async move {
+            let sinces = indexes.iter().map(|index| (collections[*index].id(), requested[*index])).collect();
+            let mutation = Mutation::AcquireHolds { hold: self.id, sinces, is_exact: mode == HoldMode::Exact };
+            let outcome = self.lease.mutate_partition(partition, mutation, deadline).await?;
+            // Both lists are in order of collection.
+            Ok(extract_response!(outcome, Outcome::Sinces(sinces) if sinces.len() == indexes.len()
+                => sinces.iter().map(|(_, since)| Some(*since)).collect())?)
+        };
+        require_all(collections, self.lease.client().call_partitions(collections, deadline, acquire).await?)
+    }
+
+    async fn send_downgrades(&self, has_unresolved_batch: &mut bool, deadline: Instant) -> Result<()> {
+        let (collections, sinces): (Vec<_>, Vec<_>) = {
+            let state = self.state.lock();
+            let changed = state.holds.values().filter(|hold| hold.confirmed_since < hold.since);
+            changed.map(|hold| (hold.collection.clone(), hold.since)).unzip()
+        };
+        let was_unresolved = std::mem::replace(has_unresolved_batch, true);
+        self.change_holds(&collections, deadline, |indexes| Mutation::DowngradeHolds {
+            hold: self.id,
+            sinces: indexes.iter().map(|index| (collections[*index].id(), sinces[*index])).collect(),
+        })
+        .await?;
+        *has_unresolved_batch = was_unresolved;
+        let mut state = self.state.lock();
+        for (collection, since) in collections.iter().zip(sinces) {
+            if let Some(hold) = state.holds.get_mut(&collection.id()) {
+                hold.confirmed_since = since;
+            }
+        }
+        Ok(())
+    }
+
+    async fn send_releases(&self, has_unresolved_batch: &mut bool, deadline: Instant) -> Result<()> {
+        let collections = self.state.lock().pending_releases.clone();
+        if collections.is_empty() {
+            return Ok(());
+        }
+        self.resolve_earlier_batches(has_unresolved_batch, deadline).await?;
+        *has_unresolved_batch = true;
+        self.change_holds(&collections, deadline, |indexes| Mutation::ReleaseHolds {
+            hold: self.id,
+            collections: indexes.iter().map(|index| collections[*index].id()).collect(),
+        })
+        .await?;
+        *has_unresolved_batch = false;
+        self.state.lock().pending_releases.drain(..collections.len());
+        Ok(())
+    }
+
+    /// Sends a downgrade or a release to each partition. A collection that is gone needs neither.
+    async fn change_holds(
+        &self,
+        collections: &[Collection],
+        deadline: Instant,
+        build_mutation: impl Fn(&[usize]) -> Mutation,
+    ) -> Result<()> {
+        let change = |partition, indexes: Vec<usize>| {
+            let mutation = build_mutation(&indexes);
+            async move {
+                let outcome = self.lease.mutate_partition(partition, mutation, deadline).await?;
+                let missing = extract_response!(outcome, Outcome::Missing(missing) => FxHashSet::from_iter(missing))?;
+                let is_served = |index: usize| !missing.contains(&collections[index].id());
+                Ok::<_, Failure>(indexes.into_iter().map(|index| is_served(index).then_some(())).collect())
+            }
+        };
+        self.lease.client().call_partitions(collections, deadline, change).await.map(drop)
+    }
+}
+
+fn build_busy_error() -> Error {
+    Error::new(ErrorKind::Unavailable, "timed out: an earlier change to the holds is unanswered")
+}

@@ -1,0 +1,141 @@
+//! Exactly-once requests under a lease.
+
+use jovial_proto::data::{Attempt, DataRequest, DataResponse, Mutation, Outcome};
+use jovial_proto::{Certificate, Refusal, Request, Response};
+use jovial_types::{Error, ErrorKind, GroupId, Result};
+use tokio::time::Instant;
+
+use super::{Lease, LeaseRecord};
+use crate::Collection;
+use crate::backoff::Backoff;
+use crate::retry::Effect;
+use crate::transport::{Call, Failure, extract_response};
+
+/// A sequence number in use. Dropping it, also by cancellation, lets the watermark pass it.
+struct OpenAttempt<'a> {
+    record: &'a LeaseRecord,
+    sequence: u64,
+}
+
+impl<'a> OpenAttempt<'a> {
+    fn begin(record: &'a LeaseRecord) -> Self {
+        Self { record, sequence: record.sequencer.lock().begin_attempt() }
+    }
+
+    /// Puts this sequence number, and the newest certificate and watermark, into `request`.
+    fn stamp_request(&self, request: &mut Request) {
+        if let Request::Data(DataRequest::Commit { attempt, .. } | DataRequest::Mutate { attempt, .. }) = request {
+            *attempt = Attempt {
+                certificate: self.record.get_status().certificate,
+                sequence: self.sequence,
+                watermark: self.record.sequencer.lock().watermark(),
+            };
+        }
+    }
+}
+
+impl Drop for OpenAttempt<'_> {
+    fn drop(&mut self) {
+        self.record.sequencer.lock().end_attempt(self.sequence);
+        self.record.attempt_ended.notify_waiters();
+    }
+}
+
+impl Lease {
+    /// Runs attempts of the `Commit` or `Mutate` that `build_request` makes from a placeholder,
+    /// until one has an outcome. Handles `StaleCertificate` and `Aborted`.
+    pub(crate) async fn run_attempts(
+        &self,
+        call: Call,
+        build_request: impl FnOnce(Attempt) -> DataRequest,
+    ) -> Result<Outcome, Failure> {
+        let placeholder = Attempt { certificate: self.get_certificate()?, sequence: 0, watermark: 0 };
+        let mut request = Request::Data(build_request(placeholder));
+        let (router, backoff) = (self.client.router(), Backoff::default());
+        loop {
+            // A transaction that an unavailable participant leaves undecided would keep back the
+            // uppers of its tables on the healthy partitions.
+            if let Request::Data(DataRequest::Commit { parts, .. }) = &request {
+                for part in &parts[1..] {
+                    router.wait_until_available(part.partition, call.deadline).await?;
+                }
+            }
+            let certificate = self.get_certificate()?;
+            let attempt = OpenAttempt::begin(self.record());
+            let result = router.call(call, &mut request, |request| attempt.stamp_request(request)).await;
+            drop(attempt);
+            match result {
+                Err(Failure::Refused(Refusal::StaleCertificate)) => {
+                    self.wait_for_certificate_after(&certificate, call.deadline).await?;
+                }
+                Err(Failure::Refused(Refusal::Aborted)) => {
+                    backoff.wait_within(call.deadline, "a participant did not vote").await?;
+                }
+                result => {
+                    return Ok(extract_response!(result?, Response::Data(DataResponse::Outcome(outcome)) => outcome)?);
+                }
+            }
+        }
+    }
+
+    /// Waits until the lease has a later expiry than `stale`, or has ended.
+    async fn wait_for_certificate_after(&self, stale: &Certificate, deadline: Instant) -> Result<()> {
+        let mut receiver = self.record().status.subscribe();
+        if receiver.borrow().certificate.expiry <= stale.expiry {
+            self.owner.heartbeat.request_renewal();
+        }
+        let renewal = receiver.wait_for(|status| status.end.is_some() || status.certificate.expiry > stale.expiry);
+        tokio::time::timeout_at(deadline, renewal).await.map(drop).map_err(|_| {
+            let (lease, expiry) = (stale.lease, stale.expiry);
+            let message = format!("timed out: lease {lease} has not been renewed: expiry={expiry}");
+            Error::new(ErrorKind::Unavailable, message)
+        })
+    }
+
+    pub(crate) async fn mutate_partition(
+        &self,
+        partition: GroupId,
+        mutation: Mutation,
+        deadline: Instant,
+    ) -> Result<Outcome, Failure> {
+        let call = Call::new(partition, Effect::Sequenced, deadline);
+        self.run_attempts(call, |attempt| DataRequest::Mutate { partition, attempt, mutation }).await
+    }
+
+    /// Applies `mutation` on whichever partition has `collection`.
+    pub(crate) async fn mutate_collection(
+        &self,
+        collection: &Collection,
+        mutation: Mutation,
+        deadline: Instant,
+    ) -> Result<Outcome, Failure> {
+        let backoff = Backoff::default();
+        loop {
+            let partition = collection.partition();
+            match self.mutate_partition(partition, mutation.clone(), deadline).await {
+                Err(Failure::Refused(Refusal::Moved { .. })) => {
+                    self.client.follow_moves(&[(collection, partition)], &backoff, deadline).await?;
+                }
+                Err(Failure::Error(error)) => {
+                    self.client.shared.names.evict_if_not_found(&error, [collection]);
+                    return Err(error.into());
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Waits until the watermark is above every attempt begun so far. A partition that applies a
+    /// later request then ignores delayed sends of those attempts.
+    pub(crate) async fn wait_for_earlier_attempts(&self) {
+        let record = self.record();
+        let last_sequence = record.sequencer.lock().last_sequence();
+        loop {
+            let attempt_ended = record.attempt_ended.notified();
+            if record.sequencer.lock().watermark() > last_sequence {
+                return;
+            }
+            attempt_ended.await;
+        }
+    }
+}

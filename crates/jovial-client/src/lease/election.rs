@@ -1,0 +1,138 @@
+//! Elections. The winner gets a child lease with the role's next epoch.
+
+use std::sync::Arc;
+
+use jovial_proto::control::{
+    self, AuthorityRequest, CampaignState, ControlRequest, ControlResponse, validate_name,
+};
+use jovial_types::{Epoch, Result};
+
+use super::{Lease, Ownership};
+use crate::backoff::Backoff;
+use crate::client::LONG_POLL_WAIT;
+use crate::retry::Effect;
+use crate::transport::extract_response;
+
+/// The election of one role, such as `controller/c7`. See [`Lease::open_election`].
+#[derive(Clone, Debug)]
+pub struct Election {
+    lease: Lease,
+    role: Arc<str>,
+}
+
+/// A won election. It dereferences to the child lease: the writes and holds made through it are
+/// rejected once the next epoch has begun.
+///
+/// Dropping the last clone, and the last handle made from it, resigns.
+#[derive(Clone, Debug)]
+pub struct Leadership {
+    lease: Lease,
+    role: Arc<str>,
+    epoch: Epoch,
+}
+
+/// A campaign that is withdrawn when this is dropped, unless it was won.
+struct Candidacy<'a> {
+    lease: &'a Lease,
+    campaign: u64,
+    is_won: bool,
+}
+
+impl Drop for Candidacy<'_> {
+    fn drop(&mut self) {
+        if !self.is_won {
+            self.lease.resign_in_background(self.campaign);
+        }
+    }
+}
+
+impl Lease {
+    /// Returns the election of `role`. On a child lease, the process's lease is the candidate.
+    pub fn open_election(&self, role: &str) -> Election {
+        let lease = self.owner.parent.as_ref().map_or(self, |(parent, _)| parent).clone();
+        Election { lease, role: role.into() }
+    }
+
+    pub(super) fn resign_in_background(&self, campaign: u64) {
+        self.spawn_cleanup(move |lease| async move {
+            let request = AuthorityRequest::Resign { lease: lease.id(), campaign };
+            let lane = lease.owner.heartbeat.lane();
+            lane.call(Effect::Idempotent, request, lease.client.get_deadline()).await.map(drop)
+        });
+    }
+}
+
+impl Election {
+    /// Waits, without a deadline, until this process leads the role. Candidates win in order of
+    /// arrival. Fails with `Fenced` if the lease ends first. Cancelling the call withdraws.
+    pub async fn campaign(&self) -> Result<Leadership> {
+        validate_name("role", &self.role)?;
+        let (lease, backoff) = (&self.lease, Backoff::default());
+        loop {
+            lease.get_certificate()?;
+            let mut candidacy = Candidacy { lease, campaign: lease.allocate_handle_id(), is_won: false };
+            tokio::select! {
+                () = lease.wait_until_ended() => {}
+                victory = self.wait_for_victory(candidacy.campaign) => {
+                    if let Some(victory) = victory? {
+                        candidacy.is_won = true;
+                        return Ok(self.assume_leadership(&victory));
+                    }
+                    backoff.wait().await;
+                }
+            }
+        }
+    }
+
+    /// Returns `None` if the campaign ended before this process learned of a victory.
+    async fn wait_for_victory(&self, campaign: u64) -> Result<Option<control::Leadership>> {
+        let (lease, role) = (self.lease.id(), self.role.to_string());
+        let request = AuthorityRequest::Campaign { lease, campaign, role, max_wait: LONG_POLL_WAIT };
+        loop {
+            let response = self.lease.client.poll_control(ControlRequest::Authority(request.clone())).await?;
+            match extract_response!(response, ControlResponse::Campaign(state) => state)? {
+                CampaignState::Waiting { .. } => {}
+                CampaignState::Elected(victory) => return Ok(Some(victory)),
+                CampaignState::Ended => return Ok(None),
+            }
+        }
+    }
+
+    fn assume_leadership(&self, victory: &control::Leadership) -> Leadership {
+        let (client, heartbeat) = (self.lease.client.clone(), self.lease.owner.heartbeat.clone());
+        let record = heartbeat.add_child(victory.certificate);
+        let parent = Some((self.lease.clone(), victory.campaign));
+        let owner = Arc::new(Ownership { client: client.clone(), record, heartbeat, parent });
+        Leadership { lease: Lease { client, owner }, role: self.role.clone(), epoch: victory.epoch }
+    }
+}
+
+impl Leadership {
+    /// Returns the epoch, which is above that of every earlier leader of the role.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Returns the role.
+    pub fn role(&self) -> &str {
+        &self.role
+    }
+
+    /// Stops renewing the epoch, and returns when it is fenced, about one lease duration later.
+    /// The leader can act until then and its successor acts from then, so there is no gap.
+    pub async fn hand_over(&self) -> Result<()> {
+        if let Some((parent, campaign)) = &self.lease.owner.parent {
+            parent.resign_in_background(*campaign);
+        }
+        self.wait_until_ended().await;
+        Ok(())
+    }
+}
+
+impl std::ops::Deref for Leadership {
+    type Target = Lease;
+
+    fn deref(&self) -> &Lease {
+        &self.lease
+    }
+}

@@ -1,0 +1,203 @@
+//! Renewal of leases, on a thread and a connection that the application's load cannot delay.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use jovial_net::Purpose;
+use jovial_proto::Certificate;
+use jovial_proto::control::{AuthorityRequest, ControlRequest, ControlResponse, LeaseGrant};
+use jovial_types::{ErrorKind, GroupId, Result, Timestamp};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
+
+use super::{LeaseRecord, LeaseState};
+use crate::Client;
+use crate::backoff::add_jitter;
+use crate::client::Counters;
+use crate::clock::TimelineClock;
+use crate::retry::Effect;
+use crate::transport::{Call, Router, extract_response};
+
+const RENEWALS_PER_DURATION: u32 = 5;
+/// The least time between renewals, which applies while a certificate has run out.
+const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
+/// Bounds how much older than its answer a renewal can be, which shortens `valid_until`.
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The thread ends when this is dropped.
+pub(super) struct HeartbeatThread {
+    lane: AuthorityLane,
+    _stop: oneshot::Sender<()>,
+}
+
+impl HeartbeatThread {
+    /// Panics if the process is out of threads or file descriptors.
+    pub fn spawn(router: &Router) -> Self {
+        let (stop, stopped) = oneshot::channel();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let runtime = runtime.expect("cannot create the heartbeat runtime");
+        let lane = AuthorityLane(router.fork(Purpose::Heartbeat, runtime.handle().clone()));
+        std::thread::Builder::new()
+            .name("jovial-heartbeat".into())
+            .spawn(move || runtime.block_on(stopped))
+            .expect("cannot start the heartbeat thread");
+        Self { lane, _stop: stop }
+    }
+
+    pub fn lane(&self) -> &AuthorityLane {
+        &self.lane
+    }
+}
+
+/// The heartbeat thread's connections to the authority.
+#[derive(Clone)]
+pub(super) struct AuthorityLane(Arc<Router>);
+
+impl AuthorityLane {
+    pub async fn call(&self, effect: Effect, request: AuthorityRequest, deadline: Instant) -> Result<ControlResponse> {
+        let call = Call::new(GroupId::AUTHORITY, effect, deadline);
+        self.0.call_control(call, ControlRequest::Authority(request)).await
+    }
+}
+
+/// Renews one process lease and its children.
+pub(super) struct Heartbeat {
+    lane: AuthorityLane,
+    clock: Arc<TimelineClock>,
+    counters: Arc<Counters>,
+    record: Arc<LeaseRecord>,
+    children: Mutex<Vec<Arc<LeaseRecord>>>,
+    interval: Duration,
+    watchdog: Option<Duration>,
+    watchdog_reset_at: Mutex<Instant>,
+    renewal_requested: Notify,
+}
+
+impl Heartbeat {
+    /// Starts to renew the lease of `grant`, which was requested at `sent_at`.
+    pub fn start(
+        client: &Client,
+        lane: &AuthorityLane,
+        grant: &LeaseGrant,
+        sent_at: Instant,
+        duration: Duration,
+        watchdog: Option<Duration>,
+    ) -> Arc<Self> {
+        client.shared.clock.record_sample(grant.present, sent_at);
+        let valid_until = get_valid_until(&grant.certificate, grant.present, sent_at);
+        let heartbeat = Arc::new(Self {
+            lane: lane.clone(),
+            clock: client.shared.clock.clone(),
+            counters: client.shared.counters.clone(),
+            record: LeaseRecord::new(grant.certificate, valid_until),
+            children: Mutex::default(),
+            interval: duration / RENEWALS_PER_DURATION,
+            watchdog,
+            watchdog_reset_at: Mutex::new(Instant::now()),
+            renewal_requested: Notify::new(),
+        });
+        let task = heartbeat.clone();
+        lane.0.runtime().spawn(async move {
+            tokio::select! {
+                () = task.record.wait_until_ended() => {}
+                () = task.renew_until_fenced(sent_at) => {}
+            }
+        });
+        heartbeat
+    }
+
+    pub fn lane(&self) -> &AuthorityLane {
+        &self.lane
+    }
+
+    pub fn record(&self) -> &Arc<LeaseRecord> {
+        &self.record
+    }
+
+    pub fn reset_watchdog(&self) {
+        *self.watchdog_reset_at.lock() = Instant::now();
+    }
+
+    pub fn request_renewal(&self) {
+        self.renewal_requested.notify_one();
+    }
+
+    /// Starts to follow the child lease of a won election.
+    pub fn add_child(&self, certificate: Certificate) -> Arc<LeaseRecord> {
+        let present = self.clock.estimate_present();
+        let child = LeaseRecord::new(certificate, get_valid_until(&certificate, present, Instant::now()));
+        let mut children = self.children.lock();
+        match self.record.get_status().end {
+            Some(state) => drop(child.end(state)),
+            None => children.push(child.clone()),
+        }
+        self.request_renewal();
+        child
+    }
+
+    /// Ends the lease and its children. Returns whether the lease had not ended before.
+    pub fn end_all(&self, state: LeaseState) -> bool {
+        let mut children = self.children.lock();
+        for child in children.drain(..) {
+            child.end(state);
+        }
+        self.record.end(state)
+    }
+
+    async fn renew_until_fenced(&self, opened_at: Instant) {
+        let mut renewal_at = opened_at + add_jitter(self.interval);
+        loop {
+            tokio::select! {
+                () = tokio::time::sleep_until(renewal_at.min(self.get_first_expiry())) => {}
+                () = self.renewal_requested.notified() => {}
+            }
+            let sent_at = Instant::now();
+            if self.watchdog.is_none_or(|timeout| self.watchdog_reset_at.lock().elapsed() <= timeout) {
+                match self.renew(sent_at).await {
+                    Ok(()) => renewal_at = sent_at + add_jitter(self.interval),
+                    Err(error) if error.kind == ErrorKind::Fenced => break,
+                    Err(error) => tracing::debug!(lease = %self.record.id, %error, "renewal failed"),
+                }
+            }
+            tokio::time::sleep_until(sent_at + MIN_RENEWAL_INTERVAL).await;
+        }
+        self.end_all(LeaseState::Fenced);
+    }
+
+    /// A lease that is no longer extended is polled from its expiry on, to learn when it is fenced.
+    fn get_first_expiry(&self) -> Instant {
+        let children = self.children.lock();
+        let expiries = children.iter().map(|child| child.get_status().valid_until);
+        expiries.fold(self.record.get_status().valid_until, Instant::min)
+    }
+
+    async fn renew(&self, sent_at: Instant) -> Result<()> {
+        // Only a child that was won before the request can be declared fenced by its absence.
+        let children = self.children.lock().clone();
+        self.counters.heartbeats.fetch_add(1, Ordering::Relaxed);
+        let request = AuthorityRequest::RenewLease { lease: self.record.id };
+        let response = self.lane.call(Effect::Query, request, sent_at + RENEWAL_TIMEOUT).await?;
+        let grant = extract_response!(response, ControlResponse::Lease(grant) => grant)?;
+        self.clock.record_sample(grant.present, sent_at);
+        let adopt = |record: &LeaseRecord, certificate: Certificate| {
+            record.adopt_certificate(certificate, get_valid_until(&certificate, grant.present, sent_at));
+        };
+        adopt(&self.record, grant.certificate);
+        for child in children {
+            let mut certificates = grant.leaderships.iter().map(|leadership| leadership.certificate);
+            match certificates.find(|certificate| certificate.lease == child.id) {
+                Some(certificate) => adopt(&child, certificate),
+                None => drop(child.end(LeaseState::Fenced)),
+            }
+        }
+        self.children.lock().retain(|child| child.get_status().end.is_none());
+        Ok(())
+    }
+}
+
+/// The timeline was at `present` no earlier than `sent_at`.
+fn get_valid_until(certificate: &Certificate, present: Timestamp, sent_at: Instant) -> Instant {
+    sent_at + certificate.expiry.duration_since(present)
+}

@@ -1,0 +1,353 @@
+//! Leases: the right to write and to hold, until an expiry on the timeline.
+
+mod attempt;
+mod election;
+mod heartbeat;
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use jovial_proto::Certificate;
+use jovial_proto::control::{
+    AuthorityRequest, ControlResponse, DEFAULT_LEASE_DURATION, Owner, OwnerKind,
+};
+use jovial_proto::data::Mutation;
+use jovial_types::limits::MAX_METADATA_BYTES;
+use jovial_types::{Error, ErrorKind, LeaseId, Result};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+
+pub use self::election::{Election, Leadership};
+use self::heartbeat::{Heartbeat, HeartbeatThread};
+use crate::retry::{Effect, Sequencer};
+use crate::transport::extract_response;
+use crate::{Client, Collection};
+
+/// Who opens a lease, and for how long. Start from [`LeaseOptions::new`].
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub struct LeaseOptions {
+    /// The role of the process.
+    pub kind: OwnerKind,
+    /// The name that operators and membership watches see.
+    pub name: String,
+    /// The compute cluster of a controller or a worker.
+    pub cluster: Option<String>,
+    /// Where the process accepts connections, for those who watch the membership.
+    pub address: Option<String>,
+    /// How long the lease lasts after a renewal: 500 ms to 10 s, the default.
+    pub duration: Duration,
+    /// Suspends renewal while [`Lease::reset_watchdog`] has not been called for this long, so that
+    /// a process whose main loop hangs loses its lease.
+    pub watchdog: Option<Duration>,
+}
+
+impl LeaseOptions {
+    /// Returns the defaults for a process of `kind` named `name`.
+    pub fn new(kind: OwnerKind, name: impl Into<String>) -> Self {
+        let (name, duration) = (name.into(), DEFAULT_LEASE_DURATION);
+        Self { kind, name, cluster: None, address: None, duration, watchdog: None }
+    }
+}
+
+/// What the owner knows about its lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LeaseState {
+    /// The latest certificate has time left.
+    Active,
+    /// The certificate has run out and the authority has not answered. Writes wait. The lease may
+    /// become active again.
+    Stale,
+    /// The authority has ended the lease. Open another.
+    Fenced,
+    /// The owner has closed the lease.
+    Closed,
+}
+
+/// A process's lease, or the child lease of an election. Every write and hold belongs to one.
+///
+/// A separate thread and connection renew it, so a busy runtime cannot make it expire. It is cheap
+/// to clone. Dropping the last clone, and the last handle made from it, closes it.
+#[derive(Clone)]
+pub struct Lease {
+    client: Client,
+    owner: Arc<Ownership>,
+}
+
+/// Ends the lease when it is dropped.
+struct Ownership {
+    client: Client,
+    record: Arc<LeaseRecord>,
+    heartbeat: Arc<Heartbeat>,
+    /// For a child lease: its parent, which it keeps open, and the number of its campaign.
+    parent: Option<(Lease, u64)>,
+}
+
+/// The state of one lease, shared with the heartbeat task.
+struct LeaseRecord {
+    id: LeaseId,
+    status: watch::Sender<Status>,
+    sequencer: Mutex<Sequencer>,
+    /// Signals that an attempt ended.
+    attempt_ended: Notify,
+    /// The last id given to a hold set, a stage, a reservation or a campaign.
+    last_handle_id: AtomicU64,
+}
+
+#[derive(Clone, Copy)]
+struct Status {
+    certificate: Certificate,
+    /// An estimate of when `certificate` runs out, which errs on the early side.
+    valid_until: Instant,
+    /// `Fenced` or `Closed`.
+    end: Option<LeaseState>,
+}
+
+impl Status {
+    fn get_state(&self) -> LeaseState {
+        let is_valid = Instant::now() < self.valid_until;
+        self.end.unwrap_or(if is_valid { LeaseState::Active } else { LeaseState::Stale })
+    }
+}
+
+impl LeaseRecord {
+    fn new(certificate: Certificate, valid_until: Instant) -> Arc<Self> {
+        Arc::new(Self {
+            id: certificate.lease,
+            status: watch::Sender::new(Status { certificate, valid_until, end: None }),
+            sequencer: Mutex::default(),
+            attempt_ended: Notify::new(),
+            last_handle_id: AtomicU64::new(0),
+        })
+    }
+
+    fn get_status(&self) -> Status {
+        *self.status.borrow()
+    }
+
+    fn adopt_certificate(&self, certificate: Certificate, valid_until: Instant) {
+        self.status.send_if_modified(|status| {
+            let is_newer = certificate.expiry > status.certificate.expiry;
+            if is_newer {
+                (status.certificate, status.valid_until) = (certificate, valid_until);
+            }
+            is_newer
+        });
+    }
+
+    /// Returns whether the lease had not ended before.
+    fn end(&self, state: LeaseState) -> bool {
+        self.status.send_if_modified(|status| {
+            let is_first = status.end.is_none();
+            status.end.get_or_insert(state);
+            is_first
+        })
+    }
+
+    async fn wait_until_ended(&self) {
+        let _ = self.status.subscribe().wait_for(|status| status.end.is_some()).await;
+    }
+}
+
+/// The leases of one client.
+#[derive(Default)]
+pub(crate) struct LeaseRegistry {
+    thread: OnceLock<HeartbeatThread>,
+    /// The process lease that was opened last.
+    latest: Mutex<Weak<Ownership>>,
+}
+
+impl Client {
+    /// Opens a lease and starts to renew it. A process needs one, whatever its number of handles.
+    pub async fn open_lease(&self, options: LeaseOptions) -> Result<Lease> {
+        let LeaseOptions { kind, name, cluster, address, duration, watchdog } = options;
+        let host = nix::unistd::gethostname().unwrap_or_default().to_string_lossy().into_owned();
+        let owner = Owner { kind, name, cluster, host, pid: std::process::id(), address };
+        let request = AuthorityRequest::OpenLease { token: rand::random(), owner, duration };
+        let thread = self.shared.leases.thread.get_or_init(|| HeartbeatThread::spawn(self.router()));
+        let sent_at = Instant::now();
+        // A lease whose grant is lost is never used, and expires.
+        let response = thread.lane().call(Effect::Query, request, self.get_deadline()).await?;
+        let grant = extract_response!(response, ControlResponse::Lease(grant) => grant)?;
+        let heartbeat = Heartbeat::start(self, thread.lane(), &grant, sent_at, duration, watchdog);
+        let record = heartbeat.record().clone();
+        let owner = Arc::new(Ownership { client: self.clone(), record, heartbeat, parent: None });
+        *self.shared.leases.latest.lock() = Arc::downgrade(&owner);
+        Ok(Lease { client: self.clone(), owner })
+    }
+
+    /// Returns the latest lease of this client if it has not ended, and otherwise opens one.
+    pub(crate) async fn get_or_open_lease(&self) -> Result<Lease> {
+        let latest = self.shared.leases.latest.lock().upgrade();
+        match latest.filter(|owner| owner.record.get_status().end.is_none()) {
+            Some(owner) => Ok(Lease { client: self.clone(), owner }),
+            None => self.open_lease(LeaseOptions::new(OwnerKind::Client, "reader")).await,
+        }
+    }
+}
+
+impl Lease {
+    /// Returns the id, which `jovial lease list` shows.
+    pub fn id(&self) -> LeaseId {
+        self.record().id
+    }
+
+    /// Returns the client that opened the lease.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Returns a clone whose calls, and whose handles' calls, have `timeout` as their deadline.
+    #[must_use]
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { client: self.client.with_timeout(timeout), owner: self.owner.clone() }
+    }
+
+    /// Returns what is known about the lease. Safety never depends on it: the store checks the
+    /// lease as part of each write.
+    pub fn state(&self) -> LeaseState {
+        self.record().get_status().get_state()
+    }
+
+    /// Waits until the state differs from `state`, and returns the new one.
+    pub async fn wait_for_state_change(&self, state: LeaseState) -> LeaseState {
+        let mut receiver = self.record().status.subscribe();
+        loop {
+            let status = *receiver.borrow_and_update();
+            if status.get_state() != state {
+                return status.get_state();
+            }
+            tokio::select! {
+                _ = receiver.changed() => {}
+                () = tokio::time::sleep_until(status.valid_until), if state == LeaseState::Active => {}
+            }
+        }
+    }
+
+    /// Waits until the lease is fenced or closed.
+    pub async fn wait_until_ended(&self) {
+        self.record().wait_until_ended().await;
+    }
+
+    /// Shows that the main loop is running. See [`LeaseOptions::watchdog`].
+    pub fn reset_watchdog(&self) {
+        self.owner.heartbeat.reset_watchdog();
+    }
+
+    /// Stops renewing the lease and its children, and tells the authority. Later calls under it
+    /// fail with `Invalid`. The store releases its holds after it has expired.
+    pub async fn close(&self) -> Result<()> {
+        self.owner.mark_closed();
+        let (lane, request) = (self.owner.heartbeat.lane(), self.owner.build_close_request());
+        match lane.call(Effect::Idempotent, request, self.client.get_deadline()).await {
+            Err(error) if error.kind != ErrorKind::Fenced => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Replaces the metadata of `collection`, and returns its new version. Fails with `Conflict`
+    /// unless the version is `expected_version`, which is 0 for a new collection.
+    pub async fn set_metadata(
+        &self,
+        collection: &Collection,
+        expected_version: u64,
+        metadata: impl Into<Bytes> + Send,
+    ) -> Result<u64> {
+        let metadata: Bytes = metadata.into();
+        if metadata.len() > MAX_METADATA_BYTES {
+            return Err(Error::invalid(format!(
+                "metadata is too large: metadata_bytes={}, limit={MAX_METADATA_BYTES}",
+                metadata.len()
+            )));
+        }
+        let mutation = Mutation::SetMetadata { collection: collection.id(), expected_version, metadata };
+        self.mutate_collection(collection, mutation, self.client.get_deadline()).await?;
+        Ok(expected_version + 1)
+    }
+
+    fn record(&self) -> &LeaseRecord {
+        &self.owner.record
+    }
+
+    pub(crate) fn allocate_handle_id(&self) -> u64 {
+        self.record().last_handle_id.fetch_add(1, Ordering::Relaxed) + 1
+    }
+
+    /// Returns the latest certificate, or an error if the lease has ended.
+    pub(crate) fn get_certificate(&self) -> Result<Certificate> {
+        let status = self.record().get_status();
+        match status.end {
+            None => Ok(status.certificate),
+            Some(LeaseState::Closed) => Err(Error::invalid(format!("lease {} is closed", self.id()))),
+            Some(_) => Err(Error::new(
+                ErrorKind::Fenced,
+                format!("lease {} has ended: expiry={}", self.id(), status.certificate.expiry),
+            )),
+        }
+    }
+
+    /// Repeats `cleanup` in the background until it succeeds, fails permanently or the lease ends.
+    pub(crate) fn spawn_cleanup<F>(&self, cleanup: impl Fn(Self) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Result<()>> + Send,
+    {
+        let lease = self.clone();
+        self.client.spawn_cleanup(async move {
+            tokio::select! {
+                biased;
+                () = lease.wait_until_ended() => {}
+                result = crate::backoff::retry_transient(|| cleanup(lease.clone())) => {
+                    if let Err(error) = result {
+                        tracing::debug!(%error, "cleanup failed");
+                    }
+                }
+            }
+        });
+    }
+}
+
+impl std::fmt::Debug for Lease {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Lease").field("id", &self.id()).field("state", &self.state()).finish()
+    }
+}
+
+impl Ownership {
+    /// Returns whether the lease had not ended before.
+    fn mark_closed(&self) -> bool {
+        match self.parent {
+            Some(_) => self.record.end(LeaseState::Closed),
+            None => self.heartbeat.end_all(LeaseState::Closed),
+        }
+    }
+
+    fn build_close_request(&self) -> AuthorityRequest {
+        match &self.parent {
+            Some((parent, campaign)) => AuthorityRequest::Resign { lease: parent.id(), campaign: *campaign },
+            None => AuthorityRequest::CloseLease { lease: self.record.id },
+        }
+    }
+}
+
+impl Drop for Ownership {
+    fn drop(&mut self) {
+        let was_open = self.mark_closed();
+        match &self.parent {
+            // The parent's heartbeat renews a child until it resigns, so this must not be lost.
+            Some((parent, campaign)) if self.record.get_status().end == Some(LeaseState::Closed) => {
+                parent.resign_in_background(*campaign);
+            }
+            None if was_open => {
+                let (client, lane) = (self.client.clone(), self.heartbeat.lane().clone());
+                let request = self.build_close_request();
+                self.client.spawn_cleanup(async move {
+                    let _ = lane.call(Effect::Idempotent, request, client.get_deadline()).await;
+                });
+            }
+            _ => {}
+        }
+    }
+}

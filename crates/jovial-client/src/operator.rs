@@ -1,0 +1,159 @@
+//! Queries and actions for operators.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use jovial_proto::admin::{AdminRequest, AdminResponse, NodeStatus};
+use jovial_proto::control::{
+    AuthorityRequest, CatalogMutation, CatalogRequest, ClusterStatus, ControlRequest,
+    ControlResponse, Event, LeaseDescription, NodeEntry, Quota, TenantDescription, Topology,
+};
+use jovial_proto::data::{DataRequest, DataResponse, HoldDescription};
+use jovial_proto::{Rejection, Request, Response};
+use jovial_types::{CollectionId, Error, ErrorKind, GroupId, LeaseId, NodeId, Result};
+
+use crate::collection::group_by_partition;
+use crate::retry::Effect;
+use crate::transport::{Call, extract_response};
+use crate::{Client, Collection};
+
+/// How long a query of every node waits for one of them.
+const NODE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A store node and the groups that it leads.
+#[derive(Clone, Debug)]
+pub struct NodeSummary {
+    /// The id.
+    pub id: NodeId,
+    /// The advertised address.
+    pub address: String,
+    /// Empty if the node does not answer.
+    pub led_groups: Vec<GroupId>,
+}
+
+/// Returns `the authority`, `the catalog` or `partition N`.
+pub fn name_group(group: GroupId) -> String {
+    match group {
+        GroupId::AUTHORITY => "the authority".into(),
+        GroupId::CATALOG => "the catalog".into(),
+        partition => format!("partition {partition}"),
+    }
+}
+
+impl Client {
+    /// Returns the nodes and the placement of groups, from any node's cache. Needs no quorum.
+    pub async fn get_topology(&self) -> Result<Topology> {
+        self.router().refresh_topology(self.timeout().min(NODE_TIMEOUT)).await?;
+        Ok(Topology::clone(&self.router().get_topology()))
+    }
+
+    /// Asks every node about itself, and gives each 1 s. Needs no quorum.
+    pub async fn get_node_statuses(&self) -> Result<Vec<(NodeEntry, Result<NodeStatus>)>> {
+        let nodes = self.get_topology().await?.nodes;
+        let queries: Vec<_> = nodes.iter().map(|node| self.get_node_status(node.id)).collect();
+        let statuses = futures::future::join_all(queries).await;
+        Ok(nodes.into_iter().zip(statuses).collect())
+    }
+
+    async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus> {
+        let response = self.call_node(node, AdminRequest::GetNodeStatus, self.timeout().min(NODE_TIMEOUT)).await?;
+        extract_response!(response, AdminResponse::NodeStatus(status) => *status)
+    }
+
+    /// Sends `request` to `node`, once.
+    pub async fn call_node(&self, node: NodeId, request: AdminRequest, timeout: Duration) -> Result<AdminResponse> {
+        let link = self.router().get_link(node);
+        let link = link.ok_or_else(|| Error::new(ErrorKind::NotFound, format!("node {node} does not exist")))?;
+        match link.exchange_once(&Request::Admin(request), timeout).await? {
+            Ok(response) => extract_response!(response, Response::Admin(response) => response),
+            Err(Rejection::Failed(error)) => Err(error),
+            Err(Rejection::NotReady { reason }) => Err(Error::new(ErrorKind::Unavailable, reason)),
+            Err(other) => Err(Error::new(ErrorKind::Unavailable, format!("node {node} answered {other:?}"))),
+        }
+    }
+
+    /// Returns the nodes, and the groups that each says it leads.
+    pub async fn list_nodes(&self) -> Result<Vec<NodeSummary>> {
+        let summarize = |(NodeEntry { id, address, .. }, status): (NodeEntry, Result<NodeStatus>)| {
+            NodeSummary { id, address, led_groups: status.map(|status| status.led_groups).unwrap_or_default() }
+        };
+        Ok(self.get_node_statuses().await?.into_iter().map(summarize).collect())
+    }
+
+    /// Returns the health of nodes and groups, as last reported to the catalog's leader.
+    pub async fn get_cluster_status(&self) -> Result<ClusterStatus> {
+        let response = self.query_catalog(CatalogRequest::GetClusterStatus, self.get_deadline()).await?;
+        extract_response!(response, ControlResponse::ClusterStatus(status) => status)
+    }
+
+    /// Returns the hold sets on `collections`, or on every collection if it is empty. A set that
+    /// spans partitions appears once for each.
+    pub async fn list_holds(&self, collections: &[Collection]) -> Result<Vec<HoldDescription>> {
+        let mut batches = Vec::<(GroupId, Vec<CollectionId>)>::new();
+        if collections.is_empty() {
+            let topology = self.get_topology().await?;
+            batches.extend(topology.partitions().iter().map(|partition| (partition.group, Vec::new())));
+        } else {
+            // A partition answers for a collection that has left it with no holds, not a refusal.
+            let ids: Vec<_> = collections.iter().map(Collection::id).collect::<BTreeSet<_>>().into_iter().collect();
+            let entries = self.fetch_entries(&ids, self.get_deadline()).await?.into_iter().flatten();
+            for (partition, entries) in group_by_partition(entries, |entry| entry.partition) {
+                batches.push((partition, entries.iter().map(|entry| entry.id).collect()));
+            }
+        }
+        let mut queries = Vec::new();
+        for (partition, collections) in batches {
+            let call = Call::new(partition, Effect::Query, self.get_deadline());
+            queries.push(self.call_data(call, DataRequest::ListHolds { partition, collections }));
+        }
+        let mut holds = Vec::new();
+        for response in futures::future::try_join_all(queries).await? {
+            holds.extend(extract_response!(response, DataResponse::Holds(holds) => holds)?);
+        }
+        Ok(holds)
+    }
+
+    /// Returns those of `leases` whose holds are not released yet, or all such leases if it is empty.
+    pub async fn list_leases(&self, leases: &[LeaseId]) -> Result<Vec<LeaseDescription>> {
+        let request = ControlRequest::Authority(AuthorityRequest::ListLeases { leases: leases.to_vec() });
+        let response = self.call_control(Effect::Query, request, self.get_deadline()).await?;
+        extract_response!(response, ControlResponse::Leases(leases) => leases)
+    }
+
+    /// Ends `lease` at its current expiry, and then releases its holds.
+    pub async fn revoke_lease(&self, lease: LeaseId) -> Result<()> {
+        let request = ControlRequest::Authority(AuthorityRequest::RevokeLease { lease });
+        self.call_control(Effect::Idempotent, request, self.get_deadline()).await.map(drop)
+    }
+
+    /// Returns the latest `limit` events of the authority and the catalog, oldest first.
+    pub async fn list_events(&self, limit: u32) -> Result<Vec<Event>> {
+        let list = async |request| {
+            let response = self.call_control(Effect::Query, request, self.get_deadline()).await?;
+            extract_response!(response, ControlResponse::Events(events) => events)
+        };
+        let (mut events, catalog_events) = tokio::try_join!(
+            list(ControlRequest::Authority(AuthorityRequest::ListEvents { after: 0, limit })),
+            list(ControlRequest::Catalog(CatalogRequest::ListEvents { after: 0, limit })),
+        )?;
+        events.extend(catalog_events);
+        events.sort_by_key(|event| event.timestamp);
+        Ok(events.split_off(events.len().saturating_sub(limit as usize)))
+    }
+
+    /// Returns the tenants, with their quotas and sizes, in order of name.
+    pub async fn list_tenants(&self) -> Result<Vec<TenantDescription>> {
+        let response = self.query_catalog(CatalogRequest::ListTenants, self.get_deadline()).await?;
+        extract_response!(response, ControlResponse::Tenants(tenants) => tenants)
+    }
+
+    /// Replaces the quota of `tenant`, which is created if it is missing.
+    pub async fn set_quota(&self, tenant: &str, quota: Quota) -> Result<()> {
+        self.change_catalog(CatalogMutation::SetQuota { tenant: tenant.into(), quota }).await.map(drop)
+    }
+
+    /// Applies `mutation` to the catalog exactly once, such as to move a collection or drain a node.
+    pub async fn change_catalog(&self, mutation: CatalogMutation) -> Result<ControlResponse> {
+        self.mutate_catalog(mutation, self.get_deadline()).await
+    }
+}

@@ -1,0 +1,300 @@
+//! Listens: every update of several collections, in timestamp order, with progress.
+//!
+//! Each partition has a long poll for its next update. An update at `t` can be delivered only when
+//! every other partition is complete below `t`, so its arrival replaces their long polls with
+//! reads at `t`, which close their tables on demand. That costs one round trip, not a poll interval.
+
+use std::collections::VecDeque;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use jovial_proto::read::{PAGE_BYTES, ReadChunk, ReadPage, ReadTime};
+use jovial_types::{CollectionKind, Error, Result, Timestamp};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::pager::{Pager, request_page};
+use super::{ReadTarget, Scan, build_stopped_error, list_collections};
+use crate::backoff::{Backoff, is_transient};
+use crate::{Client, Lease, ReadHold};
+
+/// The leader waits no longer than this for an update.
+const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+/// The least time that a read of a source at a given timestamp waits for the source's upper.
+const MIN_CATCH_UP_WAIT: Duration = Duration::from_millis(250);
+
+/// Where a listen begins.
+#[derive(Clone, Copy, Debug)]
+pub enum ListenStart {
+    /// With the contents at this time, as updates at that timestamp.
+    Snapshot(ReadTime),
+    /// With the updates above this timestamp. To resume, pass the last `upper.previous()`, and
+    /// discard the updates at or above that `upper` that were received.
+    After(Timestamp),
+}
+
+/// How a listen polls and holds.
+#[derive(Clone, Copy, Debug)]
+pub struct ListenOptions {
+    /// How often progress is reported while there are no updates: 250 ms by default, 5 s at most.
+    pub progress_interval: Duration,
+    /// Whether the listen holds its targets at what it has delivered, which is the default. With
+    /// `false`, the caller must hold them, or a slow listen fails with `Compacted`.
+    pub is_held: bool,
+}
+
+impl Default for ListenOptions {
+    fn default() -> Self {
+        Self { progress_interval: Duration::from_millis(250), is_held: true }
+    }
+}
+
+/// Updates in timestamp order, and progress.
+#[derive(Clone, Debug)]
+pub struct ListenBatch {
+    /// None is below the previous batch's `upper`, or above this batch's. A large transaction spans
+    /// batches, which is when updates are at `upper` itself.
+    pub updates: Vec<ReadChunk>,
+    /// Every update below this has now been delivered.
+    pub upper: Timestamp,
+}
+
+/// A stream of updates. It is complete, or it ends with an error. See [`Lease::listen`].
+#[derive(Debug)]
+pub struct Listen {
+    start_timestamp: Timestamp,
+    /// The `upper` of the previous batch.
+    upper: Timestamp,
+    hold: Option<ReadHold>,
+    batches: mpsc::Receiver<Result<ListenBatch>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Lease {
+    /// Starts to listen to `targets`, under a hold. Fails with `Compacted` if `start` is below the
+    /// since of a target.
+    pub async fn listen(&self, targets: &[ReadTarget], start: ListenStart) -> Result<Listen> {
+        self.listen_with(targets, start, ListenOptions::default()).await
+    }
+
+    /// Like [`Self::listen`], with `options`.
+    pub async fn listen_with(&self, targets: &[ReadTarget], start: ListenStart, options: ListenOptions) -> Result<Listen> {
+        if targets.is_empty() {
+            return Err(Error::invalid("a listen needs at least one target"));
+        }
+        let (client, collections) = (self.client(), list_collections(targets));
+        let time = match start {
+            ListenStart::Snapshot(time) => time,
+            ListenStart::After(timestamp) => ReadTime::At(timestamp),
+        };
+        let (start_timestamp, hold) = if options.is_held {
+            self.hold_timestamp(&collections, time).await.map(|(timestamp, hold)| (timestamp, Some(hold)))?
+        } else {
+            (client.choose_timestamp(&collections, time, client.get_deadline()).await?, None)
+        };
+        let feeds = Pager::partition_targets(targets, Some(start_timestamp))?.into_iter().map(Feed::new).collect();
+        let snapshot_targets = matches!(start, ListenStart::Snapshot(_)).then(|| targets.to_vec());
+        let (sender, batches) = mpsc::channel(1);
+        let progress_interval = options.progress_interval.clamp(Duration::from_millis(1), MAX_PROGRESS_INTERVAL);
+        let mut merger = Merger { client: client.clone(), feeds, progress_interval, upper: start_timestamp.next(), sender };
+        let task = client.router().runtime().spawn(async move {
+            let Err(error) = merger.deliver_all(snapshot_targets, start_timestamp).await;
+            let _ = merger.sender.send(Err(error)).await;
+        });
+        Ok(Listen { start_timestamp, upper: start_timestamp, hold, batches, _task: AbortOnDropHandle::new(task) })
+    }
+}
+
+impl Listen {
+    /// Returns the timestamp of the snapshot, or the one that the updates follow.
+    pub fn start_timestamp(&self) -> Timestamp {
+        self.start_timestamp
+    }
+
+    /// Waits, without a deadline, for updates or progress. The hold moves up to the previous batch.
+    /// Cancelling the call loses nothing.
+    pub async fn next_batch(&mut self) -> Result<ListenBatch> {
+        if let Some(hold) = &self.hold {
+            hold.downgrade_all(self.upper.previous());
+        }
+        let batch = self.batches.recv().await.ok_or_else(build_stopped_error)??;
+        self.upper = batch.upper;
+        Ok(batch)
+    }
+}
+
+/// The updates of one partition.
+struct Feed {
+    pager: Pager,
+    /// Fetched and not delivered, in timestamp order.
+    chunks: VecDeque<ReadChunk>,
+    request: Option<PendingRequest>,
+    /// The previous request was a read of sources at a timestamp.
+    has_waited_for_sources: bool,
+    /// Set while requests fail.
+    backoff: Option<Backoff>,
+}
+
+struct PendingRequest {
+    is_long_poll: bool,
+    /// `None` after the targets were found to have moved, and were resolved again.
+    page: BoxFuture<'static, Result<Option<ReadPage>>>,
+}
+
+impl Feed {
+    fn new(pager: Pager) -> Self {
+        Self { pager, chunks: VecDeque::new(), request: None, has_waited_for_sources: false, backoff: None }
+    }
+
+    fn get_upper(&self) -> Timestamp {
+        self.pager.fetched_through().unwrap_or_default().next()
+    }
+
+    fn is_full(&self) -> bool {
+        self.chunks.iter().map(|chunk| chunk.rows.byte_count()).sum::<usize>() >= PAGE_BYTES
+    }
+}
+
+/// Merges the feeds into batches.
+struct Merger {
+    client: Client,
+    feeds: Vec<Feed>,
+    progress_interval: Duration,
+    /// The `upper` of the previous batch.
+    upper: Timestamp,
+    sender: mpsc::Sender<Result<ListenBatch>>,
+}
+
+impl Merger {
+    async fn deliver_all(&mut self, snapshot_targets: Option<Vec<ReadTarget>>, start: Timestamp) -> Result<std::convert::Infallible> {
+        if let Some(targets) = snapshot_targets {
+            // The timeout of a page must not end a listen, which has no deadline.
+            let client = self.client.with_timeout(Duration::MAX);
+            let start_scan = || client.start_scan(&targets, None, ReadTime::At(start), true, client.get_deadline());
+            deliver_snapshot(crate::backoff::retry_transient(start_scan).await?, &self.sender).await?;
+        }
+        loop {
+            let batch = self.take_batch();
+            for index in 0..self.feeds.len() {
+                self.ensure_request(index);
+            }
+            if let Some(batch) = batch {
+                self.sender.send(Ok(batch)).await.map_err(|_| build_stopped_error())?;
+            }
+            let (index, result) = std::future::poll_fn(|context| {
+                let requests = self.feeds.iter_mut().enumerate();
+                let mut requests = requests.filter_map(|(index, feed)| Some((index, feed.request.as_mut()?)));
+                let ready = requests.find_map(|(index, request)| match request.page.poll_unpin(context) {
+                    Poll::Ready(result) => Some((index, result)),
+                    Poll::Pending => None,
+                });
+                ready.map_or(Poll::Pending, Poll::Ready)
+            })
+            .await;
+            self.handle_result(index, result)?;
+        }
+    }
+
+    fn handle_result(&mut self, index: usize, result: Result<Option<ReadPage>>) -> Result<()> {
+        let feed = &mut self.feeds[index];
+        feed.request = None;
+        match result {
+            Ok(Some(page)) => {
+                feed.backoff = None;
+                feed.chunks.extend(feed.pager.apply_page(page));
+            }
+            Ok(None) => {
+                feed.backoff.get_or_insert_default();
+                let mut pagers = feed.pager.clone().regroup();
+                // The first pager is the least advanced, so its updates follow the fetched chunks.
+                feed.pager = pagers.remove(0);
+                self.feeds.extend(pagers.into_iter().map(Feed::new));
+            }
+            Err(_) if feed.has_waited_for_sources && result.as_ref().is_err_and(is_transient) => {}
+            Err(error) if is_transient(&error) => drop(feed.backoff.get_or_insert_default()),
+            Err(error) => {
+                self.client.shared.names.evict_if_not_found(&error, feed.pager.collections());
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the updates that no feed can precede.
+    fn take_batch(&mut self) -> Option<ListenBatch> {
+        let upper = self.feeds.iter().map(Feed::get_upper).min()?;
+        let mut updates = Vec::new();
+        for feed in &mut self.feeds {
+            let count = feed.chunks.partition_point(|chunk| chunk.timestamp <= upper);
+            updates.extend(feed.chunks.drain(..count));
+        }
+        updates.sort_by_key(|chunk| chunk.timestamp);
+        let has_progress = std::mem::replace(&mut self.upper, upper) < upper;
+        (has_progress || !updates.is_empty()).then_some(ListenBatch { updates, upper })
+    }
+
+    /// Returns the lowest and the highest timestamp, at or above `upper`, of undelivered updates.
+    fn find_blocked_updates(&self, upper: Timestamp) -> Option<(Timestamp, Timestamp)> {
+        let ranges = self.feeds.iter().filter_map(|feed| {
+            let first = feed.chunks.get(feed.chunks.partition_point(|chunk| chunk.timestamp < upper))?;
+            Some((first.timestamp, feed.chunks.back()?.timestamp))
+        });
+        ranges.reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)))
+    }
+
+    fn ensure_request(&mut self, index: usize) {
+        let blocked = self.find_blocked_updates(self.feeds[index].get_upper());
+        let feed = &mut self.feeds[index];
+        let is_replaceable = |request: &PendingRequest| request.is_long_poll && blocked.is_some();
+        if feed.is_full() || !feed.request.as_ref().is_none_or(is_replaceable) {
+            return;
+        }
+        let has_sources = feed.pager.collections().any(|collection| collection.kind() == CollectionKind::Source);
+        let catch_up_wait = self.progress_interval.max(MIN_CATCH_UP_WAIT);
+        // A source cannot be closed on demand. Waiting for the lowest blocked timestamp alternates
+        // with taking whatever is readable, which may be less or much more.
+        let has_waited_for_sources = std::mem::take(&mut feed.has_waited_for_sources);
+        let (time, max_wait) = match blocked.filter(|_| !feed.pager.has_more_pages()) {
+            None => (ReadTime::Freshest, self.progress_interval),
+            Some((_, highest)) if !has_sources => (ReadTime::At(highest), catch_up_wait),
+            Some(_) if has_waited_for_sources => (ReadTime::Freshest, Duration::ZERO),
+            Some((lowest, _)) => {
+                feed.has_waited_for_sources = true;
+                (ReadTime::At(lowest), catch_up_wait)
+            }
+        };
+        let delay = feed.backoff.as_ref().map(Backoff::draw_delay);
+        let timeout = if feed.has_waited_for_sources { max_wait } else { max_wait + self.client.timeout() };
+        let deadline = Instant::now() + delay.unwrap_or_default() + timeout;
+        let (call, request) = feed.pager.build_request(time, max_wait, deadline);
+        let (client, pager) = (self.client.clone(), feed.pager.clone());
+        let page = async move {
+            if let Some(delay) = delay {
+                tokio::time::sleep(delay).await;
+            }
+            let page = request_page(&client, call.with_max_wait(max_wait), request).await?;
+            if page.is_none() {
+                pager.follow_moves(&client, &Backoff::default(), client.get_deadline()).await?;
+            }
+            Ok(page)
+        };
+        let is_long_poll = blocked.is_none() && !feed.pager.has_more_pages();
+        feed.request = Some(PendingRequest { is_long_poll, page: page.boxed() });
+    }
+}
+
+async fn deliver_snapshot(mut scan: Scan, sender: &mpsc::Sender<Result<ListenBatch>>) -> Result<()> {
+    loop {
+        let first = scan.next_chunk().await?;
+        let updates = first.into_iter().chain(scan.chunks.drain(..)).collect();
+        let is_complete = scan.later_pages.is_none();
+        let upper = if is_complete { scan.timestamp.next() } else { scan.timestamp };
+        sender.send(Ok(ListenBatch { updates, upper })).await.map_err(|_| build_stopped_error())?;
+        if is_complete {
+            return Ok(());
+        }
+    }
+}

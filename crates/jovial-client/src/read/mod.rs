@@ -1,0 +1,231 @@
+//! Reads of several collections at one timestamp. A read is exact or refused.
+
+mod listen;
+mod pager;
+
+use std::collections::VecDeque;
+
+use jovial_proto::read::{ReadChunk, ReadTime};
+use jovial_types::{Error, ErrorKind, KeyRange, Result, Row, Rows, Timestamp};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+pub use self::listen::{Listen, ListenBatch, ListenOptions, ListenStart};
+use self::pager::Pager;
+use crate::{Client, Collection, HoldMode};
+
+/// How often a read picks a new timestamp because the previous one was compacted meanwhile.
+const MAX_TIMESTAMP_CHOICES: u32 = 3;
+
+type Page = Vec<ReadChunk>;
+
+/// A part of a collection to read.
+#[derive(Clone, Debug)]
+pub struct ReadTarget {
+    /// The collection.
+    pub collection: Collection,
+    /// The keys.
+    pub range: KeyRange,
+    /// `Some((index, count))` selects one of `count` disjoint shares of the keys.
+    pub shard: Option<(u32, u32)>,
+}
+
+impl ReadTarget {
+    /// Selects every key.
+    pub fn all(collection: &Collection) -> Self {
+        Self::range(collection, KeyRange::all())
+    }
+
+    /// Selects the keys in `range`.
+    pub fn range(collection: &Collection, range: KeyRange) -> Self {
+        Self { collection: collection.clone(), range, shard: None }
+    }
+
+    /// Selects one key.
+    pub fn key(collection: &Collection, key: &[u8]) -> Self {
+        Self::range(collection, KeyRange::single(key.to_vec()))
+    }
+
+    /// Keeps share `index` of `count`, so that workers can split a snapshot. Equal keys of
+    /// different collections are in the same share.
+    #[must_use]
+    pub fn with_shard(self, index: u32, count: u32) -> Self {
+        Self { shard: Some((index, count)), ..self }
+    }
+}
+
+/// The contents of several targets at one timestamp.
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    timestamp: Timestamp,
+    rows_by_target: Vec<Vec<Rows>>,
+}
+
+impl Snapshot {
+    /// Returns the timestamp of the read.
+    pub fn timestamp(&self) -> Timestamp {
+        self.timestamp
+    }
+
+    /// Returns the rows of a target, in order of key and value. `diff` is the row's count, which
+    /// is never zero. Panics if the read had no target at `target_index`.
+    pub fn rows(&self, target_index: usize) -> impl Iterator<Item = Row<'_>> {
+        self.rows_by_target[target_index].iter().flat_map(Rows::iter)
+    }
+}
+
+/// A read in progress, which keeps about one page per partition in memory.
+#[derive(Debug)]
+pub struct Scan {
+    timestamp: Timestamp,
+    chunks: VecDeque<ReadChunk>,
+    /// The task that fetches the later pages, one ahead of the consumer. An empty page ends them.
+    later_pages: Option<(mpsc::Receiver<Result<Page>>, AbortOnDropHandle<()>)>,
+}
+
+impl Scan {
+    /// Returns the timestamp of the read.
+    pub fn timestamp(&self) -> Timestamp {
+        self.timestamp
+    }
+
+    /// Returns more rows, or `None` when the read is complete. The chunks of one target are in
+    /// order, and those of different targets interleave. Cancelling the call loses nothing.
+    pub async fn next_chunk(&mut self) -> Result<Option<ReadChunk>> {
+        if let (true, Some((pages, _))) = (self.chunks.is_empty(), &mut self.later_pages) {
+            self.chunks = pages.recv().await.ok_or_else(build_stopped_error)??.into();
+            if self.chunks.is_empty() {
+                self.later_pages = None;
+            }
+        }
+        Ok(self.chunks.pop_front())
+    }
+}
+
+fn build_stopped_error() -> Error {
+    Error::new(ErrorKind::Unavailable, "the read has failed, or the client's runtime has stopped")
+}
+
+impl Client {
+    /// Reads `targets` at one timestamp, into memory. See [`Self::scan`].
+    pub async fn read(&self, targets: &[ReadTarget], time: ReadTime) -> Result<Snapshot> {
+        let mut scan = self.scan(targets, time).await?;
+        let mut rows_by_target = vec![Vec::new(); targets.len()];
+        while let Some(chunk) = scan.next_chunk().await? {
+            rows_by_target[chunk.target_index as usize].push(chunk.rows);
+        }
+        Ok(Snapshot { timestamp: scan.timestamp, rows_by_target })
+    }
+
+    /// Reads `targets` at one timestamp, page by page. The timeout applies to each page.
+    ///
+    /// Fails with `Compacted` below a target's since. At or above its upper, it waits for the
+    /// upper. A read of more than one page holds its targets until it ends, under the client's
+    /// latest lease, or under one that it opens.
+    pub async fn scan(&self, targets: &[ReadTarget], time: ReadTime) -> Result<Scan> {
+        let deadline = self.get_deadline();
+        let mut choice_count = 1;
+        loop {
+            match self.start_scan(targets, None, time, false, deadline).await {
+                Err(error)
+                    if error.kind == ErrorKind::Compacted
+                        && !matches!(time, ReadTime::At(_))
+                        && choice_count < MAX_TIMESTAMP_CHOICES => choice_count += 1,
+                result => return result,
+            }
+        }
+    }
+
+    /// Like [`Self::scan`], but reads the updates above `after` and at or below the timestamp.
+    pub async fn scan_updates(&self, targets: &[ReadTarget], after: Timestamp, time: ReadTime) -> Result<Scan> {
+        self.start_scan(targets, Some(after), time, false, self.get_deadline()).await
+    }
+
+    /// Fetches the first page of every partition.
+    async fn start_scan(
+        &self,
+        targets: &[ReadTarget],
+        after: Option<Timestamp>,
+        mut time: ReadTime,
+        is_held: bool,
+        deadline: Instant,
+    ) -> Result<Scan> {
+        let mut unstarted = Pager::partition_targets(targets, after)?;
+        let (mut chunks, mut unfinished) = (VecDeque::new(), Vec::new());
+        // One partition picks the timestamp itself, which saves a round trip.
+        if let [pager] = &mut unstarted[..]
+            && let Some((timestamp, page)) = pager.fetch_page(self, time, deadline).await?
+        {
+            (time, chunks) = (ReadTime::At(timestamp), page.into());
+            unfinished.append(&mut unstarted);
+        }
+        let timestamp = match time {
+            ReadTime::At(timestamp) => timestamp,
+            _ => self.choose_timestamp(&list_collections(targets), time, deadline).await?,
+        };
+        let first_pages: Vec<_> = unstarted.into_iter().map(|pager| pager.advance(self, timestamp, deadline)).collect();
+        for (page, pagers) in futures::future::try_join_all(first_pages).await? {
+            chunks.extend(page);
+            unfinished.extend(pagers);
+        }
+        unfinished.retain(|pager| !pager.is_complete_through(timestamp));
+        let later_pages = (!unfinished.is_empty()).then(|| {
+            let (sender, receiver) = mpsc::channel(1);
+            let hold_at = (!is_held).then_some(after.unwrap_or(timestamp));
+            let task = self.clone().fetch_later_pages(unfinished, timestamp, hold_at, sender);
+            (receiver, AbortOnDropHandle::new(self.router().runtime().spawn(task)))
+        });
+        Ok(Scan { timestamp, chunks, later_pages })
+    }
+
+    async fn fetch_later_pages(
+        self,
+        mut pagers: Vec<Pager>,
+        timestamp: Timestamp,
+        hold_at: Option<Timestamp>,
+        sender: mpsc::Sender<Result<Page>>,
+    ) {
+        let collections = pagers.iter().flat_map(Pager::collections);
+        let sinces: Vec<_> = collections.filter_map(|collection| Some((collection.clone(), hold_at?))).collect();
+        // Without the hold, each page is still exact or refused, so the pages do not wait for it.
+        let keep_hold = async {
+            let acquire = async { self.get_or_open_lease().await?.acquire_holds(&sinces, HoldMode::Exact).await };
+            let _hold = if sinces.is_empty() { None } else { acquire.await.ok() };
+            std::future::pending().await
+        };
+        let fetch_pages = async {
+            while let Some(pager) = pagers.pop() {
+                let (page, remaining) = pager.advance(&self, timestamp, self.get_deadline()).await?;
+                pagers.extend(remaining.into_iter().filter(|pager| !pager.is_complete_through(timestamp)));
+                if !page.is_empty() && sender.send(Ok(page)).await.is_err() {
+                    break;
+                }
+            }
+            Ok(Vec::new())
+        };
+        let ending = tokio::select! {
+            ending = fetch_pages => ending,
+            ending = keep_hold => ending,
+        };
+        let _ = sender.send(ending).await;
+    }
+
+    /// Resolves `time` for `collections` on any partitions.
+    pub(crate) async fn choose_timestamp(&self, collections: &[Collection], time: ReadTime, deadline: Instant) -> Result<Timestamp> {
+        match (time, collections.first()) {
+            (ReadTime::At(timestamp), _) => Ok(timestamp),
+            (_, None) => self.get_timestamp().await,
+            (ReadTime::Latest, Some(first)) => self.get_timestamp_near(first.partition(), deadline).await,
+            (ReadTime::Freshest, Some(_)) => {
+                let descriptions = self.describe_collections(collections).await?;
+                let upper = descriptions.iter().map(|description| description.upper).fold(Timestamp::MAX, Timestamp::min);
+                Ok(descriptions.iter().map(|description| description.since).fold(upper.previous(), Timestamp::max))
+            }
+        }
+    }
+}
+
+fn list_collections(targets: &[ReadTarget]) -> Vec<Collection> {
+    targets.iter().map(|target| target.collection.clone()).collect()
+}

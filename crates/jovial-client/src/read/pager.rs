@@ -1,0 +1,187 @@
+//! The position of a read among the targets that one partition has.
+
+use std::time::Duration;
+
+use jovial_proto::Refusal;
+use jovial_proto::data::{DataRequest, DataResponse};
+use jovial_proto::read::{self, Cursor, Query, ReadChunk, ReadPage, ReadRequest, ReadTime};
+use jovial_types::{Error, GroupId, Result, Timestamp};
+use tokio::time::Instant;
+
+use super::ReadTarget;
+use crate::backoff::Backoff;
+use crate::collection::group_by_partition;
+use crate::retry::Effect;
+use crate::transport::{Call, Failure, extract_response};
+use crate::{Client, Collection};
+
+/// How long the leader waits for a timestamp to become readable before the client asks again.
+const MAX_UPPER_WAIT: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug)]
+pub(super) struct Pager {
+    partition: GroupId,
+    /// Each with its index among the targets of the whole read.
+    targets: Vec<(u32, ReadTarget)>,
+    /// Everything at or below this has been fetched. `None` in a snapshot that is not complete.
+    after: Option<Timestamp>,
+    /// The timestamp of a read that has more pages, and where they start.
+    continuation: Option<(Timestamp, Cursor)>,
+}
+
+impl Pager {
+    /// Returns one pager per partition, for a snapshot or for the updates above `after`.
+    pub fn partition_targets(targets: &[ReadTarget], after: Option<Timestamp>) -> Result<Vec<Self>> {
+        if let Some((index, count)) = targets.iter().filter_map(|target| target.shard).find(|(index, count)| index >= count) {
+            return Err(Error::invalid(format!("shard index must be below the count: index={index}, count={count}")));
+        }
+        Ok(Self::group_targets((0..).zip(targets.iter().cloned()), after))
+    }
+
+    fn group_targets(targets: impl IntoIterator<Item = (u32, ReadTarget)>, after: Option<Timestamp>) -> Vec<Self> {
+        let groups = group_by_partition(targets, |(_, target)| target.collection.partition()).into_iter();
+        groups.map(|(partition, targets)| Self { partition, targets, after, continuation: None }).collect()
+    }
+
+    pub fn collections(&self) -> impl Iterator<Item = &Collection> {
+        self.targets.iter().map(|(_, target)| &target.collection)
+    }
+
+    pub fn fetched_through(&self) -> Option<Timestamp> {
+        self.after
+    }
+
+    pub fn has_more_pages(&self) -> bool {
+        self.continuation.is_some()
+    }
+
+    pub fn is_complete_through(&self, timestamp: Timestamp) -> bool {
+        self.after >= Some(timestamp)
+    }
+
+    /// Returns the call and the request for the next page. A continuation overrides `time`.
+    pub fn build_request(&self, time: ReadTime, max_wait: Duration, deadline: Instant) -> (Call, DataRequest) {
+        let convert = |(_, target): &(u32, ReadTarget)| read::ReadTarget {
+            collection: target.collection.id(),
+            range: target.range.clone(),
+            shard: target.shard,
+        };
+        let time = self.continuation.as_ref().map_or(time, |(timestamp, _)| ReadTime::At(*timestamp));
+        let cursor = self.continuation.as_ref().map(|(_, cursor)| cursor.clone());
+        let query = Query { targets: self.targets.iter().map(convert).collect(), updates_after: self.after, cursor };
+        let call = Call::new(self.partition, Effect::Query, deadline);
+        (call, DataRequest::Read(ReadRequest { partition: self.partition, time, query, max_wait }))
+    }
+
+    /// Moves past `page`, and returns its chunks with the target indexes of the whole read.
+    pub fn apply_page(&mut self, page: ReadPage) -> Vec<ReadChunk> {
+        self.after = match &page.next {
+            None => self.after.max(Some(page.timestamp)),
+            Some(cursor) => self.after.map(|after| after.max(cursor.timestamp.previous())),
+        };
+        self.continuation = page.next.map(|cursor| (page.timestamp, cursor));
+        let mut chunks = page.chunks;
+        chunks.retain(|chunk| !chunk.rows.is_empty());
+        for chunk in &mut chunks {
+            chunk.target_index = self.targets[chunk.target_index as usize].0;
+        }
+        chunks
+    }
+
+    /// Returns the timestamp and the chunks of the next page, or `None` if a target has moved.
+    pub async fn fetch_page(&mut self, client: &Client, time: ReadTime, deadline: Instant) -> Result<Option<(Timestamp, Vec<ReadChunk>)>> {
+        // With `Freshest`, the leader would wait for an update.
+        let is_poll = time == ReadTime::Freshest && self.after.is_some();
+        let max_wait = if is_poll { Duration::ZERO } else { MAX_UPPER_WAIT };
+        let (call, request) = self.build_request(time, max_wait, deadline);
+        // A read that has begun is not abandoned under load.
+        let call = if self.has_more_pages() { call } else { call.with_brief_overload_retries() };
+        let page = request_page(client, call, request).await;
+        let page = page.inspect_err(|error| client.shared.names.evict_if_not_found(error, self.collections()))?;
+        Ok(page.map(|page| (page.timestamp, self.apply_page(page))))
+    }
+
+    /// Fetches one page at `timestamp`, following moves. Returns it and the pagers that continue.
+    pub async fn advance(self, client: &Client, timestamp: Timestamp, deadline: Instant) -> Result<(Vec<ReadChunk>, Vec<Self>)> {
+        let (mut pagers, backoff) = (vec![self], Backoff::default());
+        while let Some(mut pager) = pagers.pop() {
+            if pager.is_complete_through(timestamp) {
+                continue;
+            }
+            if let Some((_, chunks)) = pager.fetch_page(client, ReadTime::At(timestamp), deadline).await? {
+                pagers.push(pager);
+                return Ok((chunks, pagers));
+            }
+            pager.follow_moves(client, &backoff, deadline).await?;
+            pagers.extend(pager.regroup());
+        }
+        Ok((Vec::new(), pagers))
+    }
+
+    pub async fn follow_moves(&self, client: &Client, backoff: &Backoff, deadline: Instant) -> Result<()> {
+        let tried: Vec<_> = self.collections().map(|collection| (collection, self.partition)).collect();
+        client.follow_moves(&tried, backoff, deadline).await
+    }
+
+    /// Splits the targets by their current partitions, without losing or repeating a row.
+    ///
+    /// Rows are in order of (timestamp, target), so the targets before the cursor's are complete
+    /// through its timestamp, and those after it have nothing at its timestamp yet.
+    pub fn regroup(mut self) -> Vec<Self> {
+        if self.collections().all(|collection| collection.partition() == self.partition) {
+            return vec![self];
+        }
+        let Some((timestamp, cursor)) = self.continuation else {
+            return Self::group_targets(self.targets, self.after);
+        };
+        let later = self.targets.split_off(cursor.target_index as usize + 1);
+        let mut pagers = Self::group_targets(self.targets.pop(), self.after);
+        let earlier_after = if self.after.is_some() { cursor.timestamp } else { timestamp };
+        pagers[0].continuation = Some((timestamp, Cursor { target_index: 0, ..cursor }));
+        pagers.extend(Self::group_targets(self.targets, Some(earlier_after)));
+        pagers.extend(Self::group_targets(later, self.after));
+        pagers
+    }
+}
+
+/// Returns `None` if a target has moved.
+pub(super) async fn request_page(client: &Client, call: Call, request: DataRequest) -> Result<Option<ReadPage>> {
+    match client.call_data(call, request).await {
+        Err(Failure::Refused(Refusal::Moved { .. })) => Ok(None),
+        result => extract_response!(result?, DataResponse::Page(page) => Some(page)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jovial_types::{CollectionId, CollectionKind};
+
+    use super::*;
+
+    /// Reads one page that ends inside the second of three targets, and moves the third.
+    fn regroup_after_move(after: Option<Timestamp>, cursor_timestamp: Timestamp) -> Vec<(u32, Option<Timestamp>, bool)> {
+        let build_table = |id| Collection::new(CollectionId(id), "a/b".into(), CollectionKind::Table, GroupId(2));
+        let targets = [1, 2, 3].map(|id| ReadTarget::all(&build_table(id)));
+        let mut pager = Pager::partition_targets(&targets, after).unwrap().remove(0);
+        let cursor = Cursor { timestamp: cursor_timestamp, target_index: 1, key: "k".into(), value: "v".into() };
+        pager.apply_page(ReadPage { timestamp: Timestamp(90), chunks: Vec::new(), next: Some(cursor) });
+        targets[2].collection.set_partition(GroupId(3));
+        let pagers = pager.regroup();
+        let mut positions: Vec<_> = pagers.iter().map(|pager| (pager.targets[0].0, pager.after, pager.has_more_pages())).collect();
+        positions.sort();
+        positions
+    }
+
+    #[test]
+    fn split_snapshot_at_cursor() {
+        let expected = [(0, Some(Timestamp(90)), false), (1, None, true), (2, None, false)];
+        assert_eq!(regroup_after_move(None, Timestamp(90)), expected);
+    }
+
+    #[test]
+    fn split_updates_at_cursor() {
+        let (complete, partial) = (Some(Timestamp(50)), Some(Timestamp(49)));
+        let expected = [(0, complete, false), (1, partial, true), (2, partial, false)];
+        assert_eq!(regroup_after_move(Some(Timestamp(10)), Timestamp(50)), expected);
+    }
+}

@@ -1,0 +1,289 @@
+//! Transactions over any tables, and read-then-write.
+
+use std::collections::BTreeMap;
+
+use jovial_proto::Refusal;
+use jovial_proto::data::{DataRequest, Outcome, Precondition, TransactionPart};
+use jovial_proto::read::ReadTime;
+use jovial_types::limits::{MAX_PRECONDITIONS, MAX_TRANSACTION_COLLECTIONS};
+use jovial_types::{CollectionKind, Error, ErrorKind, GroupId, KeyRange, Result, Rows, Timestamp};
+use tokio::time::Instant;
+
+use crate::backoff::{Backoff, is_transient};
+use crate::collection::group_by_partition;
+use crate::retry::Effect;
+use crate::staging::{RowBuffer, Write};
+use crate::transport::{Call, Failure, extract_response};
+use crate::{Collection, Lease, ReadTarget, Snapshot};
+
+/// The conflicts after which [`Lease::read_then_write`] waits for its turn.
+const CONFLICTS_BEFORE_RESERVING: u32 = 2;
+
+/// Writes that become visible at one timestamp, in all their tables, or not at all.
+///
+/// Bad input, such as an oversized row, is reported by [`Self::stage`] or [`Self::commit`].
+/// Dropping the transaction abandons it.
+pub struct Transaction {
+    rows: RowBuffer,
+    preconditions: Vec<(ReadTarget, Timestamp)>,
+    metadata_versions: Vec<(Collection, u64)>,
+    reservation: Option<Reservation>,
+}
+
+/// A turn on some key ranges. See [`Lease::reserve`].
+#[derive(Debug)]
+pub struct Reservation {
+    id: u64,
+    partitions: Vec<GroupId>,
+}
+
+impl Lease {
+    /// Starts a transaction. Nothing is sent until it stages or commits.
+    pub fn begin_transaction(&self) -> Transaction {
+        Transaction {
+            rows: RowBuffer::new(self.clone()),
+            preconditions: Vec::new(),
+            metadata_versions: Vec::new(),
+            reservation: None,
+        }
+    }
+
+    /// Reads `targets`, calls `plan`, and commits its transaction only if `targets` have not
+    /// changed. Otherwise it repeats, and after two conflicts it waits for a turn, so that a busy
+    /// key cannot starve it.
+    ///
+    /// Returns the commit timestamp, or the read timestamp if `plan` wrote nothing, and the value
+    /// of the last call to `plan`. An error from `plan` abandons the transaction.
+    pub async fn read_then_write<T: Send>(
+        &self,
+        targets: &[ReadTarget],
+        mut plan: impl FnMut(&Snapshot, &mut Transaction) -> Result<T> + Send,
+    ) -> Result<(Timestamp, T)> {
+        let deadline = self.client().get_deadline();
+        let limit_to_deadline = || self.with_timeout(deadline.saturating_duration_since(Instant::now()));
+        let (mut conflict_count, backoff) = (0, Backoff::default());
+        loop {
+            let mut transaction = self.begin_transaction();
+            if conflict_count >= CONFLICTS_BEFORE_RESERVING {
+                transaction.use_reservation(limit_to_deadline().reserve(targets).await?);
+            }
+            let snapshot = limit_to_deadline().client().read(targets, ReadTime::Latest).await?;
+            let value = plan(&snapshot, &mut transaction)?;
+            if transaction.rows.is_empty() && transaction.metadata_versions.is_empty() {
+                return Ok((snapshot.timestamp(), value));
+            }
+            for target in targets {
+                transaction.require_unchanged(&target.collection, target.range.clone(), snapshot.timestamp());
+            }
+            let metadata_versions = transaction.metadata_versions.clone();
+            let conflict = match transaction.commit_within(Some(deadline)).await {
+                Err(error) if error.kind == ErrorKind::Conflict => error,
+                result => return Ok((result?, value)),
+            };
+            conflict_count += 1;
+            let is_futile = limit_to_deadline().has_metadata_changed(&metadata_versions).await?;
+            let must_wait = conflict_count > 2 * CONFLICTS_BEFORE_RESERVING;
+            if is_futile || must_wait && backoff.wait_within(deadline, "").await.is_err() {
+                return Err(conflict);
+            }
+        }
+    }
+
+    async fn has_metadata_changed(&self, versions: &[(Collection, u64)]) -> Result<bool> {
+        let (collections, versions): (Vec<_>, Vec<u64>) = versions.iter().cloned().unzip();
+        let descriptions = self.client().describe_collections(&collections).await?;
+        Ok(descriptions.iter().map(|description| description.metadata_version).ne(versions))
+    }
+
+    /// Waits for a turn on the ranges of `targets`. Other writes to them then wait or conflict,
+    /// until a transaction that uses the reservation commits, or for at most 250 ms.
+    ///
+    /// It only makes a conflict unlikely: the transaction still needs its preconditions.
+    pub async fn reserve(&self, targets: &[ReadTarget]) -> Result<Reservation> {
+        let (id, deadline) = (self.allocate_handle_id(), self.client().get_deadline());
+        let mut partitions = Vec::new();
+        // The order of partitions rules out a deadlock.
+        for (partition, targets) in group_by_partition(targets, |target| target.collection.partition()) {
+            let ranges = targets.iter().map(|target| (target.collection.id(), target.range.clone())).collect();
+            let certificate = self.get_certificate()?;
+            let request = DataRequest::Reserve { partition, certificate, reservation: id, ranges };
+            match self.client().call_data(Call::new(partition, Effect::Query, deadline), request).await {
+                Ok(_) => partitions.push(partition),
+                Err(Failure::Error(error)) if !is_transient(&error) => return Err(error),
+                Err(_) => {}
+            }
+        }
+        Ok(Reservation { id, partitions })
+    }
+}
+
+impl Transaction {
+    /// Adds `diff` to the count of the row `(key, value)`: 1 inserts it, and -1 retracts it.
+    pub fn write(&mut self, table: &Collection, key: &[u8], value: &[u8], diff: i64) {
+        self.rows.record_result(table.require_kind(CollectionKind::Table));
+        self.rows.push(table, Timestamp::MIN, key, value, diff);
+    }
+
+    /// Writes each of `rows`.
+    pub fn write_rows(&mut self, table: &Collection, rows: &Rows) {
+        self.rows.record_result(rows.validate());
+        for row in rows.iter() {
+            self.write(table, row.key, row.value, row.diff);
+        }
+    }
+
+    /// Makes the commit fail with `Conflict` if `range` has an update above `read_timestamp`, or if
+    /// that history has been compacted.
+    pub fn require_unchanged(&mut self, table: &Collection, range: KeyRange, read_timestamp: Timestamp) {
+        self.preconditions.push((ReadTarget::range(table, range), read_timestamp));
+    }
+
+    /// Makes the commit fail with `Conflict` unless the metadata of `collection` has `version`.
+    pub fn require_metadata_version(&mut self, collection: &Collection, version: u64) {
+        self.metadata_versions.push((collection.clone(), version));
+    }
+
+    /// Commits in the turn of `reservation`, which must be of the same lease.
+    pub fn use_reservation(&mut self, reservation: Reservation) {
+        self.reservation = Some(reservation);
+    }
+
+    /// Sends the rows written so far to the store, invisibly, if they exceed one request. Calling
+    /// it between writes keeps a transaction of any size within about 10 MiB of memory. Cancelling
+    /// the call loses nothing.
+    pub async fn stage(&mut self) -> Result<()> {
+        self.rows.stage().await
+    }
+
+    /// Commits, and returns the timestamp. It is above that of every commit acknowledged before.
+    ///
+    /// After an error of any kind but `Indeterminate`, the transaction has not committed and never
+    /// will. If the call is cancelled, the outcome is unknown. The timeout applies to each staged
+    /// chunk, and then to the commit.
+    pub async fn commit(self) -> Result<Timestamp> {
+        self.commit_within(None).await
+    }
+
+    async fn commit_within(mut self, deadline: Option<Instant>) -> Result<Timestamp> {
+        let writes = self.rows.finish().await?;
+        let client = self.rows.lease().client().clone();
+        let deadline = deadline.filter(|_| writes.iter().all(|write| write.staged.is_none()));
+        let result = self.commit_writes(&writes, deadline.unwrap_or_else(|| client.get_deadline())).await;
+        match &result {
+            Ok(_) => self.rows.mark_committed(),
+            Err(error) => client.shared.names.evict_if_not_found(error, self.list_collections(&writes)),
+        }
+        result
+    }
+
+    async fn commit_writes(&mut self, writes: &[Write], deadline: Instant) -> Result<Timestamp> {
+        let (lease, backoff) = (self.rows.lease().clone(), Backoff::default());
+        let mut history_check_count = 0;
+        loop {
+            let placement: BTreeMap<_, _> =
+                self.list_collections(writes).map(|collection| (collection.id(), (collection, collection.partition()))).collect();
+            self.check_limits(placement.len())?;
+            let parts = self.build_parts(writes, |collection| placement[&collection.id()].1)?;
+            let Some(coordinator) = parts.first() else {
+                return Err(Error::invalid("the transaction has no write and no precondition"));
+            };
+            let call = Call::new(coordinator.partition, Effect::Sequenced, deadline).with_brief_overload_retries();
+            match lease.run_attempts(call, |attempt| DataRequest::Commit { attempt, parts }).await {
+                Err(Failure::Refused(Refusal::Moved { .. })) => {
+                    let tried: Vec<_> = placement.into_values().collect();
+                    lease.client().follow_moves(&tried, &backoff, deadline).await?;
+                }
+                Err(Failure::Refused(Refusal::HistoryUnavailable)) => {
+                    if history_check_count > 0 {
+                        backoff.wait_within(deadline, "the preconditions cannot be checked").await?;
+                    }
+                    history_check_count += 1;
+                    self.advance_preconditions(deadline).await?;
+                }
+                result => return extract_response!(result?, Outcome::Committed(timestamp) => timestamp),
+            }
+        }
+    }
+
+    fn list_collections<'a>(&'a self, writes: &'a [Write]) -> impl Iterator<Item = &'a Collection> {
+        let written = writes.iter().map(|write| &write.collection);
+        let read = self.preconditions.iter().map(|(target, _)| &target.collection);
+        written.chain(read).chain(self.metadata_versions.iter().map(|(collection, _)| collection))
+    }
+
+    fn check_limits(&self, collection_count: usize) -> Result<()> {
+        let counts = [
+            ("collection", collection_count, MAX_TRANSACTION_COLLECTIONS),
+            ("precondition", self.preconditions.len(), MAX_PRECONDITIONS),
+        ];
+        match counts.into_iter().find(|(_, count, limit)| count > limit) {
+            None => Ok(()),
+            Some((subject, count, limit)) => Err(Error::invalid(format!(
+                "transaction is too large: {subject}_count={count}, limit={limit}"
+            ))),
+        }
+    }
+
+    /// Puts the part with the most rows first, so that the coordinator forwards the fewest bytes.
+    fn build_parts(&self, writes: &[Write], get_partition: impl Fn(&Collection) -> GroupId) -> Result<Vec<TransactionPart>> {
+        let mut parts = Vec::new();
+        for write in writes {
+            let part = get_or_add_part(&mut parts, get_partition(&write.collection));
+            write.check_stage(part.partition)?;
+            if !write.rows.is_empty() {
+                part.writes.push((write.collection.id(), write.rows.clone()));
+            }
+            part.staged_writes.extend(write.staged.map(|stage| (write.collection.id(), stage.rows)));
+        }
+        for (ReadTarget { collection, range, .. }, read_timestamp) in &self.preconditions {
+            let precondition = Precondition { collection: collection.id(), range: range.clone(), read_timestamp: *read_timestamp };
+            get_or_add_part(&mut parts, get_partition(collection)).preconditions.push(precondition);
+        }
+        for (collection, version) in &self.metadata_versions {
+            get_or_add_part(&mut parts, get_partition(collection)).metadata_versions.push((collection.id(), *version));
+        }
+        for part in &mut parts {
+            let reservation = self.reservation.as_ref();
+            part.reservation = reservation.filter(|reservation| reservation.partitions.contains(&part.partition)).map(|reservation| reservation.id);
+        }
+        let count_bytes = |part: &TransactionPart| part.writes.iter().map(|(_, rows)| rows.byte_count()).sum::<usize>();
+        parts.sort_by_cached_key(|part| std::cmp::Reverse(count_bytes(part)));
+        Ok(parts)
+    }
+
+    /// Checks the preconditions against stored updates, and moves them to the time of that check.
+    async fn advance_preconditions(&mut self, deadline: Instant) -> Result<()> {
+        let client = self.rows.lease().client().with_timeout(deadline.saturating_duration_since(Instant::now()));
+        let present = client.get_timestamp().await?;
+        let mut targets_by_time = BTreeMap::<_, Vec<_>>::new();
+        for (target, read_timestamp) in self.preconditions.iter().filter(|(_, time)| *time < present) {
+            targets_by_time.entry(*read_timestamp).or_default().push(target.clone());
+        }
+        for (read_timestamp, targets) in targets_by_time {
+            let first_update = async { client.scan_updates(&targets, read_timestamp, ReadTime::At(present)).await?.next_chunk().await };
+            let problem = match first_update.await {
+                Ok(None) => continue,
+                Ok(Some(chunk)) => {
+                    let collection = &targets[chunk.target_index as usize].collection;
+                    format!("{collection} changed at {}", chunk.timestamp)
+                }
+                Err(error) if error.kind == ErrorKind::Compacted => error.message,
+                Err(error) => return Err(error),
+            };
+            let message = format!("precondition failed: {problem}: read_timestamp={read_timestamp}");
+            return Err(Error::new(ErrorKind::Conflict, message));
+        }
+        for (_, read_timestamp) in &mut self.preconditions {
+            *read_timestamp = present.max(*read_timestamp);
+        }
+        Ok(())
+    }
+}
+
+fn get_or_add_part(parts: &mut Vec<TransactionPart>, partition: GroupId) -> &mut TransactionPart {
+    let index = parts.iter().position(|part| part.partition == partition).unwrap_or_else(|| {
+        parts.push(TransactionPart { partition, ..TransactionPart::default() });
+        parts.len() - 1
+    });
+    &mut parts[index]
+}

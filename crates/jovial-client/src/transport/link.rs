@@ -1,0 +1,392 @@
+//! The connection to one node. It is opened on demand, and reopened while there is demand.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use jovial_net::{Connection, FrameReader, FrameSender, Hello, Purpose};
+use jovial_proto::admin::AdminRequest;
+use jovial_proto::frontier::FrontierRequest;
+use jovial_proto::{Rejection, Request, Response, ResponseFrame};
+use jovial_types::{Error, ErrorKind, Result};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, MissedTickBehavior};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::ClientConfig;
+use crate::backoff::Backoff;
+
+/// Allows one retransmitted SYN. A fresh attempt then replaces TCP's exponential backoff.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(30);
+/// Silence is counted in ticks, not elapsed time, so a pause of this process is not held against
+/// the node. The timer runs only while a response is expected.
+const TICK_INTERVAL: Duration = Duration::from_millis(125);
+const SILENT_TICKS_TO_PING: u32 = 1;
+const SILENT_TICKS_TO_SUSPECT: u32 = 2;
+const SILENT_TICKS_TO_CLOSE: u32 = 24;
+/// Above this, callers wait for the socket before they queue a request.
+const MAX_QUEUED_BYTES: usize = 8 << 20;
+const MAX_RESPONSE_BYTES: usize = 256 << 20;
+
+pub(crate) type Reply = Result<Response, Rejection>;
+/// Receives each frame of a subscription and its size in bytes, on the connection's task.
+type FrameHandler = Arc<dyn Fn(Reply, usize) + Send + Sync>;
+
+/// What the links of one router share.
+pub(crate) struct Dialer {
+    pub config: ClientConfig,
+    pub purpose: Purpose,
+    pub runtime: Handle,
+    /// Set by the first topology. Nodes of any other cluster are refused from then on.
+    pub cluster_id: OnceLock<u64>,
+    /// Signals a change in the health of a link or in a route.
+    pub changed: Notify,
+}
+
+pub(crate) struct Link {
+    shared: Arc<Shared>,
+    _task: AbortOnDropHandle<()>,
+}
+
+struct Shared {
+    address: String,
+    dialer: Arc<Dialer>,
+    state: Mutex<State>,
+    /// Asks the task to connect.
+    demand: Notify,
+    /// Tells the task that a response is expected.
+    expectation: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    sender: Option<FrameSender>,
+    /// Why the latest connection or attempt to connect failed, or why the node is suspect.
+    failure: Option<Error>,
+    last_id: u64,
+    /// An entry stays until its response arrives or the connection closes, even if cancelled.
+    requests: FxHashMap<u64, oneshot::Sender<Reply>>,
+    subscriptions: FxHashMap<u64, FrameHandler>,
+    is_ticking: bool,
+}
+
+impl State {
+    /// Returns the id of the queued request, or `None` if none of it was sent.
+    fn send_request(&mut self, request: &Request) -> Option<u64> {
+        self.last_id += 1;
+        // A tuple has the encoding of `RequestFrame`, and borrows the request.
+        self.sender.as_ref()?.send(&(self.last_id, request)).ok()?;
+        Some(self.last_id)
+    }
+}
+
+impl Link {
+    pub fn new(address: String, dialer: Arc<Dialer>) -> Self {
+        let (demand, expectation) = (Notify::new(), Notify::new());
+        let shared = Arc::new(Shared { address, dialer, state: Mutex::default(), demand, expectation });
+        let task = shared.dialer.runtime.spawn(shared.clone().maintain_connection());
+        Self { shared, _task: AbortOnDropHandle::new(task) }
+    }
+
+    pub fn address(&self) -> &str {
+        &self.shared.address
+    }
+
+    /// Returns whether the node is connected and responsive. Starts to connect if it is not.
+    pub fn ensure_ready(&self) -> bool {
+        let state = self.shared.state.lock();
+        if state.sender.is_none() {
+            self.shared.demand.notify_one();
+        }
+        state.sender.is_some() && state.failure.is_none()
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.shared.state.lock().sender.is_some()
+    }
+
+    /// Returns why the node is unreachable or suspect, if it is.
+    pub fn get_failure(&self) -> Option<Error> {
+        self.shared.state.lock().failure.clone()
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.shared.state.lock().failure.is_some()
+    }
+
+    /// Queues `request`, or returns `None` if none of it was sent. The receiver fails if the
+    /// connection closes.
+    pub async fn send_request(&self, request: &Request) -> Option<oneshot::Receiver<Reply>> {
+        let sender = self.shared.state.lock().sender.clone()?;
+        sender.wait_for_capacity(MAX_QUEUED_BYTES).await;
+        let mut state = self.shared.state.lock();
+        let id = state.send_request(request)?;
+        let (responder, receiver) = oneshot::channel();
+        state.requests.insert(id, responder);
+        self.shared.start_ticking(&mut state);
+        Some(receiver)
+    }
+
+    /// Sends `request` once, connecting first if necessary. Fails at once if the node is known to
+    /// be unreachable.
+    pub async fn exchange_once(&self, request: &Request, timeout: Duration) -> Result<Reply> {
+        let exchange = async {
+            loop {
+                let changed = self.shared.dialer.changed.notified();
+                if self.ensure_ready() || self.has_failed() && self.is_connected() {
+                    return self.send_request(request).await?.await.ok();
+                }
+                if self.has_failed() {
+                    return None;
+                }
+                changed.await;
+            }
+        };
+        let reply = tokio::time::timeout(timeout, exchange).await.ok().flatten();
+        reply.ok_or_else(|| self.get_failure().unwrap_or_else(|| self.shared.describe_silence()))
+    }
+
+    /// Starts a stream of frames, or returns `None` if the link is not connected.
+    pub fn subscribe(
+        &self,
+        request: FrontierRequest,
+        handle_frame: impl Fn(Reply, usize) + Send + Sync + 'static,
+    ) -> Option<Subscription> {
+        let mut state = self.shared.state.lock();
+        let id = state.send_request(&Request::Frontier(request))?;
+        state.subscriptions.insert(id, Arc::new(handle_frame));
+        self.shared.start_ticking(&mut state);
+        Some(Subscription { shared: self.shared.clone(), id })
+    }
+}
+
+/// A stream of frames. Dropping it unsubscribes.
+pub(crate) struct Subscription {
+    shared: Arc<Shared>,
+    id: u64,
+}
+
+impl Subscription {
+    /// Returns `false` once the node has rejected the subscription or its connection has closed.
+    pub fn is_open(&self) -> bool {
+        self.shared.state.lock().subscriptions.contains_key(&self.id)
+    }
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        let mut state = self.shared.state.lock();
+        if state.subscriptions.remove(&self.id).is_some() {
+            let request = FrontierRequest::Unsubscribe { subscription: self.id };
+            state.send_request(&Request::Frontier(request));
+        }
+    }
+}
+
+impl Shared {
+    fn start_ticking(&self, state: &mut State) {
+        if !std::mem::replace(&mut state.is_ticking, true) {
+            self.expectation.notify_one();
+        }
+    }
+
+    fn describe_silence(&self) -> Error {
+        Error::new(ErrorKind::Unavailable, format!("{} does not respond", self.address))
+    }
+
+    fn set_failure(&self, failure: Option<Error>) {
+        self.state.lock().failure = failure;
+        self.dialer.changed.notify_waiters();
+    }
+
+    async fn maintain_connection(self: Arc<Self>) {
+        let mut backoff = None;
+        loop {
+            self.demand.notified().await;
+            let started_at = Instant::now();
+            let failure = match self.open_connection().await {
+                Ok(connection) => {
+                    backoff = None;
+                    self.serve_connection(connection).await
+                }
+                Err(error) => error,
+            };
+            tracing::debug!(%failure, "link failed");
+            self.set_failure(Some(failure));
+            let backoff = backoff.get_or_insert_with(|| Backoff::new(MIN_RECONNECT_DELAY));
+            tokio::time::sleep_until(started_at + backoff.draw_delay()).await;
+        }
+    }
+
+    async fn open_connection(&self) -> Result<Connection> {
+        let Dialer { config, purpose, cluster_id, .. } = &*self.dialer;
+        let hello = Hello { purpose: *purpose, cluster_id: cluster_id.get().copied() };
+        let address = config.address_map.translate(&self.address);
+        let connect = jovial_net::connect(address, &config.security, &hello);
+        let result = tokio::time::timeout(CONNECT_TIMEOUT, connect).await;
+        Ok(result.map_err(|_| self.describe_silence())??.0)
+    }
+
+    /// Returns why the connection ended, after failing its requests and subscriptions.
+    async fn serve_connection(&self, connection: Connection) -> Error {
+        let (mut reader, sender) = connection.split(MAX_RESPONSE_BYTES);
+        self.state.lock().sender = Some(sender.clone());
+        self.set_failure(None);
+        let Err(error) = self.receive_frames(&mut reader, &sender).await;
+        sender.close();
+        let mut state = self.state.lock();
+        let message = format!("lost the connection to {}: {error}", self.address);
+        let failure = Error::new(ErrorKind::Unavailable, message);
+        *state = State { last_id: state.last_id, failure: Some(failure.clone()), ..State::default() };
+        failure
+    }
+
+    async fn receive_frames(
+        &self,
+        reader: &mut FrameReader,
+        sender: &FrameSender,
+    ) -> std::io::Result<std::convert::Infallible> {
+        let mut ticks = tokio::time::interval(TICK_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut monitor = SilenceMonitor::default();
+        let mut is_ticking = false;
+        loop {
+            tokio::select! {
+                biased;
+                result = reader.fill_buffer() => {
+                    result?;
+                    if monitor.record_input() {
+                        self.set_failure(None);
+                    }
+                    while let Some(frame) = reader.take_buffered()? {
+                        self.dispatch_frame(frame, reader.last_frame_bytes())?;
+                    }
+                }
+                () = self.expectation.notified(), if !is_ticking => {
+                    ticks.reset();
+                    (monitor.has_input, is_ticking) = (false, true);
+                }
+                _ = ticks.tick(), if is_ticking => {
+                    is_ticking = self.handle_tick(&mut monitor, sender)?;
+                }
+            }
+        }
+    }
+
+    fn dispatch_frame(&self, frame: ResponseFrame, frame_bytes: usize) -> std::io::Result<()> {
+        let ResponseFrame { id, result } = frame;
+        let mut state = self.state.lock();
+        if let Some(responder) = state.requests.remove(&id) {
+            drop(state);
+            let _ = responder.send(result);
+        } else if let Some(handle_frame) = state.subscriptions.get(&id).cloned() {
+            if result.is_err() {
+                state.subscriptions.remove(&id);
+            }
+            drop(state);
+            handle_frame(result, frame_bytes);
+        } else if let (0, Err(Rejection::Failed(error))) = (id, result) {
+            return Err(std::io::Error::other(error));
+        }
+        Ok(())
+    }
+
+    /// Pings, suspects or gives up on a silent node. Returns whether a response is still expected.
+    fn handle_tick(&self, monitor: &mut SilenceMonitor, sender: &FrameSender) -> std::io::Result<bool> {
+        let mut state = self.state.lock();
+        let has_requests = !state.requests.is_empty();
+        if !has_requests && state.subscriptions.is_empty() {
+            state.is_ticking = false;
+            return Ok(false);
+        }
+        match monitor.handle_tick(has_requests, sender.queued_bytes()) {
+            Verdict::Wait => {}
+            Verdict::Ping => drop(state.send_request(&Request::Admin(AdminRequest::Ping))),
+            Verdict::Suspect => {
+                drop(state);
+                self.set_failure(Some(self.describe_silence()));
+            }
+            Verdict::Close => return Err(std::io::ErrorKind::TimedOut.into()),
+        }
+        Ok(true)
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Verdict {
+    Wait,
+    Ping,
+    Suspect,
+    Close,
+}
+
+/// Tells a node that is slow to answer, but answers pings, from one that is silent.
+#[derive(Default)]
+struct SilenceMonitor {
+    has_input: bool,
+    silent_tick_count: u32,
+    /// The silent ticks during which a request waited. Subscriptions alone need no pings, because
+    /// the node sends them frames periodically.
+    unanswered_tick_count: u32,
+    queued_bytes: usize,
+}
+
+impl SilenceMonitor {
+    /// Returns whether the node was suspect.
+    fn record_input(&mut self) -> bool {
+        let was_suspect = self.unanswered_tick_count >= SILENT_TICKS_TO_SUSPECT;
+        *self = Self { has_input: true, ..Self::default() };
+        was_suspect
+    }
+
+    fn handle_tick(&mut self, has_requests: bool, queued_bytes: usize) -> Verdict {
+        // A ping waits behind a large upload, so a draining queue shows that the node is alive.
+        let is_draining = queued_bytes < std::mem::replace(&mut self.queued_bytes, queued_bytes);
+        if std::mem::take(&mut self.has_input) || is_draining {
+            return Verdict::Wait;
+        }
+        self.silent_tick_count += 1;
+        self.unanswered_tick_count += u32::from(has_requests);
+        match self.unanswered_tick_count {
+            _ if self.silent_tick_count >= SILENT_TICKS_TO_CLOSE => Verdict::Close,
+            SILENT_TICKS_TO_PING => Verdict::Ping,
+            SILENT_TICKS_TO_SUSPECT => Verdict::Suspect,
+            _ => Verdict::Wait,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ping_then_suspect_then_close_silent_node() {
+        let mut monitor = SilenceMonitor::default();
+        let verdicts = (0..SILENT_TICKS_TO_CLOSE).map(|_| monitor.handle_tick(true, 0));
+        let actions: Vec<_> = verdicts.filter(|verdict| *verdict != Verdict::Wait).collect();
+        assert_eq!(actions, [Verdict::Ping, Verdict::Suspect, Verdict::Close]);
+        assert!(monitor.record_input());
+    }
+
+    #[test]
+    fn never_suspect_node_that_answers_pings() {
+        let mut monitor = SilenceMonitor::default();
+        for _ in 0..100 {
+            assert_eq!(monitor.handle_tick(true, 0), Verdict::Ping);
+            assert!(!monitor.record_input());
+            assert_eq!(monitor.handle_tick(true, 0), Verdict::Wait);
+        }
+    }
+
+    #[test]
+    fn borrow_request_with_encoding_of_frame() {
+        let request = Request::Admin(AdminRequest::Ping);
+        let borrowed = postcard::to_stdvec(&(7u64, &request)).unwrap();
+        let frame = jovial_proto::RequestFrame { id: 7, request };
+        assert_eq!(borrowed, postcard::to_stdvec(&frame).unwrap());
+    }
+}

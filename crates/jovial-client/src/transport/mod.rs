@@ -1,0 +1,14 @@
+//! Delivery of requests to the leaders of groups.
+//!
+//! A slow answer is never abandoned because it is slow. Silence only starts a search for the
+//! group's leader among its other replicas, and the request is sent again only if that finds
+//! another leader or the connection closes.
+
+mod call;
+mod link;
+mod probe;
+mod router;
+
+pub(crate) use call::{Call, Failure, extract_response};
+pub(crate) use link::{Dialer, Link, Reply, Subscription};
+pub(crate) use router::Router;

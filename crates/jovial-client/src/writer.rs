@@ -1,0 +1,183 @@
+//! Write handles, which append to sources.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use jovial_proto::Refusal;
+use jovial_proto::data::{Append, Mutation, Outcome};
+use jovial_types::limits::MAX_REQUEST_ROW_BYTES;
+use jovial_types::{CollectionKind, Error, ErrorKind, Result, Rows, Timestamp};
+
+use crate::collection::require_all;
+use crate::staging::RowBuffer;
+use crate::transport::{Failure, extract_response};
+use crate::{Collection, Lease};
+
+/// A failed append.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AppendError {
+    /// Nothing was appended, because the source's upper is not the expected one.
+    #[error("the upper is not the expected one: current_upper={current_upper}")]
+    UpperMismatch {
+        /// The upper when the append was refused.
+        current_upper: Timestamp,
+    },
+    /// Any other failure. After `Indeterminate`, repeating the append is safe: it either applies
+    /// or reports the upper.
+    #[error(transparent)]
+    Other(#[from] Error),
+}
+
+/// `UpperMismatch` becomes `Conflict`.
+impl From<AppendError> for Error {
+    fn from(error: AppendError) -> Self {
+        match error {
+            AppendError::Other(error) => error,
+            AppendError::UpperMismatch { .. } => Self::new(ErrorKind::Conflict, error.to_string()),
+        }
+    }
+}
+
+/// The right to append to one source. Appends fail with `Fenced` once another handle has been
+/// opened on the source, or the lease has ended.
+#[derive(Debug)]
+pub struct WriteHandle {
+    lease: Lease,
+    source: Collection,
+    generation: u64,
+    upper: AtomicU64,
+}
+
+impl Lease {
+    /// Opens the write handle of `source`, which supersedes the previous one at once.
+    pub async fn open_writer(&self, source: &Collection) -> Result<WriteHandle> {
+        Ok(self.open_writers(std::slice::from_ref(source)).await?.swap_remove(0))
+    }
+
+    /// Like [`Self::open_writer`], but fails with `Conflict` unless the generation of the previous
+    /// handle is `expected_generation`, which is 0 if there was none.
+    pub async fn open_writer_if(&self, source: &Collection, expected_generation: u64) -> Result<WriteHandle> {
+        let sources = std::slice::from_ref(source);
+        Ok(self.supersede_writers(sources, Some(expected_generation)).await?.swap_remove(0))
+    }
+
+    /// Like [`Self::open_writer`], with one request per partition. After an error, the previous
+    /// handles on some partitions may have been superseded.
+    pub async fn open_writers(&self, sources: &[Collection]) -> Result<Vec<WriteHandle>> {
+        self.supersede_writers(sources, None).await
+    }
+
+    async fn supersede_writers(&self, sources: &[Collection], expected_generation: Option<u64>) -> Result<Vec<WriteHandle>> {
+        sources.iter().try_for_each(|source| source.require_kind(CollectionKind::Source))?;
+        let deadline = self.client().get_deadline();
+        let open = |partition, indexes: Vec<usize>| async move {
+            let writers = indexes.into_iter().map(|index| (sources[index].id(), expected_generation)).collect();
+            let outcome = self.mutate_partition(partition, Mutation::OpenWriters(writers), deadline).await?;
+            Ok(extract_response!(outcome, Outcome::Writers(writers) => writers.into_iter().map(Some).collect())?)
+        };
+        let writers = require_all(sources, self.client().call_partitions(sources, deadline, open).await?)?;
+        let build_handle = |(source, (generation, upper)): (&Collection, (u64, Timestamp))| {
+            WriteHandle { lease: self.clone(), source: source.clone(), generation, upper: upper.0.into() }
+        };
+        Ok(sources.iter().zip(writers).map(build_handle).collect())
+    }
+}
+
+impl WriteHandle {
+    /// Returns the source.
+    pub fn source(&self) -> &Collection {
+        &self.source
+    }
+
+    /// Returns the generation, which is above that of every earlier handle on the source.
+    pub fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    /// Returns the highest upper that this handle has seen.
+    pub fn upper(&self) -> Timestamp {
+        Timestamp(self.upper.load(Ordering::Relaxed))
+    }
+
+    /// If the upper is `expected_upper`, adds `updates` and sets the upper to `new_upper`,
+    /// atomically. Each timestamp must be in `expected_upper..new_upper`. Large updates are staged.
+    pub async fn compare_and_append(
+        &self,
+        expected_upper: Timestamp,
+        new_upper: Timestamp,
+        updates: Vec<(Timestamp, Rows)>,
+    ) -> Result<(), AppendError> {
+        if updates.iter().map(|(_, rows)| rows.byte_count()).sum::<usize>() <= MAX_REQUEST_ROW_BYTES {
+            return self.send_append(Append { expected_upper, new_upper, updates, ..Append::default() }).await;
+        }
+        let mut batch = self.begin_append();
+        for (timestamp, rows) in updates {
+            rows.validate()?;
+            for row in rows.iter() {
+                batch.write(timestamp, row.key, row.value, row.diff);
+                batch.stage().await?;
+            }
+        }
+        batch.compare_and_append(expected_upper, new_upper).await
+    }
+
+    /// Starts an append that is built row by row.
+    pub fn begin_append(&self) -> AppendBatch<'_> {
+        AppendBatch { handle: self, rows: RowBuffer::new(self.lease.clone()), readable_from: None }
+    }
+
+    async fn send_append(&self, append: Append) -> Result<(), AppendError> {
+        let new_upper = append.new_upper;
+        let append = Append { collection: self.source.id(), generation: self.generation, ..append };
+        let deadline = self.lease.client().get_deadline();
+        let (upper, result) = match self.lease.mutate_collection(&self.source, Mutation::Append(append), deadline).await {
+            Ok(_) => (new_upper, Ok(())),
+            Err(Failure::Refused(Refusal::UpperMismatch { current_upper })) => {
+                (current_upper, Err(AppendError::UpperMismatch { current_upper }))
+            }
+            Err(failure) => return Err(AppendError::Other(failure.into())),
+        };
+        self.upper.fetch_max(upper.0, Ordering::Relaxed);
+        result
+    }
+}
+
+/// An append in preparation. See [`WriteHandle::begin_append`]. Dropping it abandons it.
+pub struct AppendBatch<'a> {
+    handle: &'a WriteHandle,
+    rows: RowBuffer,
+    readable_from: Option<Timestamp>,
+}
+
+impl AppendBatch<'_> {
+    /// Adds `diff` to the count of the row `(key, value)` at `timestamp`.
+    pub fn write(&mut self, timestamp: Timestamp, key: &[u8], value: &[u8], diff: i64) {
+        self.rows.push(&self.handle.source, timestamp, key, value, diff);
+    }
+
+    /// Marks `expected_upper..readable_from` as never computed. Reads at those times, and listens
+    /// across them, fail with `Compacted`.
+    pub fn set_readable_from(&mut self, readable_from: Timestamp) {
+        self.readable_from = Some(readable_from);
+    }
+
+    /// Like [`Transaction::stage`](crate::Transaction::stage).
+    pub async fn stage(&mut self) -> Result<()> {
+        self.rows.stage().await
+    }
+
+    /// Like [`WriteHandle::compare_and_append`].
+    pub async fn compare_and_append(mut self, expected_upper: Timestamp, new_upper: Timestamp) -> Result<(), AppendError> {
+        let readable_from = self.readable_from;
+        let mut append = Append { expected_upper, new_upper, readable_from, ..Append::default() };
+        for write in self.rows.finish().await? {
+            write.check_stage(self.handle.source.partition())?;
+            append.staged_updates.extend(write.staged.map(|stage| (write.timestamp, stage.rows)));
+            if !write.rows.is_empty() {
+                append.updates.push((write.timestamp, write.rows));
+            }
+        }
+        self.handle.send_append(append).await?;
+        self.rows.mark_committed();
+        Ok(())
+    }
+}
