@@ -66,14 +66,25 @@ impl Client {
         self.create_in_batches(specs, true).await
     }
 
-    async fn create_in_batches(&self, specs: &[CollectionSpec], allow_existing: bool) -> Result<Vec<Collection>> {
+    async fn create_in_batches(
+        &self,
+        specs: &[CollectionSpec],
+        allow_existing: bool,
+    ) -> Result<Vec<Collection>> {
         for spec in specs {
             split_collection_name(&spec.name)?;
         }
         self.change_collections(specs, |batch| {
             let specs = batch.iter().cloned();
-            let collections = specs.map(|CollectionSpec { name, kind, retention }| NewCollection { name, kind, retention });
-            CatalogMutation::CreateCollections { collections: collections.collect(), allow_existing }
+            let collections = specs.map(|CollectionSpec { name, kind, retention }| NewCollection {
+                name,
+                kind,
+                retention,
+            });
+            CatalogMutation::CreateCollections {
+                collections: collections.collect(),
+                allow_existing,
+            }
         })
         .await
     }
@@ -81,7 +92,9 @@ impl Client {
     /// Drops collections and frees their names. Their data stays readable under existing holds.
     /// Batches are as for [`Self::create_collections`].
     pub async fn drop_collections(&self, collections: &[Collection]) -> Result<()> {
-        let build = |batch: &[Collection]| CatalogMutation::DropCollections(batch.iter().map(Collection::id).collect());
+        let build = |batch: &[Collection]| {
+            CatalogMutation::DropCollections(batch.iter().map(Collection::id).collect())
+        };
         let result = self.change_collections(collections, build).await;
         collections.iter().for_each(|collection| self.shared.names.evict(collection));
         result.map(drop)
@@ -90,7 +103,10 @@ impl Client {
     /// Sets how long the history of `collection` stays readable without a hold. A longer
     /// retention does not bring back what was compacted.
     pub async fn set_retention(&self, collection: &Collection, retention: Duration) -> Result<()> {
-        let build = |ids: &[CollectionId]| CatalogMutation::SetRetention { collections: ids.to_vec(), retention };
+        let build = |ids: &[CollectionId]| CatalogMutation::SetRetention {
+            collections: ids.to_vec(),
+            retention,
+        };
         self.change_collections(&[collection.id()], build).await.map(drop)
     }
 
@@ -107,7 +123,8 @@ impl Client {
         for (batch_index, batch) in items.chunks(BATCH_SIZE).enumerate() {
             let deadline = self.get_deadline();
             let response = self.mutate_catalog(build_mutation(batch), deadline).await;
-            let response = response.map_err(|error| if batch_index == 0 { error } else { mark_partial(error) })?;
+            let response = response
+                .map_err(|error| if batch_index == 0 { error } else { mark_partial(error) })?;
             let (version, entries) = extract_response!(response,
                 ControlResponse::Collections { version, collections } => (version, collections))?;
             let entries: Vec<_> = entries.into_iter().flatten().collect();
@@ -117,24 +134,40 @@ impl Client {
         Ok(changed)
     }
 
-    async fn wait_until_applied(&self, entries: &[CollectionEntry], catalog_version: u64, deadline: Instant) -> Result<()> {
+    async fn wait_until_applied(
+        &self,
+        entries: &[CollectionEntry],
+        catalog_version: u64,
+        deadline: Instant,
+    ) -> Result<()> {
         let origins = entries.iter().map(|entry| entry.partition);
-        let partitions: BTreeSet<_> = origins.chain(entries.iter().filter_map(|entry| entry.moving_to)).collect();
+        let partitions: BTreeSet<_> =
+            origins.chain(entries.iter().filter_map(|entry| entry.moving_to)).collect();
         let mut confirmations = Vec::new();
         for partition in partitions {
-            let request = DataRequest::Describe { partition, collections: Vec::new(), catalog_version };
-            confirmations.push(self.call_data(Call::new(partition, Effect::Query, deadline), request));
+            let request =
+                DataRequest::Describe { partition, collections: Vec::new(), catalog_version };
+            confirmations
+                .push(self.call_data(Call::new(partition, Effect::Query, deadline), request));
         }
         futures::future::try_join_all(confirmations).await?;
         Ok(())
     }
 
-    pub(crate) async fn mutate_catalog(&self, mutation: CatalogMutation, deadline: Instant) -> Result<ControlResponse> {
+    pub(crate) async fn mutate_catalog(
+        &self,
+        mutation: CatalogMutation,
+        deadline: Instant,
+    ) -> Result<ControlResponse> {
         let request = CatalogRequest::Mutate { token: rand::random(), mutation };
         self.call_control(Effect::Idempotent, ControlRequest::Catalog(request), deadline).await
     }
 
-    pub(crate) async fn query_catalog(&self, request: CatalogRequest, deadline: Instant) -> Result<ControlResponse> {
+    pub(crate) async fn query_catalog(
+        &self,
+        request: CatalogRequest,
+        deadline: Instant,
+    ) -> Result<ControlResponse> {
         self.call_control(Effect::Query, ControlRequest::Catalog(request), deadline).await
     }
 
@@ -150,19 +183,28 @@ impl Client {
     }
 
     /// Like [`Self::resolve_collection`], with one request for all uncached names.
-    pub async fn resolve_collections(&self, names: &[impl AsRef<str> + Sync]) -> Result<Vec<Collection>> {
-        let mut resolved: Vec<_> = names.iter().map(|name| self.shared.names.get(name.as_ref())).collect();
+    pub async fn resolve_collections(
+        &self,
+        names: &[impl AsRef<str> + Sync],
+    ) -> Result<Vec<Collection>> {
+        let mut resolved: Vec<_> =
+            names.iter().map(|name| self.shared.names.get(name.as_ref())).collect();
         let missing: Vec<_> = (0..names.len()).filter(|index| resolved[*index].is_none()).collect();
         for indexes in missing.chunks(BATCH_SIZE) {
-            let batch: Vec<_> = indexes.iter().map(|index| names[*index].as_ref().to_owned()).collect();
+            let batch: Vec<_> =
+                indexes.iter().map(|index| names[*index].as_ref().to_owned()).collect();
             batch.iter().try_for_each(|name| split_collection_name(name).map(drop))?;
-            let entries = self.query_entries(CatalogRequest::ResolveNames(batch), self.get_deadline()).await?;
+            let entries = self
+                .query_entries(CatalogRequest::ResolveNames(batch), self.get_deadline())
+                .await?;
             for (index, entry) in indexes.iter().zip(entries) {
                 resolved[*index] = entry.map(|entry| self.shared.names.adopt(&entry));
             }
         }
         let require = |(collection, name): (Option<Collection>, &str)| {
-            collection.ok_or_else(|| Error::new(ErrorKind::NotFound, format!("collection {name} does not exist")))
+            collection.ok_or_else(|| {
+                Error::new(ErrorKind::NotFound, format!("collection {name} does not exist"))
+            })
         };
         resolved.into_iter().zip(names.iter().map(AsRef::as_ref)).map(require).collect()
     }
@@ -170,7 +212,9 @@ impl Client {
     /// Like [`Self::find_collections`], but fails with `NotFound` if one does not exist.
     pub async fn resolve_collection_ids(&self, ids: &[CollectionId]) -> Result<Vec<Collection>> {
         let require = |(collection, id): (Option<Collection>, &CollectionId)| {
-            collection.ok_or_else(|| Error::new(ErrorKind::NotFound, format!("collection #{id} does not exist")))
+            collection.ok_or_else(|| {
+                Error::new(ErrorKind::NotFound, format!("collection #{id} does not exist"))
+            })
         };
         self.find_collections(ids).await?.into_iter().zip(ids).map(require).collect()
     }
@@ -181,15 +225,25 @@ impl Client {
         Ok(entries.iter().map(|entry| Some(self.shared.names.adopt(entry.as_ref()?))).collect())
     }
 
-    pub(crate) async fn fetch_entries(&self, ids: &[CollectionId], deadline: Instant) -> Result<Vec<Option<CollectionEntry>>> {
+    pub(crate) async fn fetch_entries(
+        &self,
+        ids: &[CollectionId],
+        deadline: Instant,
+    ) -> Result<Vec<Option<CollectionEntry>>> {
         let mut entries = Vec::with_capacity(ids.len());
         for batch in ids.chunks(BATCH_SIZE) {
-            entries.extend(self.query_entries(CatalogRequest::ResolveIds(batch.to_vec()), deadline).await?);
+            entries.extend(
+                self.query_entries(CatalogRequest::ResolveIds(batch.to_vec()), deadline).await?,
+            );
         }
         Ok(entries)
     }
 
-    async fn query_entries(&self, request: CatalogRequest, deadline: Instant) -> Result<Vec<Option<CollectionEntry>>> {
+    async fn query_entries(
+        &self,
+        request: CatalogRequest,
+        deadline: Instant,
+    ) -> Result<Vec<Option<CollectionEntry>>> {
         let response = self.query_catalog(request, deadline).await?;
         extract_response!(response, ControlResponse::Collections { collections, .. } => collections)
     }
@@ -231,18 +285,27 @@ impl Client {
     }
 
     /// Returns the since, the upper and the metadata of `collection`, linearizably.
-    pub async fn describe_collection(&self, collection: &Collection) -> Result<CollectionDescription> {
+    pub async fn describe_collection(
+        &self,
+        collection: &Collection,
+    ) -> Result<CollectionDescription> {
         Ok(self.describe_collections(std::slice::from_ref(collection)).await?.swap_remove(0))
     }
 
     /// Like [`Self::describe_collection`], with one request per partition.
-    pub async fn describe_collections(&self, collections: &[Collection]) -> Result<Vec<CollectionDescription>> {
+    pub async fn describe_collections(
+        &self,
+        collections: &[Collection],
+    ) -> Result<Vec<CollectionDescription>> {
         let deadline = self.get_deadline();
         let describe = |partition, indexes: Vec<usize>| async move {
             let ids = indexes.into_iter().map(|index| collections[index].id()).collect();
             let request = DataRequest::Describe { partition, collections: ids, catalog_version: 0 };
-            let response = self.call_data(Call::new(partition, Effect::Query, deadline), request).await?;
-            Ok(extract_response!(response, DataResponse::Descriptions(descriptions) => descriptions)?)
+            let response =
+                self.call_data(Call::new(partition, Effect::Query, deadline), request).await?;
+            Ok(
+                extract_response!(response, DataResponse::Descriptions(descriptions) => descriptions)?,
+            )
         };
         let descriptions = self.call_partitions(collections, deadline, describe).await?;
         let descriptions = require_all(collections, descriptions)?;
@@ -281,7 +344,8 @@ impl CatalogWatch {
         let Some(mut version) = self.version else { return self.reconcile_with_listing().await };
         loop {
             let tenant = self.tenant.clone();
-            let request = CatalogRequest::WatchCollections { tenant, version, max_wait: LONG_POLL_WAIT };
+            let request =
+                CatalogRequest::WatchCollections { tenant, version, max_wait: LONG_POLL_WAIT };
             let response = self.client.poll_control(ControlRequest::Catalog(request)).await?;
             let changes = extract_response!(response, ControlResponse::CollectionChanges(changes) => changes)?;
             let change = if changes.is_reset {
@@ -298,7 +362,8 @@ impl CatalogWatch {
     }
 
     async fn reconcile_with_listing(&mut self) -> Result<CatalogChange> {
-        let (version, entries) = retry_transient(|| self.client.fetch_listing(self.tenant.as_deref())).await?;
+        let (version, entries) =
+            retry_transient(|| self.client.fetch_listing(self.tenant.as_deref())).await?;
         self.version = Some(version);
         let listed: BTreeSet<_> = entries.iter().map(|entry| entry.id).collect();
         let unlisted = self.known.extract_if(.., |id, _| !listed.contains(id));
@@ -319,6 +384,9 @@ impl CatalogWatch {
                 dropped.push(collection);
             }
         }
-        CatalogChange { created: created.iter().map(|id| self.known[id].clone()).collect(), dropped }
+        CatalogChange {
+            created: created.iter().map(|id| self.known[id].clone()).collect(),
+            dropped,
+        }
     }
 }

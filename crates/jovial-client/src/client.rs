@@ -76,8 +76,11 @@ impl Client {
         check_addresses(&config.store)?;
         let timeout = config.timeout.min(MAX_TIMEOUT);
         let router = Router::new(config, Purpose::Client, Handle::current());
-        let (deadline, backoff) = (Instant::now() + timeout, Backoff::new(Duration::from_millis(20)));
-        while let Err(error) = router.refresh_topology(backoff.elapsed().max(MIN_SEED_TIMEOUT).min(timeout / 4)).await {
+        let (deadline, backoff) =
+            (Instant::now() + timeout, Backoff::new(Duration::from_millis(20)));
+        while let Err(error) =
+            router.refresh_topology(backoff.elapsed().max(MIN_SEED_TIMEOUT).min(timeout / 4)).await
+        {
             if !is_transient(&error) {
                 return Err(error);
             }
@@ -150,7 +153,11 @@ impl Client {
     }
 
     /// Any node serves the request. The leader of `group` is one that the caller needs anyway.
-    pub(crate) async fn get_timestamp_near(&self, group: GroupId, deadline: Instant) -> Result<Timestamp> {
+    pub(crate) async fn get_timestamp_near(
+        &self,
+        group: GroupId,
+        deadline: Instant,
+    ) -> Result<Timestamp> {
         let call = Call::new(group, Effect::Query, deadline).with_brief_overload_retries();
         let response = self.call_data(call, DataRequest::GetTimestamp).await?;
         extract_response!(response, DataResponse::Timestamp(timestamp) => timestamp)
@@ -162,11 +169,16 @@ impl Client {
             let leader = self.router().get_leader(*group);
             leader.is_some_and(|(_, link)| link.is_connected() && !link.has_failed())
         };
-        let groups: Vec<_> = topology.groups.iter().map(|group| group.group).filter(is_reachable).collect();
+        let groups: Vec<_> =
+            topology.groups.iter().map(|group| group.group).filter(is_reachable).collect();
         groups.choose(&mut rand::rng()).copied().unwrap_or(GroupId::CATALOG)
     }
 
-    pub(crate) async fn call_data(&self, call: Call, request: DataRequest) -> Result<DataResponse, Failure> {
+    pub(crate) async fn call_data(
+        &self,
+        call: Call,
+        request: DataRequest,
+    ) -> Result<DataResponse, Failure> {
         let response = self.router().call(call, &mut Request::Data(request), |_| {}).await?;
         Ok(extract_response!(response, Response::Data(response) => response)?)
     }
@@ -203,10 +215,14 @@ fn check_addresses(addresses: &[String]) -> Result<()> {
         return Err(Error::invalid("no store address is configured"));
     }
     let is_valid = |address: &&String| {
-        address.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+        address
+            .rsplit_once(':')
+            .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
     };
     match addresses.iter().find(|address| !is_valid(address)) {
-        Some(address) => Err(Error::invalid(format!("a store address is HOST:PORT: address={address:?}"))),
+        Some(address) => {
+            Err(Error::invalid(format!("a store address is HOST:PORT: address={address:?}")))
+        }
         None => Ok(()),
     }
 }

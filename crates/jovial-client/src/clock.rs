@@ -32,7 +32,8 @@ impl TimelineClock {
     pub fn estimate_present(&self) -> Timestamp {
         let mut state = self.0.lock();
         let Some((base, sampled_at)) = state.sample else {
-            return Timestamp::MIN + SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+            return Timestamp::MIN
+                + SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         };
         state.highest_estimate = state.highest_estimate.max(base + sampled_at.elapsed());
         state.highest_estimate

@@ -31,7 +31,12 @@ struct Identity {
 }
 
 impl Collection {
-    pub(crate) fn new(id: CollectionId, name: Arc<str>, kind: CollectionKind, partition: GroupId) -> Self {
+    pub(crate) fn new(
+        id: CollectionId,
+        name: Arc<str>,
+        kind: CollectionKind,
+        partition: GroupId,
+    ) -> Self {
         Self(Arc::new(Identity { id, name, kind, partition: partition.0.into() }))
     }
 
@@ -147,7 +152,11 @@ impl NameCache {
     }
 
     /// Evicts `collections` if `error` says that one of them does not exist.
-    pub fn evict_if_not_found<'a>(&self, error: &Error, collections: impl IntoIterator<Item = &'a Collection>) {
+    pub fn evict_if_not_found<'a>(
+        &self,
+        error: &Error,
+        collections: impl IntoIterator<Item = &'a Collection>,
+    ) {
         if error.kind == ErrorKind::NotFound {
             collections.into_iter().for_each(|collection| self.evict(collection));
         }
@@ -164,7 +173,10 @@ impl Client {
     ) -> Result<Vec<bool>> {
         let ids: Vec<_> = collections.iter().map(|(collection, _)| collection.id()).collect();
         let entries = self.fetch_entries(&ids, deadline).await?;
-        let update = |(&(collection, tried_partition), entry): (&(&Collection, GroupId), Option<CollectionEntry>)| {
+        let update = |(&(collection, tried_partition), entry): (
+            &(&Collection, GroupId),
+            Option<CollectionEntry>,
+        )| {
             if entry.as_ref().is_none_or(|entry| entry.is_dropped) {
                 self.shared.names.evict(collection);
             }
@@ -212,13 +224,21 @@ impl Client {
         let backoff = Backoff::default();
         loop {
             let batches = group_by_partition(remaining, |index| collections[*index].partition());
-            let sends: Vec<_> = batches.iter().map(|(partition, indexes)| send(*partition, indexes.clone())).collect();
+            let sends: Vec<_> = batches
+                .iter()
+                .map(|(partition, indexes)| send(*partition, indexes.clone()))
+                .collect();
             let responses = futures::future::join_all(sends).await;
             let (mut unserved_indexes, mut unserved) = (Vec::new(), Vec::new());
             for ((partition, indexes), response) in batches.into_iter().zip(responses) {
                 let mut values = match response {
                     Err(Failure::Refused(Refusal::Moved { .. })) => Vec::new().into_iter(),
-                    other => other.map_err(Error::from).inspect_err(|error| self.shared.names.evict_if_not_found(error, collections))?.into_iter(),
+                    other => other
+                        .map_err(Error::from)
+                        .inspect_err(|error| {
+                            self.shared.names.evict_if_not_found(error, collections)
+                        })?
+                        .into_iter(),
                 };
                 for index in indexes {
                     results[index] = values.next().flatten();
@@ -230,7 +250,8 @@ impl Client {
             }
             let exists = self.relocate_collections(&unserved, deadline).await?;
             let existing = unserved_indexes.into_iter().zip(unserved).zip(exists);
-            (remaining, unserved) = existing.filter_map(|(pair, exists)| exists.then_some(pair)).unzip();
+            (remaining, unserved) =
+                existing.filter_map(|(pair, exists)| exists.then_some(pair)).unzip();
             if remaining.is_empty() {
                 return Ok(results);
             }
@@ -252,9 +273,14 @@ async fn wait_unless_moved(
 }
 
 /// Fails with `NotFound` at the first of `collections` that has no result.
-pub(crate) fn require_all<T>(collections: &[Collection], results: Vec<Option<T>>) -> Result<Vec<T>> {
+pub(crate) fn require_all<T>(
+    collections: &[Collection],
+    results: Vec<Option<T>>,
+) -> Result<Vec<T>> {
     let pairs = collections.iter().zip(results);
-    pairs.map(|(collection, result)| result.ok_or_else(|| collection.build_dropped_error())).collect()
+    pairs
+        .map(|(collection, result)| result.ok_or_else(|| collection.build_dropped_error()))
+        .collect()
 }
 
 /// Keeps the order of `items` within each partition.

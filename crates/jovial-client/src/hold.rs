@@ -72,7 +72,11 @@ struct Hold {
 impl Lease {
     /// Holds each collection at its timestamp, with one request per partition. After an error or a
     /// cancellation, whatever was acquired is released in the background.
-    pub async fn acquire_holds(&self, sinces: &[(Collection, Timestamp)], mode: HoldMode) -> Result<ReadHold> {
+    pub async fn acquire_holds(
+        &self,
+        sinces: &[(Collection, Timestamp)],
+        mode: HoldMode,
+    ) -> Result<ReadHold> {
         let hold = ReadHold(Arc::new(HoldSet {
             lease: self.clone(),
             id: self.allocate_handle_id(),
@@ -84,12 +88,26 @@ impl Lease {
     }
 
     /// Picks one timestamp for `collections`, as a read at `time` would, and holds them all there.
-    pub async fn hold_timestamp(&self, collections: &[Collection], time: ReadTime) -> Result<(Timestamp, ReadHold)> {
-        let timestamp = self.client().choose_timestamp(collections, time, self.client().get_deadline()).await?;
-        let mode = if matches!(time, ReadTime::At(_)) { HoldMode::Exact } else { HoldMode::AtLeast };
-        let sinces: Vec<_> = collections.iter().map(|collection| (collection.clone(), timestamp)).collect();
+    pub async fn hold_timestamp(
+        &self,
+        collections: &[Collection],
+        time: ReadTime,
+    ) -> Result<(Timestamp, ReadHold)> {
+        let timestamp =
+            self.client().choose_timestamp(collections, time, self.client().get_deadline()).await?;
+        let mode =
+            if matches!(time, ReadTime::At(_)) { HoldMode::Exact } else { HoldMode::AtLeast };
+        let sinces: Vec<_> =
+            collections.iter().map(|collection| (collection.clone(), timestamp)).collect();
         let hold = self.acquire_holds(&sinces, mode).await?;
-        let timestamp = hold.0.state.lock().holds.values().map(|hold| hold.since).fold(timestamp, Timestamp::max);
+        let timestamp = hold
+            .0
+            .state
+            .lock()
+            .holds
+            .values()
+            .map(|hold| hold.since)
+            .fold(timestamp, Timestamp::max);
         hold.downgrade_all(timestamp);
         Ok((timestamp, hold))
     }
@@ -103,8 +121,14 @@ impl ReadHold {
 
     /// Returns every hold, in order of collection.
     pub fn list_sinces(&self) -> Vec<(Collection, Timestamp)> {
-        let mut sinces: Vec<_> =
-            self.0.state.lock().holds.values().map(|hold| (hold.collection.clone(), hold.since)).collect();
+        let mut sinces: Vec<_> = self
+            .0
+            .state
+            .lock()
+            .holds
+            .values()
+            .map(|hold| (hold.collection.clone(), hold.since))
+            .collect();
         sinces.sort_unstable();
         sinces
     }
@@ -113,7 +137,8 @@ impl ReadHold {
     /// not held. Downgrades are coalesced, and sent in the background within 250 ms.
     pub fn downgrade(&self, collection: &Collection, since: Timestamp) {
         let mut state = self.0.state.lock();
-        if let Some(hold) = state.holds.get_mut(&collection.id()).filter(|hold| hold.since < since) {
+        if let Some(hold) = state.holds.get_mut(&collection.id()).filter(|hold| hold.since < since)
+        {
             hold.since = since;
             self.0.schedule_flush(&mut state, COALESCING_DELAY);
         }
@@ -152,10 +177,13 @@ impl ReadHold {
         set.resolve_earlier_batches(&mut has_unresolved_batch, deadline).await?;
         let mut acquisition = Acquisition { set, collections };
         *has_unresolved_batch = true;
-        let granted = set.send_acquires(&acquisition.collections, &requested, mode, deadline).await?;
+        let granted =
+            set.send_acquires(&acquisition.collections, &requested, mode, deadline).await?;
         *has_unresolved_batch = false;
         let holds = acquisition.collections.drain(..).zip(granted);
-        let holds = holds.map(|(collection, since)| (collection.id(), Hold { collection, since, confirmed_since: since }));
+        let holds = holds.map(|(collection, since)| {
+            (collection.id(), Hold { collection, since, confirmed_since: since })
+        });
         set.state.lock().holds.extend(holds);
         Ok(())
     }
@@ -164,7 +192,8 @@ impl ReadHold {
     pub async fn remove(&self, collections: &[Collection]) -> Result<()> {
         {
             let state = &mut *self.0.state.lock();
-            let removed = collections.iter().filter_map(|collection| state.holds.remove(&collection.id()));
+            let removed =
+                collections.iter().filter_map(|collection| state.holds.remove(&collection.id()));
             state.pending_releases.extend(removed.map(|hold| hold.collection));
             self.0.schedule_flush(state, COALESCING_DELAY);
         }
@@ -190,7 +219,11 @@ impl Drop for ReadHold {
 
 impl std::fmt::Debug for ReadHold {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_struct("ReadHold").field("lease", &self.0.lease.id()).field("id", &self.0.id).finish()
+        formatter
+            .debug_struct("ReadHold")
+            .field("lease", &self.0.lease.id())
+            .field("id", &self.0.id)
+            .finish()
     }
 }
 
@@ -242,12 +275,20 @@ impl HoldSet {
 
     async fn lock_batches(&self, deadline: Instant) -> Result<tokio::sync::MutexGuard<'_, bool>> {
         self.lease.get_certificate()?;
-        tokio::time::timeout_at(deadline, self.has_unresolved_batch.lock()).await.map_err(|_| build_busy_error())
+        tokio::time::timeout_at(deadline, self.has_unresolved_batch.lock())
+            .await
+            .map_err(|_| build_busy_error())
     }
 
-    async fn resolve_earlier_batches(&self, has_unresolved_batch: &mut bool, deadline: Instant) -> Result<()> {
+    async fn resolve_earlier_batches(
+        &self,
+        has_unresolved_batch: &mut bool,
+        deadline: Instant,
+    ) -> Result<()> {
         if *has_unresolved_batch {
-            tokio::time::timeout_at(deadline, self.lease.wait_for_earlier_attempts()).await.map_err(|_| build_busy_error())?;
+            tokio::time::timeout_at(deadline, self.lease.wait_for_earlier_attempts())
+                .await
+                .map_err(|_| build_busy_error())?;
             *has_unresolved_batch = false;
         }
         Ok(())
@@ -261,7 +302,10 @@ impl HoldSet {
     }
 
     /// Returns the collections of `sinces` that are not held, each once, with its lowest timestamp.
-    fn select_unheld(&self, sinces: &[(Collection, Timestamp)]) -> Result<(Vec<Collection>, Vec<Timestamp>)> {
+    fn select_unheld(
+        &self,
+        sinces: &[(Collection, Timestamp)],
+    ) -> Result<(Vec<Collection>, Vec<Timestamp>)> {
         let state = self.state.lock();
         let mut unheld = Vec::with_capacity(sinces.len());
         for (collection, since) in sinces {
@@ -290,17 +334,26 @@ impl HoldSet {
         deadline: Instant,
     ) -> Result<Vec<Timestamp>> {
         let acquire = |partition, indexes: Vec<usize>| async move {
-            let sinces = indexes.iter().map(|index| (collections[*index].id(), requested[*index])).collect();
-            let mutation = Mutation::AcquireHolds { hold: self.id, sinces, is_exact: mode == HoldMode::Exact };
+            let sinces =
+                indexes.iter().map(|index| (collections[*index].id(), requested[*index])).collect();
+            let mutation =
+                Mutation::AcquireHolds { hold: self.id, sinces, is_exact: mode == HoldMode::Exact };
             let outcome = self.lease.mutate_partition(partition, mutation, deadline).await?;
             // Both lists are in order of collection.
             Ok(extract_response!(outcome, Outcome::Sinces(sinces) if sinces.len() == indexes.len()
                 => sinces.iter().map(|(_, since)| Some(*since)).collect())?)
         };
-        require_all(collections, self.lease.client().call_partitions(collections, deadline, acquire).await?)
+        require_all(
+            collections,
+            self.lease.client().call_partitions(collections, deadline, acquire).await?,
+        )
     }
 
-    async fn send_downgrades(&self, has_unresolved_batch: &mut bool, deadline: Instant) -> Result<()> {
+    async fn send_downgrades(
+        &self,
+        has_unresolved_batch: &mut bool,
+        deadline: Instant,
+    ) -> Result<()> {
         let (collections, sinces): (Vec<_>, Vec<_>) = {
             let state = self.state.lock();
             let changed = state.holds.values().filter(|hold| hold.confirmed_since < hold.since);
@@ -309,7 +362,10 @@ impl HoldSet {
         let was_unresolved = std::mem::replace(has_unresolved_batch, true);
         self.change_holds(&collections, deadline, |indexes| Mutation::DowngradeHolds {
             hold: self.id,
-            sinces: indexes.iter().map(|index| (collections[*index].id(), sinces[*index])).collect(),
+            sinces: indexes
+                .iter()
+                .map(|index| (collections[*index].id(), sinces[*index]))
+                .collect(),
         })
         .await?;
         *has_unresolved_batch = was_unresolved;
@@ -322,7 +378,11 @@ impl HoldSet {
         Ok(())
     }
 
-    async fn send_releases(&self, has_unresolved_batch: &mut bool, deadline: Instant) -> Result<()> {
+    async fn send_releases(
+        &self,
+        has_unresolved_batch: &mut bool,
+        deadline: Instant,
+    ) -> Result<()> {
         let collections = self.state.lock().pending_releases.clone();
         if collections.is_empty() {
             return Ok(());
@@ -352,7 +412,9 @@ impl HoldSet {
                 let outcome = self.lease.mutate_partition(partition, mutation, deadline).await?;
                 let missing = extract_response!(outcome, Outcome::Missing(missing) => FxHashSet::from_iter(missing))?;
                 let is_served = |index: usize| !missing.contains(&collections[index].id());
-                Ok::<_, Failure>(indexes.into_iter().map(|index| is_served(index).then_some(())).collect())
+                Ok::<_, Failure>(
+                    indexes.into_iter().map(|index| is_served(index).then_some(())).collect(),
+                )
             }
         };
         self.lease.client().call_partitions(collections, deadline, change).await.map(drop)

@@ -55,7 +55,8 @@ mod writer;
 pub use bytes::Bytes;
 pub use jovial_net::{AddressMap, Security};
 pub use jovial_proto::control::{
-    CollectionEntry, DEFAULT_RETENTION, split_collection_name, validate_name, LeaseDescription, MemberFilter, MembershipFilter, OwnerKind, Quota,
+    CollectionEntry, DEFAULT_RETENTION, LeaseDescription, MemberFilter, MembershipFilter,
+    OwnerKind, Quota, split_collection_name, validate_name,
 };
 pub use jovial_proto::data::{CollectionDescription, HoldDescription};
 pub use jovial_proto::read::{ReadChunk, ReadTime};
@@ -70,7 +71,9 @@ pub use crate::hold::{HoldMode, ReadHold};
 pub use crate::lease::{Election, Leadership, Lease, LeaseOptions, LeaseState};
 pub use crate::membership::{Leader, Member, Membership, MembershipWatch};
 pub use crate::operator::{NodeSummary, name_group};
-pub use crate::read::{Listen, ListenBatch, ListenOptions, ListenStart, ReadTarget, Scan, Snapshot};
+pub use crate::read::{
+    Listen, ListenBatch, ListenOptions, ListenStart, ReadTarget, Scan, Snapshot,
+};
 pub use crate::transaction::{Reservation, Transaction};
 pub use crate::writer::{AppendBatch, AppendError, WriteHandle};
 
@@ -94,7 +97,11 @@ const _: fn(Client, Lease, Transaction, WriteHandle) = |client, lease, transacti
         client.list_events(0).await?;
         lease.open_election("").campaign().await?.hand_over().await?;
         lease.read_then_write(&[], |_, _| Ok(())).await?;
-        lease.listen(&[], ListenStart::After(transaction.commit().await?)).await?.next_batch().await?;
+        lease
+            .listen(&[], ListenStart::After(transaction.commit().await?))
+            .await?
+            .next_batch()
+            .await?;
         lease.acquire_holds(&[], HoldMode::Exact).await?.release().await?;
         lease.open_writers(&[]).await?;
         lease.set_metadata(&collection, 0, "").await?;

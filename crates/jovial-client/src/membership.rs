@@ -79,13 +79,23 @@ impl Client {
     /// Follows the members of the compute cluster `cluster`, or all members, and every role.
     pub fn watch_membership(&self, cluster: Option<&str>) -> MembershipWatch {
         let members = Some(MemberFilter { kind: None, cluster: cluster.map(str::to_owned) });
-        self.watch_filtered_membership(MembershipFilter { members, role_prefix: Some(String::new()) })
+        self.watch_filtered_membership(MembershipFilter {
+            members,
+            role_prefix: Some(String::new()),
+        })
     }
 
     /// Follows only the members and roles that `filter` selects.
     pub fn watch_filtered_membership(&self, filter: MembershipFilter) -> MembershipWatch {
         let (members, leaders) = (BTreeMap::new(), BTreeMap::new());
-        MembershipWatch { client: self.clone(), filter, version: 0, members, leaders, reported: None }
+        MembershipWatch {
+            client: self.clone(),
+            filter,
+            version: 0,
+            members,
+            leaders,
+            reported: None,
+        }
     }
 }
 
@@ -95,11 +105,15 @@ impl MembershipWatch {
     pub async fn next_membership(&mut self) -> Result<Membership> {
         loop {
             let (filter, version) = (self.filter.clone(), self.version);
-            let request = AuthorityRequest::WatchMembership { filter, version, max_wait: LONG_POLL_WAIT };
+            let request =
+                AuthorityRequest::WatchMembership { filter, version, max_wait: LONG_POLL_WAIT };
             let response = self.client.poll_control(ControlRequest::Authority(request)).await?;
-            self.apply_delta(extract_response!(response, ControlResponse::Membership(delta) => delta)?);
+            self.apply_delta(
+                extract_response!(response, ControlResponse::Membership(delta) => delta)?,
+            );
             let members = self.members.values().cloned().collect();
-            let membership = Membership { members, leaders: self.leaders.values().cloned().collect() };
+            let membership =
+                Membership { members, leaders: self.leaders.values().cloned().collect() };
             if self.reported.as_ref() != Some(&membership) {
                 return Ok(self.reported.insert(membership).clone());
             }
@@ -118,7 +132,9 @@ impl MembershipWatch {
         }
         for control::RoleState { role, epoch, leader, standby_count } in delta.roles {
             match leader.map(Member::from) {
-                Some(member) => self.leaders.insert(role.clone(), Leader { role, epoch, member, standby_count }),
+                Some(member) => {
+                    self.leaders.insert(role.clone(), Leader { role, epoch, member, standby_count })
+                }
                 None => self.leaders.remove(&role),
             };
         }

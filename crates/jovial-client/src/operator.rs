@@ -56,33 +56,50 @@ impl Client {
     }
 
     async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus> {
-        let response = self.call_node(node, AdminRequest::GetNodeStatus, self.timeout().min(NODE_TIMEOUT)).await?;
+        let response = self
+            .call_node(node, AdminRequest::GetNodeStatus, self.timeout().min(NODE_TIMEOUT))
+            .await?;
         extract_response!(response, AdminResponse::NodeStatus(status) => *status)
     }
 
     /// Sends `request` to `node`, once.
-    pub async fn call_node(&self, node: NodeId, request: AdminRequest, timeout: Duration) -> Result<AdminResponse> {
+    pub async fn call_node(
+        &self,
+        node: NodeId,
+        request: AdminRequest,
+        timeout: Duration,
+    ) -> Result<AdminResponse> {
         let link = self.router().get_link(node);
-        let link = link.ok_or_else(|| Error::new(ErrorKind::NotFound, format!("node {node} does not exist")))?;
+        let link = link.ok_or_else(|| {
+            Error::new(ErrorKind::NotFound, format!("node {node} does not exist"))
+        })?;
         match link.exchange_once(&Request::Admin(request), timeout).await? {
             Ok(response) => extract_response!(response, Response::Admin(response) => response),
             Err(Rejection::Failed(error)) => Err(error),
             Err(Rejection::NotReady { reason }) => Err(Error::new(ErrorKind::Unavailable, reason)),
-            Err(other) => Err(Error::new(ErrorKind::Unavailable, format!("node {node} answered {other:?}"))),
+            Err(other) => {
+                Err(Error::new(ErrorKind::Unavailable, format!("node {node} answered {other:?}")))
+            }
         }
     }
 
     /// Returns the nodes, and the groups that each says it leads.
     pub async fn list_nodes(&self) -> Result<Vec<NodeSummary>> {
-        let summarize = |(NodeEntry { id, address, .. }, status): (NodeEntry, Result<NodeStatus>)| {
-            NodeSummary { id, address, led_groups: status.map(|status| status.led_groups).unwrap_or_default() }
-        };
+        let summarize =
+            |(NodeEntry { id, address, .. }, status): (NodeEntry, Result<NodeStatus>)| {
+                NodeSummary {
+                    id,
+                    address,
+                    led_groups: status.map(|status| status.led_groups).unwrap_or_default(),
+                }
+            };
         Ok(self.get_node_statuses().await?.into_iter().map(summarize).collect())
     }
 
     /// Returns the health of nodes and groups, as last reported to the catalog's leader.
     pub async fn get_cluster_status(&self) -> Result<ClusterStatus> {
-        let response = self.query_catalog(CatalogRequest::GetClusterStatus, self.get_deadline()).await?;
+        let response =
+            self.query_catalog(CatalogRequest::GetClusterStatus, self.get_deadline()).await?;
         extract_response!(response, ControlResponse::ClusterStatus(status) => status)
     }
 
@@ -92,11 +109,19 @@ impl Client {
         let mut batches = Vec::<(GroupId, Vec<CollectionId>)>::new();
         if collections.is_empty() {
             let topology = self.get_topology().await?;
-            batches.extend(topology.partitions().iter().map(|partition| (partition.group, Vec::new())));
+            batches.extend(
+                topology.partitions().iter().map(|partition| (partition.group, Vec::new())),
+            );
         } else {
             // A partition answers for a collection that has left it with no holds, not a refusal.
-            let ids: Vec<_> = collections.iter().map(Collection::id).collect::<BTreeSet<_>>().into_iter().collect();
-            let entries = self.fetch_entries(&ids, self.get_deadline()).await?.into_iter().flatten();
+            let ids: Vec<_> = collections
+                .iter()
+                .map(Collection::id)
+                .collect::<BTreeSet<_>>()
+                .into_iter()
+                .collect();
+            let entries =
+                self.fetch_entries(&ids, self.get_deadline()).await?.into_iter().flatten();
             for (partition, entries) in group_by_partition(entries, |entry| entry.partition) {
                 batches.push((partition, entries.iter().map(|entry| entry.id).collect()));
             }
@@ -115,7 +140,8 @@ impl Client {
 
     /// Returns those of `leases` whose holds are not released yet, or all such leases if it is empty.
     pub async fn list_leases(&self, leases: &[LeaseId]) -> Result<Vec<LeaseDescription>> {
-        let request = ControlRequest::Authority(AuthorityRequest::ListLeases { leases: leases.to_vec() });
+        let request =
+            ControlRequest::Authority(AuthorityRequest::ListLeases { leases: leases.to_vec() });
         let response = self.call_control(Effect::Query, request, self.get_deadline()).await?;
         extract_response!(response, ControlResponse::Leases(leases) => leases)
     }
@@ -149,7 +175,9 @@ impl Client {
 
     /// Replaces the quota of `tenant`, which is created if it is missing.
     pub async fn set_quota(&self, tenant: &str, quota: Quota) -> Result<()> {
-        self.change_catalog(CatalogMutation::SetQuota { tenant: tenant.into(), quota }).await.map(drop)
+        self.change_catalog(CatalogMutation::SetQuota { tenant: tenant.into(), quota })
+            .await
+            .map(drop)
     }
 
     /// Applies `mutation` to the catalog exactly once, such as to move a collection or drain a node.

@@ -6,9 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use jovial_proto::Refusal;
 use jovial_proto::data::{Mutation, StagedRows};
 use jovial_types::limits::{MAX_REQUEST_ROW_BYTES, MAX_STAGED_BYTES};
-use jovial_types::{
-    CollectionId, Error, ErrorKind, GroupId, Result, Rows, RowsBuilder, Timestamp,
-};
+use jovial_types::{CollectionId, Error, ErrorKind, GroupId, Result, Rows, RowsBuilder, Timestamp};
 use tokio::task::JoinSet;
 
 use crate::transport::Failure;
@@ -86,19 +84,28 @@ impl RowBuffer {
         }
     }
 
-    pub fn push(&mut self, collection: &Collection, timestamp: Timestamp, key: &[u8], value: &[u8], diff: i64) {
+    pub fn push(
+        &mut self,
+        collection: &Collection,
+        timestamp: Timestamp,
+        key: &[u8],
+        value: &[u8],
+        diff: i64,
+    ) {
         if self.error.is_some() {
             return;
         }
         let create = || Buffer { collection: collection.clone(), builder: RowsBuilder::default() };
-        let builder = &mut self.buffers.entry((collection.id(), timestamp)).or_insert_with(create).builder;
+        let builder =
+            &mut self.buffers.entry((collection.id(), timestamp)).or_insert_with(create).builder;
         let previous_bytes = builder.byte_count();
         builder.push(key, value, diff);
         let row_bytes = builder.byte_count() - previous_bytes;
         self.buffered_bytes += row_bytes;
         self.total_bytes += row_bytes as u64;
         if self.total_bytes > MAX_STAGED_BYTES {
-            self.error = Some(Error::invalid(format!("write is too large: limit_bytes={MAX_STAGED_BYTES}")));
+            self.error =
+                Some(Error::invalid(format!("write is too large: limit_bytes={MAX_STAGED_BYTES}")));
         } else if self.buffered_bytes > MAX_REQUEST_ROW_BYTES {
             let result = self.cut_chunks();
             self.record_result(result);
@@ -115,7 +122,8 @@ impl RowBuffer {
             while let Some(row) = rows.next() {
                 chunk.push(row.key, row.value, row.diff);
                 if chunk.byte_count() >= CHUNK_BYTES || rows.peek().is_none() {
-                    self.unsent_chunks.push_back((*destination, std::mem::take(&mut chunk).finish()));
+                    self.unsent_chunks
+                        .push_back((*destination, std::mem::take(&mut chunk).finish()));
                 }
             }
         }
@@ -142,8 +150,11 @@ impl RowBuffer {
     async fn wait_for_uploads(&mut self, max_in_flight_bytes: usize) -> Result<()> {
         while self.error.is_none() && self.in_flight_bytes > max_in_flight_bytes {
             let upload = self.uploads.join_next().await.and_then(Result::ok);
-            let stopped = || Err(Error::new(ErrorKind::Unavailable, "the client's runtime has stopped"));
-            let result = upload.unwrap_or_else(stopped).map(|chunk_bytes| self.in_flight_bytes -= chunk_bytes);
+            let stopped =
+                || Err(Error::new(ErrorKind::Unavailable, "the client's runtime has stopped"));
+            let result = upload
+                .unwrap_or_else(stopped)
+                .map(|chunk_bytes| self.in_flight_bytes -= chunk_bytes);
             self.record_result(result);
         }
         self.error.clone().map_or(Ok(()), Err)
@@ -197,7 +208,12 @@ fn build_moved_error(collection: &Collection) -> Error {
     Error::new(ErrorKind::Unavailable, message)
 }
 
-async fn upload_chunk(lease: Lease, collection: Collection, stage: Stage, rows: Rows) -> Result<usize> {
+async fn upload_chunk(
+    lease: Lease,
+    collection: Collection,
+    stage: Stage,
+    rows: Rows,
+) -> Result<usize> {
     let (chunk_bytes, deadline) = (rows.byte_count(), lease.client().get_deadline());
     let mutation = Mutation::Stage { collection: collection.id(), stage: stage.rows.stage, rows };
     match lease.mutate_partition(stage.partition, mutation, deadline).await {
@@ -205,7 +221,11 @@ async fn upload_chunk(lease: Lease, collection: Collection, stage: Stage, rows: 
         Err(Failure::Refused(Refusal::Moved { .. })) => {
             let tried = [(&collection, stage.partition)];
             let exists = lease.client().relocate_collections(&tried, deadline).await?[0];
-            Err(if exists { build_moved_error(&collection) } else { collection.build_dropped_error() })
+            Err(if exists {
+                build_moved_error(&collection)
+            } else {
+                collection.build_dropped_error()
+            })
         }
         // A staged chunk is invisible, so the write as a whole has certainly not happened.
         Err(Failure::Error(error)) if error.kind == ErrorKind::Indeterminate => {

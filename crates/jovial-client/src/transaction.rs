@@ -60,7 +60,8 @@ impl Lease {
         mut plan: impl FnMut(&Snapshot, &mut Transaction) -> Result<T> + Send,
     ) -> Result<(Timestamp, T)> {
         let deadline = self.client().get_deadline();
-        let limit_to_deadline = || self.with_timeout(deadline.saturating_duration_since(Instant::now()));
+        let limit_to_deadline =
+            || self.with_timeout(deadline.saturating_duration_since(Instant::now()));
         let (mut conflict_count, backoff) = (0, Backoff::default());
         loop {
             let mut transaction = self.begin_transaction();
@@ -73,7 +74,11 @@ impl Lease {
                 return Ok((snapshot.timestamp(), value));
             }
             for target in targets {
-                transaction.require_unchanged(&target.collection, target.range.clone(), snapshot.timestamp());
+                transaction.require_unchanged(
+                    &target.collection,
+                    target.range.clone(),
+                    snapshot.timestamp(),
+                );
             }
             let metadata_versions = transaction.metadata_versions.clone();
             let conflict = match transaction.commit_within(Some(deadline)).await {
@@ -103,11 +108,20 @@ impl Lease {
         let (id, deadline) = (self.allocate_handle_id(), self.client().get_deadline());
         let mut partitions = Vec::new();
         // The order of partitions rules out a deadlock.
-        for (partition, targets) in group_by_partition(targets, |target| target.collection.partition()) {
-            let ranges = targets.iter().map(|target| (target.collection.id(), target.range.clone())).collect();
+        for (partition, targets) in
+            group_by_partition(targets, |target| target.collection.partition())
+        {
+            let ranges = targets
+                .iter()
+                .map(|target| (target.collection.id(), target.range.clone()))
+                .collect();
             let certificate = self.get_certificate()?;
             let request = DataRequest::Reserve { partition, certificate, reservation: id, ranges };
-            match self.client().call_data(Call::new(partition, Effect::Query, deadline), request).await {
+            match self
+                .client()
+                .call_data(Call::new(partition, Effect::Query, deadline), request)
+                .await
+            {
                 Ok(_) => partitions.push(partition),
                 Err(Failure::Error(error)) if !is_transient(&error) => return Err(error),
                 Err(_) => {}
@@ -134,7 +148,12 @@ impl Transaction {
 
     /// Makes the commit fail with `Conflict` if `range` has an update above `read_timestamp`, or if
     /// that history has been compacted.
-    pub fn require_unchanged(&mut self, table: &Collection, range: KeyRange, read_timestamp: Timestamp) {
+    pub fn require_unchanged(
+        &mut self,
+        table: &Collection,
+        range: KeyRange,
+        read_timestamp: Timestamp,
+    ) {
         self.preconditions.push((ReadTarget::range(table, range), read_timestamp));
     }
 
@@ -168,10 +187,13 @@ impl Transaction {
         let writes = self.rows.finish().await?;
         let client = self.rows.lease().client().clone();
         let deadline = deadline.filter(|_| writes.iter().all(|write| write.staged.is_none()));
-        let result = self.commit_writes(&writes, deadline.unwrap_or_else(|| client.get_deadline())).await;
+        let result =
+            self.commit_writes(&writes, deadline.unwrap_or_else(|| client.get_deadline())).await;
         match &result {
             Ok(_) => self.rows.mark_committed(),
-            Err(error) => client.shared.names.evict_if_not_found(error, self.list_collections(&writes)),
+            Err(error) => {
+                client.shared.names.evict_if_not_found(error, self.list_collections(&writes))
+            }
         }
         result
     }
@@ -180,14 +202,17 @@ impl Transaction {
         let (lease, backoff) = (self.rows.lease().clone(), Backoff::default());
         let mut history_check_count = 0;
         loop {
-            let placement: BTreeMap<_, _> =
-                self.list_collections(writes).map(|collection| (collection.id(), (collection, collection.partition()))).collect();
+            let placement: BTreeMap<_, _> = self
+                .list_collections(writes)
+                .map(|collection| (collection.id(), (collection, collection.partition())))
+                .collect();
             self.check_limits(placement.len())?;
             let parts = self.build_parts(writes, |collection| placement[&collection.id()].1)?;
             let Some(coordinator) = parts.first() else {
                 return Err(Error::invalid("the transaction has no write and no precondition"));
             };
-            let call = Call::new(coordinator.partition, Effect::Sequenced, deadline).with_brief_overload_retries();
+            let call = Call::new(coordinator.partition, Effect::Sequenced, deadline)
+                .with_brief_overload_retries();
             match lease.run_attempts(call, |attempt| DataRequest::Commit { attempt, parts }).await {
                 Err(Failure::Refused(Refusal::Moved { .. })) => {
                     let tried: Vec<_> = placement.into_values().collect();
@@ -195,12 +220,16 @@ impl Transaction {
                 }
                 Err(Failure::Refused(Refusal::HistoryUnavailable)) => {
                     if history_check_count > 0 {
-                        backoff.wait_within(deadline, "the preconditions cannot be checked").await?;
+                        backoff
+                            .wait_within(deadline, "the preconditions cannot be checked")
+                            .await?;
                     }
                     history_check_count += 1;
                     self.advance_preconditions(deadline).await?;
                 }
-                result => return extract_response!(result?, Outcome::Committed(timestamp) => timestamp),
+                result => {
+                    return extract_response!(result?, Outcome::Committed(timestamp) => timestamp);
+                }
             }
         }
     }
@@ -225,7 +254,11 @@ impl Transaction {
     }
 
     /// Puts the part with the most rows first, so that the coordinator forwards the fewest bytes.
-    fn build_parts(&self, writes: &[Write], get_partition: impl Fn(&Collection) -> GroupId) -> Result<Vec<TransactionPart>> {
+    fn build_parts(
+        &self,
+        writes: &[Write],
+        get_partition: impl Fn(&Collection) -> GroupId,
+    ) -> Result<Vec<TransactionPart>> {
         let mut parts = Vec::new();
         for write in writes {
             let part = get_or_add_part(&mut parts, get_partition(&write.collection));
@@ -233,34 +266,57 @@ impl Transaction {
             if !write.rows.is_empty() {
                 part.writes.push((write.collection.id(), write.rows.clone()));
             }
-            part.staged_writes.extend(write.staged.map(|stage| (write.collection.id(), stage.rows)));
+            part.staged_writes
+                .extend(write.staged.map(|stage| (write.collection.id(), stage.rows)));
         }
         for (ReadTarget { collection, range, .. }, read_timestamp) in &self.preconditions {
-            let precondition = Precondition { collection: collection.id(), range: range.clone(), read_timestamp: *read_timestamp };
+            let precondition = Precondition {
+                collection: collection.id(),
+                range: range.clone(),
+                read_timestamp: *read_timestamp,
+            };
             get_or_add_part(&mut parts, get_partition(collection)).preconditions.push(precondition);
         }
         for (collection, version) in &self.metadata_versions {
-            get_or_add_part(&mut parts, get_partition(collection)).metadata_versions.push((collection.id(), *version));
+            get_or_add_part(&mut parts, get_partition(collection))
+                .metadata_versions
+                .push((collection.id(), *version));
         }
         for part in &mut parts {
             let reservation = self.reservation.as_ref();
-            part.reservation = reservation.filter(|reservation| reservation.partitions.contains(&part.partition)).map(|reservation| reservation.id);
+            part.reservation = reservation
+                .filter(|reservation| reservation.partitions.contains(&part.partition))
+                .map(|reservation| reservation.id);
         }
-        let count_bytes = |part: &TransactionPart| part.writes.iter().map(|(_, rows)| rows.byte_count()).sum::<usize>();
+        let count_bytes = |part: &TransactionPart| {
+            part.writes.iter().map(|(_, rows)| rows.byte_count()).sum::<usize>()
+        };
         parts.sort_by_cached_key(|part| std::cmp::Reverse(count_bytes(part)));
         Ok(parts)
     }
 
     /// Checks the preconditions against stored updates, and moves them to the time of that check.
     async fn advance_preconditions(&mut self, deadline: Instant) -> Result<()> {
-        let client = self.rows.lease().client().with_timeout(deadline.saturating_duration_since(Instant::now()));
+        let client = self
+            .rows
+            .lease()
+            .client()
+            .with_timeout(deadline.saturating_duration_since(Instant::now()));
         let present = client.get_timestamp().await?;
         let mut targets_by_time = BTreeMap::<_, Vec<_>>::new();
-        for (target, read_timestamp) in self.preconditions.iter().filter(|(_, time)| *time < present) {
+        for (target, read_timestamp) in
+            self.preconditions.iter().filter(|(_, time)| *time < present)
+        {
             targets_by_time.entry(*read_timestamp).or_default().push(target.clone());
         }
         for (read_timestamp, targets) in targets_by_time {
-            let first_update = async { client.scan_updates(&targets, read_timestamp, ReadTime::At(present)).await?.next_chunk().await };
+            let first_update = async {
+                client
+                    .scan_updates(&targets, read_timestamp, ReadTime::At(present))
+                    .await?
+                    .next_chunk()
+                    .await
+            };
             let problem = match first_update.await {
                 Ok(None) => continue,
                 Ok(Some(chunk)) => {
@@ -270,7 +326,8 @@ impl Transaction {
                 Err(error) if error.kind == ErrorKind::Compacted => error.message,
                 Err(error) => return Err(error),
             };
-            let message = format!("precondition failed: {problem}: read_timestamp={read_timestamp}");
+            let message =
+                format!("precondition failed: {problem}: read_timestamp={read_timestamp}");
             return Err(Error::new(ErrorKind::Conflict, message));
         }
         for (_, read_timestamp) in &mut self.preconditions {

@@ -55,7 +55,11 @@ impl Lease {
 
     /// Like [`Self::open_writer`], but fails with `Conflict` unless the generation of the previous
     /// handle is `expected_generation`, which is 0 if there was none.
-    pub async fn open_writer_if(&self, source: &Collection, expected_generation: u64) -> Result<WriteHandle> {
+    pub async fn open_writer_if(
+        &self,
+        source: &Collection,
+        expected_generation: u64,
+    ) -> Result<WriteHandle> {
         let sources = std::slice::from_ref(source);
         Ok(self.supersede_writers(sources, Some(expected_generation)).await?.swap_remove(0))
     }
@@ -66,18 +70,33 @@ impl Lease {
         self.supersede_writers(sources, None).await
     }
 
-    async fn supersede_writers(&self, sources: &[Collection], expected_generation: Option<u64>) -> Result<Vec<WriteHandle>> {
+    async fn supersede_writers(
+        &self,
+        sources: &[Collection],
+        expected_generation: Option<u64>,
+    ) -> Result<Vec<WriteHandle>> {
         sources.iter().try_for_each(|source| source.require_kind(CollectionKind::Source))?;
         let deadline = self.client().get_deadline();
         let open = |partition, indexes: Vec<usize>| async move {
-            let writers = indexes.into_iter().map(|index| (sources[index].id(), expected_generation)).collect();
-            let outcome = self.mutate_partition(partition, Mutation::OpenWriters(writers), deadline).await?;
-            Ok(extract_response!(outcome, Outcome::Writers(writers) => writers.into_iter().map(Some).collect())?)
+            let writers = indexes
+                .into_iter()
+                .map(|index| (sources[index].id(), expected_generation))
+                .collect();
+            let outcome =
+                self.mutate_partition(partition, Mutation::OpenWriters(writers), deadline).await?;
+            Ok(
+                extract_response!(outcome, Outcome::Writers(writers) => writers.into_iter().map(Some).collect())?,
+            )
         };
-        let writers = require_all(sources, self.client().call_partitions(sources, deadline, open).await?)?;
-        let build_handle = |(source, (generation, upper)): (&Collection, (u64, Timestamp))| {
-            WriteHandle { lease: self.clone(), source: source.clone(), generation, upper: upper.0.into() }
-        };
+        let writers =
+            require_all(sources, self.client().call_partitions(sources, deadline, open).await?)?;
+        let build_handle =
+            |(source, (generation, upper)): (&Collection, (u64, Timestamp))| WriteHandle {
+                lease: self.clone(),
+                source: source.clone(),
+                generation,
+                upper: upper.0.into(),
+            };
         Ok(sources.iter().zip(writers).map(build_handle).collect())
     }
 }
@@ -106,8 +125,11 @@ impl WriteHandle {
         new_upper: Timestamp,
         updates: Vec<(Timestamp, Rows)>,
     ) -> Result<(), AppendError> {
-        if updates.iter().map(|(_, rows)| rows.byte_count()).sum::<usize>() <= MAX_REQUEST_ROW_BYTES {
-            return self.send_append(Append { expected_upper, new_upper, updates, ..Append::default() }).await;
+        if updates.iter().map(|(_, rows)| rows.byte_count()).sum::<usize>() <= MAX_REQUEST_ROW_BYTES
+        {
+            return self
+                .send_append(Append { expected_upper, new_upper, updates, ..Append::default() })
+                .await;
         }
         let mut batch = self.begin_append();
         for (timestamp, rows) in updates {
@@ -129,7 +151,11 @@ impl WriteHandle {
         let new_upper = append.new_upper;
         let append = Append { collection: self.source.id(), generation: self.generation, ..append };
         let deadline = self.lease.client().get_deadline();
-        let (upper, result) = match self.lease.mutate_collection(&self.source, Mutation::Append(append), deadline).await {
+        let (upper, result) = match self
+            .lease
+            .mutate_collection(&self.source, Mutation::Append(append), deadline)
+            .await
+        {
             Ok(_) => (new_upper, Ok(())),
             Err(Failure::Refused(Refusal::UpperMismatch { current_upper })) => {
                 (current_upper, Err(AppendError::UpperMismatch { current_upper }))
@@ -166,7 +192,11 @@ impl AppendBatch<'_> {
     }
 
     /// Like [`WriteHandle::compare_and_append`].
-    pub async fn compare_and_append(mut self, expected_upper: Timestamp, new_upper: Timestamp) -> Result<(), AppendError> {
+    pub async fn compare_and_append(
+        mut self,
+        expected_upper: Timestamp,
+        new_upper: Timestamp,
+    ) -> Result<(), AppendError> {
         let readable_from = self.readable_from;
         let mut append = Append { expected_upper, new_upper, readable_from, ..Append::default() };
         for write in self.rows.finish().await? {

@@ -26,10 +26,6 @@ pub struct GlobalOptions {
     #[arg(long, global = true, env = "JOVIAL_TIMEOUT", value_name = "DURATION")]
     #[arg(default_value = "10s", value_parser = humantime::parse_duration)]
     pub timeout: Duration,
-    #[command(flatten)]
-    pub security: SecurityArgs,
-    #[command(flatten)]
-    pub address_map: AddressMap,
     /// Which logs go to standard error, such as `debug` or `jovial_client=debug`
     #[arg(long, global = true, env = "JOVIAL_LOG", value_name = "FILTER")]
     #[arg(default_value = "info,raft=warn")]

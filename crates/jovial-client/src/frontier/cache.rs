@@ -67,7 +67,9 @@ impl FrontierCache {
     pub fn get_upper(&self, id: CollectionId) -> Option<Timestamp> {
         let entry = self.entries.get(&id)?;
         let partition = entry.partition.filter(|_| entry.is_following);
-        Some(partition.map_or(entry.upper, |partition| entry.upper.max(self.partitions[&partition].table_upper)))
+        Some(partition.map_or(entry.upper, |partition| {
+            entry.upper.max(self.partitions[&partition].table_upper)
+        }))
     }
 
     pub fn get_since(&self, id: CollectionId) -> Option<Timestamp> {
@@ -81,7 +83,14 @@ impl FrontierCache {
     pub fn add_collection(&mut self, collection: &Collection) {
         if let hash_map::Entry::Vacant(vacancy) = self.entries.entry(collection.id()) {
             let (upper, since) = (Timestamp::MIN, Timestamp::MIN);
-            let entry = Entry { collection: collection.clone(), partition: None, upper, since, is_following: false, is_dropped: false };
+            let entry = Entry {
+                collection: collection.clone(),
+                partition: None,
+                upper,
+                since,
+                is_following: false,
+                is_dropped: false,
+            };
             vacancy.insert(entry);
             self.assign_partition(collection.id());
         }
@@ -94,7 +103,9 @@ impl FrontierCache {
     }
 
     fn assign_partition(&mut self, id: CollectionId) {
-        let Some(group) = self.entries.get(&id).map(|entry| entry.collection.partition()) else { return };
+        let Some(group) = self.entries.get(&id).map(|entry| entry.collection.partition()) else {
+            return;
+        };
         let partition = self.partitions.entry(group).or_default();
         let table_upper = std::mem::take(&mut partition.table_upper);
         if table_upper > Timestamp::MIN {
@@ -106,7 +117,8 @@ impl FrontierCache {
             }
         }
         self.last_generation += 1;
-        (partition.generation, partition.version, partition.tables) = (self.last_generation, 0, None);
+        (partition.generation, partition.version, partition.tables) =
+            (self.last_generation, 0, None);
         partition.members.insert(id);
         let entry = self.entries.get_mut(&id).expect("the entry was found above");
         entry.partition = Some(group);
@@ -128,7 +140,10 @@ impl FrontierCache {
     }
 
     pub fn list_departed(&self) -> Vec<(Collection, GroupId)> {
-        self.departed.iter().map(|(id, group)| (self.entries[id].collection.clone(), *group)).collect()
+        self.departed
+            .iter()
+            .map(|(id, group)| (self.entries[id].collection.clone(), *group))
+            .collect()
     }
 
     /// Watches a departed collection on its current partition, or records that it is gone.
@@ -142,12 +157,20 @@ impl FrontierCache {
 
     /// Returns each partition with its generation and the time of its latest frame.
     pub fn list_partitions(&self) -> Vec<(GroupId, u64, Option<Instant>)> {
-        self.partitions.iter().map(|(group, partition)| (*group, partition.generation, partition.received_at)).collect()
+        self.partitions
+            .iter()
+            .map(|(group, partition)| (*group, partition.generation, partition.received_at))
+            .collect()
     }
 
     /// Returns `None` if `generation` is no longer current.
-    pub fn build_subscription(&self, group: GroupId, generation: u64) -> Option<PartitionSubscription> {
-        let partition = self.partitions.get(&group).filter(|partition| partition.generation == generation)?;
+    pub fn build_subscription(
+        &self,
+        group: GroupId,
+        generation: u64,
+    ) -> Option<PartitionSubscription> {
+        let partition =
+            self.partitions.get(&group).filter(|partition| partition.generation == generation)?;
         let collections = partition.members.iter().copied().collect();
         Some(PartitionSubscription { partition: group, version: partition.version, collections })
     }
@@ -193,7 +216,9 @@ impl FrontierCache {
         let (partition, entries) = (self.partitions.get_mut(&group)?, &self.entries);
         partition.is_changed = false;
         let is_table = |id: &CollectionId| entries[id].collection.kind() == CollectionKind::Table;
-        let tables = partition.tables.get_or_insert_with(|| partition.members.iter().copied().filter(is_table).collect());
+        let tables = partition
+            .tables
+            .get_or_insert_with(|| partition.members.iter().copied().filter(is_table).collect());
         Some(FrontierChange {
             partition: group,
             received_at: partition.received_at?,
@@ -207,10 +232,16 @@ impl FrontierCache {
 }
 
 impl Partition {
-    fn apply_table_uppers(&mut self, frontier: &PartitionFrontier, entries: &mut FxHashMap<CollectionId, Entry>) {
+    fn apply_table_uppers(
+        &mut self,
+        frontier: &PartitionFrontier,
+        entries: &mut FxHashMap<CollectionId, Entry>,
+    ) {
         let previously_held = std::mem::take(&mut self.held_tables);
         for (id, upper) in &frontier.held_tables {
-            if let Some(entry) = entries.get_mut(id).filter(|entry| entry.partition == Some(frontier.partition)) {
+            if let Some(entry) =
+                entries.get_mut(id).filter(|entry| entry.partition == Some(frontier.partition))
+            {
                 entry.detach(self.table_upper);
                 entry.upper = entry.upper.max(*upper);
                 self.held_tables.push(*id);
@@ -242,7 +273,10 @@ mod tests {
         PartitionFrontier {
             partition: GROUP,
             table_upper: Timestamp(table_upper),
-            held_tables: held_tables.iter().map(|(id, upper)| (CollectionId(*id), Timestamp(*upper))).collect(),
+            held_tables: held_tables
+                .iter()
+                .map(|(id, upper)| (CollectionId(*id), Timestamp(*upper)))
+                .collect(),
             ..PartitionFrontier::default()
         }
     }

@@ -67,10 +67,19 @@ struct Shared {
 
 impl Client {
     /// Subscribes to the frontiers of `collections`, in the background.
-    pub fn watch_frontiers(&self, collections: &[Collection], options: FrontierOptions) -> FrontierWatch {
+    pub fn watch_frontiers(
+        &self,
+        collections: &[Collection],
+        options: FrontierOptions,
+    ) -> FrontierWatch {
         let shared = Arc::<Shared>::default();
-        let task = self.router().runtime().spawn(subscriber::run(self.clone(), shared.clone(), options));
-        let watch = FrontierWatch { client: self.clone(), shared, _task: Arc::new(AbortOnDropHandle::new(task)) };
+        let task =
+            self.router().runtime().spawn(subscriber::run(self.clone(), shared.clone(), options));
+        let watch = FrontierWatch {
+            client: self.clone(),
+            shared,
+            _task: Arc::new(AbortOnDropHandle::new(task)),
+        };
         watch.add_collections(collections);
         watch
     }
@@ -108,15 +117,22 @@ impl FrontierWatch {
     }
 
     /// Waits until the upper of `collection` is above `timestamp`, and returns it.
-    pub async fn wait_for_upper(&self, collection: &Collection, timestamp: Timestamp) -> Result<Timestamp> {
+    pub async fn wait_for_upper(
+        &self,
+        collection: &Collection,
+        timestamp: Timestamp,
+    ) -> Result<Timestamp> {
         let upper = self.wait_until(|cache| match cache.get_upper(collection.id()) {
             None => Some(Err(Error::invalid(format!("collection {collection} is not watched")))),
             Some(upper) if upper > timestamp => Some(Ok(upper)),
-            Some(_) => cache.is_dropped(collection.id()).then(|| Err(collection.build_dropped_error())),
+            Some(_) => {
+                cache.is_dropped(collection.id()).then(|| Err(collection.build_dropped_error()))
+            }
         });
         tokio::time::timeout(self.client.timeout(), upper).await.unwrap_or_else(|_| {
             let upper = self.get_upper(collection);
-            let message = format!("timed out: {collection} is behind: upper={upper}, timestamp={timestamp}");
+            let message =
+                format!("timed out: {collection} is behind: upper={upper}, timestamp={timestamp}");
             Err(Error::new(ErrorKind::Unavailable, message))
         })
     }
@@ -127,7 +143,10 @@ impl FrontierWatch {
         self.wait_until(|cache| cache.take_change().map(Ok)).await
     }
 
-    async fn wait_until<T>(&self, check: impl Fn(&mut FrontierCache) -> Option<Result<T>>) -> Result<T> {
+    async fn wait_until<T>(
+        &self,
+        check: impl Fn(&mut FrontierCache) -> Option<Result<T>>,
+    ) -> Result<T> {
         loop {
             let updated = self.shared.updated.notified();
             if let Some(error) = self.shared.error.lock().clone() {

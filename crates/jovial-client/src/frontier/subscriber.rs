@@ -28,7 +28,8 @@ const MIN_LOOKUP_DELAY: Duration = Duration::from_millis(10);
 type Generations = Vec<(GroupId, u64)>;
 
 pub(super) async fn run(client: Client, shared: Arc<Shared>, options: FrontierOptions) {
-    let mut subscriber = Subscriber { client: &client, shared: &shared, options, subscriptions: BTreeMap::new() };
+    let mut subscriber =
+        Subscriber { client: &client, shared: &shared, options, subscriptions: BTreeMap::new() };
     let subscribe = async {
         loop {
             let route_changed = client.router().wait_for_change();
@@ -67,7 +68,8 @@ impl Subscriber<'_> {
             }
         }
         self.subscriptions.retain(|node, (generations, subscription)| {
-            subscription.is_open() && desired.get(node).is_some_and(|(_, desired)| desired == generations)
+            subscription.is_open()
+                && desired.get(node).is_some_and(|(_, desired)| desired == generations)
         });
         for (node, (link, generations)) in desired {
             if !self.subscriptions.contains_key(&node)
@@ -82,10 +84,13 @@ impl Subscriber<'_> {
     fn subscribe(&self, link: &Link, generations: Generations) -> Option<Subscription> {
         let partitions = {
             let cache = self.shared.cache.lock();
-            let partitions = generations.iter().map(|(group, generation)| cache.build_subscription(*group, *generation));
+            let partitions = generations
+                .iter()
+                .map(|(group, generation)| cache.build_subscription(*group, *generation));
             partitions.collect::<Option<_>>()?
         };
-        let request = FrontierRequest::Subscribe { partitions, include_sinces: self.options.include_sinces };
+        let request =
+            FrontierRequest::Subscribe { partitions, include_sinces: self.options.include_sinces };
         let (shared, counters) = (self.shared.clone(), self.client.shared.counters.clone());
         link.subscribe(request, move |reply, frame_bytes| {
             count_frame(&counters, frame_bytes);
@@ -104,7 +109,9 @@ fn handle_reply(shared: &Shared, generations: &Generations, reply: Reply) {
         Ok(Response::Frontier(frame)) if !frame.partitions.is_empty() => {
             let (mut cache, now) = (shared.cache.lock(), Instant::now());
             for frontier in &frame.partitions {
-                if let Ok(index) = generations.binary_search_by_key(&frontier.partition, |(group, _)| *group) {
+                if let Ok(index) =
+                    generations.binary_search_by_key(&frontier.partition, |(group, _)| *group)
+                {
                     cache.apply_frontier(frontier, generations[index].1, now);
                 }
                 if !frontier.departed.is_empty() {
@@ -112,7 +119,9 @@ fn handle_reply(shared: &Shared, generations: &Generations, reply: Reply) {
                 }
             }
         }
-        Err(Rejection::Failed(error)) if !is_transient(&error) => *shared.error.lock() = Some(error),
+        Err(Rejection::Failed(error)) if !is_transient(&error) => {
+            *shared.error.lock() = Some(error)
+        }
         _ => return,
     }
     shared.updated.notify_waiters();
@@ -128,7 +137,8 @@ async fn follow_departures(client: &Client, shared: &Shared) {
             if departed.is_empty() {
                 break;
             }
-            let tried: Vec<_> = departed.iter().map(|(collection, group)| (collection, *group)).collect();
+            let tried: Vec<_> =
+                departed.iter().map(|(collection, group)| (collection, *group)).collect();
             if let Ok(exists) = client.relocate_collections(&tried, client.get_deadline()).await {
                 // A collection that is still placed where it departed from is being moved or
                 // created. Subscribing again costs much more than a lookup, so that is done rarely.

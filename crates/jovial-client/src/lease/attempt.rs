@@ -24,7 +24,10 @@ impl<'a> OpenAttempt<'a> {
 
     /// Puts this sequence number, and the newest certificate and watermark, into `request`.
     fn stamp_request(&self, request: &mut Request) {
-        if let Request::Data(DataRequest::Commit { attempt, .. } | DataRequest::Mutate { attempt, .. }) = request {
+        if let Request::Data(
+            DataRequest::Commit { attempt, .. } | DataRequest::Mutate { attempt, .. },
+        ) = request
+        {
             *attempt = Attempt {
                 certificate: self.record.get_status().certificate,
                 sequence: self.sequence,
@@ -49,7 +52,8 @@ impl Lease {
         call: Call,
         build_request: impl FnOnce(Attempt) -> DataRequest,
     ) -> Result<Outcome, Failure> {
-        let placeholder = Attempt { certificate: self.get_certificate()?, sequence: 0, watermark: 0 };
+        let placeholder =
+            Attempt { certificate: self.get_certificate()?, sequence: 0, watermark: 0 };
         let mut request = Request::Data(build_request(placeholder));
         let (router, backoff) = (self.client.router(), Backoff::default());
         loop {
@@ -62,7 +66,8 @@ impl Lease {
             }
             let certificate = self.get_certificate()?;
             let attempt = OpenAttempt::begin(self.record());
-            let result = router.call(call, &mut request, |request| attempt.stamp_request(request)).await;
+            let result =
+                router.call(call, &mut request, |request| attempt.stamp_request(request)).await;
             drop(attempt);
             match result {
                 Err(Failure::Refused(Refusal::StaleCertificate)) => {
@@ -72,19 +77,26 @@ impl Lease {
                     backoff.wait_within(call.deadline, "a participant did not vote").await?;
                 }
                 result => {
-                    return Ok(extract_response!(result?, Response::Data(DataResponse::Outcome(outcome)) => outcome)?);
+                    return Ok(
+                        extract_response!(result?, Response::Data(DataResponse::Outcome(outcome)) => outcome)?,
+                    );
                 }
             }
         }
     }
 
     /// Waits until the lease has a later expiry than `stale`, or has ended.
-    async fn wait_for_certificate_after(&self, stale: &Certificate, deadline: Instant) -> Result<()> {
+    async fn wait_for_certificate_after(
+        &self,
+        stale: &Certificate,
+        deadline: Instant,
+    ) -> Result<()> {
         let mut receiver = self.record().status.subscribe();
         if receiver.borrow().certificate.expiry <= stale.expiry {
             self.owner.heartbeat.request_renewal();
         }
-        let renewal = receiver.wait_for(|status| status.end.is_some() || status.certificate.expiry > stale.expiry);
+        let renewal = receiver
+            .wait_for(|status| status.end.is_some() || status.certificate.expiry > stale.expiry);
         tokio::time::timeout_at(deadline, renewal).await.map(drop).map_err(|_| {
             let (lease, expiry) = (stale.lease, stale.expiry);
             let message = format!("timed out: lease {lease} has not been renewed: expiry={expiry}");
@@ -99,7 +111,8 @@ impl Lease {
         deadline: Instant,
     ) -> Result<Outcome, Failure> {
         let call = Call::new(partition, Effect::Sequenced, deadline);
-        self.run_attempts(call, |attempt| DataRequest::Mutate { partition, attempt, mutation }).await
+        self.run_attempts(call, |attempt| DataRequest::Mutate { partition, attempt, mutation })
+            .await
     }
 
     /// Applies `mutation` on whichever partition has `collection`.
@@ -114,7 +127,9 @@ impl Lease {
             let partition = collection.partition();
             match self.mutate_partition(partition, mutation.clone(), deadline).await {
                 Err(Failure::Refused(Refusal::Moved { .. })) => {
-                    self.client.follow_moves(&[(collection, partition)], &backoff, deadline).await?;
+                    self.client
+                        .follow_moves(&[(collection, partition)], &backoff, deadline)
+                        .await?;
                 }
                 Err(Failure::Error(error)) => {
                     self.client.shared.names.evict_if_not_found(&error, [collection]);

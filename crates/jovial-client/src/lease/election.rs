@@ -70,7 +70,8 @@ impl Election {
         let (lease, backoff) = (&self.lease, Backoff::default());
         loop {
             lease.get_certificate()?;
-            let mut candidacy = Candidacy { lease, campaign: lease.allocate_handle_id(), is_won: false };
+            let mut candidacy =
+                Candidacy { lease, campaign: lease.allocate_handle_id(), is_won: false };
             tokio::select! {
                 () = lease.wait_until_ended() => {}
                 victory = self.wait_for_victory(candidacy.campaign) => {
@@ -87,9 +88,11 @@ impl Election {
     /// Returns `None` if the campaign ended before this process learned of a victory.
     async fn wait_for_victory(&self, campaign: u64) -> Result<Option<control::Leadership>> {
         let (lease, role) = (self.lease.id(), self.role.to_string());
-        let request = AuthorityRequest::Campaign { lease, campaign, role, max_wait: LONG_POLL_WAIT };
+        let request =
+            AuthorityRequest::Campaign { lease, campaign, role, max_wait: LONG_POLL_WAIT };
         loop {
-            let response = self.lease.client.poll_control(ControlRequest::Authority(request.clone())).await?;
+            let response =
+                self.lease.client.poll_control(ControlRequest::Authority(request.clone())).await?;
             match extract_response!(response, ControlResponse::Campaign(state) => state)? {
                 CampaignState::Waiting { .. } => {}
                 CampaignState::Elected(victory) => return Ok(Some(victory)),

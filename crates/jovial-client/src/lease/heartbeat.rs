@@ -56,7 +56,12 @@ impl HeartbeatThread {
 pub(super) struct AuthorityLane(Arc<Router>);
 
 impl AuthorityLane {
-    pub async fn call(&self, effect: Effect, request: AuthorityRequest, deadline: Instant) -> Result<ControlResponse> {
+    pub async fn call(
+        &self,
+        effect: Effect,
+        request: AuthorityRequest,
+        deadline: Instant,
+    ) -> Result<ControlResponse> {
         let call = Call::new(GroupId::AUTHORITY, effect, deadline);
         self.0.call_control(call, ControlRequest::Authority(request)).await
     }
@@ -127,7 +132,8 @@ impl Heartbeat {
     /// Starts to follow the child lease of a won election.
     pub fn add_child(&self, certificate: Certificate) -> Arc<LeaseRecord> {
         let present = self.clock.estimate_present();
-        let child = LeaseRecord::new(certificate, get_valid_until(&certificate, present, Instant::now()));
+        let child =
+            LeaseRecord::new(certificate, get_valid_until(&certificate, present, Instant::now()));
         let mut children = self.children.lock();
         match self.record.get_status().end {
             Some(state) => drop(child.end(state)),
@@ -154,11 +160,16 @@ impl Heartbeat {
                 () = self.renewal_requested.notified() => {}
             }
             let sent_at = Instant::now();
-            if self.watchdog.is_none_or(|timeout| self.watchdog_reset_at.lock().elapsed() <= timeout) {
+            if self
+                .watchdog
+                .is_none_or(|timeout| self.watchdog_reset_at.lock().elapsed() <= timeout)
+            {
                 match self.renew(sent_at).await {
                     Ok(()) => renewal_at = sent_at + add_jitter(self.interval),
                     Err(error) if error.kind == ErrorKind::Fenced => break,
-                    Err(error) => tracing::debug!(lease = %self.record.id, %error, "renewal failed"),
+                    Err(error) => {
+                        tracing::debug!(lease = %self.record.id, %error, "renewal failed")
+                    }
                 }
             }
             tokio::time::sleep_until(sent_at + MIN_RENEWAL_INTERVAL).await;
@@ -182,11 +193,15 @@ impl Heartbeat {
         let grant = extract_response!(response, ControlResponse::Lease(grant) => grant)?;
         self.clock.record_sample(grant.present, sent_at);
         let adopt = |record: &LeaseRecord, certificate: Certificate| {
-            record.adopt_certificate(certificate, get_valid_until(&certificate, grant.present, sent_at));
+            record.adopt_certificate(
+                certificate,
+                get_valid_until(&certificate, grant.present, sent_at),
+            );
         };
         adopt(&self.record, grant.certificate);
         for child in children {
-            let mut certificates = grant.leaderships.iter().map(|leadership| leadership.certificate);
+            let mut certificates =
+                grant.leaderships.iter().map(|leadership| leadership.certificate);
             match certificates.find(|certificate| certificate.lease == child.id) {
                 Some(certificate) => adopt(&child, certificate),
                 None => drop(child.end(LeaseState::Fenced)),

@@ -167,7 +167,8 @@ impl Client {
         let host = nix::unistd::gethostname().unwrap_or_default().to_string_lossy().into_owned();
         let owner = Owner { kind, name, cluster, host, pid: std::process::id(), address };
         let request = AuthorityRequest::OpenLease { token: rand::random(), owner, duration };
-        let thread = self.shared.leases.thread.get_or_init(|| HeartbeatThread::spawn(self.router()));
+        let thread =
+            self.shared.leases.thread.get_or_init(|| HeartbeatThread::spawn(self.router()));
         let sent_at = Instant::now();
         // A lease whose grant is lost is never used, and expires.
         let response = thread.lane().call(Effect::Query, request, self.get_deadline()).await?;
@@ -263,7 +264,8 @@ impl Lease {
                 metadata.len()
             )));
         }
-        let mutation = Mutation::SetMetadata { collection: collection.id(), expected_version, metadata };
+        let mutation =
+            Mutation::SetMetadata { collection: collection.id(), expected_version, metadata };
         self.mutate_collection(collection, mutation, self.client.get_deadline()).await?;
         Ok(expected_version + 1)
     }
@@ -281,7 +283,9 @@ impl Lease {
         let status = self.record().get_status();
         match status.end {
             None => Ok(status.certificate),
-            Some(LeaseState::Closed) => Err(Error::invalid(format!("lease {} is closed", self.id()))),
+            Some(LeaseState::Closed) => {
+                Err(Error::invalid(format!("lease {} is closed", self.id())))
+            }
             Some(_) => Err(Error::new(
                 ErrorKind::Fenced,
                 format!("lease {} has ended: expiry={}", self.id(), status.certificate.expiry),
@@ -311,7 +315,11 @@ impl Lease {
 
 impl std::fmt::Debug for Lease {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_struct("Lease").field("id", &self.id()).field("state", &self.state()).finish()
+        formatter
+            .debug_struct("Lease")
+            .field("id", &self.id())
+            .field("state", &self.state())
+            .finish()
     }
 }
 
@@ -326,7 +334,9 @@ impl Ownership {
 
     fn build_close_request(&self) -> AuthorityRequest {
         match &self.parent {
-            Some((parent, campaign)) => AuthorityRequest::Resign { lease: parent.id(), campaign: *campaign },
+            Some((parent, campaign)) => {
+                AuthorityRequest::Resign { lease: parent.id(), campaign: *campaign }
+            }
             None => AuthorityRequest::CloseLease { lease: self.record.id },
         }
     }
@@ -337,7 +347,9 @@ impl Drop for Ownership {
         let was_open = self.mark_closed();
         match &self.parent {
             // The parent's heartbeat renews a child until it resigns, so this must not be lost.
-            Some((parent, campaign)) if self.record.get_status().end == Some(LeaseState::Closed) => {
+            Some((parent, campaign))
+                if self.record.get_status().end == Some(LeaseState::Closed) =>
+            {
                 parent.resign_in_background(*campaign);
             }
             None if was_open => {

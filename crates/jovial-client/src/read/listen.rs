@@ -81,7 +81,12 @@ impl Lease {
     }
 
     /// Like [`Self::listen`], with `options`.
-    pub async fn listen_with(&self, targets: &[ReadTarget], start: ListenStart, options: ListenOptions) -> Result<Listen> {
+    pub async fn listen_with(
+        &self,
+        targets: &[ReadTarget],
+        start: ListenStart,
+        options: ListenOptions,
+    ) -> Result<Listen> {
         if targets.is_empty() {
             return Err(Error::invalid("a listen needs at least one target"));
         }
@@ -91,20 +96,38 @@ impl Lease {
             ListenStart::After(timestamp) => ReadTime::At(timestamp),
         };
         let (start_timestamp, hold) = if options.is_held {
-            self.hold_timestamp(&collections, time).await.map(|(timestamp, hold)| (timestamp, Some(hold)))?
+            self.hold_timestamp(&collections, time)
+                .await
+                .map(|(timestamp, hold)| (timestamp, Some(hold)))?
         } else {
             (client.choose_timestamp(&collections, time, client.get_deadline()).await?, None)
         };
-        let feeds = Pager::partition_targets(targets, Some(start_timestamp))?.into_iter().map(Feed::new).collect();
+        let feeds = Pager::partition_targets(targets, Some(start_timestamp))?
+            .into_iter()
+            .map(Feed::new)
+            .collect();
         let snapshot_targets = matches!(start, ListenStart::Snapshot(_)).then(|| targets.to_vec());
         let (sender, batches) = mpsc::channel(1);
-        let progress_interval = options.progress_interval.clamp(Duration::from_millis(1), MAX_PROGRESS_INTERVAL);
-        let mut merger = Merger { client: client.clone(), feeds, progress_interval, upper: start_timestamp.next(), sender };
+        let progress_interval =
+            options.progress_interval.clamp(Duration::from_millis(1), MAX_PROGRESS_INTERVAL);
+        let mut merger = Merger {
+            client: client.clone(),
+            feeds,
+            progress_interval,
+            upper: start_timestamp.next(),
+            sender,
+        };
         let task = client.router().runtime().spawn(async move {
             let Err(error) = merger.deliver_all(snapshot_targets, start_timestamp).await;
             let _ = merger.sender.send(Err(error)).await;
         });
-        Ok(Listen { start_timestamp, upper: start_timestamp, hold, batches, _task: AbortOnDropHandle::new(task) })
+        Ok(Listen {
+            start_timestamp,
+            upper: start_timestamp,
+            hold,
+            batches,
+            _task: AbortOnDropHandle::new(task),
+        })
     }
 }
 
@@ -146,7 +169,13 @@ struct PendingRequest {
 
 impl Feed {
     fn new(pager: Pager) -> Self {
-        Self { pager, chunks: VecDeque::new(), request: None, has_waited_for_sources: false, backoff: None }
+        Self {
+            pager,
+            chunks: VecDeque::new(),
+            request: None,
+            has_waited_for_sources: false,
+            backoff: None,
+        }
     }
 
     fn get_upper(&self) -> Timestamp {
@@ -169,12 +198,19 @@ struct Merger {
 }
 
 impl Merger {
-    async fn deliver_all(&mut self, snapshot_targets: Option<Vec<ReadTarget>>, start: Timestamp) -> Result<std::convert::Infallible> {
+    async fn deliver_all(
+        &mut self,
+        snapshot_targets: Option<Vec<ReadTarget>>,
+        start: Timestamp,
+    ) -> Result<std::convert::Infallible> {
         if let Some(targets) = snapshot_targets {
             // The timeout of a page must not end a listen, which has no deadline.
             let client = self.client.with_timeout(Duration::MAX);
-            let start_scan = || client.start_scan(&targets, None, ReadTime::At(start), true, client.get_deadline());
-            deliver_snapshot(crate::backoff::retry_transient(start_scan).await?, &self.sender).await?;
+            let start_scan = || {
+                client.start_scan(&targets, None, ReadTime::At(start), true, client.get_deadline())
+            };
+            deliver_snapshot(crate::backoff::retry_transient(start_scan).await?, &self.sender)
+                .await?;
         }
         loop {
             let batch = self.take_batch();
@@ -186,11 +222,13 @@ impl Merger {
             }
             let (index, result) = std::future::poll_fn(|context| {
                 let requests = self.feeds.iter_mut().enumerate();
-                let mut requests = requests.filter_map(|(index, feed)| Some((index, feed.request.as_mut()?)));
-                let ready = requests.find_map(|(index, request)| match request.page.poll_unpin(context) {
-                    Poll::Ready(result) => Some((index, result)),
-                    Poll::Pending => None,
-                });
+                let mut requests =
+                    requests.filter_map(|(index, feed)| Some((index, feed.request.as_mut()?)));
+                let ready =
+                    requests.find_map(|(index, request)| match request.page.poll_unpin(context) {
+                        Poll::Ready(result) => Some((index, result)),
+                        Poll::Pending => None,
+                    });
                 ready.map_or(Poll::Pending, Poll::Ready)
             })
             .await;
@@ -239,7 +277,8 @@ impl Merger {
     /// Returns the lowest and the highest timestamp, at or above `upper`, of undelivered updates.
     fn find_blocked_updates(&self, upper: Timestamp) -> Option<(Timestamp, Timestamp)> {
         let ranges = self.feeds.iter().filter_map(|feed| {
-            let first = feed.chunks.get(feed.chunks.partition_point(|chunk| chunk.timestamp < upper))?;
+            let first =
+                feed.chunks.get(feed.chunks.partition_point(|chunk| chunk.timestamp < upper))?;
             Some((first.timestamp, feed.chunks.back()?.timestamp))
         });
         ranges.reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)))
@@ -252,7 +291,8 @@ impl Merger {
         if feed.is_full() || !feed.request.as_ref().is_none_or(is_replaceable) {
             return;
         }
-        let has_sources = feed.pager.collections().any(|collection| collection.kind() == CollectionKind::Source);
+        let has_sources =
+            feed.pager.collections().any(|collection| collection.kind() == CollectionKind::Source);
         let catch_up_wait = self.progress_interval.max(MIN_CATCH_UP_WAIT);
         // A source cannot be closed on demand. Waiting for the lowest blocked timestamp alternates
         // with taking whatever is readable, which may be less or much more.
@@ -267,7 +307,8 @@ impl Merger {
             }
         };
         let delay = feed.backoff.as_ref().map(Backoff::draw_delay);
-        let timeout = if feed.has_waited_for_sources { max_wait } else { max_wait + self.client.timeout() };
+        let timeout =
+            if feed.has_waited_for_sources { max_wait } else { max_wait + self.client.timeout() };
         let deadline = Instant::now() + delay.unwrap_or_default() + timeout;
         let (call, request) = feed.pager.build_request(time, max_wait, deadline);
         let (client, pager) = (self.client.clone(), feed.pager.clone());
@@ -286,7 +327,10 @@ impl Merger {
     }
 }
 
-async fn deliver_snapshot(mut scan: Scan, sender: &mpsc::Sender<Result<ListenBatch>>) -> Result<()> {
+async fn deliver_snapshot(
+    mut scan: Scan,
+    sender: &mpsc::Sender<Result<ListenBatch>>,
+) -> Result<()> {
     loop {
         let first = scan.next_chunk().await?;
         let updates = first.into_iter().chain(scan.chunks.drain(..)).collect();

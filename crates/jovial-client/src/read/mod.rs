@@ -131,14 +131,22 @@ impl Client {
                 Err(error)
                     if error.kind == ErrorKind::Compacted
                         && !matches!(time, ReadTime::At(_))
-                        && choice_count < MAX_TIMESTAMP_CHOICES => choice_count += 1,
+                        && choice_count < MAX_TIMESTAMP_CHOICES =>
+                {
+                    choice_count += 1
+                }
                 result => return result,
             }
         }
     }
 
     /// Like [`Self::scan`], but reads the updates above `after` and at or below the timestamp.
-    pub async fn scan_updates(&self, targets: &[ReadTarget], after: Timestamp, time: ReadTime) -> Result<Scan> {
+    pub async fn scan_updates(
+        &self,
+        targets: &[ReadTarget],
+        after: Timestamp,
+        time: ReadTime,
+    ) -> Result<Scan> {
         self.start_scan(targets, Some(after), time, false, self.get_deadline()).await
     }
 
@@ -164,7 +172,8 @@ impl Client {
             ReadTime::At(timestamp) => timestamp,
             _ => self.choose_timestamp(&list_collections(targets), time, deadline).await?,
         };
-        let first_pages: Vec<_> = unstarted.into_iter().map(|pager| pager.advance(self, timestamp, deadline)).collect();
+        let first_pages: Vec<_> =
+            unstarted.into_iter().map(|pager| pager.advance(self, timestamp, deadline)).collect();
         for (page, pagers) in futures::future::try_join_all(first_pages).await? {
             chunks.extend(page);
             unfinished.extend(pagers);
@@ -187,17 +196,23 @@ impl Client {
         sender: mpsc::Sender<Result<Page>>,
     ) {
         let collections = pagers.iter().flat_map(Pager::collections);
-        let sinces: Vec<_> = collections.filter_map(|collection| Some((collection.clone(), hold_at?))).collect();
+        let sinces: Vec<_> =
+            collections.filter_map(|collection| Some((collection.clone(), hold_at?))).collect();
         // Without the hold, each page is still exact or refused, so the pages do not wait for it.
         let keep_hold = async {
-            let acquire = async { self.get_or_open_lease().await?.acquire_holds(&sinces, HoldMode::Exact).await };
+            let acquire = async {
+                self.get_or_open_lease().await?.acquire_holds(&sinces, HoldMode::Exact).await
+            };
             let _hold = if sinces.is_empty() { None } else { acquire.await.ok() };
             std::future::pending().await
         };
         let fetch_pages = async {
             while let Some(pager) = pagers.pop() {
-                let (page, remaining) = pager.advance(&self, timestamp, self.get_deadline()).await?;
-                pagers.extend(remaining.into_iter().filter(|pager| !pager.is_complete_through(timestamp)));
+                let (page, remaining) =
+                    pager.advance(&self, timestamp, self.get_deadline()).await?;
+                pagers.extend(
+                    remaining.into_iter().filter(|pager| !pager.is_complete_through(timestamp)),
+                );
                 if !page.is_empty() && sender.send(Ok(page)).await.is_err() {
                     break;
                 }
@@ -212,15 +227,28 @@ impl Client {
     }
 
     /// Resolves `time` for `collections` on any partitions.
-    pub(crate) async fn choose_timestamp(&self, collections: &[Collection], time: ReadTime, deadline: Instant) -> Result<Timestamp> {
+    pub(crate) async fn choose_timestamp(
+        &self,
+        collections: &[Collection],
+        time: ReadTime,
+        deadline: Instant,
+    ) -> Result<Timestamp> {
         match (time, collections.first()) {
             (ReadTime::At(timestamp), _) => Ok(timestamp),
             (_, None) => self.get_timestamp().await,
-            (ReadTime::Latest, Some(first)) => self.get_timestamp_near(first.partition(), deadline).await,
+            (ReadTime::Latest, Some(first)) => {
+                self.get_timestamp_near(first.partition(), deadline).await
+            }
             (ReadTime::Freshest, Some(_)) => {
                 let descriptions = self.describe_collections(collections).await?;
-                let upper = descriptions.iter().map(|description| description.upper).fold(Timestamp::MAX, Timestamp::min);
-                Ok(descriptions.iter().map(|description| description.since).fold(upper.previous(), Timestamp::max))
+                let upper = descriptions
+                    .iter()
+                    .map(|description| description.upper)
+                    .fold(Timestamp::MAX, Timestamp::min);
+                Ok(descriptions
+                    .iter()
+                    .map(|description| description.since)
+                    .fold(upper.previous(), Timestamp::max))
             }
         }
     }

@@ -31,16 +31,29 @@ pub(super) struct Pager {
 
 impl Pager {
     /// Returns one pager per partition, for a snapshot or for the updates above `after`.
-    pub fn partition_targets(targets: &[ReadTarget], after: Option<Timestamp>) -> Result<Vec<Self>> {
-        if let Some((index, count)) = targets.iter().filter_map(|target| target.shard).find(|(index, count)| index >= count) {
-            return Err(Error::invalid(format!("shard index must be below the count: index={index}, count={count}")));
+    pub fn partition_targets(
+        targets: &[ReadTarget],
+        after: Option<Timestamp>,
+    ) -> Result<Vec<Self>> {
+        if let Some((index, count)) =
+            targets.iter().filter_map(|target| target.shard).find(|(index, count)| index >= count)
+        {
+            return Err(Error::invalid(format!(
+                "shard index must be below the count: index={index}, count={count}"
+            )));
         }
         Ok(Self::group_targets((0..).zip(targets.iter().cloned()), after))
     }
 
-    fn group_targets(targets: impl IntoIterator<Item = (u32, ReadTarget)>, after: Option<Timestamp>) -> Vec<Self> {
-        let groups = group_by_partition(targets, |(_, target)| target.collection.partition()).into_iter();
-        groups.map(|(partition, targets)| Self { partition, targets, after, continuation: None }).collect()
+    fn group_targets(
+        targets: impl IntoIterator<Item = (u32, ReadTarget)>,
+        after: Option<Timestamp>,
+    ) -> Vec<Self> {
+        let groups =
+            group_by_partition(targets, |(_, target)| target.collection.partition()).into_iter();
+        groups
+            .map(|(partition, targets)| Self { partition, targets, after, continuation: None })
+            .collect()
     }
 
     pub fn collections(&self) -> impl Iterator<Item = &Collection> {
@@ -60,15 +73,25 @@ impl Pager {
     }
 
     /// Returns the call and the request for the next page. A continuation overrides `time`.
-    pub fn build_request(&self, time: ReadTime, max_wait: Duration, deadline: Instant) -> (Call, DataRequest) {
+    pub fn build_request(
+        &self,
+        time: ReadTime,
+        max_wait: Duration,
+        deadline: Instant,
+    ) -> (Call, DataRequest) {
         let convert = |(_, target): &(u32, ReadTarget)| read::ReadTarget {
             collection: target.collection.id(),
             range: target.range.clone(),
             shard: target.shard,
         };
-        let time = self.continuation.as_ref().map_or(time, |(timestamp, _)| ReadTime::At(*timestamp));
+        let time =
+            self.continuation.as_ref().map_or(time, |(timestamp, _)| ReadTime::At(*timestamp));
         let cursor = self.continuation.as_ref().map(|(_, cursor)| cursor.clone());
-        let query = Query { targets: self.targets.iter().map(convert).collect(), updates_after: self.after, cursor };
+        let query = Query {
+            targets: self.targets.iter().map(convert).collect(),
+            updates_after: self.after,
+            cursor,
+        };
         let call = Call::new(self.partition, Effect::Query, deadline);
         (call, DataRequest::Read(ReadRequest { partition: self.partition, time, query, max_wait }))
     }
@@ -89,7 +112,12 @@ impl Pager {
     }
 
     /// Returns the timestamp and the chunks of the next page, or `None` if a target has moved.
-    pub async fn fetch_page(&mut self, client: &Client, time: ReadTime, deadline: Instant) -> Result<Option<(Timestamp, Vec<ReadChunk>)>> {
+    pub async fn fetch_page(
+        &mut self,
+        client: &Client,
+        time: ReadTime,
+        deadline: Instant,
+    ) -> Result<Option<(Timestamp, Vec<ReadChunk>)>> {
         // With `Freshest`, the leader would wait for an update.
         let is_poll = time == ReadTime::Freshest && self.after.is_some();
         let max_wait = if is_poll { Duration::ZERO } else { MAX_UPPER_WAIT };
@@ -97,18 +125,27 @@ impl Pager {
         // A read that has begun is not abandoned under load.
         let call = if self.has_more_pages() { call } else { call.with_brief_overload_retries() };
         let page = request_page(client, call, request).await;
-        let page = page.inspect_err(|error| client.shared.names.evict_if_not_found(error, self.collections()))?;
+        let page = page.inspect_err(|error| {
+            client.shared.names.evict_if_not_found(error, self.collections())
+        })?;
         Ok(page.map(|page| (page.timestamp, self.apply_page(page))))
     }
 
     /// Fetches one page at `timestamp`, following moves. Returns it and the pagers that continue.
-    pub async fn advance(self, client: &Client, timestamp: Timestamp, deadline: Instant) -> Result<(Vec<ReadChunk>, Vec<Self>)> {
+    pub async fn advance(
+        self,
+        client: &Client,
+        timestamp: Timestamp,
+        deadline: Instant,
+    ) -> Result<(Vec<ReadChunk>, Vec<Self>)> {
         let (mut pagers, backoff) = (vec![self], Backoff::default());
         while let Some(mut pager) = pagers.pop() {
             if pager.is_complete_through(timestamp) {
                 continue;
             }
-            if let Some((_, chunks)) = pager.fetch_page(client, ReadTime::At(timestamp), deadline).await? {
+            if let Some((_, chunks)) =
+                pager.fetch_page(client, ReadTime::At(timestamp), deadline).await?
+            {
                 pagers.push(pager);
                 return Ok((chunks, pagers));
             }
@@ -118,8 +155,14 @@ impl Pager {
         Ok((Vec::new(), pagers))
     }
 
-    pub async fn follow_moves(&self, client: &Client, backoff: &Backoff, deadline: Instant) -> Result<()> {
-        let tried: Vec<_> = self.collections().map(|collection| (collection, self.partition)).collect();
+    pub async fn follow_moves(
+        &self,
+        client: &Client,
+        backoff: &Backoff,
+        deadline: Instant,
+    ) -> Result<()> {
+        let tried: Vec<_> =
+            self.collections().map(|collection| (collection, self.partition)).collect();
         client.follow_moves(&tried, backoff, deadline).await
     }
 
@@ -145,7 +188,11 @@ impl Pager {
 }
 
 /// Returns `None` if a target has moved.
-pub(super) async fn request_page(client: &Client, call: Call, request: DataRequest) -> Result<Option<ReadPage>> {
+pub(super) async fn request_page(
+    client: &Client,
+    call: Call,
+    request: DataRequest,
+) -> Result<Option<ReadPage>> {
     match client.call_data(call, request).await {
         Err(Failure::Refused(Refusal::Moved { .. })) => Ok(None),
         result => extract_response!(result?, DataResponse::Page(page) => Some(page)),
@@ -159,15 +206,31 @@ mod tests {
     use super::*;
 
     /// Reads one page that ends inside the second of three targets, and moves the third.
-    fn regroup_after_move(after: Option<Timestamp>, cursor_timestamp: Timestamp) -> Vec<(u32, Option<Timestamp>, bool)> {
-        let build_table = |id| Collection::new(CollectionId(id), "a/b".into(), CollectionKind::Table, GroupId(2));
+    fn regroup_after_move(
+        after: Option<Timestamp>,
+        cursor_timestamp: Timestamp,
+    ) -> Vec<(u32, Option<Timestamp>, bool)> {
+        let build_table =
+            |id| Collection::new(CollectionId(id), "a/b".into(), CollectionKind::Table, GroupId(2));
         let targets = [1, 2, 3].map(|id| ReadTarget::all(&build_table(id)));
         let mut pager = Pager::partition_targets(&targets, after).unwrap().remove(0);
-        let cursor = Cursor { timestamp: cursor_timestamp, target_index: 1, key: "k".into(), value: "v".into() };
-        pager.apply_page(ReadPage { timestamp: Timestamp(90), chunks: Vec::new(), next: Some(cursor) });
+        let cursor = Cursor {
+            timestamp: cursor_timestamp,
+            target_index: 1,
+            key: "k".into(),
+            value: "v".into(),
+        };
+        pager.apply_page(ReadPage {
+            timestamp: Timestamp(90),
+            chunks: Vec::new(),
+            next: Some(cursor),
+        });
         targets[2].collection.set_partition(GroupId(3));
         let pagers = pager.regroup();
-        let mut positions: Vec<_> = pagers.iter().map(|pager| (pager.targets[0].0, pager.after, pager.has_more_pages())).collect();
+        let mut positions: Vec<_> = pagers
+            .iter()
+            .map(|pager| (pager.targets[0].0, pager.after, pager.has_more_pages()))
+            .collect();
         positions.sort();
         positions
     }

@@ -132,7 +132,9 @@ impl Router {
             }
         };
         let result = tokio::time::timeout_at(call.deadline, send_until_decided).await;
-        result.unwrap_or_else(|_| Err(attempt.get_timeout_error(&self.describe_route(call.group)).into()))
+        result.unwrap_or_else(|_| {
+            Err(attempt.get_timeout_error(&self.describe_route(call.group)).into())
+        })
     }
 
     /// Returns `None` if the connection closes or another node takes over the group.
@@ -153,18 +155,29 @@ impl Router {
     }
 
     /// Runs one attempt of a request to the authority or the catalog.
-    pub async fn call_control(self: &Arc<Self>, call: Call, request: ControlRequest) -> Result<ControlResponse> {
+    pub async fn call_control(
+        self: &Arc<Self>,
+        call: Call,
+        request: ControlRequest,
+    ) -> Result<ControlResponse> {
         let response = self.call(call, &mut Request::Control(request), |_| {}).await?;
         extract_response!(response, Response::Control(response) => response)
     }
 
     /// Waits until the leader of `group` is not known to be unreachable. Connects to no node if it
     /// is not.
-    pub async fn wait_until_available(self: &Arc<Self>, group: GroupId, deadline: Instant) -> Result<()> {
+    pub async fn wait_until_available(
+        self: &Arc<Self>,
+        group: GroupId,
+        deadline: Instant,
+    ) -> Result<()> {
         if self.get_leader(group).is_none_or(|(_, link)| link.has_failed()) {
             let leader = self.wait_for_leader(group, None, Duration::ZERO);
             tokio::time::timeout_at(deadline, leader).await.map_err(|_| {
-                Error::new(ErrorKind::Unavailable, format!("timed out: {}", self.describe_route(group)))
+                Error::new(
+                    ErrorKind::Unavailable,
+                    format!("timed out: {}", self.describe_route(group)),
+                )
             })?;
         }
         Ok(())
@@ -173,8 +186,9 @@ impl Router {
 
 /// A node closes the connection on an oversized frame, which would disturb other calls.
 fn check_request_size(request: &Request) -> Result<()> {
-    let request_bytes = postcard::serialize_with_flavor(request, postcard::ser_flavors::Size::default())
-        .expect("requests are serializable");
+    let request_bytes =
+        postcard::serialize_with_flavor(request, postcard::ser_flavors::Size::default())
+            .expect("requests are serializable");
     // The sequence number, the watermark and the expiry can also grow between sends.
     let limit = MAX_FRAME_BYTES - 4 * MAX_ID_BYTES;
     if request_bytes > limit {

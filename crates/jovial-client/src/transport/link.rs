@@ -86,7 +86,8 @@ impl State {
 impl Link {
     pub fn new(address: String, dialer: Arc<Dialer>) -> Self {
         let (demand, expectation) = (Notify::new(), Notify::new());
-        let shared = Arc::new(Shared { address, dialer, state: Mutex::default(), demand, expectation });
+        let shared =
+            Arc::new(Shared { address, dialer, state: Mutex::default(), demand, expectation });
         let task = shared.dialer.runtime.spawn(shared.clone().maintain_connection());
         Self { shared, _task: AbortOnDropHandle::new(task) }
     }
@@ -240,7 +241,8 @@ impl Shared {
         let mut state = self.state.lock();
         let message = format!("lost the connection to {}: {error}", self.address);
         let failure = Error::new(ErrorKind::Unavailable, message);
-        *state = State { last_id: state.last_id, failure: Some(failure.clone()), ..State::default() };
+        *state =
+            State { last_id: state.last_id, failure: Some(failure.clone()), ..State::default() };
         failure
     }
 
@@ -295,7 +297,11 @@ impl Shared {
     }
 
     /// Pings, suspects or gives up on a silent node. Returns whether a response is still expected.
-    fn handle_tick(&self, monitor: &mut SilenceMonitor, sender: &FrameSender) -> std::io::Result<bool> {
+    fn handle_tick(
+        &self,
+        monitor: &mut SilenceMonitor,
+        sender: &FrameSender,
+    ) -> std::io::Result<bool> {
         let mut state = self.state.lock();
         let has_requests = !state.requests.is_empty();
         if !has_requests && state.subscriptions.is_empty() {

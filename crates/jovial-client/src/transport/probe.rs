@@ -54,9 +54,11 @@ async fn probe_replicas(router: &Arc<Router>, group: GroupId, timeout: Duration)
                 }
             }
             // The probe was refused before it reached the group. The waiting request learns more.
-            Ok(Err(Rejection::Failed(error))) if error.kind != ErrorKind::Unavailable
-                && router.get_leader(group).is_none_or(|(_, link)| link.has_failed()) => {
-                    router.set_leader(group, node);
+            Ok(Err(Rejection::Failed(error)))
+                if error.kind != ErrorKind::Unavailable
+                    && router.get_leader(group).is_none_or(|(_, link)| link.has_failed()) =>
+            {
+                router.set_leader(group, node);
             }
             _ => {}
         }

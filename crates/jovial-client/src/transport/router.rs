@@ -51,7 +51,8 @@ impl Router {
         let (cluster_id, changed) = (OnceLock::new(), Notify::new());
         let dialer = Arc::new(Dialer { config, purpose, runtime, cluster_id, changed });
         let open_link = |address: &String| Arc::new(Link::new(address.clone(), dialer.clone()));
-        let links = dialer.config.store.iter().map(|seed| (seed.clone(), open_link(seed))).collect();
+        let links =
+            dialer.config.store.iter().map(|seed| (seed.clone(), open_link(seed))).collect();
         Arc::new(Self { dialer, state: Mutex::new(State { links, ..State::default() }) })
     }
 
@@ -156,7 +157,8 @@ impl Router {
     /// Returns whether a caller waits for the probe task of `group`. If not, the task must end.
     pub(super) fn confirm_probe_demand(&self, group: GroupId) -> bool {
         let mut state = self.state.lock();
-        let is_demanded = state.probes.get(&group).is_some_and(|count| Arc::strong_count(count) > 1);
+        let is_demanded =
+            state.probes.get(&group).is_some_and(|count| Arc::strong_count(count) > 1);
         if !is_demanded {
             state.probes.remove(&group);
         }
@@ -178,7 +180,10 @@ impl Router {
     /// Refreshes the topology in the background, unless that was done a moment ago.
     pub fn schedule_refresh(self: &Arc<Self>) {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        if state.refresh.is_some_and(|(at, is_running)| is_running || now < at + MIN_REFRESH_INTERVAL) {
+        if state
+            .refresh
+            .is_some_and(|(at, is_running)| is_running || now < at + MIN_REFRESH_INTERVAL)
+        {
             return;
         }
         state.refresh = Some((now, true));
@@ -213,7 +218,10 @@ impl Router {
             });
         }
         let is_transient = errors.iter().any(crate::backoff::is_transient);
-        let kind = errors.first().filter(|_| !is_transient).map_or(ErrorKind::Unavailable, |error| error.kind);
+        let kind = errors
+            .first()
+            .filter(|_| !is_transient)
+            .map_or(ErrorKind::Unavailable, |error| error.kind);
         let causes: Vec<_> = errors.into_iter().map(|error| error.message).collect();
         Err(Error::new(kind, causes.join("; ")))
     }
@@ -228,7 +236,9 @@ impl Router {
         }
         let is_first = state.topology.nodes.is_empty();
         let seeds = &self.dialer.config.store;
-        state.links.retain(|address, _| seeds.contains(address) || topology.find_node(address).is_some());
+        state
+            .links
+            .retain(|address, _| seeds.contains(address) || topology.find_node(address).is_some());
         state.nodes.clear();
         for node in &topology.nodes {
             let open_link = || Arc::new(Link::new(node.address.clone(), self.dialer.clone()));
@@ -236,7 +246,9 @@ impl Router {
             state.nodes.insert(node.id, link.clone());
         }
         for placement in &topology.groups {
-            if let Some(leader) = placement.leader_hint.or(is_first.then_some(placement.preferred_leader)) {
+            if let Some(leader) =
+                placement.leader_hint.or(is_first.then_some(placement.preferred_leader))
+            {
                 state.leaders.entry(placement.group).or_insert(leader);
             }
         }
