@@ -1,1 +1,303 @@
+use std::time::Duration;
 
+use jovial_proto::control::{
+    AuthorityRequest, CampaignState, ControlResponse, DEFAULT_LEASE_DURATION, EventKind, Floors,
+    Leadership, LeaseGrant, MemberFilter, MembershipFilter, Owner, OwnerKind,
+};
+use jovial_types::{Epoch, ErrorKind, LeaseId, NodeId, Result, Timestamp};
+
+use super::state::{Batch, Command};
+use super::{AuthorityState, ReleaseSet};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+struct TestAuthority {
+    state: AuthorityState,
+    present: Timestamp,
+    /// The timeline follows `present`.
+    is_publishing: bool,
+    is_grace_period: bool,
+    last_token: u128,
+}
+
+impl TestAuthority {
+    fn new(floors: Floors) -> Self {
+        let mut state = AuthorityState::default();
+        state.apply_command(Command::Initialize { floors, timeline_replicas: vec![NodeId(1)] });
+        Self {
+            state,
+            present: Timestamp(1_000_000),
+            is_publishing: true,
+            is_grace_period: false,
+            last_token: 0,
+        }
+    }
+
+    fn apply(
+        &mut self,
+        elapsed: Duration,
+        request: Option<(&str, AuthorityRequest)>,
+    ) -> Option<Result<ControlResponse>> {
+        self.present = self.present + elapsed;
+        let batch = Batch {
+            present: self.present,
+            published: if self.is_publishing { self.present } else { Timestamp::MIN },
+            elapsed,
+            is_grace_period: self.is_grace_period,
+            requests: request
+                .into_iter()
+                .map(|(principal, request)| (principal.into(), request))
+                .collect(),
+        };
+        let result = self.state.apply_command(Command::Batch(batch)).pop();
+        assert!(self.state.leases.values().all(|lease| lease.expiry < self.state.timeline.ceiling));
+        result
+    }
+
+    fn send(&mut self, request: AuthorityRequest) -> Result<ControlResponse> {
+        self.apply(Duration::ZERO, Some(("owner", request))).unwrap()
+    }
+
+    /// Renews `leases` once a second.
+    fn advance(&mut self, seconds: u32, leases: &[LeaseId]) {
+        for _ in 0..seconds {
+            self.apply(SECOND, None);
+            leases.iter().for_each(|&lease| drop(self.renew(lease).unwrap()));
+        }
+    }
+
+    fn open_as(&mut self, token: u128, owner: Owner) -> Result<LeaseId> {
+        let request =
+            AuthorityRequest::OpenLease { token, owner, duration: DEFAULT_LEASE_DURATION };
+        self.send(request).map(|response| get_grant(response).certificate.lease)
+    }
+
+    fn open(&mut self) -> LeaseId {
+        self.last_token += 1;
+        self.open_as(self.last_token, Owner::default()).unwrap()
+    }
+
+    fn renew(&mut self, lease: LeaseId) -> Result<LeaseGrant> {
+        self.send(AuthorityRequest::RenewLease { lease }).map(get_grant)
+    }
+
+    fn campaign(&mut self, lease: LeaseId, campaign: u64) -> CampaignState {
+        let role = "controller/c1".to_owned();
+        match self.send(AuthorityRequest::Campaign { lease, campaign, role, max_wait: SECOND }) {
+            Ok(ControlResponse::Campaign(state)) => state,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn expect_leader(&mut self, lease: LeaseId, campaign: u64) -> Leadership {
+        match self.campaign(lease, campaign) {
+            CampaignState::Elected(leadership) => leadership,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn is_released(&self, lease: LeaseId) -> bool {
+        let mut set = ReleaseSet::default();
+        set.apply_update(self.state.releases.create_update(0).unwrap());
+        set.contains(lease)
+    }
+}
+
+fn get_grant(response: ControlResponse) -> LeaseGrant {
+    let ControlResponse::Lease(grant) = response else { panic!("{response:?}") };
+    grant
+}
+
+#[test]
+fn fence_only_after_the_expiry_is_published() {
+    let mut authority = TestAuthority::new(Floors::default());
+    let (leader, standby) = (authority.open(), authority.open());
+    let first = authority.expect_leader(leader, 1);
+    assert_eq!(authority.campaign(standby, 1), CampaignState::Waiting { position: 0 });
+
+    authority.is_publishing = false;
+    authority.advance(25, &[standby]);
+    let grant = authority.renew(leader).unwrap();
+    assert!(grant.is_ending && grant.leaderships[0].is_ending);
+    assert_eq!(grant.leaderships[0].certificate, first.certificate);
+    assert_eq!(authority.campaign(standby, 1), CampaignState::Waiting { position: 0 });
+    assert!(!authority.is_released(leader));
+
+    authority.is_publishing = true;
+    authority.advance(1, &[standby]);
+    assert_eq!(authority.renew(leader).unwrap_err().kind, ErrorKind::Fenced);
+    assert_eq!((first.epoch, authority.expect_leader(standby, 1).epoch), (Epoch(1), Epoch(2)));
+    let kinds: Vec<_> =
+        authority.state.events.list_events(0, 10).iter().map(|it| it.kind).collect();
+    assert_eq!(
+        kinds,
+        [EventKind::Election, EventKind::Fence, EventKind::Fence, EventKind::Election]
+    );
+}
+
+#[test]
+fn hand_over_at_the_expiry_in_fifo_order() {
+    let mut authority = TestAuthority::new(Floors::default());
+    let leases = [authority.open(), authority.open(), authority.open()];
+    authority.expect_leader(leases[0], 1);
+    authority.campaign(leases[2], 1);
+    assert_eq!(authority.campaign(leases[1], 1), CampaignState::Waiting { position: 1 });
+    authority.advance(3, &leases);
+    authority.send(AuthorityRequest::Resign { lease: leases[0], campaign: 1 }).unwrap();
+    let expiry = authority.expect_leader(leases[0], 1).certificate.expiry;
+
+    authority.advance(9, &leases);
+    assert_eq!(authority.renew(leases[0]).unwrap().leaderships[0].certificate.expiry, expiry);
+    assert_eq!(authority.campaign(leases[2], 1), CampaignState::Waiting { position: 0 });
+    authority.advance(1, &leases);
+    assert_eq!(authority.present, expiry);
+    assert!(authority.expect_leader(leases[2], 1).certificate.expiry > expiry);
+    assert_eq!(authority.renew(leases[0]).unwrap().leaderships, []);
+    assert_eq!(authority.campaign(leases[0], 1), CampaignState::Ended);
+}
+
+#[test]
+fn ignore_a_campaign_that_arrives_after_its_resignation() {
+    let mut authority = TestAuthority::new(Floors::default());
+    let lease = authority.open();
+    for campaign in 0..200 {
+        authority.send(AuthorityRequest::Resign { lease, campaign }).unwrap();
+    }
+    for campaign in [0, 100, 199] {
+        assert_eq!(authority.campaign(lease, campaign), CampaignState::Ended);
+    }
+    assert_eq!(authority.expect_leader(lease, 200).epoch, Epoch(1));
+}
+
+#[test]
+fn release_holds_twenty_seconds_after_the_last_renewal() {
+    let mut authority = TestAuthority::new(Floors::default());
+    let (healthy, silent) = (authority.open(), authority.open());
+    let child = authority.expect_leader(silent, 1).certificate.lease;
+    authority.advance(5, &[healthy, silent]);
+    authority.advance(19, &[healthy]);
+    assert!(!authority.is_released(silent) && !authority.is_released(child));
+    authority.advance(1, &[healthy]);
+    assert!(authority.is_released(silent) && authority.is_released(child));
+    assert!(!authority.is_released(healthy) && !authority.is_released(LeaseId(child.0 + 1)));
+}
+
+#[test]
+fn protect_a_lease_in_one_grace_period_but_not_in_endless_ones() {
+    let mut authority = TestAuthority::new(Floors::default());
+    let (late, silent) = (authority.open(), authority.open());
+    authority.is_grace_period = true;
+    authority.advance(14, &[]);
+    assert!(!authority.renew(late).unwrap().is_ending);
+    authority.advance(6, &[late]);
+    assert!(authority.is_released(silent));
+}
+
+#[test]
+fn keep_a_healthy_lease_when_the_timeline_jumps() {
+    let mut authority = TestAuthority::new(Floors::default());
+    let lease = authority.open();
+    authority.present = authority.present + 3600 * SECOND;
+    authority.advance(2, &[]);
+    let grant = authority.renew(lease).unwrap();
+    assert!(!grant.is_ending && grant.certificate.expiry > authority.present);
+
+    authority.present = authority.present - 3600 * SECOND;
+    assert_eq!(authority.renew(lease).unwrap().certificate.expiry, grant.certificate.expiry);
+}
+
+#[test]
+fn open_once_per_token_and_refuse_other_principals() {
+    let mut authority = TestAuthority::new(Floors::default());
+    let lease = authority.open();
+    assert_eq!(authority.open_as(1, Owner::default()), Ok(lease));
+    for request in [
+        AuthorityRequest::RenewLease { lease },
+        AuthorityRequest::CloseLease { lease },
+        AuthorityRequest::Resign { lease, campaign: 1 },
+        AuthorityRequest::Campaign { lease, campaign: 1, role: "r".to_owned(), max_wait: SECOND },
+        AuthorityRequest::OpenLease { token: 1, owner: Owner::default(), duration: SECOND },
+    ] {
+        let result = authority.apply(Duration::ZERO, Some(("other", request))).unwrap();
+        assert_eq!(result.unwrap_err().kind, ErrorKind::Denied);
+    }
+    authority.advance(10, &[]);
+    assert_eq!(authority.open_as(1, Owner::default()).unwrap_err().kind, ErrorKind::Fenced);
+}
+
+#[test]
+fn release_a_revoked_lease_when_it_ends() {
+    let mut authority = TestAuthority::new(Floors::default());
+    let lease = authority.open();
+    let child = authority.expect_leader(lease, 1).certificate.lease;
+    authority
+        .apply(Duration::ZERO, Some(("operator", AuthorityRequest::RevokeLease { lease })))
+        .unwrap()
+        .unwrap();
+    authority.advance(9, &[lease]);
+    assert!(!authority.is_released(lease));
+    authority.advance(1, &[]);
+    assert!(authority.is_released(lease) && authority.is_released(child));
+    let unknown = AuthorityRequest::RevokeLease { lease: LeaseId(99) };
+    assert_eq!(authority.send(unknown).unwrap_err().kind, ErrorKind::NotFound);
+}
+
+#[test]
+fn watch_filtered_membership_changes() {
+    let mut authority = TestAuthority::new(Floors::default());
+    let create_worker = |cluster: &str| Owner {
+        kind: OwnerKind::Worker,
+        cluster: Some(cluster.to_owned()),
+        ..Owner::default()
+    };
+    let worker = authority.open_as(11, create_worker("c1")).unwrap();
+    let other = authority.open_as(12, create_worker("c2")).unwrap();
+    let members =
+        Some(MemberFilter { kind: Some(OwnerKind::Worker), cluster: Some("c1".to_owned()) });
+    let filter = MembershipFilter { members, role_prefix: Some("controller/".to_owned()) };
+    let snapshot = authority.state.get_membership(&filter, 0);
+    assert!(snapshot.is_snapshot && snapshot.members.len() == 1 && !snapshot.members[0].is_leaving);
+
+    authority.send(AuthorityRequest::CloseLease { lease: worker }).unwrap();
+    authority.expect_leader(other, 1);
+    let delta = authority.state.get_membership(&filter, snapshot.version);
+    assert!(!delta.is_snapshot && delta.members[0].is_leaving && delta.departed.is_empty());
+    assert_eq!(delta.roles[0].epoch, Epoch(1));
+
+    authority.advance(10, &[other]);
+    let delta = authority.state.get_membership(&filter, delta.version);
+    assert_eq!((delta.members, delta.departed, delta.roles), (vec![], vec![worker], vec![]));
+}
+
+#[test]
+fn issue_only_values_above_the_floors() {
+    let floors =
+        Floors { timestamp: Timestamp(9_000_000_000), epoch: Epoch(7), lease: LeaseId(500) };
+    let mut authority = TestAuthority::new(floors);
+    let lease = authority.open();
+    let leadership = authority.expect_leader(lease, 1);
+    assert_eq!((lease, leadership.epoch), (LeaseId(501), Epoch(8)));
+    assert!(leadership.certificate.expiry > floors.timestamp);
+    assert!(authority.is_released(floors.lease) && !authority.is_released(lease));
+    assert_eq!(authority.renew(floors.lease).unwrap_err().kind, ErrorKind::Fenced);
+}
+
+#[test]
+fn mirror_releases_through_late_and_repeated_updates() {
+    let mut authority = TestAuthority::new(Floors::default());
+    let leases: Vec<LeaseId> = (0..6).map(|_| authority.open()).collect();
+    let mut mirror = ReleaseSet::default();
+    mirror.apply_update(authority.state.releases.create_update(0).unwrap());
+    let base_version = mirror.version();
+    authority.advance(20, &[leases[0], leases[2], leases[5]]);
+    let first = authority.state.releases.create_update(base_version).unwrap();
+    authority.advance(20, &[leases[2]]);
+    let second = authority.state.releases.create_update(base_version).unwrap();
+    let future = authority.state.releases.create_update(base_version + 4).unwrap();
+    for update in [future, first.clone(), second, first] {
+        mirror.apply_update(update);
+    }
+    let released: Vec<bool> = leases.iter().map(|&lease| mirror.contains(lease)).collect();
+    assert_eq!(released, [true, true, false, true, true, true]);
+    assert_eq!(mirror.version(), authority.state.releases.version());
+}

@@ -181,9 +181,6 @@ impl ClusterHealth {
                 }
             }
         }
-        let collection_count = view.iter_collections().len() as u64;
-        // A moving collection is counted in two partitions.
-        let placed_count: u64 = groups.iter().map(|group| group.collection_count).sum();
         ClusterStatus {
             cluster_id: topology.cluster_id,
             catalog_version: view.version(),
@@ -191,8 +188,8 @@ impl ClusterHealth {
             groups,
             timeline_replicas: self.timeline_replicas.clone(),
             tenant_count: view.iter_tenants().len() as u64,
-            collection_count,
-            moving_collection_count: placed_count - collection_count,
+            collection_count: view.iter_collections().len() as u64,
+            moving_collection_count: view.iter_moving().len() as u64,
         }
     }
 

@@ -46,6 +46,7 @@ pub struct CatalogView {
     collection_ids: BTreeMap<Arc<str>, CollectionId>,
     /// Each collection under its `partition` and its `moving_to`.
     partition_collections: BTreeMap<GroupId, BTreeSet<CollectionId>>,
+    moving_collections: BTreeSet<CollectionId>,
 }
 
 impl Serialize for CatalogView {
@@ -126,6 +127,11 @@ impl CatalogView {
         self.partition_collections.get(&partition).map_or(0, BTreeSet::len)
     }
 
+    /// Iterates in order of id over the collections that have a `moving_to`.
+    pub fn iter_moving(&self) -> impl ExactSizeIterator<Item = &CollectionEntry> {
+        self.moving_collections.iter().map(|collection| &self.collections[collection])
+    }
+
     pub fn create_snapshot(&self) -> CatalogDelta {
         CatalogDelta {
             base_version: 0,
@@ -169,11 +175,13 @@ impl CatalogView {
         for partition in [Some(entry.partition), entry.moving_to].into_iter().flatten() {
             self.partition_collections.entry(partition).or_default().insert(entry.id);
         }
+        self.moving_collections.extend(entry.moving_to.map(|_| entry.id));
         self.collections.insert(entry.id, entry);
     }
 
     fn remove_collection(&mut self, collection: CollectionId) {
         let Some(entry) = self.collections.remove(&collection) else { return };
+        self.moving_collections.remove(&collection);
         if !entry.is_dropped {
             self.collection_ids.remove(&entry.name);
         }

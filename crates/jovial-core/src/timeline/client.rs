@@ -61,7 +61,8 @@ impl ReplicaProgress {
     fn record_round_trip(&mut self, now: Monotonic, exchange: u64) {
         if let Some((_, sent_at)) = self.unanswered.filter(|(timed, _)| *timed <= exchange) {
             let sample = now.saturating_sub(sent_at).min(RETRY_INTERVAL);
-            self.round_trip = (self.round_trip * 3 + sample) / 4;
+            let previous = if self.round_trip.is_zero() { sample } else { self.round_trip };
+            self.round_trip = (previous * 3 + sample) / 4;
             self.unanswered = Some(self.latest_sent).filter(|(latest, _)| *latest > exchange);
         }
     }
@@ -384,6 +385,8 @@ impl TimelineClient {
             tracing::warn!(floor = %self.floor, estimate = %bound, "the timeline jumps to an estimate");
         }
         self.raise_floor(now, bound);
+        // Publishing the estimate makes it exact, so other readers need not wait for their timeouts.
+        self.request_publish(bound);
         for replica in self.replicas.iter_mut().filter(|replica| replica.estimated.1 <= bound) {
             replica.answered = replica.answered.max(replica.estimated.0);
         }

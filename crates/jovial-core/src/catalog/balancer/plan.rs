@@ -1,0 +1,154 @@
+//! One round's copy of the topology, with the costs that its changes imply.
+
+use std::collections::BTreeMap;
+
+use jovial_proto::control::{GroupPlacement, Liveness, NodeState, Topology};
+use jovial_types::{GroupId, NodeId};
+
+use crate::Monotonic;
+use crate::catalog::health::ClusterHealth;
+use crate::control::GroupReport;
+
+/// The weight of an idle partition, in operations per second. Under a light load it makes the
+/// balancer even out the numbers of partitions.
+const IDLE_WEIGHT: u64 = 1000;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct NodeCost {
+    pub replicas: u64,
+    pub leaders: u64,
+    /// The groups that the node should be a voter of and is not yet.
+    pub incoming_count: usize,
+}
+
+pub(super) struct Plan<'a> {
+    pub now: Monotonic,
+    pub health: &'a ClusterHealth,
+    pub topology: Topology,
+    pub messages: Vec<String>,
+    /// The nodes that are active and live, in order of id.
+    pub usable: Vec<NodeId>,
+    costs: BTreeMap<NodeId, NodeCost>,
+}
+
+impl<'a> Plan<'a> {
+    pub fn new(now: Monotonic, topology: &Topology, health: &'a ClusterHealth) -> Self {
+        let active = topology.nodes.iter().filter(|node| node.state == NodeState::Active);
+        let usable =
+            active.map(|it| it.id).filter(|&it| health.get_liveness(now, it) == Liveness::Live);
+        let mut plan = Self {
+            now,
+            health,
+            topology: topology.clone(),
+            messages: Vec::new(),
+            usable: usable.collect(),
+            costs: BTreeMap::new(),
+        };
+        for placement in &topology.groups {
+            let (weight, report) =
+                (plan.get_weight(placement.group), plan.get_report(placement.group));
+            plan.costs.entry(placement.preferred_leader).or_default().leaders += weight;
+            for node in &placement.replicas {
+                let cost = plan.costs.entry(*node).or_default();
+                cost.replicas += weight;
+                cost.incoming_count +=
+                    usize::from(report.is_some_and(|it| !it.voters.contains(node)));
+            }
+        }
+        plan
+    }
+
+    pub fn get_weight(&self, group: GroupId) -> u64 {
+        if group.is_partition() { IDLE_WEIGHT + self.health.get_load(group) } else { 0 }
+    }
+
+    pub fn get_cost(&self, node: NodeId) -> NodeCost {
+        self.costs.get(&node).copied().unwrap_or_default()
+    }
+
+    pub fn get_placement(&self, group: GroupId) -> &GroupPlacement {
+        &self.topology.groups[group.0 as usize]
+    }
+
+    pub fn get_report(&self, group: GroupId) -> Option<&'a GroupReport> {
+        self.health.get_current(self.now, group).map(|observation| &observation.replicas)
+    }
+
+    pub fn is_usable(&self, node: NodeId) -> bool {
+        self.usable.binary_search(&node).is_ok()
+    }
+
+    /// Returns whether `node` should lose its replicas.
+    pub fn is_leaving(&self, node: NodeId) -> bool {
+        self.topology.get_node(node).is_none_or(|entry| entry.state != NodeState::Active)
+            || self.health.get_liveness(self.now, node) == Liveness::Dead
+    }
+
+    pub fn has_suspect_node(&self) -> bool {
+        self.topology.nodes.iter().any(|node| !self.is_usable(node.id) && !self.is_leaving(node.id))
+    }
+
+    /// Returns whether `group` has exactly its target voters, and all of them are healthy.
+    pub fn is_settled(&self, group: GroupId) -> bool {
+        let placement = self.get_placement(group);
+        !placement.is_new
+            && self.get_report(group).is_some_and(|report| {
+                report.voters == placement.replicas && report.healthy_voters == report.voters
+            })
+    }
+
+    pub fn mark_started_groups(&mut self) {
+        for placement in &mut self.topology.groups {
+            placement.is_new &= !self.health.groups.contains_key(&placement.group);
+        }
+    }
+
+    /// Removes a replica, adds one, or both. `reason` goes into the event log.
+    pub fn change_replica(
+        &mut self,
+        group: GroupId,
+        from: Option<NodeId>,
+        to: Option<NodeId>,
+        reason: &str,
+    ) {
+        let weight = self.get_weight(group);
+        let replicas = &mut self.topology.groups[group.0 as usize].replicas;
+        replicas.retain(|&node| Some(node) != from);
+        replicas.extend(to);
+        replicas.sort_unstable();
+        if let Some(from) = from {
+            self.costs.entry(from).or_default().replicas -= weight;
+        }
+        if let Some(to) = to {
+            let cost = self.costs.entry(to).or_default();
+            cost.replicas += weight;
+            cost.incoming_count += 1;
+        }
+        let action = match (from, to) {
+            (Some(from), Some(to)) => format!("moving a replica from node {from} to node {to}"),
+            (Some(from), None) => format!("removing the replica on node {from}"),
+            (None, Some(to)) => format!("adding a replica on node {to}"),
+            (None, None) => unreachable!("a change has a source or a destination"),
+        };
+        self.messages.push(format!("{}: {action} ({reason})", format_group(group)));
+    }
+
+    pub fn change_leader(&mut self, group: GroupId, to: NodeId, reason: &str) {
+        let weight = self.get_weight(group);
+        let from =
+            std::mem::replace(&mut self.topology.groups[group.0 as usize].preferred_leader, to);
+        self.costs.entry(from).or_default().leaders -= weight;
+        self.costs.entry(to).or_default().leaders += weight;
+        let group = format_group(group);
+        self.messages
+            .push(format!("{group}: moving the leader from node {from} to node {to} ({reason})"));
+    }
+}
+
+fn format_group(group: GroupId) -> String {
+    match group {
+        GroupId::AUTHORITY => "authority".to_owned(),
+        GroupId::CATALOG => "catalog".to_owned(),
+        _ => format!("partition {group}"),
+    }
+}

@@ -1,0 +1,141 @@
+//! Gives each group the right number of replicas, on nodes that stay, in different zones.
+
+use std::collections::BTreeSet;
+
+use jovial_proto::control::NodeState;
+use jovial_types::{GroupId, NodeId};
+
+use super::plan::Plan;
+use crate::catalog::placement::{count_in_zone, get_replica_count};
+use crate::control::GroupReport;
+
+/// The most replicas that one node receives at a time.
+const MAX_INCOMING: usize = 4;
+
+impl Plan<'_> {
+    pub fn repair_groups(&mut self) {
+        let active = self.topology.nodes.iter().filter(|node| node.state == NodeState::Active);
+        let active_count = active.count();
+        let zones =
+            self.usable.iter().filter_map(|&it| self.topology.get_node(it)).map(|it| &it.zone);
+        let zone_count = zones.collect::<BTreeSet<_>>().len();
+        for group in (0..self.topology.groups.len() as u32).map(GroupId) {
+            let Some(report) = self.get_report(group) else { continue };
+            self.repair_replicas(report, get_replica_count(group, active_count), zone_count);
+            self.repair_leader(report);
+        }
+    }
+
+    fn repair_replicas(&mut self, report: &GroupReport, expected_count: usize, zone_count: usize) {
+        let group = report.group;
+        let replicas = self.get_placement(group).replicas.clone();
+        let leaving = replicas.iter().copied().filter(|&node| self.is_leaving(node));
+        // First a destination that was lost before it became a voter, then an unhealthy voter.
+        let leaving = leaving
+            .min_by_key(|it| (report.voters.contains(it), report.healthy_voters.contains(it)));
+        if report.voters != replicas && leaving.is_none_or(|node| report.voters.contains(&node)) {
+            return;
+        }
+        if replicas.len() > expected_count {
+            let preferred_leader = self.get_placement(group).preferred_leader;
+            let surplus = replicas.iter().copied().min_by_key(|&node| {
+                let zone_share = count_in_zone(&self.topology, &replicas, node);
+                (
+                    report.healthy_voters.contains(&node),
+                    std::cmp::Reverse(zone_share),
+                    node == preferred_leader,
+                )
+            });
+            let from = leaving.or(surplus);
+            let remaining = report.healthy_voters.iter().filter(|&&node| Some(node) != from);
+            if remaining.count() > (replicas.len() - 1) / 2 {
+                self.change_replica(group, from, None, "the cluster shrank");
+            }
+        } else if let Some(from) = leaving {
+            if let Some(to) = self.choose_destination(&replicas, Some(from)) {
+                let is_dead =
+                    self.topology.get_node(from).is_some_and(|it| it.state == NodeState::Active);
+                let reason = if is_dead { "the node is dead" } else { "the node is draining" };
+                self.change_replica(group, Some(from), Some(to), reason);
+            }
+        } else if replicas.len() < expected_count {
+            for _ in replicas.len()..expected_count {
+                if let Some(to) = self.choose_destination(&self.get_placement(group).replicas, None)
+                {
+                    self.change_replica(group, None, Some(to), "the cluster grew");
+                }
+            }
+        } else if zone_count > 1 && self.is_settled(group) {
+            self.repair_zones(group, &replicas);
+        }
+    }
+
+    /// Moves a replica to a zone that has fewer of them, if there is one.
+    fn repair_zones(&mut self, group: GroupId, replicas: &[NodeId]) {
+        let count_peers = |node| count_in_zone(&self.topology, replicas, node);
+        let preferred_leader = self.get_placement(group).preferred_leader;
+        let redundant =
+            replicas.iter().copied().max_by_key(|&it| (count_peers(it), it != preferred_leader));
+        if let Some(from) = redundant.filter(|&from| count_peers(from) > 1)
+            && let Some(to) = self.choose_destination(replicas, Some(from))
+            && count_peers(to) + 1 < count_peers(from)
+        {
+            self.change_replica(group, Some(from), Some(to), "to spread over zones");
+        }
+    }
+
+    /// Returns the best node to join `replicas` in the place of `from`. If that node is receiving
+    /// too much already, the move waits rather than settle for a worse one.
+    fn choose_destination(&self, replicas: &[NodeId], from: Option<NodeId>) -> Option<NodeId> {
+        let others: Vec<NodeId> = replicas.iter().copied().filter(|&it| Some(it) != from).collect();
+        let candidates = self.usable.iter().copied().filter(|node| !replicas.contains(node));
+        let best = candidates.min_by_key(|&node| {
+            let cost = self.get_cost(node);
+            (
+                count_in_zone(&self.topology, &others, node),
+                cost.incoming_count >= MAX_INCOMING,
+                cost.replicas,
+            )
+        });
+        best.filter(|&node| self.get_cost(node).incoming_count < MAX_INCOMING)
+    }
+
+    fn repair_leader(&mut self, report: &GroupReport) {
+        let placement = self.get_placement(report.group);
+        let is_member = placement.replicas.contains(&placement.preferred_leader);
+        if is_member && !self.is_leaving(placement.preferred_leader) {
+            return;
+        }
+        let candidates =
+            placement.replicas.iter().copied().filter(|&it| !is_member || self.is_usable(it));
+        let best = candidates.min_by_key(|&node| {
+            (
+                !self.is_usable(node),
+                !report.healthy_voters.contains(&node),
+                self.get_cost(node).leaders,
+            )
+        });
+        if let Some(to) = best {
+            self.change_leader(report.group, to, "the node is leaving the group");
+        }
+    }
+
+    /// Deletes the nodes that are being removed and that no group, nor the timeline, uses any more.
+    pub fn delete_removed_nodes(&mut self) {
+        let removing = self.topology.nodes.iter().filter(|node| node.state == NodeState::Removing);
+        let is_unused = |node: &NodeId| {
+            let timeline_replicas = &self.health.timeline_replicas;
+            !timeline_replicas.is_empty()
+                && !timeline_replicas.contains(node)
+                && self.topology.groups.iter().filter(|it| !it.is_new).all(|placement| {
+                    let report = self.get_report(placement.group);
+                    !placement.replicas.contains(node)
+                        && report.is_some_and(|it| !it.voters.contains(node))
+                })
+        };
+        for node in removing.map(|entry| entry.id).filter(is_unused).collect::<Vec<_>>() {
+            self.topology.nodes.retain(|entry| entry.id != node);
+            self.messages.push(format!("removed node {node}"));
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Evens out the nodes' leader costs and replica costs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jovial_types::{GroupId, NodeId};
+
+use super::plan::Plan;
+use crate::catalog::placement::count_in_zone;
+
+/// A node's cost may differ from the mean by one part in this many before anything moves.
+const TOLERANCE_DIVISOR: u64 = 5;
+/// The number of the least loaded nodes that a replica may move to.
+const DESTINATION_COUNT: usize = 8;
+/// The most replicas that balancing sends to one node at a time.
+const MAX_INCOMING: usize = 2;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Resource {
+    Leader,
+    Replica,
+}
+
+struct Move {
+    group: GroupId,
+    to: NodeId,
+    /// Half of the decrease in the sum of the squared costs.
+    gain: u128,
+}
+
+impl Plan<'_> {
+    /// Moves at most one leader and one replica off each node. `may_change` selects the groups.
+    pub fn spread_groups(&mut self, may_change: impl Fn(GroupId) -> bool) {
+        let partitions = self.topology.partitions().iter().map(|placement| placement.group);
+        let mut movable: BTreeSet<GroupId> =
+            partitions.filter(|&it| may_change(it) && self.is_settled(it)).collect();
+        for resource in [Resource::Leader, Resource::Replica] {
+            self.spread_resource(resource, &mut movable);
+        }
+    }
+
+    fn get_resource_cost(&self, resource: Resource, node: NodeId) -> u64 {
+        match resource {
+            Resource::Leader => self.get_cost(node).leaders,
+            Resource::Replica => self.get_cost(node).replicas,
+        }
+    }
+
+    /// Returns, for each node, the groups in which it leads or follows.
+    fn index_groups(
+        &self,
+        resource: Resource,
+        groups: &BTreeSet<GroupId>,
+    ) -> BTreeMap<NodeId, Vec<GroupId>> {
+        let mut index = BTreeMap::<NodeId, Vec<GroupId>>::new();
+        for placement in groups.iter().map(|&group| self.get_placement(group)) {
+            for &node in &placement.replicas {
+                if (node == placement.preferred_leader) == (resource == Resource::Leader) {
+                    index.entry(node).or_default().push(placement.group);
+                }
+            }
+        }
+        index
+    }
+
+    fn spread_resource(&mut self, resource: Resource, movable: &mut BTreeSet<GroupId>) {
+        let mut nodes = self.usable.clone();
+        nodes.sort_by_key(|&node| self.get_resource_cost(resource, node));
+        let total: u64 = nodes.iter().map(|&node| self.get_resource_cost(resource, node)).sum();
+        let mean = total / nodes.len().max(1) as u64;
+        let index = self.index_groups(resource, movable);
+        for &from in nodes.iter().rev() {
+            let groups = index.get(&from).into_iter().flatten().filter(|it| movable.contains(it));
+            let moves = groups.flat_map(|&group| {
+                let destinations =
+                    self.list_destinations(resource, group, from, &nodes).into_iter();
+                let plan = &*self;
+                destinations
+                    .filter_map(move |to| plan.evaluate_move(resource, group, (from, to), mean))
+            });
+            let Some(Move { group, to, .. }) = moves.max_by_key(|it| it.gain) else { continue };
+            movable.remove(&group);
+            match resource {
+                Resource::Leader => self.change_leader(group, to, "to balance load"),
+                Resource::Replica => {
+                    self.change_replica(group, Some(from), Some(to), "to balance load")
+                }
+            }
+        }
+    }
+
+    /// `nodes` is in increasing order of cost.
+    fn list_destinations(
+        &self,
+        resource: Resource,
+        group: GroupId,
+        from: NodeId,
+        nodes: &[NodeId],
+    ) -> Vec<NodeId> {
+        let replicas = &self.get_placement(group).replicas;
+        let others: Vec<NodeId> = replicas.iter().copied().filter(|&node| node != from).collect();
+        if resource == Resource::Leader {
+            return others.into_iter().filter(|&node| self.is_usable(node)).collect();
+        }
+        let count_peers = |node| count_in_zone(&self.topology, &others, node);
+        let destinations = nodes.iter().copied().filter(|&node| {
+            !replicas.contains(&node)
+                && self.get_cost(node).incoming_count < MAX_INCOMING
+                && count_peers(node) <= count_peers(from)
+        });
+        destinations.take(DESTINATION_COUNT).collect()
+    }
+
+    fn evaluate_move(
+        &self,
+        resource: Resource,
+        group: GroupId,
+        (from, to): (NodeId, NodeId),
+        mean: u64,
+    ) -> Option<Move> {
+        let (from_cost, to_cost) =
+            (self.get_resource_cost(resource, from), self.get_resource_cost(resource, to));
+        let (weight, tolerance) = (self.get_weight(group), mean / TOLERANCE_DIVISOR);
+        let gap = from_cost.checked_sub(to_cost)?;
+        let is_unbalanced = from_cost > mean + tolerance || to_cost < mean - tolerance;
+        (is_unbalanced && gap > weight + weight / 4).then(|| Move {
+            group,
+            to,
+            gain: u128::from(weight) * u128::from(gap - weight),
+        })
+    }
+}

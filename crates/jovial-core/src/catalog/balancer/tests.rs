@@ -1,0 +1,264 @@
+//! Runs the catalog and the balancer against groups that reach their targets in one round.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use jovial_proto::control::{CatalogMutation, ControlResponse, NodeAddress, Topology};
+use jovial_types::{CollectionId, GroupId, NodeId};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::Balancer;
+use crate::Monotonic;
+use crate::catalog::DEFAULT_REBUILD_DELAY;
+use crate::catalog::health::ClusterHealth;
+use crate::catalog::state::{Action, Maintenance};
+use crate::catalog::tests::TestCatalog;
+use crate::control::{AuthorityReport, GroupReport, NodeReport, PartitionReport, REPORT_INTERVAL};
+
+struct Cluster {
+    catalog: TestCatalog,
+    health: ClusterHealth,
+    balancer: Balancer,
+    now: Monotonic,
+    stopped: BTreeSet<NodeId>,
+    collection_loads: BTreeMap<CollectionId, u64>,
+    busy_percent: u8,
+    random: ChaCha8Rng,
+}
+
+impl Cluster {
+    fn new(zones: &[&str]) -> Self {
+        Self {
+            catalog: TestCatalog::with_zones(zones),
+            health: ClusterHealth::new(DEFAULT_REBUILD_DELAY),
+            balancer: Balancer::new(Monotonic::ZERO),
+            now: Monotonic::ZERO,
+            stopped: BTreeSet::new(),
+            collection_loads: BTreeMap::new(),
+            busy_percent: 0,
+            random: ChaCha8Rng::seed_from_u64(1),
+        }
+    }
+
+    fn topology(&self) -> &Topology {
+        self.catalog.state.view.topology()
+    }
+
+    fn add_node(&mut self, zone: &str) {
+        let address = format!("added:{}", self.catalog.state.last_node);
+        let mutation =
+            CatalogMutation::RegisterNode(NodeAddress { address, zone: zone.to_owned() });
+        assert!(matches!(self.catalog.mutate(mutation), Ok(ControlResponse::Registered { .. })));
+    }
+
+    /// Creates a tenant whose collections share `load` with a Zipf skew.
+    fn add_tenant(&mut self, name: &str, collection_count: u64, load: u64) {
+        let names: Vec<String> =
+            (0..collection_count).map(|index| format!("{name}/{index}")).collect();
+        let get_weight = |index: usize| ((index + 1) as f64).powf(-0.8);
+        let total: f64 = (0..names.len()).map(get_weight).sum();
+        for (index, entry) in self.catalog.create(&names).unwrap().iter().enumerate() {
+            self.collection_loads
+                .insert(entry.id, (load as f64 * get_weight(index) / total) as u64);
+        }
+    }
+
+    fn get_load(&self, partition: GroupId) -> u64 {
+        let entries = self.catalog.state.view.iter_partition(partition);
+        entries.map(|entry| self.collection_loads[&entry.id]).sum()
+    }
+
+    fn get_node_loads(&self) -> Vec<u64> {
+        let get_node_load = |node| {
+            let led = self.topology().partitions().iter().filter(|it| it.preferred_leader == node);
+            led.map(|placement| self.get_load(placement.group)).sum()
+        };
+        self.topology().nodes.iter().map(|node| get_node_load(node.id)).collect()
+    }
+
+    /// Each load is reported with up to 20% of noise.
+    fn report_health(&mut self) {
+        let (view, mut reports) = (&self.catalog.state.view, BTreeMap::<NodeId, NodeReport>::new());
+        self.health.update_nodes(self.now, view.topology());
+        for placement in &view.topology().groups {
+            let (group, voters) = (placement.group, placement.replicas.clone());
+            let running: Vec<NodeId> =
+                voters.iter().copied().filter(|it| !self.stopped.contains(it)).collect();
+            assert!(running.len() > voters.len() / 2, "no quorum: {placement:?}");
+            let leader = Some(placement.preferred_leader)
+                .filter(|it| running.contains(it))
+                .unwrap_or(running[0]);
+            let replicas =
+                GroupReport { group, term: 1, voters: voters.clone(), healthy_voters: running };
+            if group == GroupId::AUTHORITY {
+                self.health.record_authority(
+                    self.now,
+                    leader,
+                    AuthorityReport { replicas, timeline_replicas: voters },
+                );
+                continue;
+            }
+            let percent = self.random.random_range(80..=120);
+            let loads = view
+                .iter_partition(group)
+                .map(|it| (it.id, self.collection_loads[&it.id] * percent / 100));
+            let mut loads: Vec<(CollectionId, u64)> = loads.collect();
+            let load_per_sec = loads.iter().map(|(_, load)| load).sum();
+            loads.sort_by_key(|&(_, load)| std::cmp::Reverse(load));
+            loads.truncate(64);
+            let report = PartitionReport {
+                replicas,
+                load_per_sec,
+                busiest_collections: loads,
+                ..Default::default()
+            };
+            reports.entry(leader).or_default().partitions.push(report);
+        }
+        for node in view.topology().nodes.iter().filter(|node| !self.stopped.contains(&node.id)) {
+            let report = reports.remove(&node.id).unwrap_or_default();
+            self.health.record_node(self.now, node.id, report, self.busy_percent);
+        }
+    }
+
+    /// Returns the number of changes to placement.
+    fn run_for(&mut self, seconds: u64) -> usize {
+        let (end, mut change_count) = (self.now + Duration::from_secs(seconds), 0);
+        while self.now < end {
+            self.now += REPORT_INTERVAL;
+            self.report_health();
+            let view = &self.catalog.state.view;
+            let topology = self.balancer.plan_topology(self.now, view.topology(), &self.health);
+            let started_moves = self.balancer.plan_moves(self.now, view, &self.health);
+            change_count +=
+                topology.as_ref().map_or(0, |(_, messages)| messages.len()) + started_moves.len();
+            let finished_moves =
+                view.iter_moving().map(|entry| (entry.id, entry.move_count)).collect();
+            let maintenance =
+                Maintenance { topology, started_moves, finished_moves, ..Default::default() };
+            self.catalog.apply(Action::Maintain(maintenance)).unwrap();
+        }
+        change_count
+    }
+
+    fn assert_replicated(&self, control_count: usize) {
+        for placement in &self.topology().groups {
+            let expected_count = if placement.group.is_partition() { 3 } else { control_count };
+            assert_eq!(placement.replicas.len(), expected_count, "{placement:?}");
+            assert!(placement.replicas.contains(&placement.preferred_leader), "{placement:?}");
+            for node in &placement.replicas {
+                assert!(
+                    self.topology().get_node(*node).is_some() && !self.stopped.contains(node),
+                    "{placement:?}"
+                );
+            }
+        }
+    }
+
+    fn add_skewed_tenants(&mut self, tenant_count: u64, top_load: u64) {
+        for rank in 1..=tenant_count {
+            self.add_tenant(&format!("t{rank}"), 2 + 200 / rank, top_load / rank);
+        }
+    }
+}
+
+#[test]
+fn leave_a_new_idle_cluster_alone() {
+    for node_count in [1, 2, 3, 4, 5, 7, 12, 48] {
+        assert_eq!(Cluster::new(&vec![""; node_count]).run_for(30), 0, "node_count={node_count}");
+    }
+}
+
+#[test]
+fn grow_lose_a_node_and_shrink() {
+    let mut cluster = Cluster::new(&[""; 3]);
+    cluster.add_skewed_tenants(200, 8000);
+    cluster.run_for(10);
+    (0..9).for_each(|_| cluster.add_node(""));
+    cluster.run_for(120);
+    cluster.assert_replicated(5);
+    assert_eq!(cluster.topology().partitions().len(), 48);
+    let loads = cluster.get_node_loads();
+    assert!(*loads.iter().max().unwrap() < loads.iter().sum::<u64>() / 4, "{loads:?}");
+
+    cluster.stopped.insert(NodeId(2));
+    assert_eq!(cluster.run_for(DEFAULT_REBUILD_DELAY.as_secs() - 1), 0);
+    cluster.run_for(30);
+    cluster.assert_replicated(5);
+
+    for node in [2, 1, 4, 5, 8, 9, 12] {
+        cluster.catalog.mutate(CatalogMutation::RemoveNode { node: NodeId(node) }).unwrap();
+    }
+    cluster.run_for(120);
+    assert_eq!(cluster.topology().nodes.len(), 5);
+    cluster.assert_replicated(5);
+
+    cluster.catalog.mutate(CatalogMutation::RemoveNode { node: NodeId(3) }).unwrap();
+    cluster.run_for(60);
+    assert_eq!(cluster.topology().nodes.len(), 4);
+    cluster.assert_replicated(3);
+}
+
+#[test]
+fn grow_from_one_node() {
+    let mut cluster = Cluster::new(&[""]);
+    cluster.run_for(5);
+    (0..2).for_each(|_| cluster.add_node(""));
+    cluster.run_for(30);
+    cluster.assert_replicated(3);
+}
+
+#[test]
+fn stop_moving_under_a_steady_noisy_load() {
+    for node_count in [3, 5, 12, 24] {
+        let mut cluster = Cluster::new(&vec![""; node_count]);
+        cluster.busy_percent = 80;
+        cluster.add_skewed_tenants(300, 30_000);
+        cluster.run_for(300);
+        let change_count = cluster.run_for(600);
+        assert!(
+            change_count <= node_count / 3,
+            "node_count={node_count}, change_count={change_count}"
+        );
+    }
+}
+
+#[test]
+fn spread_a_hot_tenant_only_when_its_node_is_busy() {
+    let mut cluster = Cluster::new(&[""; 6]);
+    (0..100).for_each(|index| cluster.add_tenant(&format!("t{index}"), 10, 300));
+    cluster.add_tenant("hot", 500, 30_000);
+    let count_partitions = |cluster: &Cluster| {
+        let entries = cluster.catalog.state.view.iter_names(Some("hot"), None);
+        entries.map(|entry| entry.partition).collect::<BTreeSet<_>>().len()
+    };
+    cluster.run_for(30);
+    assert_eq!(count_partitions(&cluster), 1);
+
+    cluster.busy_percent = 95;
+    cluster.run_for(20);
+    assert!(count_partitions(&cluster) >= 4);
+    let loads = cluster.get_node_loads();
+    assert!(*loads.iter().max().unwrap() < 15_000, "{loads:?}");
+}
+
+#[test]
+fn keep_replicas_in_different_zones() {
+    let assert_spread = |cluster: &Cluster| {
+        for placement in &cluster.topology().groups {
+            let zones =
+                placement.replicas.iter().map(|&it| &cluster.topology().get_node(it).unwrap().zone);
+            assert_eq!(zones.collect::<BTreeSet<_>>().len(), 3, "{placement:?}");
+        }
+    };
+    assert_spread(&Cluster::new(&["a", "a", "a", "b", "b", "c", "c"]));
+
+    let mut cluster = Cluster::new(&["a", "a", "a", "b", "b"]);
+    cluster.add_skewed_tenants(50, 10_000);
+    ["c", "c"].into_iter().for_each(|zone| cluster.add_node(zone));
+    cluster.run_for(120);
+    assert_spread(&cluster);
+    cluster.catalog.mutate(CatalogMutation::RemoveNode { node: NodeId(4) }).unwrap();
+    cluster.run_for(120);
+    assert_spread(&cluster);
+}
