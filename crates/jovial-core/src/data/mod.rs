@@ -39,7 +39,7 @@ use crate::control::{
     ControlLink, GroupReport, LinkConfig, NodeReport, PartitionReport, REPORT_INTERVAL,
 };
 use crate::partition::{Effect, Entry, Partition};
-use crate::replica::{GroupTarget, NodeConfig, ReplicaEvent, ReplicaHost, RestoredState};
+use crate::replica::{NodeConfig, ReplicaEvent, ReplicaHost, RestoredState};
 use crate::transaction::{Coordinator, CoordinatorAction};
 use crate::{Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind};
 
@@ -259,12 +259,7 @@ impl DataPlane {
         let changes = self.link.take_catalog_changes();
         if changes.as_ref().is_some_and(|changes| changes.is_topology_changed) {
             for placement in self.link.catalog().topology().partitions() {
-                let target = GroupTarget {
-                    voters: placement.replicas.clone(),
-                    preferred_leader: Some(placement.preferred_leader),
-                    is_new: placement.is_new,
-                };
-                self.replicas.set_target(placement.group, target);
+                self.replicas.set_target(placement.group, placement.into());
             }
         }
         let (mut deadline, mut unpublished) =
@@ -308,7 +303,7 @@ impl DataPlane {
     fn update_report(&mut self, now: Monotonic) {
         let partitions = self.partitions.iter_mut().filter_map(|(id, replica)| {
             let report = replica.leader.as_mut()?.build_report(now, self.link.catalog());
-            let replicas = create_group_report(&self.replicas.get_status(*id)?);
+            let replicas = GroupReport::from(&self.replicas.get_status(*id)?);
             Some(PartitionReport {
                 replicas,
                 tenant_bytes: self.tenant_bytes.get(id).cloned().unwrap_or_default(),
@@ -396,18 +391,5 @@ impl Plane for DataPlane {
                     .fold(Monotonic::MAX, Monotonic::min);
             }
         }
-    }
-}
-
-fn create_group_report(status: &crate::replica::GroupStatus) -> GroupReport {
-    let voters = status.members.iter().filter(|member| member.is_voter);
-    GroupReport {
-        group: status.group,
-        term: status.term,
-        voters: voters.clone().map(|member| member.node).collect(),
-        healthy_voters: voters
-            .filter(|member| member.is_caught_up)
-            .map(|member| member.node)
-            .collect(),
     }
 }

@@ -5,7 +5,7 @@
 //! result, so it keeps nothing durable, and any number of them may run for one transaction.
 //!
 //! 1. Ask each participant for its vote: with `Prepare` for a client, or `ForceVote` in recovery.
-//! 2. Answer the client as soon as the outcome is known, and send `Decide` to those that voted yes.
+//! 2. Answer the client as soon as the outcome is known, and send `Decide` to those that may have voted yes.
 //! 3. When all have logged a commit, send `Settle`, which lets them forget it.
 
 use std::collections::BTreeMap;
@@ -59,6 +59,7 @@ struct Task {
     timestamp: Timestamp,
     outcome: Option<Result<Timestamp, Rejection>>,
     callers: Vec<Caller>,
+    vote_request_count: usize,
     started_at: Monotonic,
 }
 
@@ -82,9 +83,11 @@ impl Task {
             self.participants.iter_mut().filter(|participant| should_send(participant))
         {
             let request = match (&participant.progress, decision) {
-                (Progress::Voting(request), None) => request.clone(),
-                (Progress::VotedYes, Some(decision))
-                | (Progress::Voting(_), Some(decision @ Decision::Commit(_))) => {
+                (Progress::Voting(request), None) => {
+                    self.vote_request_count += 1;
+                    request.clone()
+                }
+                (Progress::VotedYes | Progress::Voting(_), Some(decision)) => {
                     PartitionRequest::Decide { id, decision }
                 }
                 _ => continue,
@@ -96,15 +99,21 @@ impl Task {
 
     fn is_awaiting(&self, participant: &Participant) -> bool {
         match participant.progress {
-            Progress::Voting(_) => !matches!(self.outcome, Some(Err(_))),
+            Progress::Voting(_) => true,
             Progress::VotedYes => self.outcome.is_some(),
             Progress::Finished => false,
         }
     }
 
     fn reply_to_callers(&mut self, actions: &mut Vec<CoordinatorAction>) {
-        let result =
-            self.outcome.clone().unwrap_or(Err(Rejection::Unknown)).map(Outcome::Committed);
+        // `Forgotten` tells the client that its send had no effect. After a repeated request, the
+        // first one may have committed and been forgotten since.
+        let has_repeated = self.vote_request_count > self.participants.len();
+        let outcome = self
+            .outcome
+            .clone()
+            .filter(|outcome| !(has_repeated && *outcome == Err(Rejection::Forgotten)));
+        let result = outcome.unwrap_or(Err(Rejection::Unknown)).map(Outcome::Committed);
         actions.extend(
             self.callers.drain(..).map(|caller| CoordinatorAction::Reply(caller, result.clone())),
         );
@@ -149,6 +158,7 @@ impl Coordinator {
                 timestamp: Timestamp::MIN,
                 outcome: outcome.map(Ok),
                 callers: Vec::new(),
+                vote_request_count: 0,
                 started_at: now,
             };
             task.send_requests(now, id, actions, |_| true);

@@ -124,7 +124,9 @@ impl WaitingRead {
             self.time == ReadTime::Latest || (self.time, after) == (ReadTime::Freshest, None);
         window.check_reachable(if is_current { Timestamp::MAX } else { timestamp })?;
         window.check_history(after.unwrap_or(timestamp), timestamp)?;
-        let is_readable = timestamp < window.source_upper.min(window.revealed_upper);
+        // The latest time orders later operations, so it is published even if no target is a table.
+        let is_readable = timestamp < window.source_upper.min(window.revealed_upper)
+            && (self.time != ReadTime::Latest || timestamp <= published);
         let long_poll_after = after.filter(|_| self.time == ReadTime::Freshest);
         Ok(match (long_poll_after, is_readable) {
             (Some(after), false) if is_expired => Step::ReportProgress(after),
