@@ -58,8 +58,8 @@ impl OperatorDataflow {
         }
     }
 
-    /// Returns the new output updates, consolidated and in timestamp order. Every inserted update
-    /// must be below `upper`.
+    /// Declares the inputs complete below `upper`. Returns the new output updates below `upper`,
+    /// consolidated and in timestamp order.
     pub fn advance_to(&mut self, upper: Timestamp) -> Vec<(Timestamp, Rows)> {
         for input in &mut self.inputs {
             input.advance_to(upper.0);
@@ -68,6 +68,8 @@ impl OperatorDataflow {
         self.worker.step_while(|| self.probe.less_than(&upper.0));
         let mut updates = self.output.take();
         consolidate(&mut updates);
+        let complete_count = updates.partition_point(|((timestamp, _), _)| *timestamp < upper.0);
+        self.output.replace(updates.split_off(complete_count));
         let batches = updates.chunk_by(|(left, _), (right, _)| left.0 == right.0).map(|batch| {
             let rows =
                 batch.iter().map(|((_, (key, value)), diff)| Row { key, value, diff: diff.0 });

@@ -69,10 +69,13 @@ proptest! {
         for (index, (input_index, key, value, diff)) in updates.iter().enumerate() {
             let timestamp = Timestamp(index as u64);
             dataflow.insert_rows(*input_index, timestamp, &create_rows(key, &value.to_string(), *diff));
-            if index % batch_size == 0 || index + 1 == updates.len() {
-                output.extend(dataflow.advance_to(timestamp.next()));
+            if index % batch_size == 0 {
+                let batches = dataflow.advance_to(timestamp);
+                prop_assert!(batches.iter().all(|batch| batch.0 < timestamp));
+                output.extend(batches);
             }
         }
+        output.extend(dataflow.advance_to(Timestamp(updates.len() as u64)));
         let (mut inputs, mut actual) = (<[Contents; 2]>::default(), Contents::new());
         for (index, (input_index, key, value, diff)) in updates.iter().enumerate() {
             add_row(&mut inputs[*input_index], key, &value.to_string(), *diff);

@@ -1,1 +1,38 @@
-//! The controller, worker and session processes.
+//! The controller, worker and session processes, with the built-in operators as their workload.
+
+use jovial_client::{Error, Result, Rows, Timestamp};
+use jovial_dataflow::{Operator, OperatorDataflow};
+pub use jovial_reconciler::*;
+pub use jovial_session::{SessionOptions, run_session};
+
+/// The workload whose plans are `count`, `sum`, `union` and `join`.
+pub struct OperatorWorkload;
+
+impl Workload for OperatorWorkload {
+    fn validate_plan(&self, plan: &str, input_count: usize) -> Result<()> {
+        let min_input_count = plan.parse::<Operator>()?.get_min_input_count();
+        if input_count < min_input_count {
+            return Err(Error::invalid(format!(
+                "{plan} needs at least {min_input_count} inputs: input_count={input_count}"
+            )));
+        }
+        Ok(())
+    }
+
+    fn build_dataflow(&self, view: &ViewDefinition) -> Result<Box<dyn Dataflow>> {
+        self.validate_plan(&view.plan, view.inputs.len())?;
+        Ok(Box::new(OperatorAdapter(OperatorDataflow::new(view.plan.parse()?, view.inputs.len()))))
+    }
+}
+
+struct OperatorAdapter(OperatorDataflow);
+
+impl Dataflow for OperatorAdapter {
+    fn insert_rows(&mut self, input_index: usize, timestamp: Timestamp, rows: &Rows) {
+        self.0.insert_rows(input_index, timestamp, rows);
+    }
+
+    fn advance_to(&mut self, upper: Timestamp) -> Vec<(Timestamp, Rows)> {
+        self.0.advance_to(upper)
+    }
+}

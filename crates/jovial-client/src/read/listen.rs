@@ -41,6 +41,9 @@ pub enum ListenStart {
 pub struct ListenOptions {
     /// How often progress is reported while there are no updates: 250 ms by default, 5 s at most.
     pub progress_interval: Duration,
+    /// How long after a batch with updates the listen waits before it polls for more. It bounds the
+    /// request rate on a busy collection, and adds up to that much latency. Zero by default.
+    pub min_poll_interval: Duration,
     /// Whether the listen holds its targets at what it has delivered, which is the default. With
     /// `false`, the caller must hold them, or a slow listen fails with `Compacted`.
     pub is_held: bool,
@@ -48,7 +51,11 @@ pub struct ListenOptions {
 
 impl Default for ListenOptions {
     fn default() -> Self {
-        Self { progress_interval: Duration::from_millis(250), is_held: true }
+        Self {
+            progress_interval: Duration::from_millis(250),
+            min_poll_interval: Duration::ZERO,
+            is_held: true,
+        }
     }
 }
 
@@ -114,6 +121,8 @@ impl Lease {
             client: client.clone(),
             feeds,
             progress_interval,
+            min_poll_interval: options.min_poll_interval.min(MAX_PROGRESS_INTERVAL),
+            next_poll_at: Instant::now(),
             upper: start_timestamp.next(),
             sender,
         };
@@ -192,6 +201,9 @@ struct Merger {
     client: Client,
     feeds: Vec<Feed>,
     progress_interval: Duration,
+    min_poll_interval: Duration,
+    /// No long poll is sent before this.
+    next_poll_at: Instant,
     /// The `upper` of the previous batch.
     upper: Timestamp,
     sender: mpsc::Sender<Result<ListenBatch>>,
@@ -270,6 +282,9 @@ impl Merger {
             updates.extend(feed.chunks.drain(..count));
         }
         updates.sort_by_key(|chunk| chunk.timestamp);
+        if !updates.is_empty() {
+            self.next_poll_at = Instant::now() + self.min_poll_interval;
+        }
         let has_progress = std::mem::replace(&mut self.upper, upper) < upper;
         (has_progress || !updates.is_empty()).then_some(ListenBatch { updates, upper })
     }
@@ -306,7 +321,10 @@ impl Merger {
                 (ReadTime::At(lowest), catch_up_wait)
             }
         };
-        let delay = feed.backoff.as_ref().map(Backoff::draw_delay);
+        let is_long_poll = blocked.is_none() && !feed.pager.has_more_pages();
+        let pacing =
+            self.next_poll_at.checked_duration_since(Instant::now()).filter(|_| is_long_poll);
+        let delay = feed.backoff.as_ref().map(Backoff::draw_delay).max(pacing);
         let timeout =
             if feed.has_waited_for_sources { max_wait } else { max_wait + self.client.timeout() };
         let deadline = Instant::now() + delay.unwrap_or_default() + timeout;
@@ -322,7 +340,6 @@ impl Merger {
             }
             Ok(page)
         };
-        let is_long_poll = blocked.is_none() && !feed.pager.has_more_pages();
         feed.request = Some(PendingRequest { is_long_poll, page: page.boxed() });
     }
 }

@@ -1,14 +1,239 @@
 //! Commands of the services: `controller`, `worker`, `session` and `view`.
 
-use clap::Subcommand;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clap::{Args, Subcommand};
+use jovial_client::{Client, Error, Lease, LeaseOptions, OwnerKind};
+use jovial_services::{
+    CancellationToken, OperatorWorkload, ProcessOptions, SessionOptions, ViewSpec, create_views,
+    drop_view, list_views, retry_transient, run_controller, run_session, run_worker,
+};
+use serde_json::json;
 
 use crate::options::GlobalOptions;
+use crate::output::escape_control_characters;
+use crate::runtime;
+
+/// Enough for one connection's bulk transfer not to delay the other callers.
+const SESSION_THREAD_COUNT: usize = 4;
 
 #[derive(Debug, Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Run a controller of one compute cluster: the elected one, or a standby
+    Controller {
+        #[command(flatten)]
+        process: ProcessArguments,
+        /// How long after a crash a standby takes over
+        #[arg(long, value_name = "DURATION", default_value = "10s")]
+        lease: humantime::Duration,
+    },
+    /// Run a worker of one compute cluster
+    Worker {
+        #[command(flatten)]
+        process: ProcessArguments,
+        /// How long after a crash the worker's views are reassigned
+        #[arg(long, value_name = "DURATION", default_value = "3s")]
+        lease: humantime::Duration,
+    },
+    /// Run a front end that serves gRPC and HTTP
+    Session(SessionArguments),
+    /// Create, list or drop views
+    #[command(subcommand)]
+    View(ViewCommand),
+}
+
+#[derive(Debug, Args)]
+pub struct ProcessArguments {
+    /// The compute cluster
+    #[arg(long, env = "JOVIAL_CLUSTER", value_name = "NAME")]
+    cluster: String,
+    /// The name that lists of leases and holds show [default: ROLE-CLUSTER]
+    #[arg(long)]
+    name: Option<String>,
+}
+
+#[derive(Debug, Args)]
+pub struct SessionArguments {
+    /// The address of both gRPC and HTTP; beyond loopback it needs --tls-dir
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7480")]
+    listen: String,
+    /// The name that lists of leases and holds show
+    #[arg(long, default_value = "session")]
+    name: String,
+    /// How long an idempotency key is kept; give every session the same value
+    #[arg(long, value_name = "DURATION", default_value = "1h")]
+    idempotency_retention: humantime::Duration,
+}
+
+#[derive(Debug, Subcommand)]
+pub enum ViewCommand {
+    /// Have a cluster maintain a view as the new source NAME
+    Create {
+        /// TENANT/NAME
+        name: String,
+        /// The compute cluster
+        #[arg(long, value_name = "NAME")]
+        cluster: String,
+        /// The operator: count, sum, union or join
+        #[arg(long)]
+        op: String,
+        /// Tables, sources or other views
+        #[arg(long, value_name = "NAME", num_args = 1.., required = true)]
+        input: Vec<String>,
+    },
+    /// List the views
+    List {
+        /// Only those of this compute cluster
+        #[arg(long, value_name = "NAME")]
+        cluster: Option<String>,
+    },
+    /// Drop views and their sources, in the order given
+    Drop {
+        #[arg(value_name = "NAME", required = true)]
+        names: Vec<String>,
+    },
+}
 
 impl Command {
-    pub fn run(self, _options: &GlobalOptions) -> anyhow::Result<()> {
-        match self {}
+    pub fn run(self, options: &GlobalOptions) -> anyhow::Result<()> {
+        let workload = Arc::new(OperatorWorkload);
+        match self {
+            Self::Controller { process, lease } => {
+                let process = process.into_options("controller", *lease);
+                runtime::block_on(run_service(options, async |client, shutdown| {
+                    run_controller(client, &process, workload, shutdown).await
+                }))
+            }
+            Self::Worker { process, lease } => {
+                let process = process.into_options("worker", *lease);
+                runtime::block_on(run_service(options, async |client, shutdown| {
+                    run_worker(client, &process, workload, shutdown).await
+                }))
+            }
+            Self::Session(arguments) => {
+                let mut builder = tokio::runtime::Builder::new_multi_thread();
+                let runtime = builder.worker_threads(SESSION_THREAD_COUNT).enable_all().build()?;
+                runtime.block_on(arguments.run(options))
+            }
+            Self::View(command) => runtime::block_on(command.run(options)),
+        }
     }
+}
+
+/// Waits for the store, and then runs `serve` with a token that SIGINT and SIGTERM cancel.
+async fn run_service(
+    options: &GlobalOptions,
+    serve: impl AsyncFnOnce(&Client, &CancellationToken) -> jovial_client::Result<()>,
+) -> anyhow::Result<()> {
+    let (signal, shutdown) = (runtime::catch_stop_signals()?, CancellationToken::new());
+    let guard = shutdown.clone().drop_guard();
+    tokio::spawn(async move {
+        signal.await;
+        drop(guard);
+    });
+    let config = options.client_config()?;
+    let connect = retry_transient("reach the store", || Client::connect(config.clone()));
+    if let Some(client) = shutdown.run_until_cancelled(connect).await {
+        serve(&client?, &shutdown).await?;
+    }
+    Ok(())
+}
+
+impl ProcessArguments {
+    fn into_options(self, role: &str, lease_duration: Duration) -> ProcessOptions {
+        let name = self.name.unwrap_or_else(|| format!("{role}-{}", self.cluster));
+        ProcessOptions { cluster: self.cluster, name, lease_duration }
+    }
+}
+
+impl SessionArguments {
+    async fn run(self, options: &GlobalOptions) -> anyhow::Result<()> {
+        if *self.idempotency_retention < Duration::from_secs(1) {
+            let retention = self.idempotency_retention;
+            let message = format!("--idempotency-retention must be at least 1s, not {retention}");
+            return Err(Error::invalid(message).into());
+        }
+        let security = options.security.load()?;
+        let listener = security.listen(&self.listen).await?;
+        tracing::info!(address = %listener.local_addr()?, "serving gRPC and HTTP");
+        let session = SessionOptions {
+            name: self.name,
+            security,
+            idempotency_retention: *self.idempotency_retention,
+            workload: Arc::new(OperatorWorkload),
+        };
+        run_service(options, async |client, shutdown| {
+            run_session(client, listener, session, shutdown).await
+        })
+        .await
+    }
+}
+
+impl ViewCommand {
+    async fn run(self, options: &GlobalOptions) -> anyhow::Result<()> {
+        let client = Client::connect(options.client_config()?).await?;
+        let print_result = |verb: &str, name: &str| {
+            let text = format!("{verb} {}", escape_control_characters(name));
+            options.output().print(&json!({"name": name}), text)
+        };
+        match self {
+            Self::Create { name, cluster, op, input } => {
+                let specs = [ViewSpec { name, cluster, plan: op, inputs: input }];
+                run_under_lease(&client, async |lease| {
+                    create_views(lease, &OperatorWorkload, &specs).await?;
+                    Ok(print_result("created", &specs[0].name)?)
+                })
+                .await
+            }
+            Self::List { cluster } => print_views(&client, cluster, options).await,
+            Self::Drop { names } => {
+                run_under_lease(&client, async |lease| {
+                    for name in &names {
+                        drop_view(lease, name).await?;
+                        print_result("dropped", name)?;
+                    }
+                    Ok(())
+                })
+                .await
+            }
+        }
+    }
+}
+
+async fn run_under_lease(
+    client: &Client,
+    run: impl AsyncFnOnce(&Lease) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "jovial view")).await?;
+    let result = run(&lease).await;
+    // A lease that is not closed expires by itself.
+    let _ = lease.close().await;
+    result
+}
+
+async fn print_views(
+    client: &Client,
+    cluster: Option<String>,
+    options: &GlobalOptions,
+) -> anyhow::Result<()> {
+    #[derive(serde::Serialize)]
+    struct Record {
+        name: String,
+        cluster: String,
+        op: String,
+        inputs: Vec<String>,
+    }
+    let mut views = list_views(client).await?;
+    views.retain(|view| cluster.as_ref().is_none_or(|cluster| view.cluster == *cluster));
+    let records = views.into_iter().map(|view| Record {
+        name: view.output.name,
+        cluster: view.cluster,
+        op: view.plan,
+        inputs: view.inputs.into_iter().map(|input| input.name).collect(),
+    });
+    let header = ["NAME", "CLUSTER", "OP", "INPUTS"];
+    Ok(options.output().print_table(&records.collect::<Vec<_>>(), header, |view| {
+        [view.name.clone(), view.cluster.clone(), view.op.clone(), view.inputs.join(" ")]
+    })?)
 }

@@ -1,0 +1,151 @@
+//! Holds on the inputs of a cluster's views.
+//!
+//! A view resumes from its inputs at `upper - 1`, so each input is held at the lowest such
+//! timestamp among the views that read it. A view with a dropped input or output cannot resume,
+//! and holds nothing. An error about one collection does not delay the holds on the others.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::slice;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use jovial_client::{
+    Client, Collection, CollectionId, ErrorKind, FrontierOptions, FrontierWatch, HoldMode, Lease,
+    ReadHold, Result, Timestamp,
+};
+
+use crate::ViewDefinition;
+use crate::catalog::ignore_not_found;
+
+pub(super) const DOWNGRADE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How long a view's upper stands still before the controller looks for a dropped collection.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Bounds the delay that an unavailable partition adds to one round of downgrades.
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+struct HeldView {
+    output: Collection,
+    inputs: Vec<Collection>,
+    upper: Timestamp,
+    /// When `upper` last advanced, or the collections were last found to exist.
+    checked_at: Instant,
+}
+
+pub(super) struct InputHolds {
+    lease: Lease,
+    frontiers: FrontierWatch,
+    /// By output. `None` for a view that has a dropped collection.
+    views: BTreeMap<CollectionId, Option<HeldView>>,
+    hold: Option<ReadHold>,
+}
+
+impl InputHolds {
+    pub fn new(lease: &Lease) -> Self {
+        let frontiers = lease.client().watch_frontiers(&[], FrontierOptions::default());
+        let lease = lease.with_timeout(CALL_TIMEOUT);
+        Self { lease, frontiers, views: BTreeMap::new(), hold: None }
+    }
+
+    /// Acquires, downgrades and releases holds for `definitions`. Fails only with `denied` or
+    /// `fenced`. The next call repeats whatever else failed.
+    pub async fn reconcile(&mut self, definitions: &[&ViewDefinition]) -> Result<()> {
+        self.track_views(definitions).await?;
+        self.refresh_uppers().await;
+        let mut sinces = BTreeMap::<Collection, Timestamp>::new();
+        for view in self.views.values().flatten() {
+            for input in &view.inputs {
+                let since = sinces.entry(input.clone()).or_insert(Timestamp::MAX);
+                *since = view.upper.previous().min(*since);
+            }
+        }
+        tolerate_failure(self.update_hold(sinces).await).map(|_| ())
+    }
+
+    async fn track_views(&mut self, definitions: &[&ViewDefinition]) -> Result<()> {
+        let outputs: BTreeSet<_> = definitions.iter().map(|view| view.output.id).collect();
+        let removed = self.views.extract_if(.., |output, _| !outputs.contains(output));
+        let removed: Vec<_> = removed.filter_map(|(_, view)| Some(view?.output)).collect();
+        if !removed.is_empty() {
+            self.frontiers.remove_collections(&removed);
+        }
+
+        let client = self.lease.client();
+        let added = definitions.iter().filter(|view| !self.views.contains_key(&view.output.id));
+        let resolved = join_all(added.map(|view| async move {
+            (view.output.id, ignore_not_found(view.resolve_collections(client).await))
+        }));
+        let mut added = Vec::new();
+        for (id, result) in resolved.await {
+            let Some(collections) = tolerate_failure(result)? else { continue };
+            let view = collections.map(|(output, inputs)| {
+                added.push(output.clone());
+                HeldView { output, inputs, upper: Timestamp::MIN, checked_at: Instant::now() }
+            });
+            self.views.insert(id, view);
+        }
+        if !added.is_empty() {
+            self.frontiers.add_collections(&added);
+        }
+        Ok(())
+    }
+
+    async fn refresh_uppers(&mut self) {
+        let (client, frontiers) = (self.lease.client(), &self.frontiers);
+        join_all(self.views.values_mut().map(|entry| async move {
+            let Some(view) = entry else { return };
+            let upper = frontiers.get_upper(&view.output);
+            if upper > view.upper {
+                (view.upper, view.checked_at) = (upper, Instant::now());
+            } else if view.checked_at.elapsed() > STALL_TIMEOUT {
+                view.checked_at = Instant::now();
+                if has_dropped_collection(client, view).await {
+                    let name = view.output.name();
+                    tracing::warn!(view = name, "releasing a view that has a dropped collection");
+                    frontiers.remove_collections(slice::from_ref(&view.output));
+                    *entry = None;
+                }
+            }
+        }))
+        .await;
+    }
+
+    async fn update_hold(&mut self, sinces: BTreeMap<Collection, Timestamp>) -> Result<()> {
+        let hold = match &mut self.hold {
+            Some(hold) => hold,
+            None => self.hold.insert(self.lease.acquire_holds(&[], HoldMode::AtLeast).await?),
+        };
+        hold.downgrade_each(|input| sinces.get(input).copied().unwrap_or_default());
+        let held = hold.list_sinces().into_iter().map(|(input, _)| input);
+        let unused: Vec<_> = held.filter(|input| !sinces.contains_key(input)).collect();
+        let missing = sinces.into_iter().filter(|(input, _)| hold.get_since(input).is_none());
+        let missing: Vec<_> = missing.collect();
+        // A batch is all or none, so after a failure each input is acquired by itself.
+        if !missing.is_empty() && hold.add(&missing, HoldMode::AtLeast).await.is_err() {
+            let calls = missing.chunks(1).map(|entry| hold.add(entry, HoldMode::AtLeast));
+            for result in join_all(calls).await {
+                tolerate_failure(result)?;
+            }
+        }
+        if unused.is_empty() { Ok(()) } else { hold.remove(&unused).await }
+    }
+}
+
+async fn has_dropped_collection(client: &Client, view: &HeldView) -> bool {
+    let collections = [&view.inputs, slice::from_ref(&view.output)].concat();
+    match client.describe_collections(&collections).await {
+        Ok(descriptions) => descriptions.iter().any(|description| description.is_dropped),
+        Err(error) => error.kind == ErrorKind::NotFound,
+    }
+}
+
+fn tolerate_failure<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if !matches!(error.kind, ErrorKind::Denied | ErrorKind::Fenced) => {
+            tracing::warn!(%error, "retrying to hold the inputs of a view");
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}

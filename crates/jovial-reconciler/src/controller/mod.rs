@@ -1,0 +1,220 @@
+//! The controller of one cluster.
+//!
+//! Every controller, elected or standby, follows the view definitions and holds the inputs under
+//! its own process lease, so a successor has its holds before it is elected. Only the elected one
+//! writes assignments, and it does so under the election's child lease, which the epoch fences.
+//!
+//! All of it runs in one task together with the watchdog's reset, so a hang in any part ends the
+//! lease.
+
+mod holds;
+mod placement;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use jovial_client::{
+    Client, Collection, ErrorKind, Leadership, Lease, LeaseId, Member, OwnerKind, ReadTarget,
+    Result, Snapshot, Transaction, validate_name,
+};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use self::holds::InputHolds;
+use crate::catalog::ensure_table;
+use crate::definition::{
+    decode_records, encode_record, get_assignments_table_spec, get_views_table_spec,
+};
+use crate::mirror::follow_table;
+use crate::retry::{RETRY_DELAY, serve_under_leases};
+use crate::{ProcessOptions, ViewDefinition, Workload, retry_transient};
+
+/// Runs a controller of `options.cluster` until `shutdown`. If it is elected then and there is a
+/// standby, it first hands over: it acts until its epoch expires, and the standby acts from then.
+///
+/// It outlasts store outages and the loss of its lease. It fails only on an error that no retry
+/// can resolve, such as `denied`.
+pub async fn run_controller(
+    client: &Client,
+    options: &ProcessOptions,
+    workload: Arc<dyn Workload>,
+    shutdown: &CancellationToken,
+) -> Result<()> {
+    validate_name("cluster", &options.cluster)?;
+    let lease_options = options.to_lease_options(OwnerKind::Controller);
+    serve_under_leases(client, lease_options, shutdown, |lease| {
+        let controller = Controller {
+            lease,
+            cluster: &options.cluster,
+            workload: &*workload,
+            views: watch::Sender::default(),
+            members: watch::Sender::default(),
+        };
+        controller.run(shutdown)
+    })
+    .await
+}
+
+struct Controller<'a> {
+    lease: Lease,
+    cluster: &'a str,
+    workload: &'a dyn Workload,
+    /// The views of every cluster, or `None` until they are read.
+    views: watch::Sender<Option<Arc<[ViewDefinition]>>>,
+    /// The cluster's processes that are not leaving, or `None` until they are read.
+    members: watch::Sender<Option<Vec<Member>>>,
+}
+
+impl Controller<'_> {
+    async fn run(self, shutdown: &CancellationToken) -> Result<()> {
+        tokio::select! {
+            Err(error) = self.follow_views() => Err(error),
+            Err(error) = self.follow_members() => Err(error),
+            Err(error) = self.maintain_holds() => Err(error),
+            result = self.campaign_until(shutdown) => result,
+        }
+    }
+
+    async fn follow_views(&self) -> Result<Infallible> {
+        let client = self.lease.client();
+        let create = || ensure_table(client, get_views_table_spec());
+        let table = retry_transient("create the table of views", create).await?;
+        follow_table(&self.lease, table.name(), |views| {
+            self.views.send_replace(Some(views.into()));
+        })
+        .await
+    }
+
+    async fn follow_members(&self) -> Result<Infallible> {
+        let mut membership = self.lease.client().watch_membership(Some(self.cluster));
+        loop {
+            let mut members = membership.next_membership().await?.members;
+            members.retain(|member| !member.is_leaving);
+            self.members.send_replace(Some(members));
+        }
+    }
+
+    async fn maintain_holds(&self) -> Result<Infallible> {
+        let mut holds = InputHolds::new(&self.lease);
+        let mut changes = self.views.subscribe();
+        loop {
+            let views = changes.borrow_and_update().clone().unwrap_or_default();
+            let views: Vec<_> = views.iter().filter(|view| view.cluster == self.cluster).collect();
+            holds.reconcile(&views).await?;
+            let _ = tokio::time::timeout(holds::DOWNGRADE_INTERVAL, changes.changed()).await;
+        }
+    }
+
+    async fn campaign_until(&self, shutdown: &CancellationToken) -> Result<()> {
+        let election = self.lease.open_election(&format!("controller/{}", self.cluster));
+        while let Some(result) = shutdown.run_until_cancelled(election.campaign()).await {
+            let leadership = result?;
+            let epoch = leadership.epoch();
+            tracing::info!(cluster = self.cluster, %epoch, "elected");
+            tokio::select! {
+                Err(error) = self.maintain_assignments(&leadership) => {
+                    if error.kind != ErrorKind::Fenced {
+                        return Err(error);
+                    }
+                }
+                () = leadership.wait_until_ended() => {}
+                () = self.hand_over_after(shutdown, &leadership) => {}
+            }
+            tracing::info!(cluster = self.cluster, %epoch, "no longer elected");
+        }
+        Ok(())
+    }
+
+    async fn hand_over_after(&self, shutdown: &CancellationToken, leadership: &Leadership) {
+        shutdown.cancelled().await;
+        let mut members = self.members.subscribe();
+        let is_standby = |member: &Member| {
+            member.kind == OwnerKind::Controller && member.lease != self.lease.id()
+        };
+        let has_no_standby = |members: &Option<Vec<_>>| !members.iter().flatten().any(is_standby);
+        let result = tokio::select! {
+            biased;
+            _ = members.wait_for(has_no_standby) => Ok(()),
+            result = leadership.hand_over() => result,
+        };
+        if let Err(error) = result {
+            tracing::warn!(%error, "handover failed");
+        }
+    }
+
+    async fn maintain_assignments(&self, leadership: &Leadership) -> Result<Infallible> {
+        let (mut view_changes, mut member_changes) =
+            (self.views.subscribe(), self.members.subscribe());
+        loop {
+            let views = view_changes.borrow_and_update().clone();
+            let members = member_changes.borrow_and_update().clone();
+            if let (Some(views), Some(members)) = (views, members) {
+                let workers = members.iter().filter(|member| member.kind == OwnerKind::Worker);
+                let workers: Vec<_> = workers.map(|member| member.lease).collect();
+                if let Err(error) = self.write_assignments(leadership, &views, &workers).await {
+                    if matches!(error.kind, ErrorKind::Fenced | ErrorKind::Denied) {
+                        return Err(error);
+                    }
+                    tracing::warn!(%error, "retrying to write assignments");
+                    tokio::time::sleep(RETRY_DELAY).await;
+                    continue;
+                }
+            }
+            tokio::select! {
+                _ = view_changes.changed() => {}
+                _ = member_changes.changed() => {}
+            }
+        }
+    }
+
+    /// Reads the assignments and commits the difference, so a retry or a successor needs no state.
+    async fn write_assignments(
+        &self,
+        leadership: &Leadership,
+        views: &[ViewDefinition],
+        workers: &[LeaseId],
+    ) -> Result<()> {
+        let spec = get_assignments_table_spec(self.cluster);
+        let table = ensure_table(self.lease.client(), spec).await?;
+        let plan = |snapshot: &Snapshot, transaction: &mut Transaction| {
+            let request = placement::Request {
+                cluster: self.cluster,
+                epoch: leadership.epoch(),
+                views,
+                workers,
+                current: &decode_records(snapshot.rows(0)),
+            };
+            let assignments = request.assign_views(|view| self.workload.estimate_load(view));
+            let rows = assignments.iter().map(|assignment| {
+                (assignment.view.output.name.as_bytes(), encode_record(assignment))
+            });
+            Ok(replace_contents(transaction, &table, snapshot, rows))
+        };
+        let targets = [ReadTarget::all(&table)];
+        let (_, changed_row_count) = leadership.read_then_write(&targets, plan).await?;
+        if changed_row_count > 0 {
+            tracing::info!(changed_row_count, worker_count = workers.len(), "assigned views");
+        }
+        Ok(())
+    }
+}
+
+/// Writes the updates that turn `snapshot` into `rows`, and returns their number.
+fn replace_contents<'a>(
+    transaction: &mut Transaction,
+    table: &Collection,
+    snapshot: &'a Snapshot,
+    rows: impl Iterator<Item = (&'a [u8], Vec<u8>)>,
+) -> usize {
+    let mut diffs: BTreeMap<_, i64> = rows.map(|row| (row, 1)).collect();
+    for row in snapshot.rows(0) {
+        let diff = diffs.entry((row.key, row.value.to_vec())).or_default();
+        *diff = diff.wrapping_sub(row.diff);
+    }
+    diffs.retain(|_, diff| *diff != 0);
+    for ((key, value), diff) in &diffs {
+        transaction.write(table, key, value, *diff);
+    }
+    diffs.len()
+}

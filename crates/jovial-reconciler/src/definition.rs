@@ -1,0 +1,147 @@
+//! The rows of the system tables. The key is the view's name, and the value is versioned JSON.
+
+use std::time::Duration;
+
+use jovial_client::{
+    Client, Collection, CollectionId, CollectionSpec, Epoch, Error, LeaseId, Result, Row, Timestamp,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// The tenant of the tables that have view definitions and assignments.
+pub const SYSTEM_TENANT: &str = "system";
+
+const FORMAT_VERSION: u32 = 1;
+
+/// Lets a follower that has no hold continue after an outage without another snapshot.
+const SYSTEM_TABLE_RETENTION: Duration = Duration::from_secs(60);
+
+/// Names one collection for good: a collection that is created later with `name` has another `id`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CollectionReference {
+    /// The identifier, by which the collection is resolved.
+    pub id: CollectionId,
+    /// `TENANT/NAME`.
+    pub name: String,
+}
+
+impl From<&Collection> for CollectionReference {
+    fn from(collection: &Collection) -> Self {
+        Self { id: collection.id(), name: collection.name().to_owned() }
+    }
+}
+
+/// What a view computes. It never changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewDefinition {
+    /// The source that has the view's contents.
+    pub output: CollectionReference,
+    /// The compute cluster that maintains the view.
+    pub cluster: String,
+    /// The computation, in the language of the [`Workload`](crate::Workload).
+    pub plan: String,
+    /// Tables, sources or other views. There is at least one.
+    pub inputs: Vec<CollectionReference>,
+    /// The first timestamp to compute, so that one picked after the view's creation is readable.
+    pub created_at: Timestamp,
+}
+
+impl ViewDefinition {
+    /// Returns the output and the inputs.
+    pub(crate) async fn resolve_collections(
+        &self,
+        client: &Client,
+    ) -> Result<(Collection, Vec<Collection>)> {
+        let ids: Vec<_> = self.inputs.iter().chain([&self.output]).map(|input| input.id).collect();
+        let mut inputs = client.resolve_collection_ids(&ids).await?;
+        Ok((inputs.pop().expect("each identifier has a collection"), inputs))
+    }
+}
+
+/// A controller's command to a worker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// The epoch of the controller. A new controller rewrites every assignment under its own.
+    pub epoch: Epoch,
+    /// The lease of the worker.
+    pub worker: LeaseId,
+    /// How often the view's upper advances while its inputs have no updates.
+    pub progress_interval_ms: u64,
+    /// The view to maintain.
+    pub view: ViewDefinition,
+}
+
+pub(crate) fn get_views_table_spec() -> CollectionSpec {
+    CollectionSpec::table(format!("{SYSTEM_TENANT}/views")).with_retention(SYSTEM_TABLE_RETENTION)
+}
+
+pub(crate) fn get_assignments_table_spec(cluster: &str) -> CollectionSpec {
+    CollectionSpec::table(format!("{SYSTEM_TENANT}/assignments.{cluster}"))
+        .with_retention(SYSTEM_TABLE_RETENTION)
+}
+
+#[derive(Serialize, Deserialize)]
+struct Versioned<T> {
+    version: u32,
+    #[serde(flatten)]
+    record: T,
+}
+
+pub(crate) fn encode_record(record: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(&Versioned { version: FORMAT_VERSION, record })
+        .expect("a record has only strings and integers")
+}
+
+fn decode_record<T: DeserializeOwned>(value: &[u8]) -> Result<T> {
+    let reject = |error| Error::invalid(format!("malformed record: {error}"));
+    let Versioned { version, record: () } = serde_json::from_slice(value).map_err(reject)?;
+    if version != FORMAT_VERSION {
+        return Err(Error::invalid(format!(
+            "unknown record format: version={version}, supported_version={FORMAT_VERSION}"
+        )));
+    }
+    serde_json::from_slice(value).map_err(reject)
+}
+
+/// Decodes the rows of a system table. Logs and skips those that it cannot decode, so that one of
+/// them does not stop the other views.
+pub(crate) fn decode_records<'a, T: DeserializeOwned>(
+    rows: impl IntoIterator<Item = Row<'a>>,
+) -> Vec<T> {
+    let records = rows.into_iter().filter(|row| row.diff > 0).filter_map(|row| {
+        let view = String::from_utf8_lossy(row.key);
+        decode_record(row.value)
+            .inspect_err(|error| tracing::error!(?view, %error, "ignoring a system table row"))
+            .ok()
+    });
+    records.collect()
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    pub(crate) fn create_definition(output: u32, inputs: &[u32]) -> ViewDefinition {
+        let to_reference =
+            |id| CollectionReference { id: CollectionId(id), name: format!("t/{id}") };
+        ViewDefinition {
+            output: to_reference(output),
+            cluster: "c1".into(),
+            plan: "union".into(),
+            inputs: inputs.iter().copied().map(to_reference).collect(),
+            created_at: Timestamp(1),
+        }
+    }
+
+    #[test]
+    fn decode_encoded_definition() {
+        let definition = create_definition(3, &[1, 2]);
+        assert_eq!(decode_record(&encode_record(&definition)), Ok(definition));
+    }
+
+    #[test]
+    fn reject_unknown_format_version() {
+        let error = decode_record::<ViewDefinition>(br#"{"version": 2, "x": 1}"#).unwrap_err();
+        assert!(error.message.contains("version=2"), "{error}");
+    }
+}

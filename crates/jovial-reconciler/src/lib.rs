@@ -1,0 +1,30 @@
+//! The controller and the worker of a compute cluster, for any [`Workload`].
+//!
+//! A *view* is a source whose contents at every readable timestamp are a function of its inputs'
+//! contents at that timestamp. The processes share nothing but the store:
+//!
+//! 1. [`create_views`] adds a definition to the table `system/views`.
+//! 2. The cluster's controller ([`run_controller`]) holds the view's inputs where the view would
+//!    resume. The elected one writes the definition and a live worker to the table
+//!    `system/assignments.CLUSTER`, under its epoch.
+//! 3. That worker ([`run_worker`]) listens to the inputs, runs the workload's [`Dataflow`], and
+//!    appends the result through the output's write handle.
+//!
+//! Correctness does not depend on the controller. Every worker computes the same updates for a
+//! timestamp, and compare-and-append accepts them once.
+
+mod catalog;
+mod controller;
+mod definition;
+mod mirror;
+mod retry;
+mod worker;
+mod workload;
+
+pub use catalog::{ViewSpec, create_views, drop_view, ensure_table, list_assignments, list_views};
+pub use controller::run_controller;
+pub use definition::{Assignment, CollectionReference, SYSTEM_TENANT, ViewDefinition};
+pub use retry::{retry_transient, serve_under_leases};
+pub use tokio_util::sync::CancellationToken;
+pub use worker::run_worker;
+pub use workload::{Dataflow, ProcessOptions, Workload};

@@ -1,0 +1,61 @@
+//! An in-memory copy of a system table.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use jovial_client::{
+    ErrorKind, Lease, ListenOptions, ListenStart, ReadTarget, ReadTime, Result, Row,
+};
+use serde::de::DeserializeOwned;
+
+use crate::definition::decode_records;
+use crate::retry::RETRY_DELAY;
+
+/// Calls `publish` with the records of the table `table_name`, at first and after each change. The
+/// table need not exist yet. Fails only if the credential may not read it.
+pub(crate) async fn follow_table<T: DeserializeOwned>(
+    lease: &Lease,
+    table_name: &str,
+    mut publish: impl FnMut(Vec<T>),
+) -> Result<Infallible> {
+    loop {
+        let Err(error) = listen_to_table(lease, table_name, &mut publish).await;
+        match error.kind {
+            ErrorKind::Denied | ErrorKind::Invalid => return Err(error),
+            ErrorKind::NotFound => tracing::debug!(table_name, "waiting for a system table"),
+            _ => tracing::warn!(table_name, %error, "reading a system table again"),
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+async fn listen_to_table<T: DeserializeOwned>(
+    lease: &Lease,
+    table_name: &str,
+    publish: &mut impl FnMut(Vec<T>),
+) -> Result<Infallible> {
+    let targets = [ReadTarget::all(&lease.client().resolve_collection(table_name).await?)];
+    // Without a hold, a paused process does not delay the compaction of a shared table.
+    let progress_interval = Duration::from_secs(4);
+    let options = ListenOptions { progress_interval, is_held: false, ..ListenOptions::default() };
+    let start = ListenStart::Snapshot(ReadTime::Latest);
+    let mut listen = lease.listen_with(&targets, start, options).await?;
+    let mut counts = BTreeMap::<(Vec<u8>, Vec<u8>), i64>::new();
+    let mut unpublished_timestamp = Some(listen.start_timestamp());
+    loop {
+        let batch = listen.next_batch().await?;
+        for chunk in &batch.updates {
+            unpublished_timestamp = Some(chunk.timestamp);
+            for row in chunk.rows.iter() {
+                let count = counts.entry((row.key.into(), row.value.into())).or_default();
+                *count = count.wrapping_add(row.diff);
+            }
+        }
+        if unpublished_timestamp.take_if(|timestamp| *timestamp < batch.upper).is_some() {
+            counts.retain(|_, count| *count != 0);
+            let rows = counts.iter().map(|((key, value), &diff)| Row { key, value, diff });
+            publish(decode_records(rows));
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! What an embedding program supplies.
+
+use std::time::Duration;
+
+use jovial_client::{Lease, LeaseOptions, OwnerKind, Result, Rows, Timestamp};
+
+use crate::ViewDefinition;
+
+/// The meaning of a view's `plan`. No method may block.
+pub trait Workload: Send + Sync + 'static {
+    /// Fails with `invalid` unless the workload can run `plan` over `input_count` inputs.
+    fn validate_plan(&self, plan: &str, input_count: usize) -> Result<()>;
+
+    /// Builds the dataflow of `view`, with empty inputs. Called on the thread that then runs it.
+    fn build_dataflow(&self, view: &ViewDefinition) -> Result<Box<dyn Dataflow>>;
+
+    /// Returns the relative cost of `view`. The controller balances the sum of it over workers.
+    fn estimate_load(&self, _view: &ViewDefinition) -> u32 {
+        1
+    }
+}
+
+/// The incremental computation of one view. It has its own thread, so its methods may block.
+///
+/// The output at a timestamp must be a function of the inputs' contents at that timestamp, and
+/// empty for empty inputs. A replacement worker relies on that to continue another's output.
+pub trait Dataflow {
+    /// Adds updates to one input. `timestamp` is at or above the last `upper`.
+    fn insert_rows(&mut self, input_index: usize, timestamp: Timestamp, rows: &Rows);
+
+    /// Declares the inputs complete below `upper`, and returns the new output updates below it.
+    /// Not called while the inputs have no updates.
+    fn advance_to(&mut self, upper: Timestamp) -> Vec<(Timestamp, Rows)>;
+}
+
+/// The identity and the lease of a controller or a worker.
+#[derive(Clone, Debug)]
+pub struct ProcessOptions {
+    /// The compute cluster.
+    pub cluster: String,
+    /// The name that lists of leases and holds show.
+    pub name: String,
+    /// How long after a crash the process is replaced.
+    pub lease_duration: Duration,
+}
+
+/// With the 20 s for which holds outlive the last renewal, this releases a hung process's holds
+/// within 30 s.
+const WATCHDOG_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl ProcessOptions {
+    pub(crate) fn to_lease_options(&self, kind: OwnerKind) -> LeaseOptions {
+        let mut options = LeaseOptions::new(kind, &self.name);
+        options.cluster = Some(self.cluster.clone());
+        options.duration = self.lease_duration;
+        options.watchdog = Some(WATCHDOG_TIMEOUT);
+        options
+    }
+}
+
+/// Resets the watchdog until `lease` ends. Poll it from the task of the main loop, so that it stops
+/// when that loop hangs.
+pub(crate) async fn reset_watchdog_until_ended(lease: &Lease) {
+    loop {
+        lease.reset_watchdog();
+        if tokio::time::timeout(WATCHDOG_TIMEOUT / 10, lease.wait_until_ended()).await.is_ok() {
+            return;
+        }
+    }
+}

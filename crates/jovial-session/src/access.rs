@@ -1,0 +1,82 @@
+//! Which tenants a caller may use. The session's own credential serves every tenant, so every name
+//! in a request passes through here.
+
+use jovial_client::{Error, ErrorKind, Result, split_collection_name};
+use jovial_net::{Principal, Role};
+use jovial_reconciler::SYSTEM_TENANT;
+
+use crate::idempotency;
+
+/// The authenticated other side of a connection.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Caller(pub Principal);
+
+impl Caller {
+    /// Returns the caller's own tenant, or `None` if it may use all.
+    fn get_own_tenant(&self) -> Result<Option<&str>> {
+        match &self.0.role {
+            Role::Local | Role::Operator | Role::Session => Ok(None),
+            Role::Tenant { tenant } => Ok(Some(tenant)),
+            Role::Store | Role::Controller { .. } | Role::Worker => Err(self.deny("a session")),
+        }
+    }
+
+    pub fn authorize_tenant(&self, tenant: &str) -> Result<()> {
+        if tenant == SYSTEM_TENANT || self.get_own_tenant()?.is_some_and(|own| own != tenant) {
+            return Err(self.deny(&format!("tenant {tenant:?} through a session")));
+        }
+        Ok(())
+    }
+
+    pub fn authorize_collection(&self, name: &str) -> Result<()> {
+        let (tenant, collection) = split_collection_name(name)?;
+        if collection == idempotency::TABLE_NAME {
+            return Err(self.deny(&format!("the reserved collection {name:?}")));
+        }
+        self.authorize_tenant(tenant)
+    }
+
+    pub fn authorize_collections(&self, names: &[impl AsRef<str>]) -> Result<()> {
+        names.iter().try_for_each(|name| self.authorize_collection(name.as_ref()))
+    }
+
+    /// Returns the tenant to list for the request field `tenant`, or `None` for all.
+    pub fn authorize_listing<'a>(&'a self, tenant: &'a str) -> Result<Option<&'a str>> {
+        if tenant.is_empty() {
+            return self.get_own_tenant();
+        }
+        self.authorize_tenant(tenant).map(|()| Some(tenant))
+    }
+
+    fn deny(&self, subject: &str) -> Error {
+        Error::new(ErrorKind::Denied, format!("{} may not use {subject}", self.0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_authorized(role: &str, name: &str) -> bool {
+        let caller = Caller(Principal { name: "test".into(), role: role.parse().unwrap() });
+        caller.authorize_collection(name).is_ok()
+    }
+
+    #[test]
+    fn restrict_tenant_to_own_collections() {
+        assert!(is_authorized("tenant:a", "a/orders"));
+        assert!(!is_authorized("tenant:a", "ab/orders"));
+        assert!(!is_authorized("tenant:a/b", "a/b/orders"));
+        assert!(is_authorized("operator", "b/orders"));
+    }
+
+    #[test]
+    fn deny_reserved_collections_and_service_roles() {
+        assert!(!is_authorized("operator", "system/views"));
+        assert!(!is_authorized("tenant:system", "system/views"));
+        assert!(!is_authorized("tenant:a", "a/_idempotency"));
+        for role in ["store", "worker", "controller:c1"] {
+            assert!(!is_authorized(role, "a/orders"), "role={role}");
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! The calls on collections and views.
+
+use std::time::Duration;
+
+use jovial_api as api;
+use jovial_client::{
+    Collection, CollectionKind, CollectionSpec, Error, Result, split_collection_name,
+};
+use jovial_reconciler::ViewSpec;
+
+use super::retry_stale_names;
+use crate::access::Caller;
+use crate::session::{Session, translate_fenced};
+
+impl Session {
+    pub async fn create_collections(
+        &self,
+        caller: &Caller,
+        request: api::CreateCollectionsRequest,
+    ) -> Result<api::CreateCollectionsResponse> {
+        caller.authorize_collections(&request.names)?;
+        let create_spec = match api::CollectionKind::try_from(request.kind) {
+            Ok(api::CollectionKind::Table) => CollectionSpec::table,
+            Ok(api::CollectionKind::Source) => CollectionSpec::source,
+            Err(_) => return Err(Error::invalid(format!("unknown kind: kind={}", request.kind))),
+        };
+        let specs = request.names.into_iter().map(create_spec).map(|spec| {
+            let retention = request.retention_ms.map_or(spec.retention, Duration::from_millis);
+            spec.with_retention(retention)
+        });
+        self.client.create_collections(&specs.collect::<Vec<_>>()).await?;
+        Ok(api::CreateCollectionsResponse {})
+    }
+
+    pub async fn drop_collections(
+        &self,
+        caller: &Caller,
+        request: api::DropCollectionsRequest,
+    ) -> Result<api::DropCollectionsResponse> {
+        retry_stale_names(|| async {
+            let collections = self.resolve_collections(caller, "names", &request.names).await?;
+            self.client.drop_collections(&collections).await
+        })
+        .await?;
+        Ok(api::DropCollectionsResponse {})
+    }
+
+    pub async fn list_collections(
+        &self,
+        caller: &Caller,
+        request: api::ListCollectionsRequest,
+    ) -> Result<api::ListCollectionsResponse> {
+        let tenant = caller.authorize_listing(&request.tenant)?;
+        let mut collections = self.client.list_collections(tenant).await?;
+        collections.retain(|collection| caller.authorize_collection(collection.name()).is_ok());
+        let collections = collections.iter().map(|collection| api::Collection {
+            name: collection.name().to_owned(),
+            kind: to_api_kind(collection),
+        });
+        Ok(api::ListCollectionsResponse { collections: collections.collect() })
+    }
+
+    pub async fn describe_collection(
+        &self,
+        caller: &Caller,
+        request: api::DescribeCollectionRequest,
+    ) -> Result<api::DescribeCollectionResponse> {
+        let (description, collection) = retry_stale_names(|| async {
+            let collection = self.resolve_collection(caller, &request.name).await?;
+            Ok((self.client.describe_collection(&collection).await?, collection))
+        })
+        .await?;
+        Ok(api::DescribeCollectionResponse {
+            name: request.name,
+            kind: to_api_kind(&collection),
+            since: description.since.0,
+            upper: description.upper.0,
+            retention_ms: description.retention.as_millis().try_into().unwrap_or(u64::MAX),
+            metadata: description.metadata,
+            metadata_version: description.metadata_version,
+        })
+    }
+
+    pub async fn set_metadata(
+        &self,
+        caller: &Caller,
+        request: api::SetMetadataRequest,
+    ) -> Result<api::SetMetadataResponse> {
+        let set = retry_stale_names(|| async {
+            let collection = self.resolve_collection(caller, &request.name).await?;
+            let lease = self.get_lease().await?;
+            lease
+                .set_metadata(&collection, request.expected_version, request.metadata.clone())
+                .await
+        });
+        Ok(api::SetMetadataResponse { metadata_version: set.await.map_err(translate_fenced)? })
+    }
+
+    pub async fn create_view(
+        &self,
+        caller: &Caller,
+        request: api::CreateViewRequest,
+    ) -> Result<api::CreateViewResponse> {
+        caller.authorize_collection(&request.name)?;
+        caller.authorize_collections(&request.inputs)?;
+        let api::CreateViewRequest { name, cluster, op, inputs } = request;
+        let specs = [ViewSpec { name, cluster, plan: op, inputs }];
+        let (lease, workload) = (self.get_lease().await?, &*self.options.workload);
+        let create =
+            retry_stale_names(|| jovial_reconciler::create_views(&lease, workload, &specs));
+        create.await.map_err(translate_fenced)?;
+        Ok(api::CreateViewResponse {})
+    }
+
+    pub async fn drop_view(
+        &self,
+        caller: &Caller,
+        request: api::DropViewRequest,
+    ) -> Result<api::DropViewResponse> {
+        caller.authorize_collection(&request.name)?;
+        let lease = self.get_lease().await?;
+        jovial_reconciler::drop_view(&lease, &request.name).await.map_err(translate_fenced)?;
+        Ok(api::DropViewResponse {})
+    }
+
+    pub async fn list_views(
+        &self,
+        caller: &Caller,
+        request: api::ListViewsRequest,
+    ) -> Result<api::ListViewsResponse> {
+        let tenant = caller.authorize_listing(&request.tenant)?;
+        let mut views = jovial_reconciler::list_views(&self.client).await?;
+        views.retain(|view| {
+            let name = split_collection_name(&view.output.name);
+            name.is_ok_and(|(owner, _)| tenant.is_none_or(|tenant| owner == tenant))
+        });
+        let views = views.into_iter().map(|view| api::View {
+            name: view.output.name,
+            cluster: view.cluster,
+            op: view.plan,
+            inputs: view.inputs.into_iter().map(|input| input.name).collect(),
+        });
+        Ok(api::ListViewsResponse { views: views.collect() })
+    }
+}
+
+fn to_api_kind(collection: &Collection) -> i32 {
+    match collection.kind() {
+        CollectionKind::Table => api::CollectionKind::Table.into(),
+        CollectionKind::Source => api::CollectionKind::Source.into(),
+    }
+}

@@ -1,0 +1,55 @@
+//! `AcquireHold`, `RenewHold` and `ReleaseHold`.
+
+use jovial_api as api;
+use jovial_client::{Error, ErrorKind, Result};
+
+use super::{retry_stale_names, to_read_time};
+use crate::access::Caller;
+use crate::limits::CALLER_TIMEOUT;
+use crate::session::{Session, translate_fenced};
+
+impl Session {
+    pub async fn acquire_hold(
+        &self,
+        caller: &Caller,
+        request: api::AcquireHoldRequest,
+    ) -> Result<api::AcquireHoldResponse> {
+        let time = to_read_time(request.timestamp, request.freshness)?;
+        let lease = self.get_lease().await?;
+        let acquire = retry_stale_names(|| async {
+            let names = &request.collections;
+            let collections = self.resolve_collections(caller, "collections", names).await?;
+            lease.hold_timestamp(&collections, time).await
+        });
+        let (timestamp, hold) = acquire.await.map_err(translate_fenced)?;
+        Ok(api::AcquireHoldResponse {
+            hold: self.holds.insert_handle(caller, (lease, hold))?,
+            timestamp: timestamp.0,
+            timeout_ms: CALLER_TIMEOUT.as_millis() as u32,
+        })
+    }
+
+    pub async fn renew_hold(
+        &self,
+        caller: &Caller,
+        request: api::RenewHoldRequest,
+    ) -> Result<api::RenewHoldResponse> {
+        if self.holds.renew_handle(caller, request.hold) {
+            return Ok(api::RenewHoldResponse {});
+        }
+        Err(Error::new(
+            ErrorKind::NotFound,
+            format!("the hold has expired or belongs to another session: hold={}", request.hold),
+        ))
+    }
+
+    /// Succeeds if the hold is already gone.
+    pub async fn release_hold(
+        &self,
+        caller: &Caller,
+        request: api::ReleaseHoldRequest,
+    ) -> Result<api::ReleaseHoldResponse> {
+        drop(self.holds.remove_handle(caller, request.hold));
+        Ok(api::ReleaseHoldResponse {})
+    }
+}

@@ -1,0 +1,164 @@
+//! `Read` and `Listen`.
+
+use std::mem;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use jovial_api as api;
+use jovial_client::{
+    Error, HoldMode, ListenStart, ReadChunk, ReadTarget, ReadTime, Result, Row, Timestamp,
+};
+
+use super::{ResponseStream, retry_stale_names, to_key_range, to_read_time};
+use crate::access::Caller;
+use crate::limits::PAGE_BYTES;
+use crate::session::{Session, translate_fenced};
+
+/// An upper bound on the tags, lengths and integers of one encoded row.
+const ROW_OVERHEAD_BYTES: usize = 40;
+
+impl Session {
+    async fn resolve_targets(
+        &self,
+        caller: &Caller,
+        targets: &[api::Target],
+    ) -> Result<Vec<ReadTarget>> {
+        let names: Vec<_> = targets.iter().map(|target| &target.collection).collect();
+        let collections = self.resolve_collections(caller, "targets", &names).await?;
+        let resolved = targets.iter().zip(collections).map(|(target, collection)| {
+            let range = to_key_range(&target.key, &target.range)?;
+            let shard = target.shard.map(|shard| (shard.index, shard.count));
+            Ok(ReadTarget { collection, range, shard })
+        });
+        resolved.collect()
+    }
+
+    pub async fn read(
+        &self,
+        caller: &Caller,
+        request: api::ReadRequest,
+    ) -> Result<ResponseStream<api::ReadResponse>> {
+        retry_stale_names(|| self.start_read(caller, &request)).await.map_err(translate_fenced)
+    }
+
+    /// Answers a read of one page at once. A longer one gets a hold and a task.
+    async fn start_read(
+        &self,
+        caller: &Caller,
+        request: &api::ReadRequest,
+    ) -> Result<ResponseStream<api::ReadResponse>> {
+        let time = to_read_time(request.timestamp, request.freshness)?;
+        let targets = self.resolve_targets(caller, &request.targets).await?;
+        let mut reservation = 0;
+        if request.reserve {
+            let handle = self.get_lease().await?.reserve(&targets).await?;
+            reservation = self.reservations.insert_handle(caller, handle)?;
+        }
+        let mut scan = self.client.scan(&targets, time).await?;
+        let timestamp = scan.timestamp();
+        let sinces: Vec<_> = targets.iter().map(|t| (t.collection.clone(), timestamp)).collect();
+
+        // Each item is a page and whether it is the last.
+        let mut pages = Box::pin(async_stream::try_stream! {
+            let mut page = PageBuilder::default();
+            while let Some(chunk) = scan.next_chunk().await? {
+                for row in chunk.rows.iter() {
+                    let api::Update { collection, key, value, diff, .. } =
+                        page.convert_row(&targets, &chunk, row);
+                    if let Some(rows) = page.push(api::Row { collection, key, value, count: diff }) {
+                        yield (rows, false);
+                    }
+                }
+            }
+            yield (page.take_rows(), true);
+        });
+        let to_response =
+            move |rows| api::ReadResponse { timestamp: timestamp.0, rows, reservation };
+        let first: Result<_> = pages.next().await.expect("a read has at least one page");
+        let (rows, is_last) = first?;
+        let first = futures::stream::iter([Ok(to_response(rows))]);
+        if is_last {
+            return Ok(first.boxed());
+        }
+        let hold = self.get_lease().await?.acquire_holds(&sinces, HoldMode::Exact).await?;
+        self.spawn_stream(first.chain(pages.map(move |page| {
+            let _keep_until_last_page = &hold;
+            page.map(|(rows, _)| to_response(rows))
+        })))
+    }
+
+    pub async fn listen(
+        &self,
+        caller: &Caller,
+        request: api::ListenRequest,
+    ) -> Result<ResponseStream<api::ListenResponse>> {
+        let start = match request.from_timestamp.map(Timestamp) {
+            None => ListenStart::Snapshot(ReadTime::Latest),
+            Some(Timestamp::MIN) => return Err(Error::invalid("from_timestamp must be above 0")),
+            Some(timestamp) => ListenStart::After(timestamp.previous()),
+        };
+        let open = retry_stale_names(|| async {
+            let targets = self.resolve_targets(caller, &request.targets).await?;
+            Ok((self.get_lease().await?.listen(&targets, start).await?, targets))
+        });
+        let (mut listen, targets) = open.await.map_err(translate_fenced)?;
+        self.spawn_stream(async_stream::try_stream! {
+            // An upper at or below the snapshot's timestamp is not a point to resume from.
+            let mut sent_upper = listen.start_timestamp();
+            let mut page = PageBuilder::default();
+            loop {
+                let batch = listen.next_batch().await?;
+                let complete_count = batch.updates.partition_point(|c| c.timestamp < batch.upper);
+                let (complete, partial) = batch.updates.split_at(complete_count);
+                let upper = (batch.upper > sent_upper).then_some(batch.upper.0);
+                sent_upper = sent_upper.max(batch.upper);
+                for (chunks, upper) in [(complete, upper), (partial, None)] {
+                    for chunk in chunks {
+                        for row in chunk.rows.iter() {
+                            let update = page.convert_row(&targets, chunk, row);
+                            if let Some(updates) = page.push(update) {
+                                yield api::ListenResponse { updates, upper: None };
+                            }
+                        }
+                    }
+                    if upper.is_some() {
+                        yield api::ListenResponse { updates: page.take_rows(), upper };
+                    }
+                }
+            }
+        })
+    }
+}
+
+/// Groups rows into messages of about `PAGE_BYTES`.
+#[derive(Default)]
+struct PageBuilder<T> {
+    rows: Vec<T>,
+    byte_count: usize,
+}
+
+impl<T> PageBuilder<T> {
+    /// Converts a row of `chunk`, and counts its size toward the page.
+    fn convert_row(&mut self, targets: &[ReadTarget], chunk: &ReadChunk, row: Row) -> api::Update {
+        let collection = targets[chunk.target_index as usize].collection.name();
+        self.byte_count += ROW_OVERHEAD_BYTES + collection.len() + row.key.len() + row.value.len();
+        api::Update {
+            collection: collection.to_owned(),
+            key: Bytes::copy_from_slice(row.key),
+            value: Bytes::copy_from_slice(row.value),
+            timestamp: chunk.timestamp.0,
+            diff: row.diff,
+        }
+    }
+
+    /// Returns the page if `row` fills it.
+    fn push(&mut self, row: T) -> Option<Vec<T>> {
+        self.rows.push(row);
+        (self.byte_count >= PAGE_BYTES).then(|| self.take_rows())
+    }
+
+    fn take_rows(&mut self) -> Vec<T> {
+        self.byte_count = 0;
+        mem::take(&mut self.rows)
+    }
+}

@@ -1,0 +1,32 @@
+//! Limits on callers. Input past a size is `invalid`, and a call past a capacity is `overloaded`.
+
+use std::time::Duration;
+
+use jovial_client::Error;
+
+/// The largest gRPC message, HTTP request body, or line of a streamed HTTP request.
+pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
+/// The most request bytes of all calls in progress. A stream counts as one message at most.
+pub const MAX_BUFFERED_REQUEST_BYTES: usize = 128 << 20;
+/// What a call counts toward `MAX_BUFFERED_REQUEST_BYTES` before it has sent anything.
+pub const CALL_OVERHEAD_BYTES: usize = 8 << 10;
+/// The size at which a message of a read or a listen ends.
+pub const PAGE_BYTES: usize = 256 << 10;
+/// Further connections wait in the listen backlog.
+pub const MAX_CONNECTIONS: usize = 4096;
+/// The most listens, and reads of several pages, in progress.
+pub const MAX_STREAMS: usize = 1024;
+/// The most holds, and separately the most reservations.
+pub const MAX_HANDLES: usize = 16_384;
+/// The most targets of a read or a listen, and the most collections of a hold.
+pub const MAX_TARGETS: usize = 4096;
+
+/// A hold that is not renewed, or a stream that is not read, is released after this long.
+pub const CALLER_TIMEOUT: Duration = Duration::from_secs(20);
+/// A request whose next bytes take longer than this is cancelled.
+pub const REQUEST_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub fn describe_overload(resource: &str, limit: usize) -> Error {
+    let message = format!("the session is at capacity: {resource}={limit}");
+    Error::overloaded(message, Duration::from_millis(100))
+}

@@ -1,0 +1,97 @@
+//! Handles that the session keeps for a caller between calls.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use jovial_client::Result;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::access::Caller;
+use crate::limits::{MAX_HANDLES, describe_overload};
+
+struct Entry<T> {
+    owner: Caller,
+    deadline: Instant,
+    handle: T,
+}
+
+/// A handle is visible to its owner only, and is dropped `timeout` after it was last renewed.
+pub struct Registry<T> {
+    /// The name of the limit, for errors.
+    limit_name: &'static str,
+    timeout: Duration,
+    entries: Mutex<HashMap<u64, Entry<T>>>,
+}
+
+impl<T> Registry<T> {
+    pub fn new(limit_name: &'static str, timeout: Duration) -> Self {
+        Self { limit_name, timeout, entries: Mutex::default() }
+    }
+
+    /// Returns the handle's identifier. It is random, so that another session does not mistake it
+    /// for its own, and below 2^53, so that every JSON parser keeps it exact.
+    pub fn insert_handle(&self, owner: &Caller, handle: T) -> Result<u64> {
+        let mut entries = self.entries.lock();
+        if entries.len() >= MAX_HANDLES {
+            return Err(describe_overload(self.limit_name, MAX_HANDLES));
+        }
+        let id = std::iter::repeat_with(|| rand::random_range(1..1 << 53))
+            .find(|id| !entries.contains_key(id))
+            .expect("the iterator is infinite");
+        let deadline = Instant::now() + self.timeout;
+        entries.insert(id, Entry { owner: owner.clone(), deadline, handle });
+        Ok(id)
+    }
+
+    /// Returns whether `owner` has the handle.
+    pub fn renew_handle(&self, owner: &Caller, id: u64) -> bool {
+        let mut entries = self.entries.lock();
+        let entry = entries.get_mut(&id).filter(|entry| entry.owner == *owner);
+        entry.map(|entry| entry.deadline = Instant::now() + self.timeout).is_some()
+    }
+
+    pub fn remove_handle(&self, owner: &Caller, id: u64) -> Option<T> {
+        let mut entries = self.entries.lock();
+        entries.get(&id).filter(|entry| entry.owner == *owner)?;
+        entries.remove(&id).map(|entry| entry.handle)
+    }
+
+    /// Drops the handles that have expired at `now`, and those for which `is_valid` is false.
+    pub fn remove_expired(&self, now: Instant, is_valid: impl Fn(&T) -> bool) {
+        self.entries.lock().retain(|_, entry| now < entry.deadline && is_valid(&entry.handle));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jovial_client::ErrorKind;
+    use jovial_net::Principal;
+
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(1000);
+
+    #[test]
+    fn hide_handle_from_other_caller() {
+        let registry = Registry::new("max_holds", TIMEOUT);
+        let owner = Caller(Principal::local());
+        let other = Caller(Principal { name: "other".into(), ..Principal::local() });
+        let id = registry.insert_handle(&owner, "hold").unwrap();
+        assert!(!registry.renew_handle(&other, id));
+        assert_eq!(registry.remove_handle(&other, id), None);
+        assert_eq!(registry.remove_handle(&owner, id), Some("hold"));
+    }
+
+    #[test]
+    fn refuse_handles_until_others_expire() {
+        let (registry, owner) = (Registry::new("max_holds", TIMEOUT), Caller(Principal::local()));
+        for _ in 0..MAX_HANDLES {
+            registry.insert_handle(&owner, ()).unwrap();
+        }
+        registry.remove_expired(Instant::now(), |()| true);
+        assert_eq!(registry.insert_handle(&owner, ()).unwrap_err().kind, ErrorKind::Overloaded);
+        registry.remove_expired(Instant::now() + TIMEOUT, |()| true);
+        assert!(registry.insert_handle(&owner, ()).is_ok());
+    }
+}

@@ -1,0 +1,90 @@
+//! The state that the calls share.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use jovial_client::{Client, Error, ErrorKind, Lease, LeaseState, ReadHold, Reservation, Result};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::limits::{CALLER_TIMEOUT, MAX_STREAMS};
+use crate::registry::Registry;
+use crate::{SessionOptions, idempotency};
+
+/// Longer than a reservation lasts in the store.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+const EXPIRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How long a call waits for the session to open a lease, at its start or after it was fenced.
+const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Session {
+    pub client: Client,
+    pub options: SessionOptions,
+    pub shutdown: CancellationToken,
+    pub holds: Registry<(Lease, ReadHold)>,
+    pub reservations: Registry<Reservation>,
+    pub stream_permits: Arc<Semaphore>,
+    lease: watch::Sender<Option<Lease>>,
+}
+
+impl Session {
+    pub fn new(client: Client, options: SessionOptions, shutdown: CancellationToken) -> Self {
+        Self {
+            client,
+            options,
+            shutdown,
+            holds: Registry::new("max_holds", CALLER_TIMEOUT),
+            reservations: Registry::new("max_reservations", RESERVATION_TIMEOUT),
+            stream_permits: Arc::new(Semaphore::new(MAX_STREAMS)),
+            lease: watch::Sender::default(),
+        }
+    }
+
+    /// Serves calls under `lease`, and does the periodic work, until it is cancelled.
+    pub async fn use_lease(&self, lease: Lease) -> Result<Infallible> {
+        self.lease.send_replace(Some(lease.clone()));
+        tokio::select! {
+            result = idempotency::expire_keys(&lease, self.options.idempotency_retention) => result,
+            never = self.expire_handles() => match never {},
+        }
+    }
+
+    async fn expire_handles(&self) -> Infallible {
+        loop {
+            self.holds.remove_expired(Instant::now(), |(lease, _)| !has_ended(lease));
+            self.reservations.remove_expired(Instant::now(), |_| true);
+            tokio::time::sleep(EXPIRY_INTERVAL).await;
+        }
+    }
+
+    /// Returns whether the session has an active lease and is not stopping.
+    pub fn is_ready(&self) -> bool {
+        let is_active = |lease: &Lease| lease.state() == LeaseState::Active;
+        !self.shutdown.is_cancelled() && self.lease.borrow().as_ref().is_some_and(is_active)
+    }
+
+    pub async fn get_lease(&self) -> Result<Lease> {
+        let mut leases = self.lease.subscribe();
+        let wait = leases.wait_for(|lease| lease.as_ref().is_some_and(|lease| !has_ended(lease)));
+        let lease = tokio::time::timeout(LEASE_TIMEOUT, wait).await.ok().and_then(Result::ok);
+        lease.and_then(|lease| lease.clone()).ok_or_else(|| {
+            Error::new(ErrorKind::Unavailable, "the session cannot open a lease on the store")
+        })
+    }
+}
+
+fn has_ended(lease: &Lease) -> bool {
+    matches!(lease.state(), LeaseState::Fenced | LeaseState::Closed)
+}
+
+/// A caller has no lease of its own. To it, the end of the session's lease is a reason to retry.
+pub fn translate_fenced(error: Error) -> Error {
+    match error.kind {
+        ErrorKind::Fenced => Error { kind: ErrorKind::Unavailable, ..error },
+        _ => error,
+    }
+}

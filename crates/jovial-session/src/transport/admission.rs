@@ -1,0 +1,92 @@
+//! Bounds the memory of requests before they are decoded.
+
+use std::error::Error as _;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::header;
+use axum::middleware::{self, Next};
+use axum::response::Response;
+use jovial_client::{Error, ErrorKind, Result};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_stream::StreamExt;
+
+use super::{grpc, http};
+use crate::limits::{
+    CALL_OVERHEAD_BYTES, MAX_BUFFERED_REQUEST_BYTES, MAX_MESSAGE_BYTES, REQUEST_IDLE_TIMEOUT,
+    describe_overload,
+};
+
+pub fn limit_requests(router: Router) -> Router {
+    let budget = Arc::new(Semaphore::new(MAX_BUFFERED_REQUEST_BYTES));
+    router.layer(middleware::from_fn_with_state(budget, admit_request))
+}
+
+/// The bytes of the budget that one call has taken, and the failure of its body if there is one.
+struct Account {
+    permit: OwnedSemaphorePermit,
+    failure: Option<Error>,
+}
+
+fn take_bytes(budget: &Arc<Semaphore>, byte_count: usize) -> Result<OwnedSemaphorePermit> {
+    let permit = Arc::clone(budget).try_acquire_many_owned(byte_count as u32);
+    permit.map_err(|_| describe_overload("max_buffered_request_bytes", MAX_BUFFERED_REQUEST_BYTES))
+}
+
+impl Account {
+    fn charge_bytes(&mut self, byte_count: usize) -> Result<()> {
+        let uncharged = CALL_OVERHEAD_BYTES + MAX_MESSAGE_BYTES - self.permit.num_permits();
+        self.permit.merge(take_bytes(self.permit.semaphore(), byte_count.min(uncharged))?);
+        Ok(())
+    }
+}
+
+async fn admit_request(
+    State(budget): State<Arc<Semaphore>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let content_type = request.headers().get(header::CONTENT_TYPE);
+    let is_grpc =
+        content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"));
+    serve_within_budget(&budget, request, next).await.unwrap_or_else(|error| {
+        if is_grpc { grpc::to_status(error).into_http() } else { http::to_error_response(&error) }
+    })
+}
+
+async fn serve_within_budget(
+    budget: &Arc<Semaphore>,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    // A web page could otherwise write to a plaintext session on its visitor's loopback address.
+    if request.headers().contains_key(header::ORIGIN) {
+        return Err(Error::new(ErrorKind::Denied, "requests with an Origin header are refused"));
+    }
+    let permit = take_bytes(budget, CALL_OVERHEAD_BYTES)?;
+    let account = Arc::new(Mutex::new(Account { permit, failure: None }));
+    let body_account = Arc::clone(&account);
+    let request = request.map(|body| {
+        let chunks = body.into_data_stream().timeout(REQUEST_IDLE_TIMEOUT).map(move |chunk| {
+            let mut account = body_account.lock();
+            let result = match chunk {
+                Ok(Ok(bytes)) => account.charge_bytes(bytes.len()).map(|()| bytes),
+                Ok(Err(error)) => Err(describe_interruption(error.source().unwrap_or(&error))),
+                Err(_) => Err(describe_interruption(format!("idle for {REQUEST_IDLE_TIMEOUT:?}"))),
+            };
+            result.inspect_err(|error| account.failure = Some(error.clone()))
+        });
+        Body::from_stream(chunks)
+    });
+    let response = next.run(request).await;
+    // A call fails before it has any effect if its body does, with an error that hides the cause.
+    let failure = account.lock().failure.take();
+    failure.map_or(Ok(response), Err)
+}
+
+fn describe_interruption(cause: impl std::fmt::Display) -> Error {
+    Error::new(ErrorKind::Unavailable, format!("the request is incomplete: {cause}"))
+}

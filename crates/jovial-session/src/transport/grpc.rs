@@ -1,0 +1,136 @@
+//! The gRPC service, with reflection and health checks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use jovial_api::session_server::{self, SessionServer};
+use jovial_api::{self as api, ERROR_KIND_TRAILER, RETRY_AFTER_TRAILER};
+use jovial_client::{Error, ErrorKind};
+use tonic::metadata::MetadataValue;
+use tonic::service::Routes;
+use tonic::{Code, Request, Response, Status, Streaming};
+use tonic_health::ServingStatus;
+
+use super::for_unary_calls;
+use crate::access::Caller;
+use crate::calls::ResponseStream;
+use crate::limits::MAX_MESSAGE_BYTES;
+use crate::session::Session;
+
+const HEALTH_INTERVAL: Duration = Duration::from_millis(100);
+
+/// gRPC clients refuse trailers of more than about 8 KiB, and escaping can triple a message.
+const MAX_STATUS_MESSAGE_BYTES: usize = 2000;
+
+/// Returns the routes, and a future that keeps the reported health current.
+pub fn create_router(session: &Arc<Session>) -> (Router, impl Future<Output = ()>) {
+    let (reporter, health) = tonic_health::server::health_reporter();
+    let configure_reflection = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(api::FILE_DESCRIPTOR_SET)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+    let service = SessionServer::new(GrpcService(Arc::clone(session)));
+    let routes = Routes::from(Router::new())
+        .add_service(service.max_decoding_message_size(MAX_MESSAGE_BYTES))
+        .add_service(health)
+        .add_service(configure_reflection().build_v1().expect("the descriptors are valid"))
+        .add_service(configure_reflection().build_v1alpha().expect("the descriptors are valid"));
+    let report_health = async move {
+        let mut reported = None;
+        loop {
+            let status =
+                if session.is_ready() { ServingStatus::Serving } else { ServingStatus::NotServing };
+            if reported.replace(status) != Some(status) {
+                reporter.set_service_status("", status).await;
+                reporter.set_service_status(session_server::SERVICE_NAME, status).await;
+            }
+            tokio::time::sleep(HEALTH_INTERVAL).await;
+        }
+    };
+    (routes.into_axum_router(), report_health)
+}
+
+pub fn to_status(mut error: Error) -> Status {
+    let code = match error.kind {
+        ErrorKind::Invalid => Code::InvalidArgument,
+        ErrorKind::NotFound => Code::NotFound,
+        ErrorKind::AlreadyExists => Code::AlreadyExists,
+        ErrorKind::Compacted => Code::OutOfRange,
+        ErrorKind::Conflict => Code::Aborted,
+        ErrorKind::Fenced => Code::FailedPrecondition,
+        ErrorKind::Denied => Code::PermissionDenied,
+        ErrorKind::Overloaded => Code::ResourceExhausted,
+        ErrorKind::Unavailable => Code::Unavailable,
+        ErrorKind::Indeterminate => Code::Unknown,
+    };
+    error.message.truncate(error.message.floor_char_boundary(MAX_STATUS_MESSAGE_BYTES));
+    let mut status = Status::new(code, error.message);
+    status
+        .metadata_mut()
+        .insert(ERROR_KIND_TRAILER, MetadataValue::from_static(error.kind.as_str()));
+    if let Some(retry_after) = error.retry_after {
+        status.metadata_mut().insert(RETRY_AFTER_TRAILER, (retry_after.as_millis() as u64).into());
+    }
+    status
+}
+
+struct GrpcService(Arc<Session>);
+
+type GrpcResult<T> = Result<Response<T>, Status>;
+type GrpcStream<T> = BoxStream<'static, Result<T, Status>>;
+
+fn split_request<T>(request: Request<T>) -> (Caller, T) {
+    let (_, mut extensions, message) = request.into_parts();
+    (extensions.remove().expect("each connection has a caller"), message)
+}
+
+fn to_response<T>(result: Result<T, Error>) -> GrpcResult<T> {
+    result.map(Response::new).map_err(to_status)
+}
+
+fn to_stream<T: 'static>(result: Result<ResponseStream<T>, Error>) -> GrpcResult<GrpcStream<T>> {
+    to_response(result.map(|stream| stream.map_err(to_status).boxed()))
+}
+
+macro_rules! implement_service {
+    ($($name:ident($request:ident) -> $response:ident;)*) => {
+        #[tonic::async_trait]
+        impl session_server::Session for GrpcService {
+            type ReadStream = GrpcStream<api::ReadResponse>;
+            type ListenStream = GrpcStream<api::ListenResponse>;
+
+            $(async fn $name(&self, request: Request<api::$request>) -> GrpcResult<api::$response> {
+                let (caller, message) = split_request(request);
+                to_response(self.0.$name(&caller, message).await)
+            })*
+
+            async fn commit_stream(
+                &self,
+                request: Request<Streaming<api::CommitStreamRequest>>,
+            ) -> GrpcResult<api::CommitResponse> {
+                let (caller, messages) = split_request(request);
+                let messages = messages.map_err(|status| Error::invalid(status.message()));
+                to_response(self.0.commit_stream(&caller, messages).await)
+            }
+
+            async fn read(&self, request: Request<api::ReadRequest>) -> GrpcResult<Self::ReadStream> {
+                let (caller, message) = split_request(request);
+                to_stream(self.0.read(&caller, message).await)
+            }
+
+            async fn listen(
+                &self,
+                request: Request<api::ListenRequest>,
+            ) -> GrpcResult<Self::ListenStream> {
+                let (caller, message) = split_request(request);
+                to_stream(self.0.listen(&caller, message).await)
+            }
+        }
+    };
+}
+
+for_unary_calls!(implement_service);

@@ -1,0 +1,195 @@
+//! The HTTP API: each call is `POST /v1/<name in kebab case>`, with its messages as JSON.
+
+use std::convert::Infallible;
+use std::future::ready;
+use std::io;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{Method, StatusCode, Uri, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Extension, Router};
+use futures::{Stream, StreamExt, TryStreamExt};
+use jovial_api as api;
+use jovial_client::{Error, ErrorKind, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::json;
+use tokio_util::codec::{FramedRead, LinesCodec};
+use tokio_util::io::StreamReader;
+
+use super::for_unary_calls;
+use crate::access::Caller;
+use crate::calls::ResponseStream;
+use crate::limits::MAX_MESSAGE_BYTES;
+use crate::session::Session;
+
+const JSON: &str = "application/json";
+const JSON_LINES: &str = "application/x-ndjson";
+const BYTE_ORDER_MARK: char = '\u{feff}';
+
+pub fn create_router(session: &Arc<Session>) -> Router {
+    let mut router = Router::new();
+    macro_rules! add_routes {
+        ($($name:ident($request:ident) -> $response:ident;)*) => {$(
+            let path = format!("/v1/{}", stringify!($name).replace('_', "-"));
+            router = router.route(&path, post(
+                async |session: State<Arc<Session>>, caller: Extension<Caller>, body: Body| {
+                    let response = session.$name(&caller, read_request(body).await?).await?;
+                    Ok::<_, HttpError>(to_response(JSON, encode_line(&response)))
+                },
+            ));
+        )*};
+    }
+    for_unary_calls!(add_routes);
+    router
+        .route("/v1/commit-stream", post(handle_commit_stream))
+        .route("/v1/read", post(handle_read))
+        .route("/v1/listen", post(handle_listen))
+        .route("/healthz", get(handle_health_check))
+        .fallback(reject_unknown_call)
+        .method_not_allowed_fallback(reject_unknown_call)
+        .with_state(Arc::clone(session))
+}
+
+struct HttpError(Error);
+
+impl From<Error> for HttpError {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for HttpError {
+    fn into_response(self) -> Response {
+        to_error_response(&self.0)
+    }
+}
+
+pub fn to_error_response(error: &Error) -> Response {
+    let status = match error.kind {
+        ErrorKind::Invalid => StatusCode::BAD_REQUEST,
+        ErrorKind::NotFound => StatusCode::NOT_FOUND,
+        ErrorKind::AlreadyExists | ErrorKind::Conflict => StatusCode::CONFLICT,
+        ErrorKind::Compacted => StatusCode::GONE,
+        ErrorKind::Fenced => StatusCode::PRECONDITION_FAILED,
+        ErrorKind::Denied => StatusCode::FORBIDDEN,
+        ErrorKind::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+        ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        ErrorKind::Indeterminate => StatusCode::GATEWAY_TIMEOUT,
+    };
+    let seconds = error.retry_after.map(|duration| duration.as_secs_f64().ceil().to_string());
+    let retry_after = seconds.map(|seconds| [(header::RETRY_AFTER, seconds)]);
+    (status, retry_after, to_response(JSON, encode_error(error))).into_response()
+}
+
+fn encode_error(error: &Error) -> Vec<u8> {
+    let mut record = json!({"error": error.kind, "message": error.message});
+    if let Some(retry_after) = error.retry_after {
+        record["retry_after_secs"] = retry_after.as_secs_f64().into();
+    }
+    encode_line(&record)
+}
+
+fn encode_line(message: &impl Serialize) -> Vec<u8> {
+    let mut line = serde_json::to_vec(message).expect("a message has only string keys");
+    line.push(b'\n');
+    line
+}
+
+fn to_response(content_type: &'static str, body: impl Into<Body>) -> Response {
+    ([(header::CONTENT_TYPE, content_type)], body.into()).into_response()
+}
+
+/// Decodes a message. Blank text is the message with every field at its default.
+fn decode_message<T: DeserializeOwned + Default>(text: &str) -> Result<T> {
+    let text = text.trim_start_matches(BYTE_ORDER_MARK);
+    if text.trim().is_empty() {
+        return Ok(T::default());
+    }
+    serde_json::from_str(text).map_err(|error| Error::invalid(format!("malformed JSON: {error}")))
+}
+
+fn describe_unreadable_request(cause: impl std::fmt::Display) -> Error {
+    Error::invalid(format!(
+        "cannot read the request as UTF-8 of at most {MAX_MESSAGE_BYTES} bytes per message: {cause}"
+    ))
+}
+
+async fn read_request<T: DeserializeOwned + Default>(body: Body) -> Result<T> {
+    let bytes = axum::body::to_bytes(body, MAX_MESSAGE_BYTES).await;
+    let bytes = bytes.map_err(describe_unreadable_request)?;
+    decode_message(str::from_utf8(&bytes).map_err(describe_unreadable_request)?)
+}
+
+async fn handle_commit_stream(
+    session: State<Arc<Session>>,
+    caller: Extension<Caller>,
+    body: Body,
+) -> Result<Response, HttpError> {
+    let reader = StreamReader::new(body.into_data_stream().map_err(io::Error::other));
+    let lines = FramedRead::new(reader, LinesCodec::new_with_max_length(MAX_MESSAGE_BYTES));
+    let requests = lines.enumerate().map(|(index, line)| {
+        let request = line.map_err(describe_unreadable_request).and_then(|l| decode_message(&l));
+        request.map_err(|error| Error::invalid(format!("line {}: {}", index + 1, error.message)))
+    });
+    Ok(to_response(JSON, encode_line(&session.commit_stream(&caller, requests).await?)))
+}
+
+async fn handle_read(
+    session: State<Arc<Session>>,
+    caller: Extension<Caller>,
+    body: Body,
+) -> Result<Response, HttpError> {
+    let pages = session.read(&caller, read_request(body).await?).await?;
+    Ok(to_response(JSON, Body::from_stream(encode_pages(pages))))
+}
+
+/// Joins the pages into one document. An error aborts the response, so that the document is
+/// incomplete and cannot be taken for the whole result.
+fn encode_pages(pages: ResponseStream<api::ReadResponse>) -> impl Stream<Item = Result<Vec<u8>>> {
+    let mut separator = "";
+    let parts = pages.enumerate().map(move |(index, page)| {
+        let api::ReadResponse { timestamp, rows, reservation } = page?;
+        let mut part = match (index, reservation) {
+            (0, 0) => format!(r#"{{"timestamp":{timestamp},"rows":["#).into_bytes(),
+            (0, _) => {
+                format!(r#"{{"timestamp":{timestamp},"reservation":{reservation},"rows":["#).into()
+            }
+            _ => Vec::new(),
+        };
+        for row in &rows {
+            part.extend(std::mem::replace(&mut separator, ",").bytes());
+            serde_json::to_writer(&mut part, row).expect("a row has only string keys");
+        }
+        Ok(part)
+    });
+    parts.chain(futures::stream::once(ready(Ok(b"]}\n".into()))))
+}
+
+async fn handle_listen(
+    session: State<Arc<Session>>,
+    caller: Extension<Caller>,
+    body: Body,
+) -> Result<Response, HttpError> {
+    let messages = session.listen(&caller, read_request(body).await?).await?;
+    let lines = messages.map(|message| match message {
+        Ok(message) => Ok::<_, Infallible>(encode_line(&message)),
+        Err(error) => Ok(encode_error(&error)),
+    });
+    Ok(to_response(JSON_LINES, Body::from_stream(lines)))
+}
+
+async fn handle_health_check(session: State<Arc<Session>>) -> Result<Response, HttpError> {
+    if !session.is_ready() {
+        return Err(Error::new(ErrorKind::Unavailable, "the session has no active lease").into());
+    }
+    Ok(to_response(JSON, encode_line(&json!({"status": "serving"}))))
+}
+
+async fn reject_unknown_call(method: Method, uri: Uri) -> HttpError {
+    let message = format!("no call is {method} {:?}: calls are like POST /v1/commit", uri.path());
+    Error::new(ErrorKind::NotFound, message).into()
+}
