@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use jovial_proto::admin::{AdminRequest, AdminResponse, NodeStatus};
 use jovial_proto::control::{
-    AuthorityRequest, CatalogMutation, CatalogRequest, ClusterStatus, ControlRequest,
-    ControlResponse, Event, LeaseDescription, NodeEntry, Quota, TenantDescription, Topology,
+    AuthorityRequest, CatalogMutation, CatalogRequest, ClusterStatus, CollectionEntry,
+    ControlRequest, ControlResponse, Event, LeaseDescription, NodeEntry, Quota, TenantDescription,
+    Topology,
 };
 use jovial_proto::data::{DataRequest, DataResponse, HoldDescription};
 use jovial_proto::{Rejection, Request, Response};
@@ -178,6 +179,14 @@ impl Client {
         self.change_catalog(CatalogMutation::SetQuota { tenant: tenant.into(), quota })
             .await
             .map(drop)
+    }
+
+    /// Returns the current entry of each of `ids`, with its placement, or `None` if it is removed.
+    pub async fn get_catalog_entries(
+        &self,
+        ids: &[CollectionId],
+    ) -> Result<Vec<Option<CollectionEntry>>> {
+        self.fetch_entries(ids, self.get_deadline()).await
     }
 
     /// Applies `mutation` to the catalog exactly once, such as to move a collection or drain a node.

@@ -57,6 +57,9 @@ pub struct NodeStatus {
     pub disk_available_bytes: u64,
     /// Why the node is not ready. A ready node has caught up, and knows a leader of each group.
     pub unready_reason: Option<String>,
+    /// Its timeline replica restarted in the last seconds. A majority that needs it makes the
+    /// timeline stall briefly and jump ahead.
+    pub has_timeline_estimate: bool,
     /// Why the node refuses new rows, if it does.
     pub write_refusal: Option<String>,
     pub client_connection_count: u64,

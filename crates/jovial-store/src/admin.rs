@@ -100,6 +100,8 @@ fn read_memory_field(name: &str) -> Option<u64> {
 async fn add_replicas(member: &Member, status: &mut NodeStatus) {
     let node = member.dialer.node;
     let plane_reason = member.planes.inspect(get_unready_reason).await;
+    status.has_timeline_estimate =
+        member.planes.inspect(|plane: &mut DataPlane| plane.link().has_timeline_estimate()).await;
     let replicas: Vec<_> = member.list_replicas().await.into_iter().map(convert_replica).collect();
     let topology = member.topology.borrow();
     let mut assigned =

@@ -91,6 +91,13 @@ impl ControlLink {
         &mut self.timeline
     }
 
+    /// Returns whether the node is one of the timeline's replicas, or may be, and cannot give exact
+    /// answers yet.
+    pub fn has_timeline_estimate(&self) -> bool {
+        let replica = &self.timeline_replica;
+        replica.has_estimate() && (!replica.is_started() || self.timeline.is_local_node_a_replica())
+    }
+
     /// Returns the catalog, which is at version 0 after each start until its leader answers, and
     /// may then be older than what a partition has already applied.
     pub fn catalog(&self) -> &CatalogView {

@@ -173,6 +173,10 @@ impl TimelineClient {
         self.completed > 0
     }
 
+    pub(crate) fn is_local_node_a_replica(&self) -> bool {
+        self.replicas.iter().any(|replica| replica.node == self.node)
+    }
+
     pub(crate) fn has_heard_every_replica(&self) -> bool {
         self.clock.sample_count() == self.replicas.len()
     }
@@ -286,7 +290,7 @@ impl TimelineClient {
     }
 
     fn exchange_locally(&mut self, now: Now, local: &mut TimelineReplica) {
-        if self.replicas.iter().any(|replica| replica.node == self.node)
+        if self.is_local_node_a_replica()
             && let Some(reply) = local.handle_request(now, self.create_request())
         {
             self.record_reply(now, self.node, reply);

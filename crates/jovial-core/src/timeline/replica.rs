@@ -22,6 +22,11 @@ impl TimelineReplica {
         self.is_started
     }
 
+    /// Returns whether the replica cannot give exact answers yet.
+    pub fn has_estimate(&self) -> bool {
+        !self.is_started || self.estimate > self.value
+    }
+
     /// Starts the replica. `config` must come from a linearizable read that this process began.
     pub fn start(&mut self, config: &TimelineConfig) {
         if !self.is_started {
