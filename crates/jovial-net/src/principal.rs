@@ -38,7 +38,7 @@ impl FromStr for Role {
             (_, Some(("controller", cluster))) if !cluster.is_empty() => {
                 Ok(Self::Controller { cluster: cluster.into() })
             }
-            (_, Some(("tenant", tenant))) if !tenant.is_empty() => {
+            (_, Some(("tenant", tenant))) if !tenant.is_empty() && !tenant.contains('/') => {
                 Ok(Self::Tenant { tenant: tenant.into() })
             }
             _ => Err(Error::invalid(format!(

@@ -20,6 +20,9 @@ pub enum AdminRequest {
     Initialize(Bootstrap),
     /// Declares that the node's recovering replicas have lost nothing. Returns their `Groups`.
     VouchForDisk,
+    /// Makes the node the only voter of each of these groups that has no leader, which discards
+    /// the entries that its replica lacks. Returns the `Groups` that it changed.
+    ForceSoleVoter(Vec<GroupId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,10 +79,12 @@ pub struct ReplicaStatus {
     pub leader: Option<NodeId>,
     pub term: u64,
     pub applied_index: u64,
+    /// The term and the index of the log's last entry. The most complete log has the highest pair.
+    pub last_entry: (u64, u64),
     /// The disk may have lost writes, and the replica has not caught up since.
     pub is_recovering: bool,
     pub voters: Vec<NodeId>,
-    /// Without a leader: the voters that have not supported this replica's latest campaign.
+    /// Without a leader: the voters that cannot be reached.
     pub waiting_for: Vec<NodeId>,
 }
 

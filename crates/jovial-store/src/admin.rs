@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use jovial_core::control::ControlPlane;
 use jovial_core::data::DataPlane;
-use jovial_core::replica::{GroupStatus, Trust};
+use jovial_core::replica::{GroupStatus, ReplicaHost, Trust};
 use jovial_proto::admin::{AdminRequest, AdminResponse, NodeStatus, ReplicaStatus};
-use jovial_types::{Error, ErrorKind, Result};
+use jovial_types::{Error, ErrorKind, GroupId, Result};
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 
@@ -36,22 +36,32 @@ pub async fn handle_admin_request(
             node.initializer.initialize(&own, bootstrap).map(|()| AdminResponse::Done)
         }
         AdminRequest::VouchForDisk => {
-            let planes = &get_member(node)?.planes;
-            let control =
-                planes.inspect(|plane: &mut ControlPlane| plane.host_mut().vouch_for_disk());
-            let data =
-                planes.inspect(|plane: &mut DataPlane| plane.replicas_mut().vouch_for_disk());
-            let groups = [control.await, data.await].concat();
+            let groups = repair_replicas(node, ReplicaHost::vouch_for_disk).await?;
             tracing::warn!(?groups, "an operator vouched for the disk");
             Ok(AdminResponse::Groups(groups))
+        }
+        AdminRequest::ForceSoleVoter(groups) => {
+            let force = move |host: &mut ReplicaHost| {
+                groups.into_iter().filter(|group| host.force_sole_voter(*group)).collect()
+            };
+            Ok(AdminResponse::Groups(repair_replicas(node, force).await?))
         }
     }
 }
 
-fn get_member(node: &Node) -> Result<&Arc<Member>> {
-    node.member
-        .get()
-        .ok_or_else(|| Error::new(ErrorKind::Unavailable, node.describe_absent_member()))
+/// Runs `repair` on the replicas of both planes, and returns the groups that it changed.
+async fn repair_replicas(
+    node: &Node,
+    repair: impl FnOnce(&mut ReplicaHost) -> Vec<GroupId> + Clone + Send + 'static,
+) -> Result<Vec<GroupId>> {
+    let member = node.member.get();
+    let member =
+        member.ok_or_else(|| Error::new(ErrorKind::Unavailable, node.describe_absent_member()))?;
+    let repair_control = repair.clone();
+    let control =
+        member.planes.inspect(|plane: &mut ControlPlane| repair_control(plane.host_mut()));
+    let data = member.planes.inspect(|plane: &mut DataPlane| repair(plane.replicas_mut()));
+    Ok([control.await, data.await].concat())
 }
 
 pub async fn get_node_status(node: &Arc<Node>) -> NodeStatus {
@@ -138,6 +148,7 @@ fn convert_replica(status: GroupStatus) -> ReplicaStatus {
         leader: status.leader,
         term: status.term,
         applied_index: status.applied_index,
+        last_entry: (status.last_entry.term, status.last_entry.index),
         is_recovering: status.trust != Trust::Trusted,
         voters: voters.map(|member| member.node).collect(),
         waiting_for: status.waiting_for,

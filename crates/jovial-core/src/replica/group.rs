@@ -472,6 +472,7 @@ impl Replica {
             leader,
             term: self.raft.term,
             applied_index: self.applied(),
+            last_entry: self.log().last(),
             trust: self.identity.trust,
             members: self.membership.nodes().map(describe_member).collect(),
             waiting_for: self.membership.voters.iter().copied().filter(is_awaited).collect(),

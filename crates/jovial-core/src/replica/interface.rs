@@ -4,7 +4,7 @@ use bytes::Bytes;
 use jovial_types::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::Trust;
+use super::{Position, Trust};
 
 /// The settings of one node.
 #[derive(Clone, Debug)]
@@ -72,6 +72,8 @@ pub struct GroupStatus {
     pub leader: Option<NodeId>,
     pub term: u64,
     pub applied_index: u64,
+    /// The last entry of this node's log.
+    pub last_entry: Position,
     /// The trust of this node's replica.
     pub trust: Trust,
     /// The voters and learners. Only the leader knows all their fields.

@@ -243,9 +243,7 @@ fn authorize_catalog(
         CatalogRequest::ResolveIds(_) => Ok(()),
         CatalogRequest::ListCollections { tenant, .. }
         | CatalogRequest::WatchCollections { tenant, .. } => {
-            let is_own = tenant.as_ref().is_some_and(|tenant| {
-                is_allowed(role, Access::Read, tenant, CollectionKind::Table)
-            });
+            let is_own = matches!(role, Role::Tenant { tenant: own } if tenant.as_ref() == Some(own) && own != SYSTEM_TENANT);
             require(can_read_all(role) || is_own, principal, || {
                 "list other tenants' collections".into()
             })

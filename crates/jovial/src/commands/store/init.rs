@@ -1,4 +1,4 @@
-//! `jovial init`.
+//! `jovial init` and `jovial ready`.
 
 use std::time::{Duration, Instant};
 
@@ -30,6 +30,16 @@ pub fn initialize_nodes(options: &GlobalOptions) -> Result<()> {
     })?;
     let text = format!("Created cluster {cluster_id} on {}.", addresses.join(", "));
     Ok(options.output().print(&json!({"cluster_id": cluster_id, "nodes": addresses}), text)?)
+}
+
+pub fn wait_until_ready(address: String, options: &GlobalOptions) -> Result<()> {
+    let client = create_admin_client(options)?;
+    runtime::block_on(async {
+        Ok(wait_for_nodes(&client, std::slice::from_ref(&address), true).await?)
+    })?;
+    Ok(options
+        .output()
+        .print(&json!({"address": address, "is_ready": true}), format!("{address} is ready."))?)
 }
 
 /// Waits up to the client's timeout until every node answers and, if `requires_ready`, is ready.

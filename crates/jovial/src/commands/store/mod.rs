@@ -19,6 +19,12 @@ pub enum Command {
     Store(Box<run::StoreArgs>),
     /// Make the blank nodes in --store a new cluster, once
     Init,
+    /// Wait until a store node has caught up and serves. Fails after --timeout
+    Ready {
+        /// The node's address
+        #[arg(value_name = "HOST:PORT")]
+        node: String,
+    },
     /// Create a certificate authority and credentials for mutual TLS
     #[command(subcommand)]
     Cert(cert::Command),
@@ -33,6 +39,7 @@ impl Command {
             Self::Up(arguments) => up::run_cluster(arguments, options),
             Self::Store(arguments) => run::run_node(*arguments, options),
             Self::Init => init::initialize_nodes(options),
+            Self::Ready { node } => init::wait_until_ready(node, options),
             Self::Cert(command) => command.run(options),
             Self::Recover(command) => command.run(options),
         }

@@ -1,0 +1,510 @@
+//! Mutual TLS, roles and lease certificates: each refusal, beside the request that is allowed.
+
+mod common;
+
+use std::path::Path;
+use std::time::Duration;
+
+use common::{TIMEOUT, TestCluster, create_command, run_command};
+use jovial_cluster::AdminClient;
+use jovial_net::{Hello, Purpose, Security};
+use jovial_proto::admin::AdminRequest;
+use jovial_proto::control::*;
+use jovial_proto::data::{
+    Append, Attempt, DataRequest, Mutation, Precondition, StagedRows, TransactionPart,
+};
+use jovial_proto::frontier::{FrontierRequest, PartitionSubscription};
+use jovial_proto::read::{Query, ReadRequest, ReadTarget, ReadTime};
+use jovial_proto::{Certificate, Rejection, Request, Response};
+use jovial_types::{CollectionKind, ErrorKind, KeyRange, LeaseId, NodeId, Row, Rows, Timestamp};
+
+fn start_cluster() -> TestCluster {
+    let cluster = TestCluster::start_with(1, |options| options.is_tls_enabled = true);
+    cluster.run(&[
+        "collection",
+        "create",
+        "acme/orders",
+        "rival/orders",
+        "system/views",
+        "system/assignments.c1",
+    ]);
+    cluster.run(&["collection", "create", "acme/totals", "--kind", "source"]);
+    cluster
+}
+
+/// Sends requests with one credential, bypassing the client library's own checks.
+struct Requester {
+    client: AdminClient,
+    address: String,
+}
+
+impl Requester {
+    fn new(cluster: &TestCluster, name: &str, role: &str) -> Self {
+        let directory = cluster.issue_credential(name, &role.parse().unwrap()).unwrap().unwrap();
+        let security = Security::from_directory(&directory).unwrap();
+        let client = AdminClient { security, timeout: TIMEOUT, ..cluster.admin().clone() };
+        Self { client, address: cluster.addresses()[0].clone() }
+    }
+
+    async fn send(&self, request: Request) -> Result<Response, Rejection> {
+        let send_until_ready = async {
+            loop {
+                match self.client.send_request(&self.address, request.clone()).await.unwrap() {
+                    Err(Rejection::NotReady { .. }) => {
+                        tokio::time::sleep(Duration::from_millis(20)).await
+                    }
+                    result => return result,
+                }
+            }
+        };
+        tokio::time::timeout(TIMEOUT, send_until_ready).await.unwrap()
+    }
+
+    async fn is_denied(&self, request: Request) -> bool {
+        matches!(self.send(request).await, Err(Rejection::Failed(error)) if error.kind == ErrorKind::Denied)
+    }
+
+    async fn resolve_name(&self, name: &str) -> CollectionEntry {
+        match self.send(wrap_catalog(CatalogRequest::ResolveNames(vec![name.into()]))).await {
+            Ok(Response::Control(ControlResponse::Collections { mut collections, .. })) => {
+                collections.remove(0).unwrap()
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+
+    async fn open_lease(&self) -> Certificate {
+        match self.send(create_open_lease(OwnerKind::Client, None)).await {
+            Ok(Response::Control(ControlResponse::Lease(grant))) => grant.certificate,
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+fn wrap_catalog(request: CatalogRequest) -> Request {
+    Request::Control(ControlRequest::Catalog(request))
+}
+
+fn wrap_authority(request: AuthorityRequest) -> Request {
+    Request::Control(ControlRequest::Authority(request))
+}
+
+fn wrap_mutation(mutation: CatalogMutation) -> Request {
+    wrap_catalog(CatalogRequest::Mutate { token: rand::random(), mutation })
+}
+
+fn create_open_lease(kind: OwnerKind, cluster: Option<&str>) -> Request {
+    let owner =
+        Owner { kind, name: "test".into(), cluster: cluster.map(Into::into), ..Owner::default() };
+    wrap_authority(AuthorityRequest::OpenLease {
+        token: rand::random(),
+        owner,
+        duration: DEFAULT_LEASE_DURATION,
+    })
+}
+
+fn create_rows() -> Rows {
+    [Row { key: b"key", value: b"value", diff: 1 }].into_iter().collect()
+}
+
+fn create_attempt(certificate: Certificate) -> Attempt {
+    Attempt { certificate, sequence: rand::random::<u32>().into(), watermark: 0 }
+}
+
+fn create_commit(certificate: Certificate, entry: &CollectionEntry) -> Request {
+    let part = TransactionPart {
+        partition: entry.partition,
+        writes: vec![(entry.id, create_rows())],
+        ..Default::default()
+    };
+    Request::Data(DataRequest::Commit { attempt: create_attempt(certificate), parts: vec![part] })
+}
+
+fn create_mutate(certificate: Certificate, entry: &CollectionEntry, mutation: Mutation) -> Request {
+    Request::Data(DataRequest::Mutate {
+        partition: entry.partition,
+        attempt: create_attempt(certificate),
+        mutation,
+    })
+}
+
+/// Returns one request of every kind that names a collection or its tenant.
+fn list_collection_requests(certificate: Certificate, entry: &CollectionEntry) -> Vec<Request> {
+    let (collection, partition) = (entry.id, entry.partition);
+    let tenant = entry.name.split_once('/').map(|(tenant, _)| tenant.to_owned());
+    let commit = |part| {
+        let parts = vec![TransactionPart { partition, ..part }];
+        Request::Data(DataRequest::Commit { attempt: create_attempt(certificate), parts })
+    };
+    let mutate = |mutation| create_mutate(certificate, entry, mutation);
+    let query = Query {
+        targets: vec![ReadTarget { collection, ..Default::default() }],
+        ..Query::default()
+    };
+    let precondition =
+        Precondition { collection, range: KeyRange::all(), read_timestamp: Timestamp::MIN };
+    let subscription =
+        PartitionSubscription { partition, version: 0, collections: vec![collection] };
+    let new = NewCollection {
+        name: format!("{}2", entry.name),
+        kind: CollectionKind::Table,
+        retention: DEFAULT_RETENTION,
+    };
+    vec![
+        create_commit(certificate, entry),
+        commit(TransactionPart { preconditions: vec![precondition], ..Default::default() }),
+        commit(TransactionPart { metadata_versions: vec![(collection, 0)], ..Default::default() }),
+        commit(TransactionPart {
+            staged_writes: vec![(collection, StagedRows { stage: 9, chunk_count: 1 })],
+            ..Default::default()
+        }),
+        mutate(Mutation::OpenWriters(vec![(collection, None)])),
+        mutate(Mutation::Append(Append {
+            collection,
+            new_upper: Timestamp(1),
+            ..Append::default()
+        })),
+        mutate(Mutation::AcquireHolds {
+            hold: 1,
+            sinces: [(collection, Timestamp::MIN)].into_iter().collect(),
+            is_exact: false,
+        }),
+        mutate(Mutation::SetMetadata { collection, expected_version: 0, metadata: "m".into() }),
+        mutate(Mutation::Stage { collection, stage: 1, rows: create_rows() }),
+        Request::Data(DataRequest::Read(ReadRequest {
+            partition,
+            time: ReadTime::Latest,
+            query,
+            max_wait: Duration::from_secs(1),
+        })),
+        Request::Data(DataRequest::Describe {
+            partition,
+            collections: vec![collection],
+            catalog_version: 0,
+        }),
+        Request::Data(DataRequest::ListHolds { partition, collections: vec![collection] }),
+        Request::Data(DataRequest::Reserve {
+            partition,
+            certificate,
+            reservation: 1,
+            ranges: vec![(collection, KeyRange::all())],
+        }),
+        Request::Frontier(FrontierRequest::Subscribe {
+            partitions: vec![subscription],
+            include_sinces: false,
+        }),
+        wrap_catalog(CatalogRequest::ResolveNames(vec![entry.name.to_string()])),
+        wrap_catalog(CatalogRequest::ListCollections {
+            tenant: tenant.clone(),
+            after: None,
+            limit: 10,
+        }),
+        wrap_catalog(CatalogRequest::WatchCollections {
+            tenant,
+            version: 0,
+            max_wait: Duration::ZERO,
+        }),
+        wrap_mutation(CatalogMutation::CreateCollections {
+            collections: vec![new],
+            allow_existing: true,
+        }),
+        wrap_mutation(CatalogMutation::SetRetention {
+            collections: vec![collection],
+            retention: DEFAULT_RETENTION,
+        }),
+        wrap_mutation(CatalogMutation::DropCollections(vec![collection])),
+    ]
+}
+
+#[tokio::test]
+async fn confine_tenant_to_own_collections() {
+    let cluster = start_cluster();
+    let operator = Requester::new(&cluster, "root", "operator");
+    for (role, name, is_denied) in [
+        ("tenant:acme", "rival/orders", true),
+        ("tenant:acm", "acme/orders", true),
+        ("tenant:system", "system/views", true),
+        ("tenant:acme", "acme/orders", false),
+    ] {
+        let (tenant, entry) =
+            (Requester::new(&cluster, "app", role), operator.resolve_name(name).await);
+        let response = tenant.send(wrap_catalog(CatalogRequest::ResolveIds(vec![entry.id]))).await;
+        let Ok(Response::Control(ControlResponse::Collections { collections, .. })) = response
+        else {
+            panic!("{response:?}")
+        };
+        assert_eq!(collections[0].is_none(), is_denied);
+        for request in list_collection_requests(tenant.open_lease().await, &entry) {
+            assert_eq!(tenant.is_denied(request.clone()).await, is_denied, "{role}: {request:?}");
+        }
+    }
+    assert!(cluster.read_keys("rival/orders").is_empty());
+}
+
+#[tokio::test]
+async fn hide_other_tenants_from_tenant() {
+    let cluster = start_cluster();
+    let (tenant, session) = (
+        Requester::new(&cluster, "app", "tenant:acme"),
+        Requester::new(&cluster, "front", "session"),
+    );
+    let partition = tenant.resolve_name("acme/orders").await.partition;
+    let watch = |filter| {
+        wrap_authority(AuthorityRequest::WatchMembership {
+            filter,
+            version: 0,
+            max_wait: Duration::ZERO,
+        })
+    };
+    for request in [
+        wrap_catalog(CatalogRequest::ListTenants),
+        wrap_catalog(CatalogRequest::ListCollections { tenant: None, after: None, limit: 10 }),
+        wrap_catalog(CatalogRequest::ListCollections {
+            tenant: Some("acme/".into()),
+            after: None,
+            limit: 10,
+        }),
+        wrap_catalog(CatalogRequest::WatchCollections {
+            tenant: None,
+            version: 0,
+            max_wait: Duration::ZERO,
+        }),
+        Request::Data(DataRequest::ListHolds { partition, collections: Vec::new() }),
+        wrap_authority(AuthorityRequest::ListLeases { leases: Vec::new() }),
+        watch(MembershipFilter { members: Some(MemberFilter::default()), role_prefix: None }),
+        watch(MembershipFilter { members: None, role_prefix: Some("tenant/acme".into()) }),
+    ] {
+        assert!(tenant.is_denied(request.clone()).await, "{request:?}");
+        assert!(!session.is_denied(request.clone()).await, "{request:?}");
+    }
+}
+
+#[tokio::test]
+async fn limit_writes_of_services() {
+    let cluster = start_cluster();
+    for (role, name, is_denied) in [
+        ("session", "acme/orders", false),
+        ("session", "system/views", false),
+        ("session", "system/assignments.c1", true),
+        ("controller:c1", "system/assignments.c1", false),
+        ("controller:c2", "system/assignments.c1", true),
+        ("controller:c1", "system/views", true),
+        ("controller:c1", "acme/orders", true),
+        ("worker", "acme/totals", false),
+        ("worker", "acme/orders", true),
+        ("worker", "system/assignments.c1", true),
+    ] {
+        let service = Requester::new(&cluster, "service", role);
+        let (entry, certificate) = (service.resolve_name(name).await, service.open_lease().await);
+        let request = match entry.kind {
+            CollectionKind::Table => create_commit(certificate, &entry),
+            CollectionKind::Source => {
+                create_mutate(certificate, &entry, Mutation::OpenWriters(vec![(entry.id, None)]))
+            }
+        };
+        assert_eq!(service.is_denied(request).await, is_denied, "{role} writes {name}");
+    }
+}
+
+#[tokio::test]
+async fn refuse_campaign_and_registration_outside_role() {
+    let cluster = start_cluster();
+    for (role, election, is_denied) in [
+        ("controller:c1", "controller/c1", false),
+        ("controller:c1", "controller/c10", true),
+        ("worker", "controller/c1", true),
+        ("session", "controller/c1", true),
+        ("tenant:acme", "controller/c1", true),
+        ("tenant:acme", "tenant/rival/job", true),
+        ("tenant:acme", "tenant/acme/job", false),
+    ] {
+        let requester = Requester::new(&cluster, "candidate", role);
+        let lease = requester.open_lease().await.lease;
+        let campaign = AuthorityRequest::Campaign {
+            lease,
+            campaign: 1,
+            role: election.into(),
+            max_wait: Duration::ZERO,
+        };
+        assert_eq!(
+            requester.is_denied(wrap_authority(campaign)).await,
+            is_denied,
+            "{role} for {election}"
+        );
+    }
+    for (role, kind, is_denied) in [
+        ("worker", OwnerKind::Worker, false),
+        ("tenant:acme", OwnerKind::Worker, true),
+        ("controller:c1", OwnerKind::Controller, false),
+        ("controller:c2", OwnerKind::Controller, true),
+    ] {
+        let requester = Requester::new(&cluster, "member", role);
+        assert_eq!(
+            requester.is_denied(create_open_lease(kind, Some("c1"))).await,
+            is_denied,
+            "{role} as {kind:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn refuse_altered_or_borrowed_certificate() {
+    let cluster = start_cluster();
+    let (owner, other) = (
+        Requester::new(&cluster, "one", "tenant:acme"),
+        Requester::new(&cluster, "two", "tenant:acme"),
+    );
+    let (entry, certificate) = (owner.resolve_name("acme/orders").await, owner.open_lease().await);
+    for altered in [
+        Certificate { expiry: Timestamp::MAX, ..certificate },
+        Certificate { lease: LeaseId(certificate.lease.0 - 1), ..certificate },
+        Certificate { signature: [0; 16], ..certificate },
+    ] {
+        assert!(owner.is_denied(create_commit(altered, &entry)).await, "{altered:?}");
+    }
+    assert!(other.is_denied(create_commit(certificate, &entry)).await);
+    let lease = certificate.lease;
+    assert!(other.is_denied(wrap_authority(AuthorityRequest::RenewLease { lease })).await);
+    assert!(other.is_denied(wrap_authority(AuthorityRequest::CloseLease { lease })).await);
+    assert!(!owner.is_denied(create_commit(certificate, &entry)).await);
+}
+
+#[tokio::test]
+async fn reserve_administration_for_operators() {
+    let cluster = start_cluster();
+    for role in ["tenant:acme", "session", "controller:c1", "worker"] {
+        let requester = Requester::new(&cluster, "client", role);
+        for request in [
+            Request::Admin(AdminRequest::GetNodeStatus),
+            Request::Admin(AdminRequest::VouchForDisk),
+            Request::Admin(AdminRequest::PrepareInitialize { cluster_id: 1 }),
+            wrap_authority(AuthorityRequest::RevokeLease { lease: LeaseId(1) }),
+            wrap_catalog(CatalogRequest::ListEvents { after: 0, limit: 1 }),
+            wrap_mutation(CatalogMutation::SetQuota {
+                tenant: "acme".into(),
+                quota: Quota::default(),
+            }),
+            wrap_mutation(CatalogMutation::RegisterNode(NodeAddress::default())),
+            wrap_mutation(CatalogMutation::RemoveNode { node: NodeId(1) }),
+        ] {
+            assert!(requester.is_denied(request.clone()).await, "{role}: {request:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn refuse_client_as_store_node() {
+    let cluster = start_cluster();
+    let (from, to, cluster_id) =
+        (NodeId(2), NodeId(1), cluster.get_node_status(0).unwrap().cluster_id);
+    for purpose in [
+        Purpose::ControlPeer { from, to },
+        Purpose::DataPeer { from, to },
+        Purpose::Snapshot { from, to },
+    ] {
+        for (role, expected) in [
+            ("operator", Some(ErrorKind::Denied)),
+            ("session", Some(ErrorKind::Denied)),
+            ("store", None),
+        ] {
+            let Requester { client, address } = Requester::new(&cluster, "peer", role);
+            let result =
+                jovial_net::connect(&address, &client.security, &Hello { purpose, cluster_id })
+                    .await;
+            assert_eq!(result.err().map(|error| error.kind), expected, "{role}: {purpose:?}");
+        }
+    }
+    let unused = cluster.directory().join("unused");
+    let message = cluster
+        .run_with_input(&["store", "--data-dir", unused.to_str().unwrap()], "")
+        .expect_error("invalid");
+    assert!(message.contains("role store"), "{message}");
+}
+
+/// Creates the authority `root/NAME-ca` and returns the directory of a credential that it issued.
+fn issue_with_new_authority(root: &Path, name: &str) -> String {
+    let [authority, output] =
+        ["ca", "operator"].map(|suffix| format!("{}/{name}-{suffix}", root.display()));
+    let run = |arguments: &[&str]| run_command(create_command(arguments), "");
+    run(&["cert", "create-ca", "--ca-dir", &authority]).expect_success();
+    run(&["cert", "create-ca", "--ca-dir", &authority]).expect_error("already_exists");
+    run(&[
+        "cert",
+        "issue",
+        name,
+        "--role",
+        "operator",
+        "--ca-dir",
+        &authority,
+        "--output-dir",
+        &output,
+    ])
+    .expect_success();
+    output
+}
+
+fn append_file(source: &Path, destination: &Path) {
+    let contents = [destination, source].map(|path| std::fs::read(path).unwrap());
+    std::fs::write(destination, contents.concat()).unwrap();
+}
+
+#[test]
+fn trust_new_authority_without_restart() {
+    let cluster = start_cluster();
+    let list_with = |tls_arguments: &[&str]| {
+        let arguments =
+            [&["collection", "list", "--store", &cluster.addresses()[0]], tls_arguments].concat();
+        run_command(create_command(&arguments), "")
+    };
+    assert!(list_with(&[]).expect_error("denied").contains("requires TLS"));
+
+    let stranger = issue_with_new_authority(cluster.directory(), "stranger");
+    let (stranger_bundle, node_directory) =
+        (Path::new(&stranger).join("ca.crt"), cluster.directory().join("tls/store-1"));
+    // First the client does not trust the node, and then the node does not trust the client.
+    list_with(&["--tls-dir", &stranger]).expect_error("denied");
+    append_file(&node_directory.join("ca.crt"), &stranger_bundle);
+    list_with(&["--tls-dir", &stranger]).expect_error("denied");
+    append_file(&stranger_bundle, &node_directory.join("ca.crt"));
+    list_with(&["--tls-dir", &stranger]).expect_success();
+
+    std::fs::write(node_directory.join("tls.key"), "half written").unwrap();
+    list_with(&["--tls-dir", &stranger]).expect_success();
+}
+
+#[tokio::test]
+async fn refuse_writes_over_quota_with_retry_after() {
+    let cluster = start_cluster();
+    let operator = Requester::new(&cluster, "root", "operator");
+    let (limited, unlimited) =
+        (operator.resolve_name("acme/orders").await, operator.resolve_name("rival/orders").await);
+    let commit =
+        async |entry| operator.send(create_commit(operator.open_lease().await, entry)).await;
+    for (quota, expected) in [
+        (Quota { write_bytes_per_sec: Some(1), storage_bytes: None }, Some("write quota")),
+        (Quota { write_bytes_per_sec: None, storage_bytes: Some(1) }, Some("storage quota")),
+        (Quota::default(), None),
+    ] {
+        operator
+            .send(wrap_mutation(CatalogMutation::SetQuota { tenant: "acme".into(), quota }))
+            .await
+            .unwrap();
+        let wait_for_effect = async {
+            while !match (commit(&limited).await, expected) {
+                (Err(Rejection::Failed(error)), Some(expected)) => {
+                    assert!(
+                        error.kind == ErrorKind::Overloaded && error.retry_after.is_some(),
+                        "{error}"
+                    );
+                    error.message.contains(expected)
+                }
+                (result, expected) => result.is_ok() && expected.is_none(),
+            } {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::time::timeout(TIMEOUT, wait_for_effect).await.unwrap();
+        commit(&unlimited).await.unwrap();
+        assert_eq!(cluster.read_keys("rival/orders"), ["key"]);
+    }
+}

@@ -1,0 +1,10 @@
+# From the repository's root: docker build -f deploy/Dockerfile -t jovial .
+FROM rust:1.95-bookworm AS build
+WORKDIR /source
+COPY . .
+RUN cargo build --release --locked -p jovial
+
+FROM debian:bookworm-slim
+COPY --from=build /source/target/release/jovial /usr/local/bin/jovial
+USER 10001:10001
+ENTRYPOINT ["jovial"]

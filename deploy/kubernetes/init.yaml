@@ -1,0 +1,23 @@
+# Creates the cluster. Apply it once, by hand, and keep it out of automatic deployments: if every
+# volume were lost, it would silently create a new, empty cluster. Needs the secret jovial-operator-tls.
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: jovial-init
+spec:
+  backoffLimit: 0
+  template:
+    spec:
+      restartPolicy: Never
+      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      containers:
+        - name: init
+          image: jovial:0.1.0
+          args: [init, --timeout=5m]
+          envFrom:
+            - configMapRef: {name: jovial}
+          volumeMounts:
+            - {name: tls, mountPath: /etc/jovial/tls, readOnly: true}
+      volumes:
+        - name: tls
+          secret: {secretName: jovial-operator-tls, defaultMode: 0440}

@@ -1,0 +1,87 @@
+# Sessions, and the compute cluster c1 with a standby controller. Needs the secrets
+# jovial-session-tls, jovial-controller-c1-tls and jovial-worker-tls.
+apiVersion: v1
+kind: Service
+metadata:
+  name: jovial-session
+spec:
+  selector: {app: jovial-session}
+  ports:
+    - {name: api, port: 7500}
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: jovial-session
+spec:
+  replicas: 2
+  selector:
+    matchLabels: {app: jovial-session}
+  template:
+    metadata:
+      labels: {app: jovial-session}
+    spec:
+      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      containers:
+        - name: session
+          image: jovial:0.1.0
+          args: [session, "--listen=0.0.0.0:7500"]
+          envFrom:
+            - configMapRef: {name: jovial}
+          volumeMounts:
+            - {name: tls, mountPath: /etc/jovial/tls, readOnly: true}
+          readinessProbe:
+            tcpSocket: {port: 7500}
+      volumes:
+        - name: tls
+          secret: {secretName: jovial-session-tls, defaultMode: 0440}
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: jovial-controller-c1
+spec:
+  replicas: 2
+  selector:
+    matchLabels: {app: jovial-controller-c1}
+  template:
+    metadata:
+      labels: {app: jovial-controller-c1}
+    spec:
+      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      containers:
+        - name: controller-c1
+          image: jovial:0.1.0
+          args: [controller, --cluster=c1]
+          envFrom:
+            - configMapRef: {name: jovial}
+          volumeMounts:
+            - {name: tls, mountPath: /etc/jovial/tls, readOnly: true}
+      volumes:
+        - name: tls
+          secret: {secretName: jovial-controller-c1-tls, defaultMode: 0440}
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: jovial-worker-c1
+spec:
+  replicas: 3
+  selector:
+    matchLabels: {app: jovial-worker-c1}
+  template:
+    metadata:
+      labels: {app: jovial-worker-c1}
+    spec:
+      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      containers:
+        - name: worker-c1
+          image: jovial:0.1.0
+          args: [worker, --cluster=c1]
+          envFrom:
+            - configMapRef: {name: jovial}
+          volumeMounts:
+            - {name: tls, mountPath: /etc/jovial/tls, readOnly: true}
+      volumes:
+        - name: tls
+          secret: {secretName: jovial-worker-tls, defaultMode: 0440}
