@@ -1,0 +1,203 @@
+//! The engine's threads: flushes, compaction, scheduling, deletion and scrubbing.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, TryRecvError, select_biased};
+
+use crate::compaction::Compaction;
+use crate::engine::Shared;
+use crate::error::Result;
+use crate::file_store::{FileName, FileStore};
+use crate::flush::flush_group;
+use crate::group::Group;
+use crate::maintenance::{COMPACTION_THREAD_COUNT, Scheduler};
+use crate::manifest::ignore_not_found;
+
+const FLUSH_THREAD_COUNT: usize = 2;
+const TICK_INTERVAL: Duration = Duration::from_millis(20);
+/// A file system frees a file's blocks in one journal transaction, which a sync of the write-ahead
+/// log may have to wait for. So a large file is truncated in steps of this size, with pauses.
+const TRUNCATION_STEP_BYTES: u64 = 16 << 20;
+const TRUNCATION_PAUSE: Duration = Duration::from_millis(5);
+/// The scrubber verifies 4 MiB a second, and pauses after each pass over all files.
+const SCRUB_STEP_BYTES: u64 = 256 << 10;
+const SCRUB_STEP_PAUSE: Duration = Duration::from_micros(62_500);
+const SCRUB_PASS_PAUSE: Duration = Duration::from_secs(30);
+
+/// Disconnects when the engine is dropped.
+#[derive(Clone)]
+struct StopSignal(Receiver<Infallible>);
+
+impl StopSignal {
+    fn is_raised(&self) -> bool {
+        self.0.try_recv() == Err(TryRecvError::Disconnected)
+    }
+
+    /// Returns false, early, if the engine is dropped.
+    fn sleep(&self, duration: Duration) -> bool {
+        self.0.recv_timeout(duration) == Err(RecvTimeoutError::Timeout)
+    }
+
+    /// Returns the next item of `queue`, or `None` if the engine is dropped.
+    fn receive<T>(&self, queue: &Receiver<T>) -> Option<T> {
+        select_biased! {
+            recv(self.0) -> _ => None,
+            recv(queue) -> item => item.ok(),
+        }
+    }
+}
+
+/// Dropping it stops the threads and waits for them.
+pub(crate) struct BackgroundThreads {
+    stop_sender: Option<Sender<Infallible>>,
+    stop: StopSignal,
+    shared: Arc<Shared>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl BackgroundThreads {
+    pub fn start(shared: &Arc<Shared>) -> io::Result<Self> {
+        let (stop_sender, stop) = crossbeam_channel::bounded(0);
+        let (stop_sender, stop) = (Some(stop_sender), StopSignal(stop));
+        let mut threads = Self { stop_sender, stop, shared: shared.clone(), threads: Vec::new() };
+        let (compaction_sender, compactions) = crossbeam_channel::unbounded();
+        for _ in 0..FLUSH_THREAD_COUNT {
+            threads.spawn("storage-flush", run_flushes)?;
+        }
+        for _ in 0..COMPACTION_THREAD_COUNT {
+            let queue = compactions.clone();
+            threads.spawn("storage-compact", move |shared, stop| {
+                run_compactions(shared, stop, &queue);
+            })?;
+        }
+        threads.spawn("storage-tick", move |shared, stop| {
+            run_scheduler(shared, stop, &compaction_sender);
+        })?;
+        threads.spawn("storage-delete", run_deletions)?;
+        threads.spawn("storage-scrub", run_scrubber)?;
+        Ok(threads)
+    }
+
+    fn spawn(
+        &mut self,
+        name: &str,
+        run: impl FnOnce(&Arc<Shared>, &StopSignal) + Send + 'static,
+    ) -> io::Result<()> {
+        let (shared, stop) = (self.shared.clone(), self.stop.clone());
+        let builder = std::thread::Builder::new().name(name.into());
+        self.threads.push(builder.spawn(move || run(&shared, &stop))?);
+        Ok(())
+    }
+}
+
+impl Drop for BackgroundThreads {
+    fn drop(&mut self) {
+        self.stop_sender = None;
+        for thread in self.threads.drain(..) {
+            if thread.join().is_err() {
+                tracing::error!("a storage thread panicked");
+            }
+        }
+    }
+}
+
+/// Lowers the CPU priority of the calling thread. On Linux, `nice` affects no other thread.
+fn lower_thread_priority(increment: i32) {
+    // SAFETY: the call takes no pointer, and raising the nice value needs no privilege.
+    unsafe { libc::nice(increment) };
+}
+
+fn run_flushes(shared: &Arc<Shared>, stop: &StopSignal) {
+    lower_thread_priority(2);
+    while let Some(group) = stop.receive(&shared.flush_queue) {
+        if let Err(error) = flush_group(shared, &group) {
+            tracing::error!(group = group.id.0, %error, "a flush failed and will be retried");
+        }
+    }
+}
+
+fn run_compactions(shared: &Shared, stop: &StopSignal, queue: &Receiver<Compaction>) {
+    lower_thread_priority(10);
+    while let Some(compaction) = stop.receive(queue) {
+        if let Err(error) = compaction.run(shared, || stop.is_raised()) {
+            tracing::warn!(%error, "a compaction was abandoned");
+        }
+    }
+}
+
+fn run_scheduler(shared: &Arc<Shared>, stop: &StopSignal, queue: &Sender<Compaction>) {
+    let mut scheduler = Scheduler::new(shared.clone());
+    while scheduler
+        .tick(Instant::now())
+        .into_iter()
+        .all(|compaction| queue.send(compaction).is_ok())
+        && stop.sleep(TICK_INTERVAL)
+    {}
+}
+
+fn run_deletions(shared: &Arc<Shared>, stop: &StopSignal) {
+    while let Some(name) = stop.receive(&shared.store.obsolete_files) {
+        let pause = || {
+            stop.sleep(TRUNCATION_PAUSE);
+        };
+        if let Err(error) = delete_file(&shared.store, name, pause) {
+            tracing::error!(%name, %error, "cannot delete an obsolete file until the next start");
+        }
+    }
+}
+
+pub(crate) fn delete_file(store: &FileStore, name: FileName, pause: impl Fn()) -> io::Result<()> {
+    let name = name.to_string();
+    // The name goes first, so that a copy of the directory has no truncated file.
+    ignore_not_found(store.directory.open_file(&name).and_then(|file| {
+        store.directory.remove_file(&name)?;
+        let mut size = file.get_size()?;
+        while size > TRUNCATION_STEP_BYTES {
+            size -= TRUNCATION_STEP_BYTES;
+            file.truncate(size)?;
+            pause();
+        }
+        Ok(())
+    }))
+}
+
+fn run_scrubber(shared: &Arc<Shared>, stop: &StopSignal) {
+    lower_thread_priority(10);
+    while stop.sleep(SCRUB_PASS_PAUSE) {
+        for group in shared.list_groups() {
+            if let Err(error) = scrub_group(shared, &group, || stop.sleep(SCRUB_STEP_PAUSE)) {
+                tracing::warn!(group = group.id.0, %error, "a scrub failed");
+            }
+        }
+    }
+}
+
+/// Verifies every frame of the group's batch files. Ends early when `pause` returns false.
+pub(crate) fn scrub_group(shared: &Shared, group: &Group, pause: impl Fn() -> bool) -> Result<()> {
+    let state = group.state.lock();
+    if state.is_corrupt {
+        return Ok(());
+    }
+    let generation = state.generation;
+    // Weak references let a file that is compacted meanwhile be deleted.
+    let files: Vec<_> =
+        state.version.batches.iter().map(|batch| Arc::downgrade(&batch.file)).collect();
+    drop(state);
+    for file in files {
+        let mut offset = 0;
+        while let Some(batch) = file.upgrade().filter(|batch| offset < batch.size()) {
+            let result = batch.file.verify_through(offset, offset + SCRUB_STEP_BYTES, batch.size());
+            offset =
+                result.inspect_err(|error| shared.report_corruption(group, generation, error))?;
+            drop(batch);
+            if !pause() {
+                return Ok(());
+            }
+        }
+    }
+    Ok(())
+}

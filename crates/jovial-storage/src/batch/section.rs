@@ -1,0 +1,226 @@
+//! A section is a sorted sequence of updates, split into blocks, with a sparse index.
+//!
+//! The index has one fixed-size entry for each block, in consecutive fixed-size pages, so a seek is
+//! a binary search through the block cache and an open file needs no index in memory. An entry has
+//! only a prefix of its block's first key. Where prefixes tie, the search reads the block itself.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes};
+use jovial_types::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::error::Result;
+use crate::file_store::{FileWriter, StoredFile};
+use crate::frame::FrameHandle;
+use crate::update::{Order, Update, UpdateSpan};
+
+const KEY_PREFIX_BYTES: usize = 28;
+const INDEX_ENTRY_BYTES: usize = KEY_PREFIX_BYTES + 20;
+
+/// Returns the start of `key`, padded with zeros. Prefixes are ordered like keys, with ties.
+fn get_key_prefix(key: &[u8]) -> [u8; KEY_PREFIX_BYTES] {
+    let mut prefix = [0; KEY_PREFIX_BYTES];
+    let length = key.len().min(KEY_PREFIX_BYTES);
+    prefix[..length].copy_from_slice(&key[..length]);
+    prefix
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Section {
+    /// The only block if `block_count` is 1, and otherwise the first index page.
+    pub root: FrameHandle,
+    block_count: u32,
+    pub byte_count: u64,
+}
+
+/// A block, with the timestamp and key prefix of its first update.
+struct IndexEntry {
+    timestamp: Timestamp,
+    key_prefix: [u8; KEY_PREFIX_BYTES],
+    block: FrameHandle,
+}
+
+impl IndexEntry {
+    fn encode(&self, page: &mut Vec<u8>) {
+        page.put_u64_le(self.timestamp.0);
+        page.put_slice(&self.key_prefix);
+        page.put_u64_le(self.block.offset);
+        page.put_u32_le(self.block.length);
+    }
+
+    fn decode(mut entry: &[u8]) -> Self {
+        let timestamp = Timestamp(entry.get_u64_le());
+        let key_prefix = get_key_prefix(entry);
+        entry.advance(KEY_PREFIX_BYTES);
+        let block = FrameHandle { offset: entry.get_u64_le(), length: entry.get_u32_le() };
+        Self { timestamp, key_prefix, block }
+    }
+}
+
+/// Several writers may share a file, since the blocks of a section need not be adjacent.
+#[derive(Default)]
+pub(crate) struct SectionWriter {
+    block: Vec<u8>,
+    index: Vec<IndexEntry>,
+    byte_count: u64,
+}
+
+impl SectionWriter {
+    pub fn push(&mut self, output: &mut FileWriter, update: &Update<'_>) -> Result<()> {
+        update.encode(&mut self.block);
+        if self.block.len() >= output.file.store.tuning.block_bytes {
+            self.write_block(output)?;
+        }
+        Ok(())
+    }
+
+    fn write_block(&mut self, output: &mut FileWriter) -> Result<()> {
+        let block = output.append_frame(&self.block)?;
+        let first = UpdateSpan::decode_update(&self.block, 0).expect("the block was just encoded");
+        let key_prefix = get_key_prefix(first.resolve(&self.block).key);
+        self.index.push(IndexEntry { timestamp: first.timestamp, key_prefix, block });
+        self.byte_count += u64::from(block.length);
+        self.block.clear();
+        Ok(())
+    }
+
+    /// Writes the rest of the section, and resets the writer for the next one.
+    pub fn finish(&mut self, output: &mut FileWriter) -> Result<Section> {
+        if !self.block.is_empty() {
+            self.write_block(output)?;
+        }
+        let mut root = self.index.first().map_or(FrameHandle::HEADER, |entry| entry.block);
+        if self.index.len() > 1 {
+            let entry_count = output.file.store.tuning.index_page_entry_count;
+            let page_bytes = entry_count.min(self.index.len()) * INDEX_ENTRY_BYTES;
+            for (page_index, entries) in self.index.chunks(entry_count).enumerate() {
+                entries.iter().for_each(|entry| entry.encode(&mut self.block));
+                self.block.resize(page_bytes, 0);
+                let page = output.append_frame(&self.block)?;
+                self.block.clear();
+                self.byte_count += u64::from(page.length);
+                if page_index == 0 {
+                    root = page;
+                }
+            }
+        }
+        let block_count = u32::try_from(self.index.len()).expect("a section is below 32 TiB");
+        self.index.clear();
+        Ok(Section { root, block_count, byte_count: std::mem::take(&mut self.byte_count) })
+    }
+}
+
+/// Reads the blocks of a section in order.
+pub(crate) struct SectionReader {
+    pub file: Arc<StoredFile>,
+    section: Section,
+    next_block_index: usize,
+    /// The index page that was used last, and its position among the pages.
+    page: Option<(usize, Bytes)>,
+    /// Only the block that a seek found is cached, so that a scan evicts nothing.
+    has_seeked: bool,
+}
+
+impl SectionReader {
+    pub fn new(file: Arc<StoredFile>, section: Section) -> Self {
+        Self { file, section, next_block_index: 0, page: None, has_seeked: false }
+    }
+
+    /// Skips the blocks that precede the last one whose first update is below `target`.
+    pub fn seek(&mut self, order: Order, target: &Update<'_>) -> Result<()> {
+        let (mut low, mut high) = (0, self.section.block_count as usize);
+        while high - low > 1 {
+            let middle = low + (high - low) / 2;
+            if self.compare_block_start(middle, order, target)?.is_lt() {
+                low = middle;
+            } else {
+                high = middle;
+            }
+        }
+        (self.next_block_index, self.has_seeked) = (low, true);
+        Ok(())
+    }
+
+    fn compare_block_start(
+        &mut self,
+        block_index: usize,
+        order: Order,
+        target: &Update<'_>,
+    ) -> Result<Ordering> {
+        let entry = self.read_index_entry(block_index)?;
+        let by_time = match order {
+            Order::Key => Ordering::Equal,
+            Order::Time => entry.timestamp.cmp(&target.timestamp),
+        };
+        let by_prefix = by_time.then_with(|| entry.key_prefix.cmp(&get_key_prefix(target.key)));
+        if by_prefix.is_ne() {
+            return Ok(by_prefix);
+        }
+        let block = self.file.read_cached_frame(entry.block)?;
+        Ok(order.compare(&self.decode_update(&block, 0)?.resolve(&block), target))
+    }
+
+    fn read_index_entry(&mut self, block_index: usize) -> Result<IndexEntry> {
+        let root = self.section.root;
+        let entry_count = root.length as usize / INDEX_ENTRY_BYTES;
+        let page_index = block_index / entry_count;
+        let page = match &self.page {
+            Some((loaded_index, page)) if *loaded_index == page_index => page,
+            _ => {
+                let offset = root.offset + page_index as u64 * u64::from(root.length);
+                let page = self.file.read_cached_frame(FrameHandle { offset, ..root })?;
+                &self.page.insert((page_index, page)).1
+            }
+        };
+        Ok(IndexEntry::decode(&page[block_index % entry_count * INDEX_ENTRY_BYTES..]))
+    }
+
+    pub fn read_next_block(&mut self) -> Result<Option<Bytes>> {
+        let handle = match self.section.block_count as usize {
+            block_count if self.next_block_index >= block_count => return Ok(None),
+            1 => self.section.root,
+            _ => self.read_index_entry(self.next_block_index)?.block,
+        };
+        self.next_block_index += 1;
+        if std::mem::take(&mut self.has_seeked) {
+            self.file.read_cached_frame(handle).map(Some)
+        } else {
+            self.file.read_frame(handle).map(Some)
+        }
+    }
+
+    pub fn decode_update(&self, block: &[u8], offset: usize) -> Result<UpdateSpan> {
+        UpdateSpan::decode_update(block, offset).ok_or_else(|| {
+            let section_offset = self.section.root.offset;
+            self.file.describe_corruption(format!("malformed block: section={section_offset}"))
+        })
+    }
+
+    /// Returns the whole section as one block, in time order.
+    pub fn sort_by_time(mut self) -> Result<Bytes> {
+        let mut unsorted = Vec::with_capacity(self.section.byte_count as usize);
+        while let Some(block) = self.read_next_block()? {
+            unsorted.extend_from_slice(&block);
+        }
+        let (mut updates, mut start) = (Vec::new(), 0);
+        while start < unsorted.len() {
+            let UpdateSpan { timestamp, end, .. } = self.decode_update(&unsorted, start)?;
+            updates.push((timestamp, start, end));
+            start = end;
+        }
+        // The offsets are in key order, which is also the order within a timestamp.
+        updates.sort_unstable();
+        let mut sorted = Vec::with_capacity(unsorted.len());
+        for (_, start, end) in updates {
+            sorted.extend_from_slice(&unsorted[start..end]);
+        }
+        Ok(sorted.into())
+    }
+
+    /// Makes `read_next_block` return `None`.
+    pub fn skip_to_end(&mut self) {
+        self.next_block_index = self.section.block_count as usize;
+    }
+}

@@ -1,0 +1,95 @@
+//! Iteration over one source, without copying its rows.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use jovial_types::Timestamp;
+
+use crate::batch::SectionReader;
+use crate::error::Result;
+use crate::memtable::{IndexEntry, Segment};
+use crate::update::{Order, Update, UpdateSpan, View};
+
+enum Input {
+    Segment { segment: Arc<Segment>, view: View, position: usize, entry: IndexEntry },
+    Blocks { block: Bytes, reader: SectionReader },
+}
+
+/// A position on an update.
+pub(crate) struct Cursor {
+    input: Input,
+    span: UpdateSpan,
+    /// Replaces the stored timestamps.
+    timestamp: Option<Timestamp>,
+}
+
+impl Cursor {
+    pub fn open_segment(
+        segment: Arc<Segment>,
+        view: View,
+        start: Option<Update<'_>>,
+    ) -> Option<Self> {
+        let index = segment.get_index(view);
+        let position = start.map_or(0, |start| {
+            index.partition_point(|entry| {
+                let update = segment.decode_entry(*entry).resolve(segment.get_buffer(*entry));
+                view.order().compare(&update, &start).is_lt()
+            })
+        });
+        let entry = *index.get(position)?;
+        let span = segment.decode_entry(entry);
+        let input = Input::Segment { segment, view, position, entry };
+        Some(Self { input, span, timestamp: None })
+    }
+
+    /// Iterates over `block`, which may be empty, and then over the blocks of `reader`.
+    pub fn open_blocks(
+        block: Bytes,
+        reader: SectionReader,
+        order: Order,
+        start: Option<Update<'_>>,
+    ) -> Result<Option<Self>> {
+        let input = Input::Blocks { block, reader };
+        let mut cursor = Self { input, span: UpdateSpan::default(), timestamp: None };
+        while cursor.advance()? {
+            if start.is_none_or(|start| order.compare(&cursor.update(), &start).is_ge()) {
+                return Ok(Some(cursor));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn with_timestamp(self, timestamp: Option<Timestamp>) -> Self {
+        Self { timestamp, ..self }
+    }
+
+    #[inline]
+    pub fn update(&self) -> Update<'_> {
+        let update = self.span.resolve(match &self.input {
+            Input::Segment { segment, entry, .. } => segment.get_buffer(*entry),
+            Input::Blocks { block, .. } => block,
+        });
+        Update { timestamp: self.timestamp.unwrap_or(update.timestamp), ..update }
+    }
+
+    /// Moves to the next update. After it returns false or an error, the cursor must not be used.
+    pub fn advance(&mut self) -> Result<bool> {
+        match &mut self.input {
+            Input::Segment { segment, view, position, entry } => {
+                *position += 1;
+                let Some(next) = segment.get_index(*view).get(*position) else { return Ok(false) };
+                *entry = *next;
+                self.span = segment.decode_entry(*next);
+            }
+            Input::Blocks { block, reader } => {
+                let mut offset = self.span.end;
+                if offset == block.len() {
+                    let Some(next) = reader.read_next_block()? else { return Ok(false) };
+                    (*block, offset) = (next, 0);
+                }
+                self.span = reader.decode_update(block, offset)?;
+            }
+        }
+        Ok(true)
+    }
+}

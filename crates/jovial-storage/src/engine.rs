@@ -1,0 +1,258 @@
+//! The public handle, and the state that it shares with the background threads.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use crossbeam_channel::{Receiver, Sender};
+use jovial_core::storage::{Checkpoint, StorageCommand, StorageEvent};
+use jovial_proto::read::Query;
+use jovial_types::{CollectionId, GroupId, Timestamp};
+use parking_lot::RwLock;
+
+use crate::background::BackgroundThreads;
+use crate::edits::Owner;
+use crate::error::{Result, StorageError};
+use crate::file_store::FileStore;
+use crate::file_system::{Directory, LocalDirectory};
+use crate::group::{EventCallback, Group, GroupState};
+use crate::options::{Options, Tuning};
+use crate::read::PinnedRead;
+use crate::snapshot::{SnapshotOffer, SnapshotSink, SnapshotSource};
+use crate::version::Version;
+
+/// Why admission control must refuse new rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WritePressure {
+    /// Flushes or compaction are too far behind the writes.
+    FlushBacklog,
+    /// The free disk space is below what compaction and the write-ahead log need.
+    DiskNearlyFull,
+}
+
+/// Gauges, and counters since the engine was opened.
+#[derive(Clone, Debug, Default)]
+pub struct Statistics {
+    pub memtable_bytes: u64,
+    pub cache_bytes: u64,
+    /// The batch files in use, and their size.
+    pub file_count: u64,
+    pub disk_bytes: u64,
+    pub free_disk_bytes: u64,
+    /// The row bytes of all commands. Write amplification is the next two counters over this one.
+    pub ingested_bytes: u64,
+    pub flushed_bytes: u64,
+    pub compacted_bytes: u64,
+    pub corruption_count: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Metrics {
+    pub is_disk_nearly_full: AtomicBool,
+    pub has_backlog: AtomicBool,
+    pub free_disk_bytes: AtomicU64,
+    pub flushed_bytes: AtomicU64,
+    pub compacted_bytes: AtomicU64,
+    pub corruption_count: AtomicU64,
+    pub snapshot_count: AtomicU64,
+}
+
+pub(crate) struct Shared {
+    pub store: Arc<FileStore>,
+    pub metrics: Metrics,
+    pub on_event: EventCallback,
+    /// Has each group at most once.
+    pub flush_queue: Receiver<Arc<Group>>,
+    flush_sender: Sender<Arc<Group>>,
+    groups: RwLock<BTreeMap<GroupId, Arc<Group>>>,
+}
+
+impl Shared {
+    pub fn get_group(&self, id: GroupId) -> Arc<Group> {
+        if let Some(group) = self.groups.read().get(&id) {
+            return group.clone();
+        }
+        let create_group = || Arc::new(Group::new(id, self.store.tuning.segment_bytes));
+        self.groups.write().entry(id).or_insert_with(create_group).clone()
+    }
+
+    pub fn list_groups(&self) -> Vec<Arc<Group>> {
+        self.groups.read().values().cloned().collect()
+    }
+
+    /// Queues `group`, whose locked state is `state`, if it has anything to make durable.
+    pub fn schedule_flush(&self, group: &Arc<Group>, state: &mut GroupState) {
+        if state.needs_flush() && !state.is_flush_scheduled {
+            state.is_flush_scheduled = true;
+            self.flush_sender.send(group.clone()).expect("the engine owns the receiver");
+        }
+    }
+
+    /// Emits `Corrupt` if `error` shows that the data that `group` had in `generation` is damaged.
+    pub fn report_corruption(&self, group: &Group, generation: u64, error: &StorageError) {
+        if group.state.lock().detect_corruption(generation, error) {
+            tracing::error!(group = group.id.0, %error, "the replica must be rebuilt from its peers");
+            self.metrics.corruption_count.fetch_add(1, Relaxed);
+            (self.on_event)(StorageEvent::Corrupt { group: group.id });
+        }
+    }
+}
+
+/// The storage engine of one node. Dropping it stops its threads and makes nothing more durable.
+pub struct Engine {
+    pub(crate) shared: Arc<Shared>,
+    threads: Option<BackgroundThreads>,
+}
+
+impl Engine {
+    /// Opens or creates `directory`, and returns the latest durable checkpoint of each group.
+    ///
+    /// A damaged group has no checkpoint, and `on_event` gets `Corrupt` for it before this returns.
+    /// `on_event` is called on any thread, and must neither block nor call the engine.
+    pub fn open(
+        directory: &Path,
+        options: Options,
+        on_event: impl Fn(StorageEvent) + Send + Sync + 'static,
+    ) -> Result<(Self, Vec<(GroupId, Checkpoint)>)> {
+        let convert_error = |cause| StorageError::Io { path: directory.to_owned(), cause };
+        let local_directory = Arc::new(LocalDirectory::open(directory).map_err(convert_error)?);
+        let (mut engine, checkpoints) =
+            Self::recover(local_directory, Tuning::from(&options), Arc::new(on_event))?;
+        engine.start_threads().map_err(convert_error)?;
+        Ok((engine, checkpoints))
+    }
+
+    /// Opens the engine without background threads.
+    pub(crate) fn recover(
+        directory: Arc<dyn Directory>,
+        tuning: Tuning,
+        on_event: EventCallback,
+    ) -> Result<(Self, Vec<(GroupId, Checkpoint)>)> {
+        let (flush_sender, flush_queue) = crossbeam_channel::unbounded();
+        let store = FileStore::new(directory, tuning);
+        let (metrics, groups) = Default::default();
+        let shared = Shared { store, metrics, on_event, flush_queue, flush_sender, groups };
+        let checkpoints = crate::recovery::recover_groups(&shared)?;
+        Ok((Self { shared: Arc::new(shared), threads: None }, checkpoints))
+    }
+
+    pub(crate) fn start_threads(&mut self) -> std::io::Result<()> {
+        self.threads = Some(BackgroundThreads::start(&self.shared)?);
+        Ok(())
+    }
+
+    /// Executes `command` without waiting for the disk.
+    ///
+    /// The engine has no transport, so `SendSnapshot` always fails here. The driver handles it
+    /// instead, with [`Engine::open_snapshot`].
+    pub fn execute(&self, group_id: GroupId, command: StorageCommand) {
+        let group = self.shared.get_group(group_id);
+        let mut state = group.state.lock();
+        match command {
+            StorageCommand::SendSnapshot { to, .. } => {
+                let event = StorageEvent::SnapshotSent { group: group_id, to, is_delivered: false };
+                (self.shared.on_event)(event);
+            }
+            StorageCommand::InstallSnapshot { snapshot } => {
+                let version = state.take_snapshot(snapshot).unwrap_or_else(|| {
+                    panic!("unknown snapshot: group={group_id}, snapshot={}", snapshot.0)
+                });
+                state.replace_version(version);
+                let event = StorageEvent::SnapshotInstalled { group: group_id, snapshot };
+                state.replacement_events.push(event);
+                self.shared.schedule_flush(&group, &mut state);
+            }
+            StorageCommand::DiscardSnapshot { snapshot } => drop(state.take_snapshot(snapshot)),
+            StorageCommand::DestroyGroup => {
+                state.replace_version(Version::default());
+                state.replacement_events.push(StorageEvent::GroupDestroyed { group: group_id });
+                self.shared.schedule_flush(&group, &mut state);
+            }
+            _ if state.is_corrupt => {}
+            StorageCommand::Write { collection, timestamp, rows } => {
+                state.write(Owner::Collection(collection), timestamp, rows);
+            }
+            StorageCommand::Stage { stage, rows } => {
+                state.write(Owner::Stage(stage), Timestamp::MIN, rows);
+            }
+            StorageCommand::CommitStage { stage, collection, timestamp } => {
+                state.active.commit_stage(stage, collection, timestamp);
+            }
+            StorageCommand::DropStage { stage } => state.active.drop_owner(Owner::Stage(stage)),
+            StorageCommand::AdvanceSinces(sinces) => state.advance_sinces(&sinces),
+            StorageCommand::DropCollection { collection } => state.drop_collection(collection),
+            StorageCommand::Checkpoint(checkpoint) => {
+                state.freeze(checkpoint);
+                self.shared.schedule_flush(&group, &mut state);
+            }
+        }
+    }
+
+    /// Fixes the data of a read as the preceding commands left it, without waiting for the disk.
+    pub fn pin_read(&self, group: GroupId, timestamp: Timestamp, query: Query) -> PinnedRead {
+        PinnedRead::new(self.shared.clone(), self.shared.get_group(group), timestamp, query)
+    }
+
+    /// Returns the latest durable checkpoint with its data, without waiting for the disk.
+    /// Returns `None` if there is none or the group is corrupt.
+    pub fn open_snapshot(&self, group: GroupId) -> Option<SnapshotSource> {
+        SnapshotSource::open(self.shared.clone(), self.shared.get_group(group))
+    }
+
+    /// Starts or resumes a transfer, and fails any earlier sink of the same group. Blocks on I/O.
+    pub fn receive_snapshot(&self, offer: SnapshotOffer) -> Result<SnapshotSink> {
+        SnapshotSink::open(self.shared.clone(), offer)
+    }
+
+    /// Returns why new rows must be refused, if they must. Cheap enough to call for every request.
+    pub fn write_pressure(&self) -> Option<WritePressure> {
+        let metrics = &self.shared.metrics;
+        if metrics.is_disk_nearly_full.load(Relaxed) {
+            Some(WritePressure::DiskNearlyFull)
+        } else {
+            metrics.has_backlog.load(Relaxed).then_some(WritePressure::FlushBacklog)
+        }
+    }
+
+    /// Returns the totals over all groups.
+    pub fn statistics(&self) -> Statistics {
+        let metrics = &self.shared.metrics;
+        let mut statistics = Statistics {
+            cache_bytes: self.shared.store.cache_bytes(),
+            free_disk_bytes: metrics.free_disk_bytes.load(Relaxed),
+            flushed_bytes: metrics.flushed_bytes.load(Relaxed),
+            compacted_bytes: metrics.compacted_bytes.load(Relaxed),
+            corruption_count: metrics.corruption_count.load(Relaxed),
+            ..Statistics::default()
+        };
+        for group in self.shared.list_groups() {
+            let state = group.state.lock();
+            statistics.memtable_bytes += state.memtable_bytes();
+            statistics.file_count += state.version.batches.len() as u64;
+            statistics.disk_bytes += state.version.disk_bytes();
+            statistics.ingested_bytes += state.ingested_bytes;
+        }
+        statistics
+    }
+
+    /// Returns the stored bytes of each collection of `group`, in memory and on disk, in order of
+    /// collection. A drop or a commit of flushed rows is reflected after the next checkpoint.
+    pub fn measure_collections(&self, group: GroupId) -> Vec<(CollectionId, u64)> {
+        let group = self.shared.get_group(group);
+        let state = group.state.lock();
+        let in_memory: Vec<_> =
+            state.list_memtables().flat_map(|memtable| memtable.list_owners()).collect();
+        let version = state.version.clone();
+        drop(state);
+        let runs = version.batches.iter().flat_map(|batch| batch.list_live_runs());
+        let on_disk = runs.map(|(owner, _, run)| (owner, run.byte_count()));
+        let mut sizes = BTreeMap::new();
+        for (owner, byte_count) in on_disk.chain(in_memory) {
+            if let Owner::Collection(collection) = owner {
+                *sizes.entry(collection).or_default() += byte_count;
+            }
+        }
+        sizes.into_iter().collect()
+    }
+}

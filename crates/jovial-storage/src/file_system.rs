@@ -1,0 +1,130 @@
+//! The operations that the engine needs of one directory. Tests substitute a simulated disk.
+
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct DiskSpace {
+    pub capacity_bytes: u64,
+    pub free_bytes: u64,
+}
+
+pub(crate) trait Directory: Send + Sync {
+    fn path(&self) -> &Path;
+    fn list_files(&self) -> io::Result<Vec<String>>;
+    /// Creates an empty file, or truncates an existing one.
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn OpenFile>>;
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn OpenFile>>;
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+    /// Makes the preceding creations, renames and removals durable.
+    fn sync(&self) -> io::Result<()>;
+    fn measure_space(&self) -> io::Result<DiskSpace>;
+}
+
+pub(crate) trait OpenFile: Send + Sync {
+    fn get_size(&self) -> io::Result<u64>;
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    fn write_at(&self, data: &[u8], offset: u64) -> io::Result<()>;
+    /// Waits for the write-back in progress, and starts that of the other bytes before `end`.
+    /// It makes nothing durable.
+    fn write_back(&self, end: u64) -> io::Result<()>;
+    fn truncate(&self, size: u64) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// A directory of the operating system, locked against other processes.
+pub(crate) struct LocalDirectory {
+    path: PathBuf,
+    handle: File,
+}
+
+impl LocalDirectory {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        fs::create_dir_all(path)?;
+        File::open(path.join(".."))?.sync_all()?;
+        let handle = File::open(path)?;
+        handle.try_lock().map_err(|error| match error {
+            fs::TryLockError::WouldBlock => io::Error::other("another process is using it"),
+            fs::TryLockError::Error(error) => error,
+        })?;
+        Ok(Self { path: path.to_owned(), handle })
+    }
+
+    fn open_with(&self, name: &str, options: &mut OpenOptions) -> io::Result<Arc<dyn OpenFile>> {
+        Ok(Arc::new(options.read(true).write(true).open(self.path.join(name))?))
+    }
+}
+
+impl Directory for LocalDirectory {
+    fn path(&self) -> &Path {
+        &self.path
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
+    }
+
+    fn create_file(&self, name: &str) -> io::Result<Arc<dyn OpenFile>> {
+        self.open_with(name, OpenOptions::new().create(true).truncate(true))
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Arc<dyn OpenFile>> {
+        self.open_with(name, &mut OpenOptions::new())
+    }
+
+    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.handle.sync_all()
+    }
+
+    fn measure_space(&self) -> io::Result<DiskSpace> {
+        let status = nix::sys::statvfs::fstatvfs(&self.handle)?;
+        Ok(DiskSpace {
+            capacity_bytes: status.blocks() * status.fragment_size(),
+            free_bytes: status.blocks_available() * status.fragment_size(),
+        })
+    }
+}
+
+impl OpenFile for File {
+    fn get_size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, data: &[u8], offset: u64) -> io::Result<()> {
+        self.write_all_at(data, offset)
+    }
+
+    fn write_back(&self, end: u64) -> io::Result<()> {
+        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
+        let descriptor = std::os::fd::AsRawFd::as_raw_fd(self);
+        // SAFETY: the call takes no pointer, and `self` keeps `descriptor` open.
+        let status = unsafe { libc::sync_file_range(descriptor, 0, end as i64, flags) };
+        Ok(nix::errno::Errno::result(status).map(drop)?)
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.set_len(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}

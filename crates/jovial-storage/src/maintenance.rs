@@ -1,0 +1,256 @@
+//! The periodic decisions: which groups need a checkpoint or a compaction, and write pressure.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use jovial_core::storage::StorageEvent;
+use jovial_types::GroupId;
+
+use crate::compaction::Compaction;
+use crate::engine::Shared;
+use crate::file_store::FileId;
+use crate::file_system::DiskSpace;
+use crate::group::{Group, GroupState};
+use crate::policy::{self, GroupActivity, SpaceEstimate};
+
+pub(crate) const COMPACTION_THREAD_COUNT: usize = 2;
+/// Only one compaction of this size runs at a time, so that small files are still merged.
+const LARGE_COMPACTION_BYTES: u64 = 512 << 20;
+/// The number of files in one group at which writes are refused, to keep reads fast.
+const MAX_FILE_COUNT: usize = 128;
+/// The interval of garbage estimates, and of retries of failed or unanswered work.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What the scheduler remembers of a group.
+struct GroupHistory {
+    group: Arc<Group>,
+    ingested_bytes: u64,
+    last_write: Instant,
+    last_full_merge: Instant,
+    next_review: Instant,
+    /// When `CheckpointDue` was last emitted, and the group's `checkpoint_count` at that time.
+    checkpoint_request: Option<(Instant, u64)>,
+}
+
+/// The totals over all groups at one time.
+#[derive(Default)]
+struct Usage {
+    memtable_bytes: u64,
+    /// The mutable memtables for which no checkpoint was requested.
+    unrequested: Vec<(u64, GroupId)>,
+    max_group_bytes: u64,
+    max_file_count: usize,
+    compaction_count: usize,
+    has_large_compaction: bool,
+    /// The space that running compactions have taken, and what they may still take.
+    compaction_written_bytes: u64,
+    compaction_remaining_bytes: u64,
+}
+
+pub(crate) struct Scheduler {
+    shared: Arc<Shared>,
+    groups: BTreeMap<GroupId, GroupHistory>,
+}
+
+impl Scheduler {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        Self { shared, groups: BTreeMap::new() }
+    }
+
+    /// Updates the write pressure and requests checkpoints. Returns the compactions to run, which
+    /// never makes more than `COMPACTION_THREAD_COUNT` unfinished ones.
+    pub fn tick(&mut self, now: Instant) -> Vec<Compaction> {
+        let mut usage = self.measure_usage(now);
+        let space = policy::measure_space(&self.shared.store).unwrap_or_else(|error| {
+            tracing::error!(%error, "cannot measure the free disk space");
+            DiskSpace { capacity_bytes: u64::MAX, free_bytes: 0 }
+        });
+        self.update_pressure(&usage, space);
+        self.relieve_memory(now, std::mem::take(&mut usage.unrequested));
+
+        let mut due: Vec<_> =
+            self.groups.values_mut().filter(|history| history.next_review <= now).collect();
+        due.sort_by_cached_key(|history| {
+            std::cmp::Reverse(history.group.state.lock().version.batches.len())
+        });
+        let shared = &self.shared;
+        due.into_iter().filter_map(|due| due.review(shared, now, &mut usage, space)).collect()
+    }
+
+    fn measure_usage(&mut self, now: Instant) -> Usage {
+        let mut usage = Usage::default();
+        for group in self.shared.list_groups() {
+            let history = self.groups.entry(group.id).or_insert_with(|| GroupHistory {
+                group: group.clone(),
+                ingested_bytes: 0,
+                last_write: now,
+                last_full_merge: now,
+                next_review: now,
+                checkpoint_request: None,
+            });
+            let state = group.state.lock();
+            if state.ingested_bytes != history.ingested_bytes {
+                (history.ingested_bytes, history.last_write) = (state.ingested_bytes, now);
+            }
+            history.checkpoint_request.take_if(|(requested_at, checkpoint_count)| {
+                *checkpoint_count != state.checkpoint_count
+                    || now >= *requested_at + REVIEW_INTERVAL
+            });
+            if history.checkpoint_request.is_none() {
+                usage.unrequested.push((state.active.byte_count, group.id));
+            }
+            usage.add_group(&state);
+        }
+        usage
+    }
+
+    fn update_pressure(&self, usage: &Usage, space: DiskSpace) {
+        let (metrics, tuning) = (&self.shared.metrics, &self.shared.store.tuning);
+        let has_backlog = usage.memtable_bytes >= tuning.memtable_limit_bytes
+            || usage.max_file_count >= MAX_FILE_COUNT;
+        metrics.has_backlog.store(has_backlog, Relaxed);
+        metrics.free_disk_bytes.store(space.free_bytes, Relaxed);
+
+        // Any group must fit a second time, or its garbage could never be freed.
+        let required_bytes =
+            policy::compute_reserve_bytes(space) + usage.memtable_bytes + usage.max_group_bytes;
+        let free_bytes = space.free_bytes;
+        let is_nearly_full = free_bytes + usage.compaction_written_bytes < required_bytes;
+        match (metrics.is_disk_nearly_full.swap(is_nearly_full, Relaxed), is_nearly_full) {
+            (false, true) => tracing::warn!(free_bytes, required_bytes, "the disk is nearly full"),
+            (true, false) => tracing::info!(free_bytes, "the disk has enough space again"),
+            _ => {}
+        }
+    }
+
+    /// Requests checkpoints of the largest memtables, which also staggers the flushes.
+    fn relieve_memory(&mut self, now: Instant, mut memtables: Vec<(u64, GroupId)>) {
+        let tuning = &self.shared.store.tuning;
+        let mut total_bytes: u64 = memtables.iter().map(|(byte_count, _)| byte_count).sum();
+        memtables.sort_unstable();
+        while let Some((byte_count, group)) = memtables.pop_if(|(byte_count, _)| {
+            total_bytes >= tuning.flush_total_bytes || *byte_count >= tuning.flush_group_bytes
+        }) {
+            total_bytes -= byte_count;
+            let history = self.groups.get_mut(&group).expect("the group was just measured");
+            history.request_checkpoint(&self.shared, now);
+        }
+    }
+}
+
+impl Usage {
+    fn add_group(&mut self, state: &GroupState) {
+        self.memtable_bytes += state.memtable_bytes();
+        self.max_group_bytes = self.max_group_bytes.max(state.version.disk_bytes());
+        self.max_file_count = self.max_file_count.max(state.version.batches.len());
+        for record in &state.compactions {
+            let written_bytes = record.written_bytes.load(Relaxed);
+            self.compaction_written_bytes += written_bytes;
+            if !record.is_finished() {
+                self.add_compaction(record.estimated_bytes, written_bytes);
+            }
+        }
+    }
+
+    fn add_compaction(&mut self, estimated_bytes: u64, written_bytes: u64) {
+        self.compaction_count += 1;
+        self.has_large_compaction |= estimated_bytes >= LARGE_COMPACTION_BYTES;
+        self.compaction_remaining_bytes += estimated_bytes.saturating_sub(written_bytes);
+    }
+
+    fn admits_compaction(&self, estimated_bytes: u64, space: DiskSpace) -> bool {
+        !(self.has_large_compaction && estimated_bytes >= LARGE_COMPACTION_BYTES)
+            && self.compaction_remaining_bytes + estimated_bytes
+                < policy::compute_bulk_write_bytes(space)
+    }
+}
+
+impl GroupHistory {
+    fn request_checkpoint(&mut self, shared: &Shared, now: Instant) {
+        if self.checkpoint_request.is_none() {
+            self.checkpoint_request = Some((now, self.group.state.lock().checkpoint_count));
+            (shared.on_event)(StorageEvent::CheckpointDue { group: self.group.id });
+        }
+    }
+
+    /// Retries failed work, and looks for a compaction. A group that finds every compaction thread
+    /// busy stays due, so that it is reviewed as soon as one is free.
+    fn review(
+        &mut self,
+        shared: &Shared,
+        now: Instant,
+        usage: &mut Usage,
+        space: DiskSpace,
+    ) -> Option<Compaction> {
+        if usage.compaction_count >= COMPACTION_THREAD_COUNT {
+            let group = &self.group;
+            if now >= self.next_review + REVIEW_INTERVAL {
+                self.next_review = now;
+                shared.schedule_flush(group, &mut group.state.lock());
+            }
+            return None;
+        }
+        self.next_review = now + REVIEW_INTERVAL;
+        crate::snapshot::expire_incoming_snapshot(&self.group, now);
+        let group = self.group.clone();
+        let mut state = group.state.lock();
+        shared.schedule_flush(&group, &mut state);
+        if state.is_corrupt || !state.replacement_events.is_empty() {
+            return None;
+        }
+        let generation = state.generation;
+        drop(state);
+
+        let is_admitted = |(_, byte_count): &(_, u64)| usage.admits_compaction(*byte_count, space);
+        let full_merge = self.plan_full_merge(shared, now).filter(is_admitted);
+        if full_merge.is_some() {
+            self.last_full_merge = now;
+        }
+        let mut state = group.state.lock();
+        let (input_ids, estimated_bytes) =
+            full_merge.or_else(|| plan_tiered_merge(&state).filter(is_admitted))?;
+        (state.generation == generation).then(|| {
+            usage.add_compaction(estimated_bytes, 0);
+            Compaction::begin(&group, &mut state, input_ids, estimated_bytes)
+        })
+    }
+
+    /// Returns all files and the size of their merge, if it would free enough space. Requests a
+    /// checkpoint if the commands that allow that are not durable.
+    fn plan_full_merge(&mut self, shared: &Shared, now: Instant) -> Option<(Vec<FileId>, u64)> {
+        let state = self.group.state.lock();
+        let (version, latest_sinces) = (state.version.clone(), state.sinces.clone());
+        let (has_commands, has_edits) = (!state.active.is_empty(), !state.active.edits.is_empty());
+        let is_flushing = state.pending_checkpoint.is_some();
+        let is_compacting = !state.compactions.is_empty();
+        drop(state);
+
+        let is_idle = now >= self.last_write + shared.store.tuning.idle_delay;
+        let is_eager = is_idle || shared.metrics.is_disk_nearly_full.load(Relaxed);
+        let time_since_full_merge = now.duration_since(self.last_full_merge);
+        let activity = GroupActivity { is_eager, time_since_full_merge };
+        let estimate = SpaceEstimate::compute(&version, &version.sinces);
+        let is_justified = estimate.justifies_full_merge(activity);
+        let needs_checkpoint = (is_idle && has_commands)
+            || (is_eager && has_edits)
+            || (!is_justified
+                && !is_compacting
+                && SpaceEstimate::compute(&version, &latest_sinces).justifies_full_merge(activity));
+        if needs_checkpoint && !is_flushing {
+            self.request_checkpoint(shared, now);
+        }
+        let input_ids = version.batches.iter().map(|batch| batch.file.file.id).collect();
+        (is_justified && !is_compacting)
+            .then_some((input_ids, estimate.total_bytes - estimate.garbage_bytes))
+    }
+}
+
+/// Returns the inputs of a tiered merge, and their size.
+fn plan_tiered_merge(state: &GroupState) -> Option<(Vec<FileId>, u64)> {
+    let files = state.version.batches.iter().map(|batch| (batch.file.size(), batch.file.file.id));
+    let is_busy = |id| state.compactions.iter().any(|record| record.input_ids.contains(&id));
+    let inputs = policy::select_tiered_inputs(files.filter(|(_, id)| !is_busy(*id)).collect())?;
+    Some((inputs.iter().map(|(_, id)| *id).collect(), inputs.iter().map(|(size, _)| size).sum()))
+}

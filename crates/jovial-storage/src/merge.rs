@@ -1,0 +1,159 @@
+//! The k-way merge behind reads, flushes and compaction.
+
+use std::cmp::{Ordering, Reverse};
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+
+use bytes::Bytes;
+use jovial_types::Timestamp;
+
+use crate::cursor::Cursor;
+use crate::error::Result;
+use crate::source::Source;
+use crate::update::{Order, Update, View};
+
+struct Input {
+    cursor: Cursor,
+    order: Order,
+    /// In time order, it sorts between the timestamp and the key.
+    target_index: u32,
+    /// The input ends at the first key that is not below this one.
+    end_key: Option<Bytes>,
+}
+
+impl Input {
+    fn is_before_end(&self) -> bool {
+        self.end_key.as_deref().is_none_or(|end_key| self.cursor.update().key < end_key)
+    }
+}
+
+impl Ord for Input {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let (left, right) = (self.cursor.update(), other.cursor.update());
+        if self.target_index == other.target_index {
+            self.order.compare(&left, &right)
+        } else {
+            (left.timestamp, self.target_index).cmp(&(right.timestamp, other.target_index))
+        }
+    }
+}
+
+impl PartialOrd for Input {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Input {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Input {}
+
+/// Yields each distinct (row, timestamp) of its inputs once, with the sum of the diffs, which may
+/// be zero. In key order, all inputs must have the same `target_index`.
+pub(crate) struct Merge {
+    order: Order,
+    inputs: BinaryHeap<Reverse<Box<Input>>>,
+    /// The current key and value.
+    row: Vec<u8>,
+    key_length: usize,
+    timestamp: Timestamp,
+    diff: i64,
+    pub target_index: u32,
+    /// True if the next update has the current key and value.
+    pub has_more_of_row: bool,
+    /// The size of the input updates consumed so far.
+    pub scanned_bytes: usize,
+}
+
+impl Merge {
+    pub fn new(order: Order) -> Self {
+        Self {
+            order,
+            inputs: BinaryHeap::new(),
+            row: Vec::new(),
+            key_length: 0,
+            timestamp: Timestamp::MIN,
+            diff: 0,
+            target_index: 0,
+            has_more_of_row: false,
+            scanned_bytes: 0,
+        }
+    }
+
+    /// Returns a merge of the updates of `sources` that are not below `start`.
+    pub fn open(sources: &[Source], view: View, start: Option<Update<'_>>) -> Result<Self> {
+        let mut merge = Self::new(view.order());
+        for source in sources {
+            merge.add_input(source.open_cursor(view, start)?, 0, None);
+        }
+        Ok(merge)
+    }
+
+    /// Adds an input, whose updates must all be above the current one.
+    pub fn add_input(&mut self, cursor: Option<Cursor>, target_index: u32, end_key: Option<Bytes>) {
+        let input = cursor.map(|cursor| Input { cursor, order: self.order, target_index, end_key });
+        self.inputs.extend(input.filter(Input::is_before_end).map(Box::new).map(Reverse));
+    }
+
+    /// Returns the timestamp of the next update, or `None` at the end.
+    pub fn peek_timestamp(&self) -> Option<Timestamp> {
+        self.inputs.peek().map(|input| input.0.cursor.update().timestamp)
+    }
+
+    pub fn update(&self) -> Update<'_> {
+        let (key, value) = self.row.split_at(self.key_length);
+        Update { key, value, timestamp: self.timestamp, diff: self.diff }
+    }
+
+    /// Moves to the next update. Returns false at the end.
+    pub fn advance(&mut self) -> Result<bool> {
+        let Some(Reverse(first)) = self.inputs.peek() else { return Ok(false) };
+        let update = first.cursor.update();
+        self.row.clear();
+        self.row.extend_from_slice(update.key);
+        self.row.extend_from_slice(update.value);
+        (self.key_length, self.target_index) = (update.key.len(), first.target_index);
+        (self.timestamp, self.diff) = (update.timestamp, 0);
+        loop {
+            self.consume_first_input()?;
+            let next = self.inputs.peek().filter(|next| next.0.target_index == self.target_index);
+            let next = next.map(|next| next.0.cursor.update());
+            let next = next.filter(|next| next.has_same_row(&self.update()));
+            self.has_more_of_row = next.is_some();
+            if next.is_none_or(|next| next.timestamp != self.timestamp) {
+                return Ok(true);
+            }
+        }
+    }
+
+    fn consume_first_input(&mut self) -> Result<()> {
+        let mut first = self.inputs.peek_mut().expect("the caller has peeked");
+        let update = first.0.cursor.update();
+        self.diff = self.diff.wrapping_add(update.diff);
+        self.scanned_bytes += update.byte_count();
+        let result = first.0.cursor.advance();
+        if !matches!(result, Ok(true)) || !first.0.is_before_end() {
+            PeekMut::pop(first);
+        }
+        result.map(drop)
+    }
+
+    /// In key order, moves past all updates of the next row. Returns the sum of the diffs whose
+    /// timestamps satisfy `is_counted`, or `None` at the end.
+    pub fn sum_next_row(&mut self, is_counted: impl Fn(Timestamp) -> bool) -> Result<Option<i64>> {
+        let mut sum = 0_i64;
+        while self.advance()? {
+            if is_counted(self.timestamp) {
+                sum = sum.wrapping_add(self.diff);
+            }
+            if !self.has_more_of_row {
+                return Ok(Some(sum));
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,105 @@
+//! Which files are worth merging, and how much disk space must stay free.
+
+use std::time::Duration;
+
+use crate::error::{Result, StorageError};
+use crate::file_store::{FileId, FileStore};
+use crate::file_system::DiskSpace;
+use crate::version::{Sinces, Version};
+
+/// A tiered merge has at least this many inputs.
+const MIN_INPUT_COUNT: usize = 8;
+/// A tiered merge has at least this many times the bytes of its largest input. So a row is
+/// rewritten at most once each time that its group grows by this factor.
+const MIN_GROWTH_FACTOR: u64 = 5;
+/// The rate at which a busy group is rewritten to free a modest amount of garbage.
+const LEISURELY_BYTES_PER_SEC: u64 = 1 << 20;
+const MIN_LEISURELY_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Returns the most files, smallest first, that make a tiered merge.
+pub(crate) fn select_tiered_inputs(mut files: Vec<(u64, FileId)>) -> Option<Vec<(u64, FileId)>> {
+    files.sort_unstable_by_key(|(size, _)| *size);
+    let mut total_bytes: u64 = files.iter().map(|(size, _)| size).sum();
+    while let Some((size, _)) = files.pop_if(|(size, _)| *size * MIN_GROWTH_FACTOR > total_bytes) {
+        total_bytes -= size;
+    }
+    (files.len() >= MIN_INPUT_COUNT).then_some(files)
+}
+
+/// How much a group would gain from merging all of its files.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct SpaceEstimate {
+    pub total_bytes: u64,
+    /// Dropped runs, and below the sinces: retractions, the rows they cancel, and extra sections.
+    pub garbage_bytes: u64,
+    /// The runs below the sinces that were never merged with all others. They may have duplicates.
+    unmerged_bytes: u64,
+}
+
+/// What decides how much garbage a group may keep.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct GroupActivity {
+    /// True if the group has no writes to compete with, or the disk is nearly full.
+    pub is_eager: bool,
+    pub time_since_full_merge: Duration,
+}
+
+impl SpaceEstimate {
+    pub fn compute(version: &Version, sinces: &Sinces) -> Self {
+        let mut estimate = Self::default();
+        for batch in &version.batches {
+            let stored_bytes: u64 = batch.file.runs.iter().map(|run| run.byte_count()).sum();
+            estimate.total_bytes += stored_bytes;
+            estimate.garbage_bytes += stored_bytes;
+            for (owner, max_timestamp, run) in batch.list_live_runs() {
+                estimate.garbage_bytes -= run.byte_count();
+                let is_merged = batch.is_fully_merged && max_timestamp == Default::default();
+                if !is_merged && max_timestamp <= sinces.get(owner) {
+                    let extra_section_bytes = run.byte_count() - run.by_key.byte_count;
+                    estimate.garbage_bytes += extra_section_bytes + 2 * run.retraction_bytes;
+                    estimate.unmerged_bytes += run.byte_count();
+                }
+            }
+        }
+        estimate.garbage_bytes = estimate.garbage_bytes.min(estimate.total_bytes);
+        estimate
+    }
+
+    pub fn justifies_full_merge(&self, activity: GroupActivity) -> bool {
+        let leisurely_interval = Duration::from_secs(self.total_bytes / LEISURELY_BYTES_PER_SEC);
+        let garbage_percent_limit = if activity.is_eager {
+            5
+        } else if activity.time_since_full_merge > leisurely_interval.max(MIN_LEISURELY_INTERVAL) {
+            20
+        } else {
+            70
+        };
+        self.garbage_bytes * 100 > self.total_bytes * garbage_percent_limit
+            || (activity.is_eager && self.unmerged_bytes * 2 > self.total_bytes)
+    }
+}
+
+/// Returns the free space that is kept for the write-ahead log, flushes and manifests.
+pub(crate) fn compute_reserve_bytes(space: DiskSpace) -> u64 {
+    (space.capacity_bytes / 8).min(2 << 30)
+}
+
+/// Returns the free space that compaction and snapshots may use: all but half of the reserve.
+pub(crate) fn compute_bulk_write_bytes(space: DiskSpace) -> u64 {
+    space.free_bytes.saturating_sub(compute_reserve_bytes(space) / 2)
+}
+
+pub(crate) fn measure_space(store: &FileStore) -> Result<DiskSpace> {
+    let path = || store.directory.path().to_owned();
+    store.directory.measure_space().map_err(|cause| StorageError::Io { path: path(), cause })
+}
+
+/// Fails if a compaction or a snapshot must stop writing, to leave room for the write-ahead log.
+pub(crate) fn check_space_for_bulk_write(store: &FileStore) -> Result<()> {
+    let space = measure_space(store)?;
+    if compute_bulk_write_bytes(space) == 0 {
+        let message = format!("the disk is nearly full: free_bytes={}", space.free_bytes);
+        return Err(StorageError::Aborted(message));
+    }
+    Ok(())
+}

@@ -1,0 +1,305 @@
+//! Paged reads of a collection's contents, or of its updates.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use jovial_proto::read::{Cursor, Query, ReadChunk, ReadPage, ReadTarget};
+use jovial_types::{Error, ErrorKind, RowsBuilder, Timestamp};
+
+use crate::edits::{Alias, Owner};
+use crate::engine::Shared;
+use crate::error::Result;
+use crate::group::{Group, GroupState};
+use crate::memtable::collect_segments;
+use crate::merge::Merge;
+use crate::options::Tuning;
+use crate::source::Source;
+use crate::update::{Order, TimeBounds, Update, View};
+use crate::version::Version;
+
+/// The most memtable bytes that a cheap read sorts.
+const CHEAP_READ_BYTES: usize = 16 << 10;
+/// The scanned bytes that opening a source counts as.
+const SEEK_COST_BYTES: usize = 2 << 10;
+
+struct PinnedTarget {
+    target_index: u32,
+    sources: Vec<Source>,
+    /// The owners whose runs in the pinned version are not in `sources` yet.
+    aliases: Vec<Alias>,
+}
+
+struct PinnedData {
+    targets: Vec<PinnedTarget>,
+    version: Arc<Version>,
+    /// The timestamps of the updates that the page may need.
+    window: TimeBounds,
+    generation: u64,
+}
+
+/// A read whose data no later command changes. It keeps that data in memory and on disk.
+pub struct PinnedRead {
+    shared: Arc<Shared>,
+    group: Arc<Group>,
+    timestamp: Timestamp,
+    query: Query,
+    data: jovial_types::Result<PinnedData>,
+}
+
+impl PinnedRead {
+    pub(crate) fn new(
+        shared: Arc<Shared>,
+        group: Arc<Group>,
+        timestamp: Timestamp,
+        query: Query,
+    ) -> Self {
+        let data = pin_data(&group.state.lock(), timestamp, &query);
+        Self { shared, group, timestamp, query, data }
+    }
+
+    /// Returns whether `read_page` needs no disk access and only microseconds, so it can run inline.
+    pub fn is_cheap(&self) -> bool {
+        let Ok(data) = &self.data else { return true };
+        let sources = data.targets.iter().flat_map(|target| &target.sources);
+        let memory_bytes: Option<usize> = sources.map(Source::memory_bytes).sum();
+        memory_bytes.is_some_and(|byte_count| byte_count <= CHEAP_READ_BYTES)
+            && data.targets.iter().all(|target| target.aliases.is_empty())
+    }
+
+    /// Returns the page. Blocks on I/O unless [`PinnedRead::is_cheap`].
+    ///
+    /// Fails with `unavailable` if the data cannot be read or fails a checksum.
+    pub fn read_page(self) -> jovial_types::Result<ReadPage> {
+        let data = self.data?;
+        let generation = data.generation;
+        let mut page = PageBuilder::new(&self.shared.store.tuning, self.timestamp);
+        let result = match self.query.updates_after {
+            None => read_contents(data, &self.query, &mut page),
+            Some(_) => read_updates(&data, &self.query, &mut page),
+        };
+        result.map(|()| page.finish()).map_err(|error| {
+            self.shared.report_corruption(&self.group, generation, &error);
+            Error::new(ErrorKind::Unavailable, format!("cannot read the replica: {error}"))
+        })
+    }
+}
+
+fn pin_data(
+    state: &GroupState,
+    timestamp: Timestamp,
+    query: &Query,
+) -> jovial_types::Result<PinnedData> {
+    if state.is_corrupt {
+        return Err(Error::new(ErrorKind::Unavailable, "the replica is corrupt"));
+    }
+    let cursor = query.cursor.as_ref();
+    let (min, first_target_index) = match query.updates_after {
+        None => (Timestamp::MIN, cursor.map_or(0, |cursor| cursor.target_index)),
+        Some(after) => (after.next().max(cursor.map_or(after, |cursor| cursor.timestamp)), 0),
+    };
+    let has_no_updates = query.updates_after.is_some_and(|after| after >= timestamp);
+    let window =
+        if has_no_updates { TimeBounds::default() } else { TimeBounds { min, max: timestamp } };
+    let mut targets = Vec::new();
+    for (target_index, target) in (0..).zip(&query.targets).skip(first_target_index as usize) {
+        let owner = Owner::Collection(target.collection);
+        check_target(target, query.updates_after.unwrap_or(timestamp), state.sinces.get(owner))?;
+        let mut sources = Vec::new();
+        let mut aliases = collect_segments(state.list_memtables(), owner, window, &mut sources);
+        // Timestamp bounds exclude most files from a read of updates, so it looks the rest up now
+        // to learn whether it is cheap. A read of the contents leaves the search to `read_page`.
+        if query.updates_after.is_some() || state.version.batches.is_empty() {
+            state.version.collect_runs(&std::mem::take(&mut aliases), window, &mut sources);
+        }
+        targets.push(PinnedTarget { target_index, sources, aliases });
+    }
+    Ok(PinnedData { targets, version: state.version.clone(), window, generation: state.generation })
+}
+
+fn check_target(
+    target: &ReadTarget,
+    timestamp: Timestamp,
+    since: Timestamp,
+) -> jovial_types::Result<()> {
+    let collection = target.collection;
+    if timestamp < since {
+        let message = format!(
+            "the data is compacted: collection={collection}, timestamp={timestamp}, since={since}"
+        );
+        return Err(Error::new(ErrorKind::Compacted, message));
+    }
+    match target.shard {
+        Some((index, count)) if index >= count => {
+            Err(Error::invalid(format!("shard index is too high: index={index}, count={count}")))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn is_selected(target: &ReadTarget, key: &[u8]) -> bool {
+    target.range.contains(key)
+        && target.shard.is_none_or(|(index, count)| crc32fast::hash(key) % count == index)
+}
+
+/// Returns the lowest value above that of the query's cursor.
+fn get_successor_value(query: &Query) -> Vec<u8> {
+    query.cursor.as_ref().map_or_else(Vec::new, |cursor| [&cursor.value[..], &[0]].concat())
+}
+
+/// Raises the row of `start` to the start of the range of `target`.
+fn clamp_start<'a>(start: Update<'a>, target: &'a ReadTarget) -> Update<'a> {
+    let key = &target.range.start[..];
+    if start.key < key { Update { key, value: &[], ..start } } else { start }
+}
+
+fn read_contents(data: PinnedData, query: &Query, page: &mut PageBuilder<'_>) -> Result<()> {
+    let timestamp = data.window.max;
+    let successor_value = get_successor_value(query);
+    for PinnedTarget { target_index, mut sources, aliases } in data.targets {
+        data.version.collect_runs(&aliases, data.window, &mut sources);
+        let target = &query.targets[target_index as usize];
+        let cursor = query.cursor.as_ref().filter(|cursor| cursor.target_index == target_index);
+        let start = cursor.map_or_else(Update::default, |cursor| Update {
+            key: &cursor.key,
+            value: &successor_value,
+            ..Update::default()
+        });
+        let start = clamp_start(start, target);
+        let mut merge = Merge::new(Order::Key);
+        for source in &sources {
+            let view = if source.bounds().max <= timestamp { View::Net } else { View::Key };
+            let cursor = source.open_cursor(view, Some(start))?;
+            merge.add_input(cursor, target_index, target.range.end.clone());
+        }
+        page.scanned_bytes += sources.len() * SEEK_COST_BYTES;
+        let is_last_target = target_index as usize + 1 == query.targets.len();
+        while let Some(diff) = merge.sum_next_row(|update_time| update_time <= timestamp)? {
+            page.scanned_bytes += std::mem::take(&mut merge.scanned_bytes);
+            let update = Update { timestamp, diff, ..merge.update() };
+            page.add_update(target_index, target, &update);
+            if page.is_full() && !(is_last_target && merge.peek_timestamp().is_none()) {
+                page.set_cursor(target_index, &update);
+                return Ok(());
+            }
+        }
+    }
+    Ok(())
+}
+
+fn read_updates(data: &PinnedData, query: &Query, page: &mut PageBuilder<'_>) -> Result<()> {
+    let successor_value = get_successor_value(query);
+    let targets = data.targets.iter();
+    let mut unopened: Vec<(u32, &Source)> = targets
+        .flat_map(|target| target.sources.iter().map(|source| (target.target_index, source)))
+        .collect();
+    unopened.sort_unstable_by_key(|(_, source)| std::cmp::Reverse(source.bounds().min));
+    let mut merge = Merge::new(Order::Time);
+    let mut has_position = false;
+    loop {
+        // A source is opened only when the merge reaches its lowest timestamp.
+        while let Some((target_index, source)) = unopened.pop_if(|(_, source)| {
+            merge.peek_timestamp().is_none_or(|next| source.bounds().min <= next)
+        }) {
+            let target = &query.targets[target_index as usize];
+            let mut start =
+                find_resume_position(query, data.window, target_index, &successor_value);
+            let mut end_key = None;
+            let bounds = source.bounds();
+            if bounds.is_single() && start.timestamp <= bounds.min {
+                if start.timestamp < bounds.min {
+                    start = Update { timestamp: bounds.min, ..Update::default() };
+                }
+                (start, end_key) = (clamp_start(start, target), target.range.end.clone());
+            }
+            merge.add_input(source.open_cursor(View::Time, Some(start))?, target_index, end_key);
+            page.scanned_bytes += SEEK_COST_BYTES;
+        }
+        if merge.peek_timestamp().is_none_or(|next| next > data.window.max) {
+            return Ok(());
+        }
+        if has_position && page.is_full() {
+            page.set_cursor(merge.target_index, &merge.update());
+            return Ok(());
+        }
+        has_position = merge.advance()?;
+        page.scanned_bytes += std::mem::take(&mut merge.scanned_bytes);
+        let target = &query.targets[merge.target_index as usize];
+        page.add_update(merge.target_index, target, &merge.update());
+    }
+}
+
+/// Returns the lowest update of a target that is in `window` and above the query's cursor.
+fn find_resume_position<'a>(
+    query: &'a Query,
+    window: TimeBounds,
+    target_index: u32,
+    successor_value: &'a [u8],
+) -> Update<'a> {
+    let start = Update { timestamp: window.min, ..Update::default() };
+    match query.cursor.as_ref().filter(|cursor| cursor.timestamp == window.min) {
+        Some(cursor) if target_index == cursor.target_index => {
+            Update { key: &cursor.key, value: successor_value, ..start }
+        }
+        Some(cursor) if target_index < cursor.target_index => {
+            Update { timestamp: window.min.next(), ..start }
+        }
+        _ => start,
+    }
+}
+
+struct PageBuilder<'a> {
+    tuning: &'a Tuning,
+    page: ReadPage,
+    /// The target index, the timestamp and the rows of the last chunk.
+    chunk: Option<(u32, Timestamp, RowsBuilder)>,
+    byte_count: usize,
+    scanned_bytes: usize,
+}
+
+impl<'a> PageBuilder<'a> {
+    fn new(tuning: &'a Tuning, timestamp: Timestamp) -> Self {
+        let page = ReadPage { timestamp, ..ReadPage::default() };
+        Self { tuning, page, chunk: None, byte_count: 0, scanned_bytes: 0 }
+    }
+
+    fn add_update(&mut self, target_index: u32, target: &ReadTarget, update: &Update<'_>) {
+        const CHUNK_OVERHEAD_BYTES: usize = 12;
+        if update.diff == 0 || !is_selected(target, update.key) {
+            return;
+        }
+        let position = (target_index, update.timestamp);
+        if self.chunk.as_ref().is_none_or(|chunk| (chunk.0, chunk.1) != position) {
+            self.finish_chunk();
+            self.byte_count += CHUNK_OVERHEAD_BYTES;
+        }
+        let (_, _, rows) =
+            self.chunk.get_or_insert_with(|| (position.0, position.1, RowsBuilder::default()));
+        rows.push(update.key, update.value, update.diff);
+        self.byte_count += update.byte_count();
+    }
+
+    fn finish_chunk(&mut self) {
+        if let Some((target_index, timestamp, rows)) = self.chunk.take() {
+            self.page.chunks.push(ReadChunk { target_index, timestamp, rows: rows.finish() });
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.byte_count >= self.tuning.page_bytes
+            || self.scanned_bytes >= self.tuning.page_scan_bytes
+    }
+
+    fn set_cursor(&mut self, target_index: u32, update: &Update<'_>) {
+        self.page.next = Some(Cursor {
+            timestamp: update.timestamp,
+            target_index,
+            key: Bytes::copy_from_slice(update.key),
+            value: Bytes::copy_from_slice(update.value),
+        });
+    }
+
+    fn finish(mut self) -> ReadPage {
+        self.finish_chunk();
+        self.page
+    }
+}

@@ -1,0 +1,258 @@
+//! Transfers a version to another node, over a transport that the driver provides.
+//!
+//! 1. The sender sends a [`SnapshotOffer`], which lists the batch files.
+//! 2. The receiver answers with a [`SnapshotProgress`]. Batch files are immutable, so what it kept
+//!    of an interrupted transfer is valid in any later offer that lists the same file.
+//! 3. The sender sends the missing [`SnapshotChunk`]s of each file, and then of the manifest.
+//!
+//! Both ends verify every frame, so damage on the sender's disk is reported there.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use jovial_core::storage::{SnapshotId, StorageEvent};
+use jovial_types::{GroupId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::engine::Shared;
+use crate::error::{Result, StorageError};
+use crate::file_store::{FileId, FileWriter};
+use crate::group::Group;
+use crate::manifest::{encode_manifest, load_version};
+use crate::policy;
+use crate::version::Version;
+
+/// How long the files of an interrupted transfer are kept.
+const RESUME_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// The files of a snapshot. It is the sender's first message.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotOffer {
+    /// The group whose data it is.
+    pub group: GroupId,
+    /// The identifier and the size of each batch file.
+    files: Vec<(FileId, u64)>,
+}
+
+/// What the receiver already has. It is the answer to the offer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotProgress {
+    /// For each offered file: the bytes received, and the end of the last complete frame in them.
+    offsets: Vec<(u64, u64)>,
+}
+
+/// At most 1 MiB of one file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotChunk {
+    /// The index in the offer. The manifest follows the last batch file.
+    file_index: usize,
+    offset: u64,
+    /// The bytes at that offset.
+    pub data: Bytes,
+}
+
+/// The sending end of a transfer. It keeps the snapshot's files on disk.
+pub struct SnapshotSource {
+    shared: Arc<Shared>,
+    group: Arc<Group>,
+    generation: u64,
+    version: Arc<Version>,
+    /// For each batch file: the bytes sent, and the end of the last verified frame.
+    offsets: Vec<(u64, u64)>,
+    /// The bytes of the manifest that were sent, and the rest. It is encoded on first use.
+    manifest: Option<(u64, Bytes)>,
+}
+
+impl SnapshotSource {
+    pub(crate) fn open(shared: Arc<Shared>, group: Arc<Group>) -> Option<Self> {
+        let state = group.state.lock();
+        let (generation, version) = (state.generation, state.version.clone());
+        if state.is_corrupt || version.checkpoint.is_none() {
+            return None;
+        }
+        drop(state);
+        let offsets = vec![(0, 0); version.batches.len()];
+        Some(Self { shared, group, generation, version, offsets, manifest: None })
+    }
+
+    /// Returns the message for [`crate::Engine::receive_snapshot`].
+    pub fn offer(&self) -> SnapshotOffer {
+        let files =
+            self.version.batches.iter().map(|batch| (batch.file.file.id, batch.file.size()));
+        SnapshotOffer { group: self.group.id, files: files.collect() }
+    }
+
+    /// Skips what the receiver has. Call it before the first `read_chunk`.
+    pub fn resume_from(&mut self, progress: SnapshotProgress) {
+        self.offsets.iter_mut().zip(progress.offsets).for_each(|(own, received)| *own = received);
+    }
+
+    /// Returns the next chunk, or `None` after the last. Blocks on I/O.
+    pub fn read_chunk(&mut self) -> Result<Option<SnapshotChunk>> {
+        let chunk = self.read_batch_chunk().inspect_err(|error| {
+            self.shared.report_corruption(&self.group, self.generation, error);
+        })?;
+        Ok(chunk.or_else(|| self.read_manifest_chunk()))
+    }
+
+    fn read_batch_chunk(&mut self) -> Result<Option<SnapshotChunk>> {
+        let mut files = self.version.batches.iter().zip(&mut self.offsets).enumerate();
+        let Some((file_index, (batch, (sent_bytes, verified_bytes)))) =
+            files.find(|(_, (batch, offsets))| offsets.0 < batch.file.size())
+        else {
+            return Ok(None);
+        };
+        let (file, size, offset) = (&batch.file.file, batch.file.size(), *sent_bytes);
+        let end = size.min(offset + self.shared.store.tuning.snapshot_chunk_bytes);
+        *verified_bytes = file.verify_through(*verified_bytes, end, size)?;
+        let mut data = vec![0; (end - offset) as usize];
+        file.read_at(&mut data, offset)?;
+        *sent_bytes = end;
+        Ok(Some(SnapshotChunk { file_index, offset, data: data.into() }))
+    }
+
+    fn read_manifest_chunk(&mut self) -> Option<SnapshotChunk> {
+        let (sent_bytes, remaining) = self.manifest.get_or_insert_with(|| {
+            let manifest = encode_manifest(self.group.id, &self.version);
+            (0, manifest.expect("the version has a checkpoint").into())
+        });
+        let chunk_bytes = self.shared.store.tuning.snapshot_chunk_bytes as usize;
+        let (offset, data) = (*sent_bytes, remaining.split_to(chunk_bytes.min(remaining.len())));
+        *sent_bytes += data.len() as u64;
+        (!data.is_empty()).then_some(SnapshotChunk { file_index: self.offsets.len(), offset, data })
+    }
+}
+
+/// A batch file that is being received. It has a new identifier on this node.
+struct IncomingFile {
+    sender_id: FileId,
+    size: u64,
+    writer: FileWriter,
+    verified_bytes: u64,
+}
+
+impl IncomingFile {
+    fn append(&mut self, data: &[u8]) -> Result<()> {
+        self.writer.append_bytes(data)?;
+        while self.verified_bytes < self.writer.size() {
+            let file = &self.writer.file;
+            match file.verify_frame(self.verified_bytes, self.writer.size(), self.size)? {
+                Some(end) => self.verified_bytes = end,
+                None => break,
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The state of a group's transfer, which outlives its sink so that the next sink can resume it.
+pub(crate) struct IncomingSnapshot {
+    id: SnapshotId,
+    files: Vec<IncomingFile>,
+    manifest: Vec<u8>,
+    last_activity: Instant,
+}
+
+impl IncomingSnapshot {
+    fn write_chunk(&mut self, chunk: &SnapshotChunk) -> Result<()> {
+        let SnapshotChunk { file_index, offset, ref data } = *chunk;
+        self.last_activity = Instant::now();
+        let is_manifest = file_index == self.files.len();
+        match self.files.get_mut(file_index) {
+            Some(file) if offset == file.writer.size() => file.append(data),
+            None if is_manifest && offset == self.manifest.len() as u64 => {
+                self.manifest.extend_from_slice(data);
+                Ok(())
+            }
+            _ => Err(StorageError::Aborted(format!(
+                "snapshot chunk is out of order: file_index={file_index}, offset={offset}"
+            ))),
+        }
+    }
+}
+
+/// Deletes the files of a transfer that was not resumed within `RESUME_TIMEOUT`.
+pub(crate) fn expire_incoming_snapshot(group: &Group, now: Instant) {
+    if let Some(mut incoming) = group.incoming_snapshot.try_lock() {
+        incoming.take_if(|incoming| now >= incoming.last_activity + RESUME_TIMEOUT);
+    }
+}
+
+/// The receiving end of a transfer. If it is dropped, the group's next sink resumes the transfer.
+pub struct SnapshotSink {
+    shared: Arc<Shared>,
+    group: Arc<Group>,
+    id: SnapshotId,
+    progress: SnapshotProgress,
+}
+
+impl SnapshotSink {
+    pub(crate) fn open(shared: Arc<Shared>, offer: SnapshotOffer) -> Result<Self> {
+        let group = shared.get_group(offer.group);
+        let mut incoming = group.incoming_snapshot.lock();
+        let mut kept_files = incoming.take().map_or_else(Vec::new, |incoming| incoming.files);
+        let mut files = Vec::new();
+        for (sender_id, size) in offer.files {
+            let is_same = |file: &IncomingFile| (file.sender_id, file.size) == (sender_id, size);
+            files.push(match kept_files.iter().position(is_same) {
+                Some(index) => kept_files.swap_remove(index),
+                None => {
+                    let writer = shared.store.create_file(group.id)?;
+                    IncomingFile { sender_id, size, writer, verified_bytes: 0 }
+                }
+            });
+        }
+        let offsets = files.iter().map(|file| (file.writer.size(), file.verified_bytes)).collect();
+        let id = SnapshotId(shared.metrics.snapshot_count.fetch_add(1, Relaxed));
+        let last_activity = Instant::now();
+        *incoming = Some(IncomingSnapshot { id, files, manifest: Vec::new(), last_activity });
+        drop(incoming);
+        Ok(Self { shared, group, id, progress: SnapshotProgress { offsets } })
+    }
+
+    /// Returns the message for [`SnapshotSource::resume_from`].
+    pub fn progress(&self) -> SnapshotProgress {
+        self.progress.clone()
+    }
+
+    fn take_state(&self, incoming: &mut Option<IncomingSnapshot>) -> Result<IncomingSnapshot> {
+        incoming.take_if(|incoming| incoming.id == self.id).ok_or_else(|| {
+            let group = self.group.id;
+            StorageError::Aborted(format!("the snapshot transfer is over: group={group}"))
+        })
+    }
+
+    /// Stores and verifies a chunk. Blocks on I/O. An error discards the whole transfer.
+    pub fn write_chunk(&mut self, chunk: SnapshotChunk) -> Result<()> {
+        let mut slot = self.group.incoming_snapshot.lock();
+        let mut incoming = self.take_state(&mut slot)?;
+        policy::check_space_for_bulk_write(&self.shared.store)?;
+        incoming.write_chunk(&chunk)?;
+        *slot = Some(incoming);
+        Ok(())
+    }
+
+    /// Syncs the files, and emits `SnapshotReceived` with `from` and `header`. Blocks on I/O.
+    pub fn finish(self, from: NodeId, header: Bytes) -> Result<()> {
+        let incoming = self.take_state(&mut self.group.incoming_snapshot.lock())?;
+        let (group, snapshot) = (self.group.id, self.id);
+        let mut files = Vec::new();
+        for IncomingFile { sender_id, size, writer, verified_bytes } in incoming.files {
+            if verified_bytes != size {
+                return Err(StorageError::Aborted(format!(
+                    "snapshot file is incomplete: received_bytes={verified_bytes}, size={size}"
+                )));
+            }
+            files.push((sender_id, writer.finish()?));
+        }
+        let find_file = |id| files.iter().find(|file| file.0 == id).map(|file| file.1.clone());
+        let version = load_version(&self.shared.store, group, &incoming.manifest, find_file)?;
+        let checkpoint = version.checkpoint.clone().expect("a manifest has a checkpoint");
+        self.group.state.lock().received_snapshots.push((snapshot, version));
+        let event = StorageEvent::SnapshotReceived { group, from, header, snapshot, checkpoint };
+        (self.shared.on_event)(event);
+        Ok(())
+    }
+}

@@ -1,0 +1,94 @@
+//! The immutable pieces of a collection that reads and merges combine.
+
+use std::sync::Arc;
+
+use jovial_types::Timestamp;
+
+use crate::batch::{BatchFile, SectionReader};
+use crate::cursor::Cursor;
+use crate::error::Result;
+use crate::file_store::CacheKey;
+use crate::memtable::Segment;
+use crate::update::{Order, TimeBounds, Update, View};
+
+#[derive(Clone)]
+enum Storage {
+    Segment(Arc<Segment>),
+    Run { batch: Arc<BatchFile>, run_index: usize },
+}
+
+/// A memtable segment or a run of a batch file.
+#[derive(Clone)]
+pub(crate) struct Source {
+    storage: Storage,
+    /// The commit timestamp, if the rows are stored under a stage.
+    timestamp: Option<Timestamp>,
+}
+
+impl Source {
+    pub fn from_segment(segment: Arc<Segment>, timestamp: Option<Timestamp>) -> Self {
+        Self { storage: Storage::Segment(segment), timestamp }
+    }
+
+    pub fn from_run(batch: Arc<BatchFile>, run_index: usize, timestamp: Option<Timestamp>) -> Self {
+        Self { storage: Storage::Run { batch, run_index }, timestamp }
+    }
+
+    pub fn bounds(&self) -> TimeBounds {
+        match (self.timestamp, &self.storage) {
+            (Some(timestamp), _) => TimeBounds { min: timestamp, max: timestamp },
+            (None, Storage::Segment(segment)) => segment.bounds,
+            (None, Storage::Run { batch, run_index }) => batch.runs[*run_index].bounds,
+        }
+    }
+
+    /// Returns the size of a source in memory, and `None` for one on disk.
+    pub fn memory_bytes(&self) -> Option<usize> {
+        match &self.storage {
+            Storage::Segment(segment) => Some(segment.byte_count),
+            Storage::Run { .. } => None,
+        }
+    }
+
+    /// Returns a cursor on the first update of `view` that is not below `start`, if there is one.
+    pub fn open_cursor(&self, view: View, start: Option<Update<'_>>) -> Result<Option<Cursor>> {
+        let bounds = self.bounds();
+        // The stored timestamps may differ from `bounds`, so a seek in key order ignores them.
+        let ignore_time = |start| Update { timestamp: Timestamp::MIN, ..start };
+        let (view, start) = match (view, start) {
+            (View::Time, Some(start)) if start.timestamp > bounds.max => return Ok(None),
+            (View::Time, _) => {
+                let start = start.filter(|start| start.timestamp >= bounds.min);
+                if bounds.is_single() { (View::Key, start.map(ignore_time)) } else { (view, start) }
+            }
+            _ => (view, start.map(ignore_time)),
+        };
+        let cursor = match &self.storage {
+            Storage::Segment(segment) => Cursor::open_segment(segment.clone(), view, start),
+            Storage::Run { batch, run_index } => open_run(batch, *run_index, view, start)?,
+        };
+        Ok(cursor.map(|cursor| cursor.with_timestamp(self.timestamp)))
+    }
+}
+
+fn open_run(
+    batch: &BatchFile,
+    run_index: usize,
+    view: View,
+    start: Option<Update<'_>>,
+) -> Result<Option<Cursor>> {
+    let run = &batch.runs[run_index];
+    let create_reader = |section| SectionReader::new(batch.file.clone(), section);
+    let Some(section) = run.get_section(view) else {
+        let key = CacheKey::RunInTimeOrder(run.by_key.root.offset);
+        let block = batch.file.get_or_load(key, || create_reader(run.by_key).sort_by_time())?;
+        let mut reader = create_reader(run.by_key);
+        reader.skip_to_end();
+        return Cursor::open_blocks(block, reader, Order::Time, start);
+    };
+    let mut reader = create_reader(*section);
+    if let Some(start) = &start {
+        reader.seek(view.order(), start)?;
+    }
+    Cursor::open_blocks(Default::default(), reader, view.order(), start)
+}
