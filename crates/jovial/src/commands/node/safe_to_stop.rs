@@ -28,7 +28,9 @@ pub async fn check_nodes(
     loop {
         match check_once(client, arguments).await {
             Ok(nodes) => {
-                return Ok(output.print(&json!({"nodes": nodes, "is_safe": true}), "Safe to stop.")?);
+                return Ok(
+                    output.print(&json!({"nodes": nodes, "is_safe": true}), "Safe to stop.")?
+                );
             }
             Err(error) if should_wait && error.kind == ErrorKind::Unavailable => {
                 if logged != error.message {
