@@ -30,6 +30,7 @@ struct GroupHistory {
     last_write: Instant,
     last_full_merge: Instant,
     next_review: Instant,
+    next_flush_retry: Instant,
     /// When `CheckpointDue` was last emitted, and the group's `checkpoint_count` at that time.
     checkpoint_request: Option<(Instant, u64)>,
 }
@@ -88,6 +89,7 @@ impl Scheduler {
                 last_write: now,
                 last_full_merge: now,
                 next_review: now,
+                next_flush_retry: now,
                 checkpoint_request: None,
             });
             let state = group.state.lock();
@@ -184,19 +186,17 @@ impl GroupHistory {
         usage: &mut Usage,
         space: DiskSpace,
     ) -> Option<Compaction> {
+        let group = self.group.clone();
+        crate::snapshot::expire_incoming_snapshot(&group, now);
+        let mut state = group.state.lock();
+        if now >= self.next_flush_retry {
+            self.next_flush_retry = now + REVIEW_INTERVAL;
+            shared.schedule_flush(&group, &mut state);
+        }
         if usage.compaction_count >= COMPACTION_THREAD_COUNT {
-            let group = &self.group;
-            if now >= self.next_review + REVIEW_INTERVAL {
-                self.next_review = now;
-                shared.schedule_flush(group, &mut group.state.lock());
-            }
             return None;
         }
         self.next_review = now + REVIEW_INTERVAL;
-        crate::snapshot::expire_incoming_snapshot(&self.group, now);
-        let group = self.group.clone();
-        let mut state = group.state.lock();
-        shared.schedule_flush(&group, &mut state);
         if state.is_corrupt || !state.replacement_events.is_empty() {
             return None;
         }

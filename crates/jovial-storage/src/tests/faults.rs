@@ -1,0 +1,187 @@
+//! Corruption, unknown formats and snapshot transfers.
+
+use jovial_core::storage::{StorageCommand, StorageEvent};
+use jovial_proto::read::Query;
+use jovial_types::{ErrorKind, Timestamp};
+
+use super::harness::{
+    GROUP, TABLE, TestEngine, create_checkpoint, get_default_tuning, query_table,
+};
+use super::simulated_disk::SimulatedDisk;
+use crate::background::scrub_group;
+use crate::file_system::Directory;
+use crate::options::Tuning;
+use crate::{Engine, Options, StorageError};
+
+fn get_small_tuning() -> Tuning {
+    Tuning {
+        block_bytes: 200,
+        sortable_run_bytes: 0,
+        cancelled_limit_bytes: 0,
+        snapshot_chunk_bytes: 100,
+        ..get_default_tuning()
+    }
+}
+
+/// Returns an engine whose one batch file has every kind of section.
+fn create_populated_engine() -> TestEngine {
+    let node = TestEngine::open(SimulatedDisk::new(), get_small_tuning()).unwrap();
+    node.write_keys(0..5, 10, 1);
+    node.write_keys(0..2, 20, -1);
+    node.write_checkpoint(1);
+    node
+}
+
+fn find_file(disk: &SimulatedDisk, suffix: &str) -> String {
+    disk.list_files().unwrap().into_iter().find(|name| name.ends_with(suffix)).unwrap()
+}
+
+/// Returns an engine with a damaged data block, which it has not detected.
+fn create_damaged_engine() -> TestEngine {
+    let node = create_populated_engine();
+    let name = find_file(&node.disk, ".batch");
+    node.disk.lock().get_contents(&name)[50] ^= 1;
+    node
+}
+
+#[test]
+fn detect_a_flipped_bit_anywhere_and_never_serve_it() {
+    let intact = create_populated_engine();
+    let updates = Query { updates_after: Some(Timestamp(0)), ..query_table(TABLE) };
+    let reads = [(10, query_table(TABLE)), (20, query_table(TABLE)), (20, updates)];
+    for name in intact.disk.list_files().unwrap() {
+        let size = intact.disk.lock().get_contents(&name).len();
+        for offset in 0..size {
+            let disk = intact.disk.restart_process();
+            disk.lock().get_contents(&name)[offset] ^= 1 << (offset % 8);
+            let node = TestEngine::open(disk, get_small_tuning()).unwrap();
+            for (timestamp, query) in &reads {
+                match node.read(*timestamp, query) {
+                    Ok(rows) => assert_eq!(rows, intact.read(*timestamp, query).unwrap()),
+                    Err(error) => assert_eq!(error.kind, ErrorKind::Unavailable),
+                }
+            }
+            let shared = &node.engine.shared;
+            let _ = scrub_group(shared, &shared.get_group(GROUP), || true);
+            assert!(node.take_corruption(), "undetected: name={name}, offset={offset}");
+        }
+    }
+}
+
+#[test]
+fn report_a_missing_or_truncated_file_at_open_and_keep_the_rest() {
+    let damages: [fn(&SimulatedDisk); 3] = [
+        |disk| disk.remove_file(&find_file(disk, ".batch")).unwrap(),
+        |disk| disk.open_file(&find_file(disk, ".batch")).unwrap().truncate(100).unwrap(),
+        |disk| disk.open_file(&find_file(disk, ".manifest")).unwrap().truncate(0).unwrap(),
+    ];
+    for damage in damages {
+        let disk = create_populated_engine().disk.restart_process();
+        damage(&disk);
+        let names = disk.list_files().unwrap();
+        let node = TestEngine::open(disk, get_small_tuning()).unwrap();
+        assert!(node.take_corruption());
+        assert_eq!(node.recovered, None);
+
+        node.write_checkpoint(2);
+        assert!(node.events.is_empty(), "a checkpoint without the group's data became durable");
+        assert_eq!(node.disk.list_files().unwrap(), names);
+
+        node.execute(StorageCommand::DestroyGroup);
+        node.run_flushes();
+        assert!(matches!(node.events.try_recv(), Ok(StorageEvent::GroupDestroyed { .. })));
+        assert_eq!(node.disk.list_files().unwrap(), Vec::<String>::new());
+    }
+}
+
+#[test]
+fn report_corruption_found_by_compaction() {
+    let node = create_damaged_engine();
+    assert!(matches!(node.compact_all(), Err(StorageError::Corrupt { .. })));
+    assert!(node.take_corruption());
+}
+
+#[test]
+fn report_corruption_at_the_sender_of_a_snapshot() {
+    let (sender, receiver) = (create_damaged_engine(), TestEngine::new());
+    assert!(sender.send_snapshot(&receiver, usize::MAX).is_err());
+    assert!(sender.take_corruption());
+    assert!(sender.engine.open_snapshot(GROUP).is_none());
+    assert!(receiver.events.is_empty());
+}
+
+#[test]
+fn repair_corruption_with_a_snapshot() {
+    let (peer, node) = (create_populated_engine(), create_damaged_engine());
+    assert_eq!(node.read(10, &query_table(TABLE)).unwrap_err().kind, ErrorKind::Unavailable);
+    assert!(node.take_corruption());
+
+    let snapshot = peer.send_snapshot(&node, usize::MAX).unwrap().unwrap();
+    node.execute(StorageCommand::InstallSnapshot { snapshot });
+    node.run_flushes();
+    assert!(matches!(node.events.try_recv(), Ok(StorageEvent::SnapshotInstalled { .. })));
+    assert_eq!(node.disk.list_files().unwrap().len(), 2);
+
+    let node = TestEngine::open(node.disk.restart_process(), get_small_tuning()).unwrap();
+    assert_eq!(node.recovered, Some(create_checkpoint(1)));
+    assert_eq!((node.count_rows(10), node.count_rows(20)), (5, 3));
+}
+
+#[test]
+fn resume_a_snapshot_whose_attempts_are_all_too_short() {
+    let (sender, receiver) = (create_populated_engine(), TestEngine::new());
+    let attempt_count =
+        (1..100).find(|_| sender.send_snapshot(&receiver, 4).unwrap().is_some()).unwrap();
+    assert!(attempt_count > 3, "attempt_count={attempt_count}");
+}
+
+#[test]
+fn reject_a_chunk_that_was_damaged_in_transit() {
+    let (sender, receiver) = (create_populated_engine(), TestEngine::new());
+    let mut source = sender.engine.open_snapshot(GROUP).unwrap();
+    let mut sink = receiver.engine.receive_snapshot(source.offer()).unwrap();
+    let mut chunk = source.read_chunk().unwrap().unwrap();
+    chunk.data = vec![0; chunk.data.len()].into();
+    assert!(matches!(sink.write_chunk(chunk), Err(StorageError::Corrupt { .. })));
+    assert!(!receiver.take_corruption());
+    assert!(sender.send_snapshot(&receiver, usize::MAX).unwrap().is_some());
+}
+
+#[test]
+fn delete_discarded_and_abandoned_snapshots() {
+    let (sender, mut receiver) = (create_populated_engine(), TestEngine::new());
+    let snapshot = sender.send_snapshot(&receiver, usize::MAX).unwrap().unwrap();
+    receiver.execute(StorageCommand::DiscardSnapshot { snapshot });
+    assert_eq!(sender.send_snapshot(&receiver, 2).unwrap(), None);
+    receiver.run_background(1000);
+    assert_eq!(receiver.disk.list_files().unwrap(), Vec::<String>::new());
+}
+
+#[test]
+fn refuse_an_unknown_format_version() {
+    for (suffix, magic) in [(".manifest", b"JVLMANIF"), (".batch", b"JVLBATCH")] {
+        let disk = create_populated_engine().disk.restart_process();
+        let mut header = Vec::new();
+        crate::frame::append_frame(&mut header, 0, &[&magic[..], &[9, 0, 0, 0]].concat());
+        let name = find_file(&disk, suffix);
+        disk.lock().get_contents(&name)[..header.len()].copy_from_slice(&header);
+        let error = TestEngine::open(disk, get_small_tuning()).err().unwrap();
+        assert!(error.to_string().contains("format_version=9"), "{error}");
+    }
+}
+
+#[test]
+fn refuse_a_read_below_the_since() {
+    let node = create_populated_engine();
+    node.execute(StorageCommand::AdvanceSinces(vec![(TABLE, Timestamp(15))]));
+    assert_eq!(node.read(14, &query_table(TABLE)).unwrap_err().kind, ErrorKind::Compacted);
+    assert_eq!(node.count_rows(15), 5);
+}
+
+#[test]
+fn refuse_a_directory_that_is_in_use() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_engine = || Engine::open(directory.path(), Options::default(), |_| {});
+    let _first = open_engine().unwrap();
+    assert!(open_engine().err().unwrap().to_string().contains("another process"));
+}

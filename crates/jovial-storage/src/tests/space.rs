@@ -1,0 +1,201 @@
+//! The use of disk space and memory, and the bytes that reads and writes cost.
+
+use jovial_core::storage::{StageId, StorageCommand};
+use jovial_proto::read::Query;
+use jovial_types::{CollectionId, KeyRange, LeaseId, Row, Timestamp};
+
+use super::harness::{GROUP, TABLE, TestEngine, get_default_tuning, query_table};
+use super::simulated_disk::SimulatedDisk;
+use crate::WritePressure;
+use crate::options::Tuning;
+
+fn advance_since(node: &TestEngine, since: u64) {
+    node.execute(StorageCommand::AdvanceSinces(vec![(TABLE, Timestamp(since))]));
+}
+
+fn measure_read_bytes(node: &TestEngine, timestamp: u64, query: &Query) -> (usize, u64) {
+    let initial_bytes = node.disk.lock().read_bytes;
+    let row_count = node.read(timestamp, query).unwrap().len();
+    (row_count, node.disk.lock().read_bytes - initial_bytes)
+}
+
+#[test]
+fn free_the_space_of_an_idle_group_when_its_since_advances() {
+    let mut node = TestEngine::new();
+    node.write_keys(0..10_000, 10, 1);
+    node.write_checkpoint(1);
+    node.write_keys(100..10_000, 20, -1);
+    node.run_background(30);
+    assert!(node.disk.lock().used_bytes() > 2_000_000);
+    assert_eq!(node.count_rows(10), 10_000);
+
+    advance_since(&node, 20);
+    node.run_background(5);
+    assert!(node.disk.lock().used_bytes() < 12_000);
+    assert_eq!(node.count_rows(20), 100);
+}
+
+#[test]
+fn free_the_space_of_duplicate_rows() {
+    let mut node = TestEngine::new();
+    for timestamp in 1..=5 {
+        node.write_keys(0..1000, timestamp, 1);
+    }
+    node.write_checkpoint(1);
+    advance_since(&node, 5);
+    node.run_background(30);
+    assert!(node.disk.lock().used_bytes() < 110_000);
+}
+
+#[test]
+fn free_the_space_of_a_dropped_collection_that_shares_its_file() {
+    let mut node = TestEngine::new();
+    let rows = [Row { key: b"key", value: b"", diff: 1 }].into_iter().collect();
+    let (collection, timestamp) = (CollectionId(9), Timestamp(10));
+    node.execute(StorageCommand::Write { collection, timestamp, rows });
+    node.write_keys(0..10_000, 10, 1);
+    node.run_background(30);
+    assert!(node.engine.measure_collections(GROUP)[0].1 > 1_000_000);
+
+    node.execute(StorageCommand::DropCollection { collection: TABLE });
+    node.run_background(5);
+    assert!(node.disk.lock().used_bytes() < 1000);
+    assert_eq!(node.engine.measure_collections(GROUP).len(), 1);
+}
+
+#[test]
+fn stop_compacting_retractions_that_cancel_nothing() {
+    let mut node = TestEngine::new();
+    node.write_keys(0..1000, 10, -1);
+    advance_since(&node, 10);
+    node.run_background(30);
+    let settled = node.engine.statistics();
+    node.run_background(300);
+    assert_eq!(node.engine.statistics().compacted_bytes, settled.compacted_bytes);
+    assert!(node.events.is_empty());
+}
+
+#[test]
+fn bound_the_file_count_and_the_write_amplification() {
+    let mut node = TestEngine::new();
+    for index in 0..300 {
+        node.write_keys(index * 100..(index + 1) * 100, u64::from(index) + 1, 1);
+        advance_since(&node, u64::from(index));
+        node.write_checkpoint(1);
+        node.run_background(1);
+        assert!(node.engine.statistics().file_count <= 20);
+    }
+    let statistics = node.engine.statistics();
+    assert!(statistics.compacted_bytes < 3 * statistics.ingested_bytes, "{statistics:?}");
+    assert_eq!(node.count_rows(300), 30_000);
+}
+
+#[test]
+fn commit_flushed_staged_rows_without_rewriting_them() {
+    let node = TestEngine::new();
+    let stage = StageId { lease: LeaseId(1), stage: 1 };
+    let rows = [Row { key: b"key", value: &[0; 10_000], diff: 1 }].into_iter().collect();
+    node.execute(StorageCommand::Stage { stage, rows });
+    node.write_checkpoint(1);
+    let flushed_bytes = node.engine.statistics().flushed_bytes;
+    node.execute(StorageCommand::CommitStage { stage, collection: TABLE, timestamp: Timestamp(7) });
+    node.write_checkpoint(2);
+    assert_eq!(node.engine.statistics().flushed_bytes, flushed_bytes);
+    assert_eq!((node.count_rows(6), node.count_rows(7)), (0, 1));
+}
+
+#[test]
+fn refuse_writes_before_the_disk_is_full_and_resume_after_a_drop() {
+    let mut node = TestEngine::new();
+    node.disk.lock().capacity_bytes = 8 << 20;
+    let mut write_count = 0;
+    while node.engine.write_pressure().is_none() {
+        node.write_keys(write_count * 1000..(write_count + 1) * 1000, 10, 1);
+        node.write_checkpoint(1);
+        node.run_background(1);
+        write_count += 1;
+    }
+    assert_eq!(node.engine.write_pressure(), Some(WritePressure::DiskNearlyFull));
+    assert!(write_count > 25, "write_count={write_count}");
+    assert_eq!(node.count_rows(10), write_count as usize * 1000);
+    node.compact_all().expect("there is room to rewrite the group");
+
+    node.execute(StorageCommand::DropCollection { collection: TABLE });
+    node.run_background(3);
+    assert_eq!(node.engine.write_pressure(), None);
+}
+
+#[test]
+fn keep_the_data_and_retry_when_a_flush_finds_the_disk_full() {
+    let tuning = Tuning { memtable_limit_bytes: 100_000, ..get_default_tuning() };
+    let mut node = TestEngine::open(SimulatedDisk::new(), tuning).unwrap();
+    node.disk.lock().capacity_bytes = 1000;
+    node.write_keys(0..2000, 10, 1);
+    node.write_checkpoint(1);
+    assert!(node.events.is_empty());
+    node.run_background(3);
+    assert_eq!(node.count_rows(10), 2000);
+    assert!(node.engine.write_pressure().is_some());
+
+    node.disk.lock().capacity_bytes = 1 << 30;
+    node.run_background(3);
+    assert_eq!(node.engine.write_pressure(), None);
+    let node = TestEngine::open(node.disk.restart_process(), get_default_tuning()).unwrap();
+    assert_eq!(node.count_rows(10), 2000);
+}
+
+#[test]
+fn request_a_checkpoint_when_the_memtables_are_full() {
+    let tuning = Tuning { flush_total_bytes: 100_000, ..get_default_tuning() };
+    let mut node = TestEngine::open(SimulatedDisk::new(), tuning).unwrap();
+    for index in 0..20 {
+        node.write_keys(index * 300..(index + 1) * 300, 10, 1);
+        node.run_background(1);
+        assert!(node.engine.statistics().memtable_bytes < 100_000);
+    }
+}
+
+#[test]
+fn read_a_hot_key_at_the_latest_time_without_scanning_its_history() {
+    let node = TestEngine::new();
+    for timestamp in 1..=10_001 {
+        node.write_keys(0..1, timestamp, if timestamp % 2 == 1 { 1 } else { -1 });
+    }
+    node.write_keys(1..50_000, 1, 1);
+    node.write_checkpoint(1);
+    let mut query = query_table(TABLE);
+    query.targets[0].range = KeyRange::single(vec![0; 4]);
+    let (row_count, read_bytes) = measure_read_bytes(&node, 10_001, &query);
+    assert!(row_count == 1 && read_bytes < 40_000, "{row_count} rows, {read_bytes} bytes");
+}
+
+#[test]
+fn page_through_a_large_run_in_linear_time() {
+    let tuning = Tuning { cache_bytes: 1 << 20, ..get_default_tuning() };
+    let node = TestEngine::open(SimulatedDisk::new(), tuning).unwrap();
+    for timestamp in 0..100 {
+        node.write_keys(
+            (0..1000).map(|index| index * 100 + timestamp),
+            u64::from(timestamp) + 1,
+            1,
+        );
+    }
+    node.write_checkpoint(1);
+    for updates_after in [None, Some(Timestamp(0))] {
+        let query = Query { updates_after, ..query_table(TABLE) };
+        let (row_count, read_bytes) = measure_read_bytes(&node, 100, &query);
+        assert!(row_count == 100_000 && read_bytes < 12_000_000, "{row_count}, {read_bytes}");
+    }
+}
+
+#[test]
+fn read_the_newest_updates_from_the_memtable_alone() {
+    let node = TestEngine::new();
+    node.write_keys(0..1000, 1, 1);
+    node.write_checkpoint(1);
+    for timestamp in 2..3000 {
+        node.write_keys(0..2, timestamp, 1);
+        let query = Query { updates_after: Some(Timestamp(timestamp - 1)), ..query_table(TABLE) };
+        assert!(node.engine.pin_read(GROUP, Timestamp(timestamp), query).is_cheap());
+    }
+}

@@ -1,0 +1,82 @@
+//! The engine with its own threads on a real directory, under concurrent reads and replacements.
+
+use std::path::Path;
+use std::time::Duration;
+
+use crossbeam_channel::Receiver;
+use jovial_core::storage::{Checkpoint, StorageCommand, StorageEvent};
+use jovial_types::{GroupId, Row, Timestamp};
+
+use super::harness::{GROUP, TABLE, create_checkpoint, list_page_rows, query_table};
+use crate::{Engine, Options, PinnedRead};
+
+const WINDOW_ROW_COUNT: u64 = 50;
+
+fn open_engine(directory: &Path) -> (Engine, Vec<(GroupId, Checkpoint)>, Receiver<StorageEvent>) {
+    let (sender, events) = crossbeam_channel::unbounded();
+    let on_event = move |event| drop(sender.send(event));
+    let (engine, checkpoints) = Engine::open(directory, Options::default(), on_event).unwrap();
+    (engine, checkpoints, events)
+}
+
+/// Inserts the key `timestamp`, and retracts the one that is `WINDOW_ROW_COUNT` lower.
+fn slide_window(engine: &Engine, timestamp: u64) {
+    let inserted = Some((timestamp.to_be_bytes(), 1));
+    let retracted = timestamp.checked_sub(WINDOW_ROW_COUNT).map(|key| (key.to_be_bytes(), -1));
+    let rows = inserted.iter().chain(&retracted);
+    let rows = rows.map(|(key, diff)| Row { key, value: &[7; 500], diff: *diff }).collect();
+    let timestamp = Timestamp(timestamp);
+    engine.execute(GROUP, StorageCommand::Write { collection: TABLE, timestamp, rows });
+    engine.execute(GROUP, StorageCommand::AdvanceSinces(vec![(TABLE, timestamp.previous())]));
+}
+
+fn check_window(read: PinnedRead) {
+    let page = read.read_page().unwrap();
+    let keys = (page.timestamp.0 + 1).saturating_sub(WINDOW_ROW_COUNT)..=page.timestamp.0;
+    let expected: Vec<_> = keys.map(|key| (key.to_be_bytes().to_vec(), 1)).collect();
+    let actual: Vec<_> = list_page_rows(&page).map(|(_, _, key, _, diff)| (key, diff)).collect();
+    assert_eq!(actual, expected);
+}
+
+fn wait_for_checkpoint(events: &Receiver<StorageEvent>, expected_index: u64) {
+    loop {
+        match events.recv_timeout(Duration::from_secs(120)).unwrap() {
+            StorageEvent::CheckpointDurable { index, .. } if index == expected_index => return,
+            event => assert!(!matches!(event, StorageEvent::Corrupt { .. })),
+        }
+    }
+}
+
+#[test]
+fn serve_exact_reads_during_flushes_compaction_and_destruction() {
+    let directory = tempfile::tempdir().unwrap();
+    let (engine, _, events) = open_engine(directory.path());
+    let (read_sender, reads) = crossbeam_channel::bounded(16);
+    let reader = std::thread::spawn(move || reads.into_iter().for_each(check_window));
+    let (mut index, mut round_count) = (0, 0);
+    while round_count < 3 || engine.statistics().compacted_bytes == 0 {
+        round_count += 1;
+        // The destruction races with the flush of the previous round's last checkpoint.
+        engine.execute(GROUP, StorageCommand::DestroyGroup);
+        for timestamp in 0..=2000 {
+            slide_window(&engine, timestamp);
+            let read = engine.pin_read(GROUP, Timestamp(timestamp), query_table(TABLE));
+            read_sender.send(read).unwrap();
+            if timestamp % 40 == 0 {
+                index += 1;
+                engine.execute(GROUP, StorageCommand::Checkpoint(create_checkpoint(index)));
+            }
+            if timestamp % 80 == 40 {
+                wait_for_checkpoint(&events, index);
+            }
+        }
+    }
+    wait_for_checkpoint(&events, index);
+    drop(read_sender);
+    reader.join().unwrap();
+    drop(engine);
+
+    let (engine, checkpoints, _) = open_engine(directory.path());
+    assert_eq!(checkpoints, [(GROUP, create_checkpoint(index))]);
+    check_window(engine.pin_read(GROUP, Timestamp(2000), query_table(TABLE)));
+}
