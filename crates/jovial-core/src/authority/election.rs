@@ -26,6 +26,13 @@ pub(super) struct Role {
     pub candidates: VecDeque<(LeaseId, u64)>,
 }
 
+impl Role {
+    /// Returns a vacant role whose next epoch follows `epoch`.
+    pub fn new(epoch: Epoch) -> Self {
+        Self { epoch, leader: None, candidates: VecDeque::new() }
+    }
+}
+
 /// What a child lease won.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Election {
@@ -102,7 +109,7 @@ impl AuthorityState {
             return Err(Error::invalid(format!("too many roles: limit={MAX_ROLES}")));
         }
         let role: Arc<str> = role.into();
-        let vacant = Role { epoch: self.epoch_floor, leader: None, candidates: VecDeque::new() };
+        let vacant = Role::new(self.epoch_floor);
         self.roles.entry(role.clone()).or_insert(vacant).candidates.push_back((lease, campaign));
         let waiting = Campaign::Waiting { role: role.clone() };
         self.get_lease_mut(lease).campaigns.entries.insert(campaign, waiting);

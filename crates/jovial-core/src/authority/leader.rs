@@ -47,6 +47,7 @@ type FeedVersion = (u64, bool, u64);
 
 #[derive(Debug)]
 pub(crate) struct AuthorityLeader {
+    term: u64,
     elected_at: Monotonic,
     timeline: TimelineClient,
     sealer: Option<TimelineClient>,
@@ -67,20 +68,26 @@ pub(crate) struct AuthorityLeader {
 }
 
 impl AuthorityLeader {
-    /// `applied_at` is when this replica last applied an entry.
-    pub fn new(context: &mut Context, state: &AuthorityState, applied_at: Monotonic) -> Self {
+    /// `ticked_at` is when the silence clock last advanced, from [`estimate_tick_time`].
+    pub fn new(
+        context: &mut Context,
+        state: &AuthorityState,
+        term: u64,
+        ticked_at: Monotonic,
+    ) -> Self {
         let mut timeline =
             TimelineClient::new(context.node, PlaneKind::Control, context.random.random());
         timeline.apply_config(&state.timeline);
         timeline.advance_clock(context.now, state.present);
         Self {
+            term,
             elected_at: context.now.monotonic,
             timeline,
             sealer: None,
             queued: Vec::new(),
             is_urgent: true,
             proposed: VecDeque::new(),
-            ticked_at: applied_at,
+            ticked_at,
             grace_until: Monotonic::MAX,
             next_fence: state.get_next_fence(),
             logged_published: Timestamp::MIN,
@@ -136,6 +143,9 @@ impl AuthorityLeader {
         release_version: u64,
         read_token: Option<u64>,
     ) {
+        if !state.is_serving(self.term) {
+            return;
+        }
         let follower = self.followers.entry(from).or_default();
         follower.heard_at = context.now.monotonic;
         follower.release_version = release_version;
@@ -182,13 +192,13 @@ impl AuthorityLeader {
     /// Returns the latest time for the next call.
     pub fn poll(&mut self, context: &mut Context, state: &AuthorityState) -> Monotonic {
         let now = context.now;
+        if !state.is_serving(self.term) {
+            self.initialize(context, state);
+            return now.monotonic + TICK_INTERVAL;
+        }
         let version = state.membership.version();
         let answer = |request: &mut _, is_due| answer_query(state, request, is_due);
         let mut deadline = self.queries.poll(context, version, answer);
-        if !state.is_initialized() {
-            self.initialize(context);
-            return deadline.min(now.monotonic + TICK_INTERVAL);
-        }
         self.update_followers(context, state);
         deadline = deadline.min(self.change_generation(context, state));
         deadline = deadline.min(self.publish_next_fence(now));
@@ -206,12 +216,18 @@ impl AuthorityLeader {
         self.proposed.push_back(callers);
     }
 
-    fn initialize(&mut self, context: &mut Context) {
-        if let (Some(bootstrap), true) = (context.bootstrap, self.proposed.is_empty()) {
-            let timeline_replicas = context.get_target_voters(GroupId::AUTHORITY).to_vec();
-            let command = Command::Initialize { floors: bootstrap.floors, timeline_replicas };
-            self.propose(context, &command, Vec::new());
-        }
+    /// Proposes the first entry of the cluster, or the first after a forced quorum.
+    fn initialize(&mut self, context: &mut Context, state: &AuthorityState) {
+        let timeline_replicas = context.create_group_report(GroupId::AUTHORITY).voters;
+        let command = match context.bootstrap {
+            _ if !self.proposed.is_empty() => return,
+            _ if state.is_initialized() => {
+                Command::Recover { wall: context.now.wall, timeline_replicas }
+            }
+            Some(bootstrap) => Command::Initialize { floors: bootstrap.floors, timeline_replicas },
+            None => return,
+        };
+        self.propose(context, &command, Vec::new());
     }
 
     /// Publishes the expiry of an ending lease as soon as the clock reaches it.
@@ -315,6 +331,21 @@ impl AuthorityLeader {
     }
 }
 
+/// Returns when a batch that is applied `now` was proposed, given `previous`, the estimate for the
+/// batch before it, and the `elapsed` time that the batch carries.
+///
+/// `now` itself would be wrong in the case that matters: a leader's last batch is often applied only
+/// after the next election, whose duration the silence clock would then miss. The estimate still
+/// moves toward `now`, so that clock drift and outages do not accumulate.
+pub(crate) fn estimate_tick_time(
+    now: Monotonic,
+    previous: Monotonic,
+    elapsed: Duration,
+) -> Monotonic {
+    let delay = now.saturating_sub(previous + elapsed).min(MAX_ELAPSED);
+    now - delay * 15 / 16
+}
+
 fn send_update(
     context: &mut Context,
     state: &AuthorityState,
@@ -322,9 +353,6 @@ fn send_update(
     follower: &mut Follower,
     read_token: Option<u64>,
 ) {
-    if !state.is_initialized() {
-        return;
-    }
     let releases = state.releases.create_update(follower.release_version);
     follower.release_version = state.releases.version();
     let timeline = state.timeline.clone();

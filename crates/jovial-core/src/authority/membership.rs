@@ -55,6 +55,12 @@ impl MembershipLog {
         self.change_count + 1
     }
 
+    /// Makes every watch start over from a snapshot.
+    pub fn skip_versions(&mut self, count: u64) {
+        self.change_count += count;
+        self.history.clear();
+    }
+
     pub fn record_lease(&mut self, lease: LeaseId, entry: &Lease) {
         self.record_change(Change::from_lease(lease, entry));
     }

@@ -23,7 +23,7 @@ mod state;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use leader::AuthorityLeader;
+pub(crate) use leader::{AuthorityLeader, estimate_tick_time};
 pub(crate) use release::ReleaseSet;
 pub use release::ReleaseUpdate;
 pub(crate) use state::AuthorityState;

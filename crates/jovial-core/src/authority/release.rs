@@ -74,9 +74,9 @@ pub(super) struct ReleaseFeed {
 
 impl ReleaseFeed {
     /// Returns a feed in which every lease below `first_lease` is released, at `expiry`.
-    pub fn new(first_lease: LeaseId, expiry: Timestamp) -> Self {
+    pub fn new(version: u64, first_lease: LeaseId, expiry: Timestamp) -> Self {
         let unreleased = BTreeSet::new();
-        let set = ReleaseSet { version: 1, frontier: first_lease, unreleased, max_expiry: expiry };
+        let set = ReleaseSet { version, frontier: first_lease, unreleased, max_expiry: expiry };
         Self { set, history: VecDeque::new() }
     }
 

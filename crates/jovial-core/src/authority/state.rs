@@ -14,12 +14,14 @@ use super::election::Role;
 use super::lease::Lease;
 use super::membership::MembershipLog;
 use super::release::ReleaseFeed;
-use crate::control::EventLog;
+use crate::control::{EventLog, RECOVERY_SKIP, is_forced_term};
 use crate::timeline::TimelineConfig;
 
 /// How far the ceiling is above the present.
 pub(super) const CEILING_MARGIN: Duration =
     DEFAULT_LEASE_DURATION.saturating_add(Duration::from_secs(1));
+/// How far above the last known ceiling the timeline resumes after a forced quorum.
+const RECOVERY_TIME_SKIP: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Command {
@@ -28,6 +30,11 @@ pub(super) enum Command {
         timeline_replicas: Vec<NodeId>,
     },
     Batch(Batch),
+    /// Follows a forced quorum. `wall` is the leader's clock.
+    Recover {
+        wall: Timestamp,
+        timeline_replicas: Vec<NodeId>,
+    },
     SealTimeline {
         generation: u64,
     },
@@ -55,6 +62,8 @@ pub(super) struct Batch {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct AuthorityState {
+    /// The term of the latest entry.
+    pub(super) term: u64,
     pub(super) timeline: TimelineConfig,
     /// The highest present of any batch.
     pub(super) present: Timestamp,
@@ -77,12 +86,17 @@ impl AuthorityState {
         &self.timeline
     }
 
+    pub fn silence_clock(&self) -> Duration {
+        self.silence_clock
+    }
+
     pub fn lease_count(&self) -> usize {
         self.leases.len()
     }
 
     /// Applies a log entry. Returns one result for each request in it.
-    pub fn apply_entry(&mut self, data: &[u8]) -> Vec<Result<ControlResponse>> {
+    pub fn apply_entry(&mut self, term: u64, data: &[u8]) -> Vec<Result<ControlResponse>> {
+        self.term = term;
         self.apply_command(postcard::from_bytes(data).expect("an authority entry decodes"))
     }
 
@@ -90,11 +104,17 @@ impl AuthorityState {
         self.timeline.generation > 0
     }
 
+    /// Returns whether the leader of `term` may serve from this state.
+    pub(super) fn is_serving(&self, term: u64) -> bool {
+        self.is_initialized() && !is_forced_term(self.term, term)
+    }
+
     pub(super) fn apply_command(&mut self, command: Command) -> Vec<Result<ControlResponse>> {
         match command {
             Command::Initialize { floors, timeline_replicas } => {
                 self.initialize(floors, timeline_replicas);
             }
+            Command::Recover { wall, timeline_replicas } => self.recover(wall, timeline_replicas),
             Command::Batch(batch) => return self.apply_batch(batch),
             Command::SealTimeline { generation } => {
                 self.timeline.is_sealing |= generation == self.timeline.generation;
@@ -122,7 +142,28 @@ impl AuthorityState {
         self.present = floors.timestamp;
         self.next_lease = LeaseId(floors.lease.0.saturating_add(1));
         self.epoch_floor = floors.epoch;
-        self.releases = ReleaseFeed::new(self.next_lease, floors.timestamp);
+        self.releases = ReleaseFeed::new(1, self.next_lease, floors.timestamp);
+    }
+
+    /// Skips everything that lost entries may have issued, and fences every lease. The previous
+    /// generation cannot be sealed: the operator has promised that its majority is gone for good.
+    fn recover(&mut self, wall: Timestamp, timeline_replicas: Vec<NodeId>) {
+        self.present = self.timeline.ceiling.max(wall) + RECOVERY_TIME_SKIP;
+        self.timeline.ceiling = self.present + CEILING_MARGIN;
+        self.timeline.generation += RECOVERY_SKIP;
+        self.next_lease.0 += RECOVERY_SKIP;
+        self.epoch_floor.0 += RECOVERY_SKIP;
+        for role in self.roles.values_mut() {
+            *role = Role::new(Epoch(role.epoch.0 + RECOVERY_SKIP));
+        }
+        self.leases.clear();
+        self.lease_tokens.clear();
+        self.membership.skip_versions(RECOVERY_SKIP);
+        let version = self.releases.version() + RECOVERY_SKIP;
+        self.releases = ReleaseFeed::new(version, self.next_lease, self.present);
+        let message = "fenced every lease after a forced quorum".to_owned();
+        self.events.record_event(self.present, EventKind::Cluster, None, message);
+        self.start_generation(timeline_replicas, self.present);
     }
 
     fn start_generation(&mut self, replicas: Vec<NodeId>, initial: Timestamp) {

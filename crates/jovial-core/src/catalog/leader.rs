@@ -35,6 +35,7 @@ struct Follower {
 
 #[derive(Debug)]
 pub(crate) struct CatalogLeader {
+    term: u64,
     /// The caller of each entry that is not applied, or `None` for the leader's own.
     proposed: VecDeque<Option<Caller>>,
     queries: Queries<CatalogRequest>,
@@ -52,8 +53,9 @@ pub(crate) struct CatalogLeader {
 }
 
 impl CatalogLeader {
-    pub fn new(now: Now, rebuild_delay: Duration) -> Self {
+    pub fn new(now: Now, term: u64, rebuild_delay: Duration) -> Self {
         Self {
+            term,
             proposed: VecDeque::new(),
             queries: Queries::new(GroupId::CATALOG),
             status_callers: Vec::new(),
@@ -92,7 +94,7 @@ impl CatalogLeader {
         }
         let is_full = self.proposed.len() + self.status_callers.len() >= MAX_PROPOSALS;
         match request {
-            _ if !state.is_initialized() => {
+            _ if !state.is_serving(self.term) => {
                 context.reject_as_not_ready(caller, "the cluster is starting")
             }
             CatalogRequest::Mutate { .. } | CatalogRequest::GetClusterStatus
@@ -151,7 +153,7 @@ impl CatalogLeader {
         from: NodeId,
         version: u64,
     ) {
-        if !state.is_initialized() {
+        if !state.is_serving(self.term) {
             return;
         }
         let follower = self.followers.entry(from).or_default();
@@ -182,9 +184,11 @@ impl CatalogLeader {
     /// Returns the latest time for the next call.
     pub fn poll(&mut self, context: &mut Context, state: &CatalogState) -> Monotonic {
         let now = context.now.monotonic;
-        if !state.is_initialized() {
-            if let (Some(bootstrap), true) = (context.bootstrap, self.proposed.is_empty()) {
-                self.propose(context, None, Action::Initialize(bootstrap.clone()));
+        if !state.is_serving(self.term) {
+            let initialize = context.bootstrap.cloned().map(Action::Initialize);
+            let action = if state.is_initialized() { Some(Action::Recover) } else { initialize };
+            if let Some(action) = action.filter(|_| self.proposed.is_empty()) {
+                self.propose(context, None, action);
             }
             return now + MAINTENANCE_INTERVAL;
         }

@@ -12,7 +12,7 @@ use jovial_types::{CollectionId, GroupId, NodeId, Result, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{CatalogDelta, CatalogView, create_initial_topology};
-use crate::control::EventLog;
+use crate::control::{EventLog, RECOVERY_SKIP, is_forced_term};
 
 /// The number of mutations whose retries are recognized.
 const MAX_OUTCOMES: usize = 32_768;
@@ -29,7 +29,13 @@ pub(super) struct Command {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Action {
     Initialize(Bootstrap),
-    Mutate { token: IdempotencyToken, principal: Arc<str>, mutation: CatalogMutation },
+    /// Follows a forced quorum.
+    Recover,
+    Mutate {
+        token: IdempotencyToken,
+        principal: Arc<str>,
+        mutation: CatalogMutation,
+    },
     Maintain(Maintenance),
 }
 
@@ -54,6 +60,8 @@ pub(super) struct Change {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CatalogState {
+    /// The term of the latest entry.
+    term: u64,
     pub(super) view: CatalogView,
     pub(super) secret: ClusterSecret,
     /// Groups below it may get tenants while they are new, because no others exist yet.
@@ -77,7 +85,8 @@ impl CatalogState {
         &self.view
     }
 
-    pub fn apply_entry(&mut self, data: &[u8]) -> Result<ControlResponse> {
+    pub fn apply_entry(&mut self, term: u64, data: &[u8]) -> Result<ControlResponse> {
+        self.term = term;
         self.apply_command(postcard::from_bytes(data).expect("a catalog entry decodes"))
     }
 
@@ -85,10 +94,16 @@ impl CatalogState {
         self.view.version() > 0
     }
 
+    /// Returns whether the leader of `term` may serve from this state.
+    pub(super) fn is_serving(&self, term: u64) -> bool {
+        self.is_initialized() && !is_forced_term(self.term, term)
+    }
+
     pub(super) fn apply_command(&mut self, command: Command) -> Result<ControlResponse> {
         let Command { timestamp, action } = command;
         let change = match action {
             Action::Initialize(bootstrap) => self.initialize(&bootstrap),
+            Action::Recover => self.recover(),
             Action::Maintain(maintenance) => self.plan_maintenance(maintenance),
             Action::Mutate { token, principal, mutation } => {
                 if !self.outcomes.contains_key(&token) {
@@ -113,6 +128,21 @@ impl CatalogState {
             change.events.push((EventKind::Cluster, message));
         }
         change
+    }
+
+    /// Skips the versions and the ids that lost entries may have used.
+    fn recover(&mut self) -> Change {
+        let version = self.view.version() + RECOVERY_SKIP;
+        self.view = CatalogDelta { version, ..self.view.create_snapshot() }.into();
+        (self.history, self.history_entry_count) = Default::default();
+        for last_id in [&mut self.last_node.0, &mut self.last_tenant.0, &mut self.last_collection.0]
+        {
+            *last_id = last_id.saturating_add(RECOVERY_SKIP as u32);
+        }
+        let event = (EventKind::Cluster, "resumed the catalog after a forced quorum".to_owned());
+        let delta =
+            CatalogDelta { topology: Some(self.view.topology().clone()), ..Default::default() };
+        Change { delta, events: vec![event] }
     }
 
     /// Returns the ids of the collections that it created.

@@ -11,6 +11,8 @@ mod link;
 mod message;
 mod plane;
 mod queries;
+#[cfg(test)]
+mod tests;
 mod upstream;
 
 pub(crate) use context::Context;
@@ -21,3 +23,12 @@ pub use message::{
 };
 pub use plane::{ControlPlane, ControlStats};
 pub(crate) use queries::Queries;
+
+/// After a forced quorum, every counter skips this many values, which lost entries may have used.
+pub(crate) const RECOVERY_SKIP: u64 = 10_000_000;
+
+/// Returns whether an operator forced a quorum between the two terms. The terms are in the log, so
+/// a crash cannot separate the forcing from the recovery that must follow it.
+pub(crate) fn is_forced_term(previous_term: u64, term: u64) -> bool {
+    term >= previous_term + crate::replica::FORCED_TERM_INCREMENT
+}

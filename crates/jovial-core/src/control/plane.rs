@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{Context, ControlMessage};
-use crate::authority::{AuthorityLeader, AuthorityState};
+use crate::authority::{AuthorityLeader, AuthorityState, estimate_tick_time};
 use crate::catalog::{CatalogLeader, CatalogState, DEFAULT_REBUILD_DELAY};
 use crate::replica::{GroupStatus, NodeConfig, ReplicaEvent, ReplicaHost, RestoredState};
 use crate::timeline::TimelineMessage;
@@ -55,8 +55,8 @@ struct Shared {
 #[derive(Default)]
 struct Groups {
     authority: AuthorityState,
-    /// When `authority` last changed.
-    authority_applied_at: Monotonic,
+    /// When the silence clock of `authority` last advanced.
+    authority_ticked_at: Monotonic,
     authority_leader: Option<AuthorityLeader>,
     renewal_count: u64,
     catalog: CatalogState,
@@ -294,20 +294,23 @@ impl Groups {
                 self.restore_state(context, group, state)
             }
             ReplicaEvent::Removed { group } => self.restore_state(context, group, None),
-            ReplicaEvent::Committed { group: GroupId::AUTHORITY, data, .. } => {
-                let results = self.authority.apply_entry(&data);
-                self.authority_applied_at = context.now.monotonic;
+            ReplicaEvent::Committed { group: GroupId::AUTHORITY, term, data, .. } => {
+                let silence_clock = self.authority.silence_clock();
+                let results = self.authority.apply_entry(term, &data);
+                let elapsed = self.authority.silence_clock() - silence_clock;
+                self.authority_ticked_at =
+                    estimate_tick_time(context.now.monotonic, self.authority_ticked_at, elapsed);
                 if let Some(leader) = &mut self.authority_leader {
                     leader.handle_applied(context, &self.authority, results);
                 }
             }
-            ReplicaEvent::Committed { data, .. } => {
-                let result = self.catalog.apply_entry(&data);
+            ReplicaEvent::Committed { term, data, .. } => {
+                let result = self.catalog.apply_entry(term, &data);
                 if let Some(leader) = &mut self.catalog_leader {
                     leader.handle_applied(context, result);
                 }
             }
-            ReplicaEvent::LeaderReady { group, .. } => self.start_leading(context, group),
+            ReplicaEvent::LeaderReady { group, term } => self.start_leading(context, group, term),
             ReplicaEvent::LeaderLost { group } => self.stop_leading(context, group),
             ReplicaEvent::ReadReady { group: GroupId::AUTHORITY, token } => {
                 self.authority_leader.iter_mut().for_each(|leader| leader.handle_read_ready(token));
@@ -329,18 +332,19 @@ impl Groups {
         self.stop_leading(context, group);
         if group == GroupId::AUTHORITY {
             self.authority = decode_state(state);
-            self.authority_applied_at = context.now.monotonic;
+            self.authority_ticked_at = context.now.monotonic;
         } else {
             self.catalog = decode_state(state);
         }
     }
 
-    fn start_leading(&mut self, context: &mut Context, group: GroupId) {
+    fn start_leading(&mut self, context: &mut Context, group: GroupId, term: u64) {
         if group == GroupId::AUTHORITY {
-            let leader = AuthorityLeader::new(context, &self.authority, self.authority_applied_at);
+            let leader =
+                AuthorityLeader::new(context, &self.authority, term, self.authority_ticked_at);
             self.authority_leader = Some(leader);
         } else {
-            self.catalog_leader = Some(CatalogLeader::new(context.now, self.rebuild_delay));
+            self.catalog_leader = Some(CatalogLeader::new(context.now, term, self.rebuild_delay));
         }
         for node in &context.topology.nodes {
             context.send(node.id, ControlMessage::Redirect { group, leader: Some(context.node) });

@@ -48,3 +48,4 @@ pub use durable::{
 pub use host::ReplicaHost;
 pub use interface::{GroupStatus, GroupTarget, MemberStatus, NodeConfig, NotLeader, ReplicaEvent};
 pub use message::ReplicaMessage;
+pub(crate) use placement::FORCED_TERM_INCREMENT;

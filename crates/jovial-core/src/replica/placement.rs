@@ -17,7 +17,7 @@ use super::timing::{STABLE_TICKS, TRANSFER_TICKS};
 use super::{Position, Trust};
 
 /// Added to the term in a forced recovery, so that no election of the lost voters has reached it.
-const FORCED_TERM_INCREMENT: u64 = 1 << 20;
+pub(crate) const FORCED_TERM_INCREMENT: u64 = 1 << 20;
 
 impl Replica {
     pub(super) fn reconcile_placement(&mut self, node_state: &mut NodeState) {

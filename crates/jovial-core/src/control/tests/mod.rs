@@ -1,0 +1,272 @@
+//! The timing of leases, the timeline and the catalog across failures, in virtual time.
+
+mod cluster;
+
+use std::time::Duration;
+
+use jovial_proto::control::{
+    AuthorityRequest, CampaignState, CatalogMutation, CatalogRequest, ControlRequest,
+    ControlResponse, DEFAULT_LEASE_DURATION, DEFAULT_RETENTION, Leadership, LeaseGrant,
+    NewCollection, NodeAddress, Owner,
+};
+use jovial_types::{CollectionKind, ErrorKind, GroupId, LeaseId, NodeId, Result, Timestamp};
+
+use self::cluster::Cluster;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+impl Cluster {
+    fn request_lease(&mut self, request: AuthorityRequest) -> Result<LeaseGrant> {
+        self.call(ControlRequest::Authority(request)).map(|response| match response {
+            ControlResponse::Lease(grant) => grant,
+            other => panic!("{other:?}"),
+        })
+    }
+
+    fn open_lease(&mut self, duration: Duration) -> LeaseId {
+        let request = AuthorityRequest::OpenLease {
+            token: self.now.as_micros(),
+            owner: Owner::default(),
+            duration,
+        };
+        self.request_lease(request).unwrap().certificate.lease
+    }
+
+    fn renew_lease(&mut self, lease: LeaseId) -> Result<LeaseGrant> {
+        self.request_lease(AuthorityRequest::RenewLease { lease })
+    }
+
+    fn win_election(&mut self, lease: LeaseId) -> Leadership {
+        match self.call(create_campaign(lease)) {
+            Ok(ControlResponse::Campaign(CampaignState::Elected(leadership))) => leadership,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn mutate_catalog(&mut self, mutation: CatalogMutation) -> ControlResponse {
+        let token = self.now.as_micros();
+        self.call(ControlRequest::Catalog(CatalogRequest::Mutate { token, mutation })).unwrap()
+    }
+
+    fn create_table(&mut self, name: &str) {
+        let table = NewCollection {
+            name: name.to_owned(),
+            kind: CollectionKind::Table,
+            retention: DEFAULT_RETENTION,
+        };
+        self.mutate_catalog(CatalogMutation::CreateCollections {
+            collections: vec![table],
+            allow_existing: false,
+        });
+    }
+
+    /// Does on `node` what a commit does: reads the floor, takes a stamp and publishes it.
+    fn publish_stamp(&mut self, node: u32) -> Timestamp {
+        let node = NodeId(node);
+        let ticket = self.get_process(node).link.timeline_mut().request_floor();
+        self.run_until(|it| it.get_process(node).link.timeline().completed_floor() >= ticket);
+        let now = self.get_now(node);
+        let timeline = self.get_process(node).link.timeline_mut();
+        let stamp = timeline.present(now);
+        timeline.request_publish(stamp);
+        self.run_until(|it| it.get_process(node).link.timeline().published() >= stamp);
+        stamp
+    }
+
+    fn is_released(&mut self, node: u32, lease: LeaseId) -> bool {
+        self.get_process(NodeId(node)).link.get_release_expiry(lease).is_some()
+    }
+}
+
+fn create_campaign(lease: LeaseId) -> ControlRequest {
+    let (role, max_wait) = ("controller/c1".to_owned(), 30 * SECOND);
+    ControlRequest::Authority(AuthorityRequest::Campaign { lease, campaign: 1, role, max_wait })
+}
+
+#[test]
+fn start_on_the_wall_clock_without_estimates() {
+    let mut cluster = Cluster::start(5);
+    for node in 1..=5 {
+        assert!(!cluster.get_process(NodeId(node)).link.has_timeline_estimate());
+        let stamp = cluster.publish_stamp(node);
+        assert!(cluster.get_now(NodeId(node)).wall.duration_since(stamp) < SECOND / 10);
+    }
+}
+
+#[test]
+fn hand_over_within_a_few_round_trips_of_the_expiry() {
+    let mut cluster = Cluster::start(3);
+    let leader = cluster.open_lease(2 * SECOND);
+    let standby = cluster.open_lease(DEFAULT_LEASE_DURATION);
+    let expiry = cluster.win_election(leader).certificate.expiry;
+    let campaign = cluster.send(create_campaign(standby));
+    cluster
+        .call(ControlRequest::Authority(AuthorityRequest::Resign { lease: leader, campaign: 1 }))
+        .unwrap();
+    cluster.run_until(|it| it.take_reply(campaign).is_some());
+    let wall = cluster.get_now(NodeId(1)).wall;
+    assert!(expiry <= wall && wall < expiry + Duration::from_millis(25), "{expiry}, {wall}");
+    assert!((1..=3).all(|node| cluster.publish_stamp(node) > expiry));
+}
+
+#[test]
+fn release_a_silent_lease_while_the_leader_keeps_changing() {
+    for interval in [3 * SECOND / 2, 3 * SECOND, 5 * SECOND] {
+        let mut cluster = Cluster::start(5);
+        let healthy = cluster.open_lease(DEFAULT_LEASE_DURATION);
+        let silent = cluster.open_lease(DEFAULT_LEASE_DURATION);
+        let silent_since = cluster.now;
+        while !(1..=5).any(|node| cluster.is_released(node, silent)) {
+            let change_at = cluster.now + interval;
+            assert!(!cluster.renew_lease(healthy).unwrap().is_ending);
+            cluster.isolated = cluster.find_leader(GroupId::AUTHORITY).into_iter().collect();
+            cluster.run_until(|it| {
+                it.now >= change_at || (1..=5).any(|node| it.is_released(node, silent))
+            });
+        }
+        let silence = cluster.now - silent_since;
+        assert!(
+            (19 * SECOND..23 * SECOND).contains(&silence),
+            "interval={interval:?}, silence={silence:?}"
+        );
+    }
+}
+
+#[test]
+fn resume_after_a_long_outage_with_every_lease() {
+    for is_restart in [false, true] {
+        let mut cluster = Cluster::start(5);
+        let lease = cluster.open_lease(SECOND);
+        let before = cluster.publish_stamp(1);
+        cluster.isolated = cluster.nodes.keys().copied().collect();
+        cluster.run_for(60 * SECOND);
+        for node in std::mem::take(&mut cluster.isolated).into_iter().filter(|_| is_restart) {
+            cluster.restart_node(node);
+        }
+        let resumed_at = cluster.now;
+        assert!(cluster.publish_stamp(2) > before);
+        assert!(cluster.now - resumed_at < 2 * SECOND);
+        cluster.run_until(|it| it.find_leader(GroupId::AUTHORITY).is_some());
+        cluster.run_for(SECOND);
+        let grant = cluster.renew_lease(lease).unwrap();
+        assert!(!grant.is_ending && cluster.publish_stamp(3) < grant.certificate.expiry);
+    }
+}
+
+#[test]
+fn keep_the_order_through_a_restart_with_clocks_an_hour_behind() {
+    let mut cluster = Cluster::start(3);
+    let silent = cluster.open_lease(DEFAULT_LEASE_DURATION);
+    let before = cluster.publish_stamp(1);
+    for id in (1..=3).map(NodeId) {
+        let node = cluster.nodes.get_mut(&id).unwrap();
+        node.wall_origin = node.wall_origin - 3600 * SECOND;
+        cluster.restart_node(id);
+    }
+    let after = cluster.publish_stamp(2);
+    assert!(before < after && after < before + 13 * SECOND);
+    assert!(cluster.run_until(|it| it.is_released(3, silent)) < 22 * SECOND);
+    assert!(cluster.publish_stamp(3) > after + 17 * SECOND);
+}
+
+#[test]
+fn ignore_one_clock_that_is_an_hour_ahead_on_the_leader() {
+    let mut cluster = Cluster::start(3);
+    let leader = cluster.find_leader(GroupId::AUTHORITY).unwrap();
+    let wall = cluster.get_now(leader).wall;
+    cluster.nodes.get_mut(&leader).unwrap().wall_origin = wall + 3600 * SECOND;
+    cluster.run_for(SECOND);
+    let lease = cluster.open_lease(SECOND);
+    assert!(cluster.renew_lease(lease).unwrap().certificate.expiry < wall + 3 * SECOND);
+    assert!(cluster.publish_stamp(leader.0) < wall + 2 * SECOND);
+}
+
+#[test]
+fn replace_every_node_without_a_stall_or_a_jump() {
+    let mut cluster = Cluster::start(3);
+    let lease = cluster.open_lease(DEFAULT_LEASE_DURATION);
+    cluster.create_table("t/a");
+    for id in 4..=6 {
+        let node = NodeAddress { address: format!("node:{id}"), zone: String::new() };
+        let ControlResponse::Registered { node, topology } =
+            cluster.mutate_catalog(CatalogMutation::RegisterNode(node))
+        else {
+            panic!("not registered");
+        };
+        cluster.add_node(node, topology);
+    }
+    (1..=3).for_each(|node| {
+        drop(cluster.mutate_catalog(CatalogMutation::RemoveNode { node: NodeId(node) }))
+    });
+    cluster.run_for(SECOND);
+    let (mut previous, mut round) = (Timestamp::MIN, 0);
+    cluster.run_until(|it| {
+        let started_at = it.now;
+        round += 1;
+        let stamp = it.publish_stamp(4 + round % 3);
+        assert!(previous < stamp && stamp <= it.get_now(NodeId(4)).wall);
+        assert!(it.now - started_at < SECOND / 4, "stall={:?}", it.now - started_at);
+        previous = stamp;
+        assert!(round % 100 != 0 || !it.renew_lease(lease).unwrap().is_ending);
+        it.get_process(NodeId(4)).link.catalog().topology().nodes.len() == 3
+    });
+    (1..=3).for_each(|node| cluster.stop_node(NodeId(node)));
+    assert!(cluster.publish_stamp(5) > previous);
+    assert!(!cluster.renew_lease(lease).unwrap().is_ending);
+    cluster.create_table("t/b");
+    cluster.run_until(|it| it.get_process(NodeId(6)).link.catalog().iter_collections().len() == 2);
+}
+
+#[test]
+fn push_catalog_changes_and_repair_lost_ones() {
+    let mut cluster = Cluster::start(3);
+    let leader = cluster.find_leader(GroupId::CATALOG).unwrap();
+    let follower = NodeId(leader.0 % 3 + 1);
+    let has_table = |it: &mut Cluster, name| {
+        it.get_process(follower).link.catalog().find_collection(name).is_some()
+    };
+    cluster.create_table("t/a");
+    assert!(cluster.run_until(|it| has_table(it, "t/a")) < Duration::from_millis(5));
+
+    cluster.isolated.insert(follower);
+    cluster.create_table("t/b");
+    cluster.isolated.clear();
+    cluster.create_table("t/c");
+    assert!(cluster.run_until(|it| has_table(it, "t/c")) < SECOND);
+    assert!(has_table(&mut cluster, "t/b"));
+
+    cluster.restart_node(follower);
+    assert!(cluster.run_until(|it| has_table(it, "t/c")) < SECOND / 4);
+}
+
+#[test]
+fn skip_what_a_lost_majority_issued() {
+    let mut cluster = Cluster::start(3);
+    let survivor = NodeId(3);
+    cluster.create_table("t/kept");
+    cluster.run_for(SECOND);
+    cluster.isolated.insert(survivor);
+    cluster.create_table("t/lost");
+    let lease = cluster.open_lease(DEFAULT_LEASE_DURATION);
+    let old = cluster.win_election(lease);
+    let lost = cluster.get_process(NodeId(1)).link.catalog().find_collection("t/lost").unwrap().id;
+    (1..=2).for_each(|node| cluster.stop_node(NodeId(node)));
+    cluster.isolated.clear();
+    cluster.run_for(2 * SECOND);
+
+    for group in [GroupId::AUTHORITY, GroupId::CATALOG] {
+        assert!(cluster.get_process(survivor).plane.host_mut().force_sole_voter(group));
+    }
+    assert!(cluster.publish_stamp(3) > old.certificate.expiry);
+    assert_eq!(cluster.renew_lease(lease).unwrap_err().kind, ErrorKind::Fenced);
+    assert!(cluster.is_released(3, lease));
+    let new_lease = cluster.open_lease(DEFAULT_LEASE_DURATION);
+    assert!(new_lease > old.certificate.lease && cluster.win_election(new_lease).epoch > old.epoch);
+    cluster.create_table("t/new");
+    cluster.run_for(SECOND);
+    let catalog = cluster.get_process(survivor).link.catalog();
+    assert!(
+        catalog.find_collection("t/new").unwrap().id > lost
+            && catalog.find_collection("t/kept").is_some()
+    );
+}
