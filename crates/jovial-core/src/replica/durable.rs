@@ -65,7 +65,7 @@ pub struct ReplicaState {
 }
 
 /// An atomic change to one group's log. [`GroupLog::apply_write`] defines its effect.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GroupWrite {
     pub group: GroupId,
     /// Whether to discard all stored entries first.

@@ -1,0 +1,128 @@
+//! Segment files that are ready for use.
+//!
+//! A file is filled with zeros before its first use, and is then reused and never renamed or
+//! deleted. A sync therefore changes no file system metadata, and needs no free space.
+
+use std::collections::VecDeque;
+use std::fs::{File, OpenOptions};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use crate::error::{IoContext, LogError};
+
+const EXTENSION: &str = "segment";
+/// Zeros are synced in pieces of this size, so that a sync of the log never waits behind more.
+const ZERO_CHUNK_BYTES: usize = 256 << 10;
+/// The wait after a failure to create a file, as on a full disk.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct SegmentFile {
+    pub file: File,
+    pub path: PathBuf,
+}
+
+/// Opens every segment file in `directory`.
+pub fn open_segment_files(directory: &Path) -> Result<Vec<SegmentFile>, LogError> {
+    let mut files = Vec::new();
+    for entry in std::fs::read_dir(directory).with_path("list", directory)? {
+        let path = entry.with_path("list", directory)?.path();
+        if path.extension().is_some_and(|extension| extension == EXTENSION) {
+            let file =
+                OpenOptions::new().read(true).write(true).open(&path).with_path("open", &path)?;
+            files.push(SegmentFile { file, path });
+        }
+    }
+    Ok(files)
+}
+
+pub fn sync_directory(directory: &Path) -> Result<(), LogError> {
+    File::open(directory).and_then(|file| file.sync_all()).with_path("sync", directory)
+}
+
+fn create_segment_file(directory: &Path, segment_bytes: usize) -> Result<SegmentFile, LogError> {
+    let path = directory.join(format!("{:016x}.{EXTENSION}", rand::random::<u64>()));
+    let mut file = File::create_new(&path).with_path("create", &path)?;
+    let zeros = vec![0; ZERO_CHUNK_BYTES.min(segment_bytes)];
+    for _ in 0..segment_bytes.div_ceil(zeros.len()) {
+        if let Err(cause) = file.write_all(&zeros).and_then(|()| file.sync_data()) {
+            std::fs::remove_file(&path).with_path("remove", &path)?;
+            return Err(cause).with_path("allocate", &path);
+        }
+    }
+    sync_directory(directory)?;
+    Ok(SegmentFile { file, path })
+}
+
+pub struct SegmentPool {
+    directory: PathBuf,
+    segment_bytes: usize,
+    free: VecDeque<SegmentFile>,
+    creation: Option<JoinHandle<Result<SegmentFile, LogError>>>,
+    /// When the latest creation failed, unless one has succeeded since.
+    failed_at: Option<Instant>,
+}
+
+impl SegmentPool {
+    /// The number of free files below which another is created.
+    const SPARE_COUNT: usize = 2;
+
+    pub fn new(directory: &Path, segment_bytes: usize, free: Vec<SegmentFile>) -> Self {
+        Self {
+            directory: directory.to_owned(),
+            segment_bytes,
+            free: free.into(),
+            creation: None,
+            failed_at: None,
+        }
+    }
+
+    pub fn take_file(&mut self) -> Option<SegmentFile> {
+        self.free.pop_front()
+    }
+
+    pub fn take_or_create_file(&mut self) -> Result<SegmentFile, LogError> {
+        self.take_file()
+            .map_or_else(|| create_segment_file(&self.directory, self.segment_bytes), Ok)
+    }
+
+    pub fn release_file(&mut self, file: SegmentFile) {
+        self.free.push_back(file);
+    }
+
+    /// Returns whether the spare files can only be restored by releasing used ones.
+    pub fn is_short_of_space(&self) -> bool {
+        self.failed_at.is_some() && self.free.len() < Self::SPARE_COUNT
+    }
+
+    /// Creates spare files on another thread. Never blocks.
+    pub fn replenish(&mut self) {
+        if let Some(creation) = self.creation.take_if(|creation| creation.is_finished()) {
+            match creation.join().expect("creating a segment file does not panic") {
+                Ok(file) => {
+                    self.failed_at = None;
+                    self.free.push_back(file);
+                }
+                Err(error) if self.failed_at.replace(Instant::now()).is_none() => {
+                    tracing::warn!(%error, "the write-ahead log cannot grow, and continues in the space that it has");
+                }
+                Err(_) => {}
+            }
+        }
+        let is_needed = self.creation.is_none() && self.free.len() < Self::SPARE_COUNT;
+        if is_needed && self.failed_at.is_none_or(|failed_at| failed_at.elapsed() >= RETRY_INTERVAL)
+        {
+            let (directory, segment_bytes) = (self.directory.clone(), self.segment_bytes);
+            self.creation =
+                Some(std::thread::spawn(move || create_segment_file(&directory, segment_bytes)));
+        }
+    }
+}
+
+impl Drop for SegmentPool {
+    /// Waits for a creation in progress, so that nothing changes the directory after its lock is released.
+    fn drop(&mut self) {
+        drop(self.creation.take().map(JoinHandle::join));
+    }
+}
