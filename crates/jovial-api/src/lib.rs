@@ -2,7 +2,7 @@
 //!
 //! Every message also implements `serde`, which gives the JSON of the HTTP API.
 
-mod json;
+pub mod json;
 
 include!(concat!(env!("OUT_DIR"), "/jovial.v1.rs"));
 

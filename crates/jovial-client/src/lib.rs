@@ -40,6 +40,7 @@ mod client;
 mod clock;
 mod collection;
 mod config;
+pub mod diagnosis;
 mod frontier;
 mod hold;
 mod lease;
@@ -94,6 +95,8 @@ const _: fn(Client, Lease, Transaction, WriteHandle) = |client, lease, transacti
         client.read(&[], ReadTime::Latest).await?;
         client.list_holds(&[]).await?;
         client.list_nodes().await?;
+        client.report_status().await?;
+        client.explain_collection(&collection).await?;
         client.list_events(0).await?;
         lease.open_election("").campaign().await?.hand_over().await?;
         lease.read_then_write(&[], |_, _| Ok(())).await?;

@@ -34,3 +34,13 @@ fn main() -> ExitCode {
         Err(error) => options.output().report_failure(&error),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn define_consistent_arguments() {
+        super::Arguments::command().debug_assert();
+    }
+}

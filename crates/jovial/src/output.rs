@@ -24,6 +24,24 @@ impl Output {
         Self { is_json }
     }
 
+    pub fn is_json(self) -> bool {
+        self.is_json
+    }
+
+    /// Prints one line per record: its JSON, or else `to_text` of it.
+    pub fn print_lines<T: Serialize>(
+        self,
+        records: impl IntoIterator<Item = T>,
+        to_text: impl Fn(&T) -> String,
+    ) -> io::Result<()> {
+        if self.is_json {
+            return print_json_lines(records);
+        }
+        let mut stdout = io::BufWriter::new(io::stdout().lock());
+        records.into_iter().try_for_each(|record| writeln!(stdout, "{}", to_text(&record)))?;
+        stdout.flush()
+    }
+
     /// Prints `record` as one JSON line, or else `text` and a newline.
     pub fn print(self, record: &impl Serialize, text: impl Display) -> io::Result<()> {
         if self.is_json { print_json_lines([record]) } else { writeln!(io::stdout(), "{text}") }
@@ -45,6 +63,10 @@ impl Output {
 
     /// Reports the failure of a command, and returns the exit code.
     pub fn report_failure(self, failure: &anyhow::Error) -> ExitCode {
+        // The reader of the output has gone, as `head` does. A shell reports SIGPIPE as 141.
+        if failure.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+            return ExitCode::from(141);
+        }
         let causes = failure.chain().map(|cause| match cause.downcast_ref::<Error>() {
             Some(error) => error.message.clone(),
             None => cause.to_string(),

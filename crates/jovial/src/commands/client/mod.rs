@@ -1,14 +1,144 @@
 //! Commands that use and inspect a running store.
 
-use clap::Subcommand;
+mod collection;
+mod commit;
+mod hold;
+mod input;
+mod operator;
+mod read;
+mod status;
+
+use clap::{Args, CommandFactory, Subcommand};
+use jovial_client::{Client, Lease, LeaseOptions, OwnerKind, Timestamp};
 
 use crate::options::GlobalOptions;
+use crate::output::Output;
 
 #[derive(Debug, Subcommand)]
-pub enum Command {}
+pub enum Command {
+    #[command(flatten)]
+    Store(StoreCommand),
+    /// Print a completion script for a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+/// The commands that connect to the store.
+#[derive(Debug, Subcommand)]
+pub enum StoreCommand {
+    /// Show the store's health, and what needs attention
+    Status(status::StatusArguments),
+    /// Say why a collection's upper and since are behind
+    Explain(status::ExplainArguments),
+    /// Create, list, inspect and drop collections
+    #[command(subcommand)]
+    Collection(collection::Command),
+    /// Commit one transaction per input line
+    Commit(commit::CommitArguments),
+    /// Print the contents of collections at one timestamp
+    Read(read::ReadArguments),
+    /// Stream the contents of collections, and then their updates
+    Listen(read::ListenArguments),
+    /// Stream the changes of collections' uppers and sinces
+    Frontiers(read::FrontiersArguments),
+    /// Take and list read holds
+    #[command(subcommand)]
+    Hold(hold::Command),
+    /// Win the election of a role, and then commit input lines under its epoch
+    Elect(commit::ElectArguments),
+    /// List and revoke leases
+    #[command(subcommand)]
+    Lease(operator::LeaseCommand),
+    /// List tenants and set their quotas
+    #[command(subcommand)]
+    Tenant(operator::TenantCommand),
+    /// Show recent elections, fences, moves and operators' actions
+    Events(operator::EventsArguments),
+}
 
 impl Command {
-    pub fn run(self, _options: &GlobalOptions) -> anyhow::Result<()> {
-        match self {}
+    pub fn run(self, options: &GlobalOptions) -> anyhow::Result<()> {
+        match self {
+            Self::Store(command) => crate::runtime::block_on(async {
+                let client = Client::connect(options.client_config()?).await?;
+                let result = command.run(&client, options.output()).await;
+                client.with_timeout(CLEANUP_TIMEOUT).finish_cleanup().await;
+                result
+            }),
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut crate::Arguments::command(), "jovial", &mut script);
+                Ok(std::io::Write::write_all(&mut std::io::stdout(), &script)?)
+            }
+        }
     }
+}
+
+/// How long a command waits at its end to release its holds and its lease, which otherwise expire.
+const CLEANUP_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
+
+impl StoreCommand {
+    async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        match self {
+            Self::Status(command) => command.run(client, output).await,
+            Self::Explain(command) => command.run(client, output).await,
+            Self::Collection(command) => command.run(client, output).await,
+            Self::Commit(command) => command.run(client, output).await,
+            Self::Read(command) => command.run(client, output).await,
+            Self::Listen(command) => command.run(client, output).await,
+            Self::Frontiers(command) => command.run(client, output).await,
+            Self::Hold(command) => command.run(client, output).await,
+            Self::Elect(command) => command.run(client, output).await,
+            Self::Lease(command) => command.run(client, output).await,
+            Self::Tenant(command) => command.run(client, output).await,
+            Self::Events(command) => command.run(client, output).await,
+        }
+    }
+}
+
+#[derive(Debug, Args)]
+pub struct LeaseArguments {
+    /// How long the lease outlasts this process: 500ms to 10s
+    #[arg(long, value_name = "DURATION", default_value = "10s")]
+    #[arg(value_parser = humantime::parse_duration)]
+    lease: std::time::Duration,
+}
+
+impl LeaseArguments {
+    async fn open_lease(&self, client: &Client, command_name: &str) -> jovial_client::Result<Lease> {
+        let mut options = build_lease_options(command_name);
+        options.duration = self.lease;
+        client.open_lease(options).await
+    }
+}
+
+fn build_lease_options(command_name: &str) -> LeaseOptions {
+    LeaseOptions::new(OwnerKind::Client, format!("jovial {command_name}"))
+}
+
+/// Parses microseconds since the Unix epoch, or a UTC time such as `2027-01-07T15:00:00Z`.
+fn parse_timestamp(text: &str) -> Result<Timestamp, &'static str> {
+    let parse_time = || humantime::parse_rfc3339(text).ok()?.duration_since(std::time::UNIX_EPOCH).ok();
+    let timestamp = text.parse().ok().map(Timestamp).or_else(|| Some(Timestamp::MIN + parse_time()?));
+    timestamp.ok_or("expected microseconds since the Unix epoch, or a time such as 2027-01-07T15:00:00Z")
+}
+
+fn format_bytes(byte_count: u64) -> String {
+    bytesize::ByteSize(byte_count).to_string()
+}
+
+fn format_optional(value: Option<impl ToString>) -> String {
+    value.map_or_else(|| "-".into(), |value| value.to_string())
+}
+
+/// Returns UTF-8 as it is, and anything else with escapes.
+fn format_text(bytes: &[u8]) -> String {
+    str::from_utf8(bytes).map_or_else(|_| bytes.escape_ascii().to_string(), str::to_owned)
+}
+
+/// Resolves `names` in order, and ignores repetitions.
+async fn resolve_distinct(client: &Client, names: &[String]) -> jovial_client::Result<Vec<jovial_client::Collection>> {
+    let mut collections = client.resolve_collections(names).await?;
+    let mut seen = std::collections::HashSet::new();
+    collections.retain(|collection| seen.insert(collection.id()));
+    Ok(collections)
 }

@@ -1,0 +1,395 @@
+//! The health of the store. Availability comes from asking every node directly, so that it is
+//! known without a quorum. The rest needs a quorum, and is listed as unknown without one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use jovial_proto::admin::{NodeStatus, ReplicaStatus};
+use jovial_proto::control::{ClusterStatus, GroupPlacement, LeaseState, NodeEntry, NodeState, TenantDescription};
+use jovial_types::{Epoch, Error, ErrorKind, GroupId, NodeId, Result};
+use serde::Serialize;
+
+use super::{HoldReport, LeaseReport, QUERY_TIMEOUT, format_duration, format_variant, join_values, serialize_seconds};
+use crate::{Client, name_group};
+
+/// A hold that is further behind the present needs attention.
+const STUCK_HOLD_LAG: Duration = Duration::from_secs(60);
+/// An active lease that was not renewed for longer needs attention.
+const SILENT_LEASE_DURATION: Duration = Duration::from_secs(5);
+/// A node with less free space needs attention.
+const LOW_DISK_BYTES: u64 = 2 << 30;
+/// The most holds in a report, and the most items of one kind that need attention.
+const MAX_LISTED_ITEMS: usize = 5;
+
+/// Whether the store serves requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Availability {
+    /// Every group has a leader and all its voters.
+    Healthy,
+    /// Every group has a leader and a majority, but a node or a voter is missing.
+    Degraded,
+    /// At least one group serves nothing.
+    Unavailable,
+}
+
+/// See [`Client::report_status`].
+#[derive(Clone, Debug, Serialize)]
+pub struct StatusReport {
+    /// The summary.
+    pub health: Availability,
+    /// Every group serves requests.
+    pub available: bool,
+    /// How many more nodes, whichever they are, can fail. `None` if a group is unavailable.
+    pub failures_survivable: Option<usize>,
+    /// What an operator should look at, most serious first.
+    pub attention: Vec<String>,
+    /// What could not be found out, and why.
+    pub unknown: Vec<String>,
+    /// In order of id.
+    pub nodes: Vec<NodeReport>,
+    /// The authority, the catalog and the partitions.
+    pub groups: Vec<GroupReport>,
+    /// The number of tenants.
+    pub tenant_count: Option<u64>,
+    /// The number of collections.
+    pub collection_count: Option<u64>,
+    /// The number of live processes of each kind.
+    pub process_counts: Option<BTreeMap<String, usize>>,
+    /// The roles that have a leader.
+    pub roles: Vec<RoleReport>,
+    /// The number of holds.
+    pub hold_count: Option<usize>,
+    /// The leases with the lowest holds, lowest first.
+    pub lowest_holds: Vec<HoldReport>,
+}
+
+/// One store node. The figures are 0 if it does not answer.
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeReport {
+    /// The id.
+    pub id: NodeId,
+    /// The advertised address.
+    pub address: String,
+    /// The failure domain, which may be empty.
+    pub zone: String,
+    /// `up`, `not ready`, `draining`, `removing` or `unreachable`.
+    pub state: &'static str,
+    /// The release of its binary.
+    pub version: String,
+    /// The time since its process started.
+    #[serde(rename = "uptime_secs", serialize_with = "serialize_seconds")]
+    pub uptime: Duration,
+    /// The groups that it has a replica of.
+    pub replica_count: usize,
+    /// The groups that it leads.
+    pub leader_count: usize,
+    /// The resident memory of its process.
+    pub rss_bytes: u64,
+    /// The size of its data directory.
+    pub disk_used_bytes: u64,
+    /// The free space on that file system.
+    pub disk_available_bytes: u64,
+}
+
+/// One replicated group.
+#[derive(Clone, Debug, Serialize)]
+pub struct GroupReport {
+    /// The id.
+    pub id: GroupId,
+    /// `the authority`, `the catalog` or `partition N`.
+    pub name: String,
+    /// The node that says it leads the group.
+    pub leader: Option<NodeId>,
+    /// The highest Raft term among the replicas.
+    pub term: u64,
+    /// The voters.
+    pub voters: Vec<NodeId>,
+    /// The voters that answer and are not recovering.
+    pub healthy_voters: Vec<NodeId>,
+    /// The voters that wait to show that their disks lost nothing.
+    pub recovering_voters: Vec<NodeId>,
+    /// How many more voters can fail. `None` if the group is unavailable.
+    pub failures_survivable: Option<usize>,
+}
+
+/// A role and its leader.
+#[derive(Clone, Debug, Serialize)]
+pub struct RoleReport {
+    /// The role.
+    pub role: String,
+    /// The current epoch.
+    pub epoch: Epoch,
+    /// The leader, with its child lease.
+    pub leader: LeaseReport,
+}
+
+type NodeAnswer = (NodeEntry, Result<NodeStatus>);
+
+impl Client {
+    /// Reports availability, how many more failures can be survived, and what needs attention.
+    /// It needs one reachable node, and takes about 3 s at most.
+    ///
+    /// It lists every hold, so do not call it many times a second.
+    pub async fn report_status(&self) -> Result<StatusReport> {
+        let answers = self.get_node_statuses().await?;
+        let mut errors = answers.iter().filter_map(|(_, status)| status.as_ref().err());
+        if let Some(denial) = errors.find(|error| error.kind == ErrorKind::Denied) {
+            return Err(denial.clone());
+        }
+        let mut report = StatusReport::from_nodes(&self.router().get_topology().groups, &answers);
+        let client = self.with_timeout(self.timeout().min(QUERY_TIMEOUT));
+        let (catalog, leases, holds) = tokio::join!(
+            report.query_if_available(|id| id == GroupId::CATALOG, async {
+                tokio::try_join!(client.get_cluster_status(), client.list_tenants())
+            }),
+            report.query_if_available(|id| id == GroupId::AUTHORITY, client.list_leases(&[])),
+            report.query_if_available(GroupId::is_partition, client.report_holds(&[])),
+        );
+        if let Some((status, tenants)) = report.note_unknown("collections and quotas", catalog) {
+            report.add_catalog(&status, &tenants);
+        }
+        if let Some(leases) = report.note_unknown("leases and leaders", leases) {
+            report.add_leases(leases.into_iter().map(LeaseReport::from).collect());
+        }
+        if let Some(holds) = report.note_unknown("holds", holds) {
+            report.add_holds(holds);
+        }
+        Ok(report)
+    }
+}
+
+impl StatusReport {
+    fn from_nodes(placements: &[GroupPlacement], answers: &[NodeAnswer]) -> Self {
+        let groups: Vec<_> = placements.iter().map(|placement| GroupReport::from_replicas(placement, answers)).collect();
+        // `None` is below every number.
+        let failures_survivable = groups.iter().map(|group| group.failures_survivable).min().flatten();
+        let is_complete = answers.iter().all(|(_, status)| status.is_ok())
+            && groups.iter().all(|group| group.healthy_voters.len() == group.voters.len());
+        let health = match failures_survivable {
+            None => Availability::Unavailable,
+            Some(_) if is_complete => Availability::Healthy,
+            Some(_) => Availability::Degraded,
+        };
+        let mut attention = list_group_problems(&groups);
+        attention.extend(answers.iter().flat_map(list_node_problems));
+        Self {
+            health,
+            available: failures_survivable.is_some(),
+            failures_survivable,
+            attention,
+            unknown: Vec::new(),
+            nodes: answers.iter().map(NodeReport::from_answer).collect(),
+            groups,
+            tenant_count: None,
+            collection_count: None,
+            process_counts: None,
+            roles: Vec::new(),
+            hold_count: None,
+            lowest_holds: Vec::new(),
+        }
+    }
+
+    /// Runs `query`, unless a group that it needs is known to be unavailable.
+    async fn query_if_available<T>(&self, is_needed: impl Fn(GroupId) -> bool, query: impl Future<Output = Result<T>>) -> Result<T> {
+        match self.groups.iter().find(|group| is_needed(group.id) && group.failures_survivable.is_none()) {
+            Some(group) => Err(Error::new(ErrorKind::Unavailable, format!("{} is unavailable", group.name))),
+            None => query.await,
+        }
+    }
+
+    fn note_unknown<T>(&mut self, subject: &str, result: Result<T>) -> Option<T> {
+        result.inspect_err(|error| self.unknown.push(format!("{subject}: {}", error.message))).ok()
+    }
+
+    fn add_problems(&mut self, problems: impl Iterator<Item = String>) {
+        let mut problems = problems.fuse();
+        self.attention.extend(problems.by_ref().take(MAX_LISTED_ITEMS));
+        match problems.count() {
+            0 => {}
+            count => self.attention.push(format!("... and {count} more of that kind")),
+        }
+    }
+
+    fn add_catalog(&mut self, status: &ClusterStatus, tenants: &[TenantDescription]) {
+        (self.tenant_count, self.collection_count) = (Some(status.tenant_count), Some(status.collection_count));
+        self.add_problems(tenants.iter().filter(|tenant| tenant.entry.is_over_storage_quota).map(|tenant| {
+            let (name, stored_bytes) = (&tenant.entry.name, tenant.stored_bytes);
+            format!("tenant {name} is over its storage quota, so its writes are refused: stored_bytes={stored_bytes}")
+        }));
+    }
+
+    fn add_leases(&mut self, mut leases: Vec<LeaseReport>) {
+        leases.retain(|lease| lease.state != LeaseState::Ended);
+        let processes = leases.iter().filter(|lease| lease.role.is_none() && lease.state == LeaseState::Active);
+        let counts = self.process_counts.insert(BTreeMap::new());
+        for process in processes.clone() {
+            *counts.entry(format_variant(&process.kind)).or_default() += 1;
+        }
+        self.add_problems(processes.filter(|lease| lease.silence > SILENT_LEASE_DURATION).map(|lease| {
+            format!("{lease} has not renewed its lease for {}", format_duration(lease.silence))
+        }));
+        let to_role = |leader: LeaseReport| Some(RoleReport { role: leader.role.clone()?, epoch: leader.epoch?, leader });
+        self.roles = leases.into_iter().filter_map(to_role).collect();
+        self.roles.sort_by(|left, right| left.role.cmp(&right.role));
+    }
+
+    fn add_holds(&mut self, mut holds: Vec<HoldReport>) {
+        self.hold_count = Some(holds.iter().map(|hold| hold.hold_count).sum());
+        self.add_problems(holds.iter().filter(|hold| hold.lag > STUCK_HOLD_LAG).map(|hold| {
+            format!("compaction is blocked: {hold}. To release it: jovial lease revoke {}", hold.lease)
+        }));
+        holds.truncate(MAX_LISTED_ITEMS);
+        self.lowest_holds = holds;
+    }
+}
+
+impl NodeReport {
+    fn from_answer((entry, answer): &NodeAnswer) -> Self {
+        let state = match (answer, entry.state) {
+            (Err(_), _) => "unreachable",
+            (_, NodeState::Draining) => "draining",
+            (_, NodeState::Removing) => "removing",
+            (Ok(status), _) if status.unready_reason.is_some() => "not ready",
+            _ => "up",
+        };
+        let status = answer.clone().unwrap_or_default();
+        Self {
+            id: entry.id,
+            address: entry.address.clone(),
+            zone: entry.zone.clone(),
+            state,
+            version: status.version,
+            uptime: status.uptime,
+            replica_count: status.replicas.len(),
+            leader_count: status.led_groups.len(),
+            rss_bytes: status.rss_bytes,
+            disk_used_bytes: status.disk_used_bytes,
+            disk_available_bytes: status.disk_available_bytes,
+        }
+    }
+}
+
+impl GroupReport {
+    fn from_replicas(placement: &GroupPlacement, answers: &[NodeAnswer]) -> Self {
+        let id = placement.group;
+        let find_replica = |(entry, status): &'_ NodeAnswer| {
+            let replicas = &status.as_ref().ok()?.replicas;
+            Some((entry.id, replicas.iter().find(|replica| replica.group == id)?.clone()))
+        };
+        let replicas: BTreeMap<NodeId, ReplicaStatus> = answers.iter().filter_map(find_replica).collect();
+        let leaders = replicas.iter().filter(|(node, replica)| replica.leader == Some(**node));
+        let leader = leaders.max_by_key(|(_, replica)| replica.term);
+        let newest = leader.map(|(_, replica)| replica).or(replicas.values().max_by_key(|replica| replica.applied_index));
+        let voters = newest.map(|replica| &replica.voters).filter(|voters| !voters.is_empty()).unwrap_or(&placement.replicas);
+        let answering = voters.iter().copied().filter(|voter| replicas.contains_key(voter));
+        let (recovering_voters, healthy_voters): (Vec<_>, Vec<_>) = answering.partition(|voter| replicas[voter].is_recovering);
+        Self {
+            id,
+            name: name_group(id),
+            leader: leader.map(|(node, _)| *node),
+            term: replicas.values().map(|replica| replica.term).max().unwrap_or(0),
+            failures_survivable: leader.and(healthy_voters.len().checked_sub(voters.len() / 2 + 1)),
+            voters: voters.clone(),
+            healthy_voters,
+            recovering_voters,
+        }
+    }
+
+    fn describe_problem(&self) -> Option<String> {
+        let is_missing = |voter: &&NodeId| !self.healthy_voters.contains(voter) && !self.recovering_voters.contains(voter);
+        let missing = join_values(self.voters.iter().filter(is_missing));
+        let recovering = join_values(&self.recovering_voters);
+        let has_majority = self.healthy_voters.len() > self.voters.len() / 2;
+        Some(match self.failures_survivable {
+            None if has_majority || missing.is_empty() => "unavailable until a leader is elected".into(),
+            None if recovering.is_empty() => format!("unavailable, waiting for node {missing}"),
+            None => format!(
+                "unavailable, waiting for node {missing}, because the disk of node {recovering} may have \
+                 lost writes (see `jovial recover --help`)"
+            ),
+            Some(0) if self.voters.len() > 1 => "one more failure would stop it".into(),
+            Some(_) => return None,
+        })
+    }
+}
+
+/// Lists the groups that have the same problem together, the unavailable ones first.
+fn list_group_problems(groups: &[GroupReport]) -> Vec<String> {
+    let mut groups_by_problem = BTreeMap::<_, Vec<GroupId>>::new();
+    for group in groups {
+        if let Some(problem) = group.describe_problem() {
+            groups_by_problem.entry((group.failures_survivable, problem)).or_default().push(group.id);
+        }
+    }
+    let describe = |((_, problem), ids): ((Option<usize>, String), Vec<GroupId>)| {
+        let (partitions, others): (Vec<_>, Vec<_>) = ids.into_iter().partition(|id| id.is_partition());
+        let partitions = (!partitions.is_empty()).then(|| format!("partition {}", join_values(partitions)));
+        format!("{}: {problem}", join_values(others.into_iter().map(name_group).chain(partitions)))
+    };
+    groups_by_problem.into_iter().map(describe).collect()
+}
+
+fn list_node_problems((entry, answer): &NodeAnswer) -> Vec<String> {
+    let problems = match answer {
+        Err(error) => vec![Some(format!("is unreachable: {}", error.message))],
+        Ok(status) => vec![
+            status.write_refusal.as_ref().map(|reason| format!("refuses new rows: {reason}")),
+            status.unready_reason.as_ref().map(|reason| format!("is not ready: {reason}")),
+            (status.node.is_some() && status.disk_available_bytes < LOW_DISK_BYTES)
+                .then(|| format!("is low on disk space: available_bytes={}", status.disk_available_bytes)),
+        ],
+    };
+    problems.into_iter().flatten().map(|problem| format!("node {} ({}) {problem}", entry.id, entry.address)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Clone, Copy, PartialEq)]
+    enum Replica {
+        Leader,
+        Follower,
+        Recovering,
+        Down,
+    }
+
+    /// Reports on one partition, whose replica on node `i + 1` is `replicas[i]`.
+    fn report_on(replicas: &[Replica]) -> StatusReport {
+        let (group, voters) = (GroupId(2), (1..).map(NodeId).take(replicas.len()).collect::<Vec<_>>());
+        let build_answer = |(&id, &replica): (&NodeId, &Replica)| {
+            let entry = NodeEntry { id, address: format!("host{id}:7400"), zone: String::new(), state: NodeState::Active };
+            let (leader, is_recovering) = ((replica == Replica::Leader).then_some(id), replica == Replica::Recovering);
+            let replicas = vec![ReplicaStatus { group, leader, is_recovering, ..ReplicaStatus::default() }];
+            match replica {
+                Replica::Down => (entry, Err(Error::new(ErrorKind::Unavailable, "refused"))),
+                _ => (entry, Ok(NodeStatus { replicas, ..NodeStatus::default() })),
+            }
+        };
+        let answers: Vec<_> = voters.iter().zip(replicas).map(build_answer).collect();
+        StatusReport::from_nodes(&[GroupPlacement { group, replicas: voters, ..GroupPlacement::default() }], &answers)
+    }
+
+    #[test]
+    fn count_survivable_failures() {
+        use Replica::*;
+        for (replicas, expected_health, expected_count) in [
+            (&[Leader, Follower, Follower][..], Availability::Healthy, Some(1)),
+            (&[Leader, Follower, Recovering], Availability::Degraded, Some(0)),
+            (&[Leader, Follower, Follower, Follower, Down], Availability::Degraded, Some(1)),
+            (&[Leader, Down, Down], Availability::Unavailable, None),
+            (&[Follower, Follower, Follower], Availability::Unavailable, None),
+        ] {
+            let report = report_on(replicas);
+            assert_eq!((report.health, report.failures_survivable), (expected_health, expected_count));
+        }
+    }
+
+    #[test]
+    fn name_node_that_recovery_waits_for() {
+        let report = report_on(&[Replica::Down, Replica::Recovering, Replica::Follower]);
+        let expected = "partition 2: unavailable, waiting for node 1, because the disk of node 2";
+        assert!(report.attention[0].starts_with(expected), "{:?}", report.attention);
+    }
+}

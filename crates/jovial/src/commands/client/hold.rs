@@ -1,0 +1,73 @@
+//! The `hold` command.
+
+use clap::Subcommand;
+use jovial_client::diagnosis::{HoldReport, format_duration};
+use jovial_client::{Client, CollectionKind, Error, ErrorKind, ReadTime, Timestamp};
+use serde_json::json;
+
+use super::{LeaseArguments, parse_timestamp};
+use crate::output::Output;
+use crate::runtime::catch_stop_signals;
+
+#[derive(Debug, Subcommand)]
+pub enum Command {
+    /// Keep collections readable at one timestamp, until this command is stopped
+    Acquire {
+        #[arg(required = true, value_name = "TENANT/NAME")]
+        names: Vec<String>,
+        /// Hold at this timestamp [default: the latest that is readable]
+        #[arg(long, value_name = "TIMESTAMP", value_parser = parse_timestamp)]
+        at: Option<Timestamp>,
+        #[command(flatten)]
+        lease: LeaseArguments,
+    },
+    /// List the owners of holds, each with its lowest hold, lowest first
+    List {
+        /// List only the holds on these collections
+        #[arg(value_name = "TENANT/NAME")]
+        names: Vec<String>,
+    },
+}
+
+impl Command {
+    pub async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        match self {
+            Self::Acquire { names, at, lease } => keep_hold(client, &names, at, &lease, output).await,
+            Self::List { names } => {
+                let holds = client.report_holds(&client.resolve_collections(&names).await?).await?;
+                Ok(output.print_table(&holds, HOLD_HEADER, format_hold)?)
+            }
+        }
+    }
+}
+
+pub const HOLD_HEADER: [&str; 6] = ["COLLECTION", "SINCE", "BEHIND", "AGE", "HOLDS", "OWNER"];
+
+pub fn format_hold(hold: &HoldReport) -> [String; 6] {
+    [
+        hold.collection.clone(),
+        hold.since.to_string(),
+        format_duration(hold.lag),
+        format_duration(hold.age),
+        hold.hold_count.to_string(),
+        hold.describe_owner(),
+    ]
+}
+
+async fn keep_hold(client: &Client, names: &[String], at: Option<Timestamp>, lease: &LeaseArguments, output: Output) -> anyhow::Result<()> {
+    let stop = catch_stop_signals()?;
+    let collections = client.resolve_collections(names).await?;
+    let has_sources = collections.iter().any(|collection| collection.kind() == CollectionKind::Source);
+    let time = at.map_or(if has_sources { ReadTime::Freshest } else { ReadTime::Latest }, ReadTime::At);
+    let lease = lease.open_lease(client, "hold").await?;
+    let (since, hold) = lease.hold_timestamp(&collections, time).await?;
+    let record = json!({"since": since, "lease": lease.id()});
+    output.print(&record, format_args!("holding at {since} under lease {}; press Ctrl-C to release", lease.id()))?;
+    tokio::select! {
+        () = stop => Ok(hold.release().await?),
+        () = lease.wait_until_ended() => {
+            let message = format!("lease {} has ended, so the hold at {since} is lost", lease.id());
+            Err(Error::new(ErrorKind::Fenced, message).into())
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! The `read`, `listen` and `frontiers` commands.
+
+use std::io::{self, Write};
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::Bytes;
+use clap::Args;
+use jovial_api::json::text;
+use jovial_client::{
+    Client, Collection, FrontierOptions, KeyRange, ListenStart, ReadChunk, ReadTarget, ReadTime,
+    Scan, Timestamp,
+};
+use serde::Serialize;
+use serde_json::json;
+
+use super::{format_text, parse_timestamp};
+use crate::output::{Output, escape_control_characters, format_table};
+use crate::runtime::catch_stop_signals;
+
+/// A result up to this size is printed whole or not at all, in the order of the arguments.
+const BATCH_BYTES: usize = 8 << 20;
+
+#[derive(Debug, Args)]
+struct TargetArguments {
+    #[arg(required = true, value_name = "TENANT/NAME")]
+    names: Vec<String>,
+    /// Only this key
+    #[arg(long, conflicts_with_all = ["from", "to"])]
+    key: Option<String>,
+    /// Only the keys at or above this one, in byte order
+    #[arg(long, value_name = "KEY")]
+    from: Option<String>,
+    /// Only the keys below this one, in byte order
+    #[arg(long, value_name = "KEY")]
+    to: Option<String>,
+}
+
+impl TargetArguments {
+    async fn resolve_targets(self, client: &Client) -> jovial_client::Result<Vec<ReadTarget>> {
+        let range = match self.key {
+            Some(key) => KeyRange::single(key),
+            None => KeyRange { start: self.from.unwrap_or_default().into(), end: self.to.map(Bytes::from) },
+        };
+        let collections = super::resolve_distinct(client, &self.names).await?;
+        Ok(collections.iter().map(|collection| ReadTarget::range(collection, range.clone())).collect())
+    }
+}
+
+#[derive(Debug, Args)]
+struct TimeArguments {
+    /// Read at this timestamp [default: at or above every acknowledged commit]
+    #[arg(long, value_name = "TIMESTAMP", value_parser = parse_timestamp)]
+    at: Option<Timestamp>,
+    /// Read at the latest timestamp that needs no wait for a source or a view
+    #[arg(long, conflicts_with = "at")]
+    freshest: bool,
+}
+
+impl TimeArguments {
+    fn get_read_time(&self) -> ReadTime {
+        self.at.map_or(if self.freshest { ReadTime::Freshest } else { ReadTime::Latest }, ReadTime::At)
+    }
+}
+
+#[derive(Serialize)]
+struct RowRecord<'a> {
+    collection: &'a str,
+    #[serde(with = "text")]
+    key: Bytes,
+    #[serde(with = "text")]
+    value: Bytes,
+    #[serde(flatten)]
+    amount: Amount,
+}
+
+#[derive(Clone, Copy, Serialize)]
+#[serde(untagged)]
+enum Amount {
+    Snapshot { count: i64 },
+    Update { timestamp: Timestamp, diff: i64 },
+}
+
+fn convert_rows<'a>(
+    targets: &'a [ReadTarget],
+    chunks: &'a [ReadChunk],
+    get_amount: fn(Timestamp, i64) -> Amount,
+) -> impl Iterator<Item = RowRecord<'a>> {
+    chunks.iter().flat_map(move |chunk| {
+        chunk.rows.iter().map(move |row| RowRecord {
+            collection: targets[chunk.target_index as usize].collection.name(),
+            key: Bytes::copy_from_slice(row.key),
+            value: Bytes::copy_from_slice(row.value),
+            amount: get_amount(chunk.timestamp, row.diff),
+        })
+    })
+}
+
+impl RowRecord<'_> {
+    fn to_cells(&self) -> [String; 4] {
+        let amount = match self.amount {
+            Amount::Snapshot { count } => count.to_string(),
+            Amount::Update { timestamp, diff } => format!("{diff:+} at {timestamp}"),
+        };
+        [self.collection.into(), format_text(&self.key), format_text(&self.value), amount]
+    }
+}
+
+#[derive(Debug, Args)]
+pub struct ReadArguments {
+    #[command(flatten)]
+    targets: TargetArguments,
+    #[command(flatten)]
+    time: TimeArguments,
+}
+
+impl ReadArguments {
+    pub async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        let targets = self.targets.resolve_targets(client).await?;
+        let mut scan = client.scan(&targets, self.time.get_read_time()).await?;
+        let mut stdout = io::BufWriter::with_capacity(64 << 10, io::stdout());
+        let mut batch = collect_batch(&mut scan).await?;
+        if output.is_json() {
+            write!(stdout, r#"{{"timestamp":{},"rows":["#, scan.timestamp())?;
+        }
+        let mut row_count = 0;
+        while !batch.is_empty() {
+            let rows = convert_rows(&targets, &batch, |_, count| Amount::Snapshot { count });
+            if output.is_json() {
+                for row in rows {
+                    stdout.write_all(if row_count == 0 { b"" } else { b"," })?;
+                    serde_json::to_writer(&mut stdout, &row).map_err(io::Error::from)?;
+                    row_count += 1;
+                }
+            } else {
+                let cells = rows.inspect(|_| row_count += 1).map(|row| row.to_cells());
+                writeln!(stdout, "{}", format_table(["COLLECTION", "KEY", "VALUE", "COUNT"], cells))?;
+            }
+            // A failure leaves the JSON unterminated, so that it cannot pass for a whole result.
+            batch = collect_batch(&mut scan).await.inspect_err(|_| drop(writeln!(stdout)))?;
+        }
+        if output.is_json() {
+            writeln!(stdout, "]}}")?;
+        } else {
+            writeln!(stdout, "{row_count} {} at {}", if row_count == 1 { "row" } else { "rows" }, scan.timestamp())?;
+        }
+        Ok(stdout.flush()?)
+    }
+}
+
+/// Returns no chunks at the end of `scan`.
+async fn collect_batch(scan: &mut Scan) -> jovial_client::Result<Vec<ReadChunk>> {
+    let (mut chunks, mut byte_count) = (Vec::new(), 0);
+    while byte_count < BATCH_BYTES
+        && let Some(chunk) = scan.next_chunk().await?
+    {
+        byte_count += chunk.rows.byte_count();
+        chunks.push(chunk);
+    }
+    chunks.sort_by_key(|chunk| chunk.target_index);
+    Ok(chunks)
+}
+
+#[derive(Debug, Args)]
+pub struct ListenArguments {
+    #[command(flatten)]
+    targets: TargetArguments,
+    #[command(flatten)]
+    time: TimeArguments,
+    /// Skip the contents, and print the updates above this timestamp
+    #[arg(long, value_name = "TIMESTAMP", value_parser = parse_timestamp)]
+    #[arg(conflicts_with_all = ["at", "freshest"])]
+    after: Option<Timestamp>,
+    /// Exit after the updates at this timestamp
+    #[arg(long, value_name = "TIMESTAMP", value_parser = parse_timestamp)]
+    until: Option<Timestamp>,
+}
+
+impl ListenArguments {
+    pub async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        let mut stop = pin!(catch_stop_signals()?);
+        let targets = self.targets.resolve_targets(client).await?;
+        let lease = client.open_lease(super::build_lease_options("listen")).await?;
+        let start = self.after.map_or(ListenStart::Snapshot(self.time.get_read_time()), ListenStart::After);
+        let mut listen = lease.listen(&targets, start).await?;
+        let end = self.until.map_or(Timestamp::MAX, Timestamp::next);
+        let mut upper = listen.start_timestamp();
+        while upper < end {
+            let mut batch = tokio::select! {
+                batch = listen.next_batch() => batch?,
+                () = &mut stop => break,
+            };
+            batch.updates.retain(|chunk| chunk.timestamp < end);
+            let rows = convert_rows(&targets, &batch.updates, |timestamp, diff| Amount::Update { timestamp, diff });
+            output.print_lines(rows, |row| escape_control_characters(&row.to_cells().join("  ")))?;
+            // People see progress in the timestamps of the updates.
+            if std::mem::replace(&mut upper, batch.upper.min(end)) < upper && output.is_json() {
+                output.print(&json!({"upper": upper}), "")?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[derive(Debug, Args)]
+pub struct FrontiersArguments {
+    #[arg(required = true, value_name = "TENANT/NAME")]
+    names: Vec<String>,
+    /// The least time between two lines for one collection
+    #[arg(long, default_value = "100ms", value_name = "DURATION")]
+    #[arg(value_parser = humantime::parse_duration)]
+    interval: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+struct FrontierRecord<'a> {
+    name: &'a str,
+    since: Timestamp,
+    upper: Timestamp,
+}
+
+impl FrontiersArguments {
+    pub async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        let stop = catch_stop_signals()?;
+        let collections = super::resolve_distinct(client, &self.names).await?;
+        tokio::select! {
+            result = self.print_changes(client, &collections, output) => result,
+            () = stop => Ok(()),
+        }
+    }
+
+    async fn print_changes(&self, client: &Client, collections: &[Collection], output: Output) -> anyhow::Result<()> {
+        let watch = client.watch_frontiers(collections, FrontierOptions { include_sinces: true });
+        let descriptions = client.describe_collections(collections).await?;
+        let mut records: Vec<_> = (collections.iter().zip(descriptions))
+            .map(|(collection, state)| FrontierRecord { name: collection.name(), since: state.since, upper: state.upper })
+            .collect();
+        let mut changed = records.clone();
+        loop {
+            output.print_lines(changed.drain(..), |record| {
+                format!("{}  since {}  upper {}", record.name, record.since, record.upper)
+            })?;
+            tokio::time::sleep(self.interval).await;
+            watch.next_change().await?;
+            for (collection, record) in collections.iter().zip(&mut records) {
+                let previous = *record;
+                record.since = record.since.max(watch.get_since(collection));
+                record.upper = record.upper.max(watch.get_upper(collection));
+                changed.extend((*record != previous).then_some(*record));
+            }
+        }
+    }
+}
