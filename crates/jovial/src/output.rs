@@ -64,7 +64,10 @@ impl Output {
     /// Reports the failure of a command, and returns the exit code.
     pub fn report_failure(self, failure: &anyhow::Error) -> ExitCode {
         // The reader of the output has gone, as `head` does. A shell reports SIGPIPE as 141.
-        if failure.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+        if failure
+            .downcast_ref::<io::Error>()
+            .is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+        {
             return ExitCode::from(141);
         }
         let causes = failure.chain().map(|cause| match cause.downcast_ref::<Error>() {

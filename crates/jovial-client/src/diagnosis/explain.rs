@@ -53,9 +53,13 @@ impl Client {
             writer: None,
             holds: Vec::new(),
         };
-        let (description, present) = match tokio::try_join!(client.describe_collection(collection), client.get_timestamp()) {
+        let (description, present) = match tokio::try_join!(
+            client.describe_collection(collection),
+            client.get_timestamp()
+        ) {
             Err(error) if error.kind == ErrorKind::Unavailable => {
-                explanation.upper_reason = format!("its partition is unavailable: {}", error.message);
+                explanation.upper_reason =
+                    format!("its partition is unavailable: {}", error.message);
                 return Ok(explanation);
             }
             result => result?,
@@ -78,7 +82,8 @@ impl Client {
     /// Returns the owner of `lease` if it is known, and a phrase for it in any case.
     async fn find_lease(&self, lease: Option<LeaseId>) -> (Option<LeaseReport>, String) {
         let Some(lease) = lease else { return (None, String::new()) };
-        match self.list_leases(&[lease]).await.map(|mut leases| leases.pop().map(LeaseReport::from)) {
+        match self.list_leases(&[lease]).await.map(|mut leases| leases.pop().map(LeaseReport::from))
+        {
             Ok(Some(report)) => (Some(report.clone()), report.to_string()),
             Ok(None) => (None, format!("lease {lease}, which has ended")),
             Err(error) => (None, format!("lease {lease}, whose owner is unknown ({error})")),
@@ -86,7 +91,12 @@ impl Client {
     }
 }
 
-fn explain_upper(kind: CollectionKind, description: &CollectionDescription, present: Timestamp, writer: &str) -> String {
+fn explain_upper(
+    kind: CollectionKind,
+    description: &CollectionDescription,
+    present: Timestamp,
+    writer: &str,
+) -> String {
     let lag = present.duration_since(description.upper);
     let position = match lag {
         _ if description.upper == Timestamp::MIN => "never advanced".into(),
@@ -99,21 +109,34 @@ fn explain_upper(kind: CollectionKind, description: &CollectionDescription, pres
             let participants = join_values(participants.iter().copied().map(name_group));
             format!("a transaction of {writer} is undecided among {participants}")
         }
-        (CollectionKind::Source, _) if description.writer.is_none() => "no write handle has been opened".into(),
+        (CollectionKind::Source, _) if description.writer.is_none() => {
+            "no write handle has been opened".into()
+        }
         (CollectionKind::Source, _) => format!("it advances when its writer appends: {writer}"),
         (CollectionKind::Table, _) if lag <= CURRENT_UPPER_LAG => return position,
-        (CollectionKind::Table, _) => "its partition is not closing timestamps; see `jovial status`".into(),
+        (CollectionKind::Table, _) => {
+            "its partition is not closing timestamps; see `jovial status`".into()
+        }
     };
     format!("{position}: {cause}")
 }
 
-fn explain_since(description: &CollectionDescription, present: Timestamp, lowest_hold: Option<&HoldReport>) -> String {
+fn explain_since(
+    description: &CollectionDescription,
+    present: Timestamp,
+    lowest_hold: Option<&HoldReport>,
+) -> String {
     let retention_bound = present - description.retention;
     let last_readable = description.upper.previous();
     let (bound, cause) = match lowest_hold {
-        Some(hold) if hold.since <= retention_bound.min(last_readable) => (hold.since, hold.to_string()),
+        Some(hold) if hold.since <= retention_bound.min(last_readable) => {
+            (hold.since, hold.to_string())
+        }
         _ if last_readable < retention_bound => (last_readable, "it cannot pass the upper".into()),
-        _ => (retention_bound, format!("the retention is {}", format_duration(description.retention))),
+        _ => (
+            retention_bound,
+            format!("the retention is {}", format_duration(description.retention)),
+        ),
     };
     match bound.duration_since(description.since) {
         lag if lag > NORMAL_COMPACTION_LAG && description.since > Timestamp::MIN => {

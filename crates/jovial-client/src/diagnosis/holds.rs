@@ -39,7 +39,8 @@ impl HoldReport {
 
 impl std::fmt::Display for HoldReport {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let (owner, lag, age) = (self.describe_owner(), format_duration(self.lag), format_duration(self.age));
+        let (owner, lag, age) =
+            (self.describe_owner(), format_duration(self.lag), format_duration(self.age));
         let Self { collection, since, .. } = self;
         write!(formatter, "{owner} holds {collection} at {since}, {lag} behind; acquired {age} ago")
     }
@@ -58,7 +59,10 @@ impl Client {
     pub async fn report_holds(&self, collections: &[Collection]) -> Result<Vec<HoldReport>> {
         let mut by_lease = BTreeMap::<LeaseId, (usize, LowestHold)>::new();
         for set in self.list_holds(collections).await? {
-            let Some(&(collection, since)) = set.sinces.iter().min_by_key(|(_, since)| *since) else { continue };
+            let Some(&(collection, since)) = set.sinces.iter().min_by_key(|(_, since)| *since)
+            else {
+                continue;
+            };
             let candidate = LowestHold { since, collection, acquired_at: set.acquired_at };
             let (hold_count, lowest) = by_lease.entry(set.lease).or_insert((0, candidate));
             (*hold_count, *lowest) = (*hold_count + set.sinces.len(), candidate.min(*lowest));
@@ -67,22 +71,33 @@ impl Client {
             return Ok(Vec::new());
         }
         let lease_ids: Vec<_> = by_lease.keys().copied().collect();
-        let collection_ids: Vec<_> = by_lease.values().map(|(_, lowest)| lowest.collection).collect();
+        let collection_ids: Vec<_> =
+            by_lease.values().map(|(_, lowest)| lowest.collection).collect();
         let lookup = self.with_timeout(self.timeout().min(super::QUERY_TIMEOUT));
-        let (present, leases, found) =
-            tokio::join!(self.get_timestamp(), lookup.list_leases(&lease_ids), lookup.find_collections(&collection_ids));
+        let (present, leases, found) = tokio::join!(
+            self.get_timestamp(),
+            lookup.list_leases(&lease_ids),
+            lookup.find_collections(&collection_ids)
+        );
         let (present, mut found) = (present?, found.unwrap_or_default().into_iter());
-        let mut owners: BTreeMap<_, _> =
-            leases.unwrap_or_default().into_iter().map(|lease| (lease.lease, LeaseReport::from(lease))).collect();
-        let build_report = |(lease, (hold_count, lowest)): (LeaseId, (usize, LowestHold))| HoldReport {
-            lease,
-            owner: owners.remove(&lease),
-            hold_count,
-            collection: found.next().flatten().map_or_else(|| format!("#{}", lowest.collection), |found| found.to_string()),
-            since: lowest.since,
-            lag: present.duration_since(lowest.since),
-            age: present.duration_since(lowest.acquired_at),
-        };
+        let mut owners: BTreeMap<_, _> = leases
+            .unwrap_or_default()
+            .into_iter()
+            .map(|lease| (lease.lease, LeaseReport::from(lease)))
+            .collect();
+        let build_report =
+            |(lease, (hold_count, lowest)): (LeaseId, (usize, LowestHold))| HoldReport {
+                lease,
+                owner: owners.remove(&lease),
+                hold_count,
+                collection: found
+                    .next()
+                    .flatten()
+                    .map_or_else(|| format!("#{}", lowest.collection), |found| found.to_string()),
+                since: lowest.since,
+                lag: present.duration_since(lowest.since),
+                age: present.duration_since(lowest.acquired_at),
+            };
         let mut reports: Vec<_> = by_lease.into_iter().map(build_report).collect();
         reports.sort_by_key(|report| report.since);
         Ok(reports)

@@ -49,10 +49,24 @@ pub struct LeaseReport {
 
 impl From<LeaseDescription> for LeaseReport {
     fn from(description: LeaseDescription) -> Self {
-        let LeaseDescription { lease, owner, principal, state, expiry, silence, election, .. } = description;
+        let LeaseDescription { lease, owner, principal, state, expiry, silence, election, .. } =
+            description;
         let (role, epoch) = election.map(|(_, role, epoch)| (role, epoch)).unzip();
         let jovial_proto::control::Owner { kind, name, cluster, host, pid, .. } = owner;
-        Self { lease, kind, name, cluster, host, pid, principal, state, expiry, silence, role, epoch }
+        Self {
+            lease,
+            kind,
+            name,
+            cluster,
+            host,
+            pid,
+            principal,
+            state,
+            expiry,
+            silence,
+            role,
+            epoch,
+        }
     }
 }
 
@@ -60,7 +74,11 @@ impl From<LeaseDescription> for LeaseReport {
 impl std::fmt::Display for LeaseReport {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Self { lease, name, host, pid, .. } = self;
-        write!(formatter, "{} {name} (lease {lease}, pid {pid} on {host}", format_variant(&self.kind))?;
+        write!(
+            formatter,
+            "{} {name} (lease {lease}, pid {pid} on {host}",
+            format_variant(&self.kind)
+        )?;
         if let (Some(role), Some(epoch)) = (&self.role, self.epoch) {
             write!(formatter, ", epoch {epoch} of {role}")?;
         }
@@ -87,7 +105,10 @@ pub fn format_duration(duration: Duration) -> String {
 }
 
 /// Serializes `duration` as a number of seconds.
-pub fn serialize_seconds<S: Serializer>(duration: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
+pub fn serialize_seconds<S: Serializer>(
+    duration: &Duration,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
     serializer.serialize_f64(duration.as_secs_f64())
 }
 

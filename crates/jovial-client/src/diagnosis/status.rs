@@ -5,11 +5,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jovial_proto::admin::{NodeStatus, ReplicaStatus};
-use jovial_proto::control::{ClusterStatus, GroupPlacement, LeaseState, NodeEntry, NodeState, TenantDescription};
+use jovial_proto::control::{
+    ClusterStatus, GroupPlacement, LeaseState, NodeEntry, NodeState, TenantDescription,
+};
 use jovial_types::{Epoch, Error, ErrorKind, GroupId, NodeId, Result};
 use serde::Serialize;
 
-use super::{HoldReport, LeaseReport, QUERY_TIMEOUT, format_duration, format_variant, join_values, serialize_seconds};
+use super::{
+    HoldReport, LeaseReport, QUERY_TIMEOUT, format_duration, format_variant, join_values,
+    serialize_seconds,
+};
 use crate::{Client, name_group};
 
 /// A hold that is further behind the present needs attention.
@@ -161,9 +166,13 @@ impl Client {
 
 impl StatusReport {
     fn from_nodes(placements: &[GroupPlacement], answers: &[NodeAnswer]) -> Self {
-        let groups: Vec<_> = placements.iter().map(|placement| GroupReport::from_replicas(placement, answers)).collect();
+        let groups: Vec<_> = placements
+            .iter()
+            .map(|placement| GroupReport::from_replicas(placement, answers))
+            .collect();
         // `None` is below every number.
-        let failures_survivable = groups.iter().map(|group| group.failures_survivable).min().flatten();
+        let failures_survivable =
+            groups.iter().map(|group| group.failures_survivable).min().flatten();
         let is_complete = answers.iter().all(|(_, status)| status.is_ok())
             && groups.iter().all(|group| group.healthy_voters.len() == group.voters.len());
         let health = match failures_survivable {
@@ -191,9 +200,19 @@ impl StatusReport {
     }
 
     /// Runs `query`, unless a group that it needs is known to be unavailable.
-    async fn query_if_available<T>(&self, is_needed: impl Fn(GroupId) -> bool, query: impl Future<Output = Result<T>>) -> Result<T> {
-        match self.groups.iter().find(|group| is_needed(group.id) && group.failures_survivable.is_none()) {
-            Some(group) => Err(Error::new(ErrorKind::Unavailable, format!("{} is unavailable", group.name))),
+    async fn query_if_available<T>(
+        &self,
+        is_needed: impl Fn(GroupId) -> bool,
+        query: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        match self
+            .groups
+            .iter()
+            .find(|group| is_needed(group.id) && group.failures_survivable.is_none())
+        {
+            Some(group) => {
+                Err(Error::new(ErrorKind::Unavailable, format!("{} is unavailable", group.name)))
+            }
             None => query.await,
         }
     }
@@ -212,7 +231,8 @@ impl StatusReport {
     }
 
     fn add_catalog(&mut self, status: &ClusterStatus, tenants: &[TenantDescription]) {
-        (self.tenant_count, self.collection_count) = (Some(status.tenant_count), Some(status.collection_count));
+        (self.tenant_count, self.collection_count) =
+            (Some(status.tenant_count), Some(status.collection_count));
         self.add_problems(tenants.iter().filter(|tenant| tenant.entry.is_over_storage_quota).map(|tenant| {
             let (name, stored_bytes) = (&tenant.entry.name, tenant.stored_bytes);
             format!("tenant {name} is over its storage quota, so its writes are refused: stored_bytes={stored_bytes}")
@@ -221,15 +241,20 @@ impl StatusReport {
 
     fn add_leases(&mut self, mut leases: Vec<LeaseReport>) {
         leases.retain(|lease| lease.state != LeaseState::Ended);
-        let processes = leases.iter().filter(|lease| lease.role.is_none() && lease.state == LeaseState::Active);
+        let processes =
+            leases.iter().filter(|lease| lease.role.is_none() && lease.state == LeaseState::Active);
         let counts = self.process_counts.insert(BTreeMap::new());
         for process in processes.clone() {
             *counts.entry(format_variant(&process.kind)).or_default() += 1;
         }
-        self.add_problems(processes.filter(|lease| lease.silence > SILENT_LEASE_DURATION).map(|lease| {
-            format!("{lease} has not renewed its lease for {}", format_duration(lease.silence))
-        }));
-        let to_role = |leader: LeaseReport| Some(RoleReport { role: leader.role.clone()?, epoch: leader.epoch?, leader });
+        self.add_problems(processes.filter(|lease| lease.silence > SILENT_LEASE_DURATION).map(
+            |lease| {
+                format!("{lease} has not renewed its lease for {}", format_duration(lease.silence))
+            },
+        ));
+        let to_role = |leader: LeaseReport| {
+            Some(RoleReport { role: leader.role.clone()?, epoch: leader.epoch?, leader })
+        };
         self.roles = leases.into_iter().filter_map(to_role).collect();
         self.roles.sort_by(|left, right| left.role.cmp(&right.role));
     }
@@ -237,7 +262,10 @@ impl StatusReport {
     fn add_holds(&mut self, mut holds: Vec<HoldReport>) {
         self.hold_count = Some(holds.iter().map(|hold| hold.hold_count).sum());
         self.add_problems(holds.iter().filter(|hold| hold.lag > STUCK_HOLD_LAG).map(|hold| {
-            format!("compaction is blocked: {hold}. To release it: jovial lease revoke {}", hold.lease)
+            format!(
+                "compaction is blocked: {hold}. To release it: jovial lease revoke {}",
+                hold.lease
+            )
         }));
         holds.truncate(MAX_LISTED_ITEMS);
         self.lowest_holds = holds;
@@ -277,13 +305,20 @@ impl GroupReport {
             let replicas = &status.as_ref().ok()?.replicas;
             Some((entry.id, replicas.iter().find(|replica| replica.group == id)?.clone()))
         };
-        let replicas: BTreeMap<NodeId, ReplicaStatus> = answers.iter().filter_map(find_replica).collect();
+        let replicas: BTreeMap<NodeId, ReplicaStatus> =
+            answers.iter().filter_map(find_replica).collect();
         let leaders = replicas.iter().filter(|(node, replica)| replica.leader == Some(**node));
         let leader = leaders.max_by_key(|(_, replica)| replica.term);
-        let newest = leader.map(|(_, replica)| replica).or(replicas.values().max_by_key(|replica| replica.applied_index));
-        let voters = newest.map(|replica| &replica.voters).filter(|voters| !voters.is_empty()).unwrap_or(&placement.replicas);
+        let newest = leader
+            .map(|(_, replica)| replica)
+            .or(replicas.values().max_by_key(|replica| replica.applied_index));
+        let voters = newest
+            .map(|replica| &replica.voters)
+            .filter(|voters| !voters.is_empty())
+            .unwrap_or(&placement.replicas);
         let answering = voters.iter().copied().filter(|voter| replicas.contains_key(voter));
-        let (recovering_voters, healthy_voters): (Vec<_>, Vec<_>) = answering.partition(|voter| replicas[voter].is_recovering);
+        let (recovering_voters, healthy_voters): (Vec<_>, Vec<_>) =
+            answering.partition(|voter| replicas[voter].is_recovering);
         Self {
             id,
             name: name_group(id),
@@ -297,12 +332,16 @@ impl GroupReport {
     }
 
     fn describe_problem(&self) -> Option<String> {
-        let is_missing = |voter: &&NodeId| !self.healthy_voters.contains(voter) && !self.recovering_voters.contains(voter);
+        let is_missing = |voter: &&NodeId| {
+            !self.healthy_voters.contains(voter) && !self.recovering_voters.contains(voter)
+        };
         let missing = join_values(self.voters.iter().filter(is_missing));
         let recovering = join_values(&self.recovering_voters);
         let has_majority = self.healthy_voters.len() > self.voters.len() / 2;
         Some(match self.failures_survivable {
-            None if has_majority || missing.is_empty() => "unavailable until a leader is elected".into(),
+            None if has_majority || missing.is_empty() => {
+                "unavailable until a leader is elected".into()
+            }
             None if recovering.is_empty() => format!("unavailable, waiting for node {missing}"),
             None => format!(
                 "unavailable, waiting for node {missing}, because the disk of node {recovering} may have \
@@ -319,12 +358,17 @@ fn list_group_problems(groups: &[GroupReport]) -> Vec<String> {
     let mut groups_by_problem = BTreeMap::<_, Vec<GroupId>>::new();
     for group in groups {
         if let Some(problem) = group.describe_problem() {
-            groups_by_problem.entry((group.failures_survivable, problem)).or_default().push(group.id);
+            groups_by_problem
+                .entry((group.failures_survivable, problem))
+                .or_default()
+                .push(group.id);
         }
     }
     let describe = |((_, problem), ids): ((Option<usize>, String), Vec<GroupId>)| {
-        let (partitions, others): (Vec<_>, Vec<_>) = ids.into_iter().partition(|id| id.is_partition());
-        let partitions = (!partitions.is_empty()).then(|| format!("partition {}", join_values(partitions)));
+        let (partitions, others): (Vec<_>, Vec<_>) =
+            ids.into_iter().partition(|id| id.is_partition());
+        let partitions =
+            (!partitions.is_empty()).then(|| format!("partition {}", join_values(partitions)));
         format!("{}: {problem}", join_values(others.into_iter().map(name_group).chain(partitions)))
     };
     groups_by_problem.into_iter().map(describe).collect()
@@ -336,11 +380,16 @@ fn list_node_problems((entry, answer): &NodeAnswer) -> Vec<String> {
         Ok(status) => vec![
             status.write_refusal.as_ref().map(|reason| format!("refuses new rows: {reason}")),
             status.unready_reason.as_ref().map(|reason| format!("is not ready: {reason}")),
-            (status.node.is_some() && status.disk_available_bytes < LOW_DISK_BYTES)
-                .then(|| format!("is low on disk space: available_bytes={}", status.disk_available_bytes)),
+            (status.node.is_some() && status.disk_available_bytes < LOW_DISK_BYTES).then(|| {
+                format!("is low on disk space: available_bytes={}", status.disk_available_bytes)
+            }),
         ],
     };
-    problems.into_iter().flatten().map(|problem| format!("node {} ({}) {problem}", entry.id, entry.address)).collect()
+    problems
+        .into_iter()
+        .flatten()
+        .map(|problem| format!("node {} ({}) {problem}", entry.id, entry.address))
+        .collect()
 }
 
 #[cfg(test)]
@@ -357,18 +406,29 @@ mod tests {
 
     /// Reports on one partition, whose replica on node `i + 1` is `replicas[i]`.
     fn report_on(replicas: &[Replica]) -> StatusReport {
-        let (group, voters) = (GroupId(2), (1..).map(NodeId).take(replicas.len()).collect::<Vec<_>>());
+        let (group, voters) =
+            (GroupId(2), (1..).map(NodeId).take(replicas.len()).collect::<Vec<_>>());
         let build_answer = |(&id, &replica): (&NodeId, &Replica)| {
-            let entry = NodeEntry { id, address: format!("host{id}:7400"), zone: String::new(), state: NodeState::Active };
-            let (leader, is_recovering) = ((replica == Replica::Leader).then_some(id), replica == Replica::Recovering);
-            let replicas = vec![ReplicaStatus { group, leader, is_recovering, ..ReplicaStatus::default() }];
+            let entry = NodeEntry {
+                id,
+                address: format!("host{id}:7400"),
+                zone: String::new(),
+                state: NodeState::Active,
+            };
+            let (leader, is_recovering) =
+                ((replica == Replica::Leader).then_some(id), replica == Replica::Recovering);
+            let replicas =
+                vec![ReplicaStatus { group, leader, is_recovering, ..ReplicaStatus::default() }];
             match replica {
                 Replica::Down => (entry, Err(Error::new(ErrorKind::Unavailable, "refused"))),
                 _ => (entry, Ok(NodeStatus { replicas, ..NodeStatus::default() })),
             }
         };
         let answers: Vec<_> = voters.iter().zip(replicas).map(build_answer).collect();
-        StatusReport::from_nodes(&[GroupPlacement { group, replicas: voters, ..GroupPlacement::default() }], &answers)
+        StatusReport::from_nodes(
+            &[GroupPlacement { group, replicas: voters, ..GroupPlacement::default() }],
+            &answers,
+        )
     }
 
     #[test]
@@ -382,7 +442,10 @@ mod tests {
             (&[Follower, Follower, Follower], Availability::Unavailable, None),
         ] {
             let report = report_on(replicas);
-            assert_eq!((report.health, report.failures_survivable), (expected_health, expected_count));
+            assert_eq!(
+                (report.health, report.failures_survivable),
+                (expected_health, expected_count)
+            );
         }
     }
 

@@ -85,7 +85,12 @@ struct Summary<'a> {
 
 impl<'a> From<&'a Collection> for Summary<'a> {
     fn from(collection: &'a Collection) -> Self {
-        Self { name: collection.name(), kind: collection.kind(), id: collection.id(), partition: collection.partition() }
+        Self {
+            name: collection.name(),
+            kind: collection.kind(),
+            id: collection.id(),
+            partition: collection.partition(),
+        }
     }
 }
 
@@ -110,7 +115,10 @@ impl Command {
                     Kind::Table => CollectionSpec::table,
                     Kind::Source => CollectionSpec::source,
                 };
-                let specs: Vec<_> = names.into_iter().map(|name| build_spec(name).with_retention(retention)).collect();
+                let specs: Vec<_> = names
+                    .into_iter()
+                    .map(|name| build_spec(name).with_retention(retention))
+                    .collect();
                 let collections = if if_not_exists {
                     client.ensure_collections(&specs).await?
                 } else {
@@ -118,13 +126,18 @@ impl Command {
                 };
                 print_summaries(&collections, output)?;
             }
-            Self::List { tenant } => print_summaries(&client.list_collections(tenant.as_deref()).await?, output)?,
+            Self::List { tenant } => {
+                print_summaries(&client.list_collections(tenant.as_deref()).await?, output)?
+            }
             Self::Show { names } => show_collections(client, &names, output).await?,
             Self::Drop { names } => {
                 let collections = super::resolve_distinct(client, &names).await?;
                 client.drop_collections(&collections).await?;
                 for collection in collections {
-                    output.print(&json!({"name": collection.name(), "dropped": true}), format_args!("dropped {collection}"))?;
+                    output.print(
+                        &json!({"name": collection.name(), "dropped": true}),
+                        format_args!("dropped {collection}"),
+                    )?;
                 }
             }
             Self::Move(arguments) => node::move_collections(client, output, arguments).await?,
@@ -160,10 +173,27 @@ async fn show_collections(client: &Client, names: &[String], output: Output) -> 
     let descriptions = client.describe_collections(&collections).await?;
     let mut records = Vec::new();
     for (collection, description) in collections.iter().zip(descriptions) {
-        let CollectionDescription { since, upper, retention, metadata_version, metadata, .. } = description;
-        records.push(Details { summary: collection.into(), since, upper, retention, metadata_version, metadata });
+        let CollectionDescription { since, upper, retention, metadata_version, metadata, .. } =
+            description;
+        records.push(Details {
+            summary: collection.into(),
+            since,
+            upper,
+            retention,
+            metadata_version,
+            metadata,
+        });
     }
-    let header = ["NAME", "KIND", "PARTITION", "SINCE", "UPPER", "RETENTION", "METADATA VERSION", "METADATA"];
+    let header = [
+        "NAME",
+        "KIND",
+        "PARTITION",
+        "SINCE",
+        "UPPER",
+        "RETENTION",
+        "METADATA VERSION",
+        "METADATA",
+    ];
     Ok(output.print_table(&records, header, |details| {
         [
             details.summary.name.into(),

@@ -27,7 +27,9 @@ impl CommitArguments {
     pub async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         let pieces = match self.file.filter(|path| path.as_os_str() != "-") {
             None => spawn_parser(std::io::stdin()),
-            Some(path) => spawn_parser(File::open(&path).with_context(|| format!("cannot open {}", path.display()))?),
+            Some(path) => spawn_parser(
+                File::open(&path).with_context(|| format!("cannot open {}", path.display()))?,
+            ),
         };
         let lease = client.open_lease(super::build_lease_options("commit")).await?;
         commit_input(&lease, pieces, output, std::future::pending()).await
@@ -55,14 +57,23 @@ impl ElectArguments {
         output.print(&json!({"epoch": epoch}), format_args!("leading {role} in epoch {epoch}"))?;
         commit_input(&leadership, spawn_parser(std::io::stdin()), output, stop).await?;
         if leadership.state() == LeaseState::Fenced {
-            return Err(Error::new(ErrorKind::Fenced, format!("epoch {epoch} of {role} has ended")).into());
+            return Err(Error::new(
+                ErrorKind::Fenced,
+                format!("epoch {epoch} of {role} has ended"),
+            )
+            .into());
         }
         Ok(())
     }
 }
 
 /// Commits each transaction of `pieces`. `stop` takes effect between commits.
-async fn commit_input(lease: &Lease, mut pieces: Pieces, output: Output, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
+async fn commit_input(
+    lease: &Lease,
+    mut pieces: Pieces,
+    output: Output,
+    stop: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
     let (mut transaction, mut stop) = (lease.begin_transaction(), pin!(stop));
     loop {
         let piece = tokio::select! {
@@ -76,14 +87,22 @@ async fn commit_input(lease: &Lease, mut pieces: Pieces, output: Output, stop: i
         if piece.is_last {
             let complete = std::mem::replace(&mut transaction, lease.begin_transaction());
             let timestamp = complete.commit().await.with_context(name_line)?;
-            output.print(&json!({"timestamp": timestamp}), format_args!("committed at {timestamp}"))?;
+            output.print(
+                &json!({"timestamp": timestamp}),
+                format_args!("committed at {timestamp}"),
+            )?;
         }
     }
 }
 
-async fn add_piece(client: &Client, transaction: &mut Transaction, piece: &Piece) -> jovial_client::Result<()> {
+async fn add_piece(
+    client: &Client,
+    transaction: &mut Transaction,
+    piece: &Piece,
+) -> jovial_client::Result<()> {
     let written = piece.writes.iter().map(|write| &write.table);
-    let names: Vec<_> = written.chain(piece.preconditions.iter().map(|condition| &condition.table)).collect();
+    let names: Vec<_> =
+        written.chain(piece.preconditions.iter().map(|condition| &condition.table)).collect();
     let tables = client.resolve_collections(&names).await?;
     for (write, table) in piece.writes.iter().zip(&tables) {
         transaction.write(table, &write.key, &write.value, write.diff);

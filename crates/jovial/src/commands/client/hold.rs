@@ -32,7 +32,9 @@ pub enum Command {
 impl Command {
     pub async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         match self {
-            Self::Acquire { names, at, lease } => keep_hold(client, &names, at, &lease, output).await,
+            Self::Acquire { names, at, lease } => {
+                keep_hold(client, &names, at, &lease, output).await
+            }
             Self::List { names } => {
                 let holds = client.report_holds(&client.resolve_collections(&names).await?).await?;
                 Ok(output.print_table(&holds, HOLD_HEADER, format_hold)?)
@@ -54,15 +56,26 @@ pub fn format_hold(hold: &HoldReport) -> [String; 6] {
     ]
 }
 
-async fn keep_hold(client: &Client, names: &[String], at: Option<Timestamp>, lease: &LeaseArguments, output: Output) -> anyhow::Result<()> {
+async fn keep_hold(
+    client: &Client,
+    names: &[String],
+    at: Option<Timestamp>,
+    lease: &LeaseArguments,
+    output: Output,
+) -> anyhow::Result<()> {
     let stop = catch_stop_signals()?;
     let collections = client.resolve_collections(names).await?;
-    let has_sources = collections.iter().any(|collection| collection.kind() == CollectionKind::Source);
-    let time = at.map_or(if has_sources { ReadTime::Freshest } else { ReadTime::Latest }, ReadTime::At);
+    let has_sources =
+        collections.iter().any(|collection| collection.kind() == CollectionKind::Source);
+    let time =
+        at.map_or(if has_sources { ReadTime::Freshest } else { ReadTime::Latest }, ReadTime::At);
     let lease = lease.open_lease(client, "hold").await?;
     let (since, hold) = lease.hold_timestamp(&collections, time).await?;
     let record = json!({"since": since, "lease": lease.id()});
-    output.print(&record, format_args!("holding at {since} under lease {}; press Ctrl-C to release", lease.id()))?;
+    output.print(
+        &record,
+        format_args!("holding at {since} under lease {}; press Ctrl-C to release", lease.id()),
+    )?;
     tokio::select! {
         () = stop => Ok(hold.release().await?),
         () = lease.wait_until_ended() => {

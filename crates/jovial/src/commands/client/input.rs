@@ -64,7 +64,10 @@ pub type Pieces = mpsc::Receiver<anyhow::Result<Piece>>;
 pub fn spawn_parser(input: impl Read + Send + 'static) -> Pieces {
     let (sender, receiver) = mpsc::channel(2);
     std::thread::spawn(move || {
-        let decoded = encoding_rs_io::DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
+        let decoded = encoding_rs_io::DecodeReaderBytesBuilder::new()
+            .utf8_passthru(true)
+            .strip_bom(true)
+            .build(input);
         if let Err(error) = parse_lines(&mut BufReader::with_capacity(64 << 10, decoded), &sender) {
             let _ = sender.blocking_send(Err(error));
         }
@@ -83,20 +86,27 @@ fn parse_lines(input: &mut impl BufRead, sender: &PieceSender) -> anyhow::Result
                 line_number += u64::from(*byte == b'\n');
                 input.consume(1);
             }
-            Some(_) => parse_line(input, line_number, sender).with_context(|| format!("line {line_number}"))?,
+            Some(_) => parse_line(input, line_number, sender)
+                .with_context(|| format!("line {line_number}"))?,
         }
     }
 }
 
-fn parse_line(input: &mut impl BufRead, line_number: u64, sender: &PieceSender) -> anyhow::Result<()> {
+fn parse_line(
+    input: &mut impl BufRead,
+    line_number: u64,
+    sender: &PieceSender,
+) -> anyhow::Result<()> {
     let piece_bytes = Cell::new(0);
     let piece = Piece { line_number, ..Piece::default() };
     let mut parser = TransactionParser { piece, piece_bytes: &piece_bytes, sender };
     let line = BufReader::new(LineReader { input, piece_bytes: &piece_bytes });
     let mut deserializer = serde_json::Deserializer::from_reader(line);
-    let result = de::Deserializer::deserialize_map(&mut deserializer, &mut parser).and_then(|()| deserializer.end());
+    let result = de::Deserializer::deserialize_map(&mut deserializer, &mut parser)
+        .and_then(|()| deserializer.end());
     // The deserializer sees one line, so its own line number is always 1.
-    result.map_err(|error| anyhow!(error.to_string().replace(" at line 1 column ", " at column ")))?;
+    result
+        .map_err(|error| anyhow!(error.to_string().replace(" at line 1 column ", " at column ")))?;
     parser.piece.is_last = true;
     Ok(parser.send_piece::<serde_json::Error>()?)
 }
@@ -110,10 +120,13 @@ struct LineReader<'a, R> {
 impl<R: BufRead> Read for LineReader<'_, R> {
     fn read(&mut self, output: &mut [u8]) -> io::Result<usize> {
         if self.piece_bytes.get() > MAX_PIECE_BYTES {
-            return Err(io::Error::other(format!("a row or the preconditions are too large: row_limit={MAX_ROW_BYTES}")));
+            return Err(io::Error::other(format!(
+                "a row or the preconditions are too large: row_limit={MAX_ROW_BYTES}"
+            )));
         }
         let available = self.input.fill_buf()?;
-        let byte_count = available.iter().take(output.len()).take_while(|byte| **byte != b'\n').count();
+        let byte_count =
+            available.iter().take(output.len()).take_while(|byte| **byte != b'\n').count();
         output[..byte_count].copy_from_slice(&available[..byte_count]);
         self.input.consume(byte_count);
         self.piece_bytes.set(self.piece_bytes.get() + byte_count);
@@ -156,7 +169,9 @@ impl<'de> Visitor<'de> for &mut TransactionParser<'_> {
         while let Some(field) = map.next_key()? {
             match field {
                 Field::Writes if has_writes => return Err(de::Error::duplicate_field("writes")),
-                Field::Writes => has_writes = map.next_value_seed(WritesParser(self)).map(|()| true)?,
+                Field::Writes => {
+                    has_writes = map.next_value_seed(WritesParser(self)).map(|()| true)?
+                }
                 Field::Preconditions => self.piece.preconditions.append(&mut map.next_value()?),
             }
         }
@@ -206,10 +221,16 @@ mod tests {
 
     #[test]
     fn accept_byte_order_mark_crlf_and_blank_lines() {
-        let text = format!("\u{feff}{{\"writes\": [{WRITE}]}}\r\n\r\n  \r\n{{\"writes\": [{WRITE}]}}");
+        let text =
+            format!("\u{feff}{{\"writes\": [{WRITE}]}}\r\n\r\n  \r\n{{\"writes\": [{WRITE}]}}");
         let build_piece = |line_number| Piece {
             line_number,
-            writes: vec![Write { table: "a/b".into(), key: "ключ".into(), value: "值".into(), diff: 1 }],
+            writes: vec![Write {
+                table: "a/b".into(),
+                key: "ключ".into(),
+                value: "值".into(),
+                diff: 1,
+            }],
             preconditions: Vec::new(),
             is_last: true,
         };
@@ -239,7 +260,10 @@ mod tests {
             (&oversized, "too large"),
         ] {
             let message = parse(format!("\n{line}")).unwrap_err();
-            assert!(message.starts_with("line 2: ") && message.contains(expected_cause), "{message}");
+            assert!(
+                message.starts_with("line 2: ") && message.contains(expected_cause),
+                "{message}"
+            );
         }
     }
 }

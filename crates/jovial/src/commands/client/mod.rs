@@ -66,7 +66,12 @@ impl Command {
             }),
             Self::Completions { shell } => {
                 let mut script = Vec::new();
-                clap_complete::generate(shell, &mut crate::Arguments::command(), "jovial", &mut script);
+                clap_complete::generate(
+                    shell,
+                    &mut crate::Arguments::command(),
+                    "jovial",
+                    &mut script,
+                );
                 Ok(std::io::Write::write_all(&mut std::io::stdout(), &script)?)
             }
         }
@@ -104,7 +109,11 @@ pub struct LeaseArguments {
 }
 
 impl LeaseArguments {
-    async fn open_lease(&self, client: &Client, command_name: &str) -> jovial_client::Result<Lease> {
+    async fn open_lease(
+        &self,
+        client: &Client,
+        command_name: &str,
+    ) -> jovial_client::Result<Lease> {
         let mut options = build_lease_options(command_name);
         options.duration = self.lease;
         client.open_lease(options).await
@@ -117,9 +126,12 @@ fn build_lease_options(command_name: &str) -> LeaseOptions {
 
 /// Parses microseconds since the Unix epoch, or a UTC time such as `2027-01-07T15:00:00Z`.
 fn parse_timestamp(text: &str) -> Result<Timestamp, &'static str> {
-    let parse_time = || humantime::parse_rfc3339(text).ok()?.duration_since(std::time::UNIX_EPOCH).ok();
-    let timestamp = text.parse().ok().map(Timestamp).or_else(|| Some(Timestamp::MIN + parse_time()?));
-    timestamp.ok_or("expected microseconds since the Unix epoch, or a time such as 2027-01-07T15:00:00Z")
+    let parse_time =
+        || humantime::parse_rfc3339(text).ok()?.duration_since(std::time::UNIX_EPOCH).ok();
+    let timestamp =
+        text.parse().ok().map(Timestamp).or_else(|| Some(Timestamp::MIN + parse_time()?));
+    timestamp
+        .ok_or("expected microseconds since the Unix epoch, or a time such as 2027-01-07T15:00:00Z")
 }
 
 fn format_bytes(byte_count: u64) -> String {
@@ -136,7 +148,10 @@ fn format_text(bytes: &[u8]) -> String {
 }
 
 /// Resolves `names` in order, and ignores repetitions.
-async fn resolve_distinct(client: &Client, names: &[String]) -> jovial_client::Result<Vec<jovial_client::Collection>> {
+async fn resolve_distinct(
+    client: &Client,
+    names: &[String],
+) -> jovial_client::Result<Vec<jovial_client::Collection>> {
     let mut collections = client.resolve_collections(names).await?;
     let mut seen = std::collections::HashSet::new();
     collections.retain(|collection| seen.insert(collection.id()));

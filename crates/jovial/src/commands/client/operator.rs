@@ -26,8 +26,12 @@ impl LeaseCommand {
     pub async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         match self {
             Self::List => {
-                let leases: Vec<_> = client.list_leases(&[]).await?.into_iter().map(LeaseReport::from).collect();
-                let header = ["LEASE", "STATE", "KIND", "NAME", "CLUSTER", "ROLE", "EPOCH", "HOST", "PID", "SILENT"];
+                let leases: Vec<_> =
+                    client.list_leases(&[]).await?.into_iter().map(LeaseReport::from).collect();
+                let header = [
+                    "LEASE", "STATE", "KIND", "NAME", "CLUSTER", "ROLE", "EPOCH", "HOST", "PID",
+                    "SILENT",
+                ];
                 output.print_table(&leases, header, |lease| {
                     [
                         lease.lease.to_string(),
@@ -45,7 +49,8 @@ impl LeaseCommand {
             }
             Self::Revoke { lease } => {
                 client.revoke_lease(LeaseId(lease)).await?;
-                let text = format_args!("revoked lease {lease}; it ends, and its holds go, within 10 s");
+                let text =
+                    format_args!("revoked lease {lease}; it ends, and its holds go, within 10 s");
                 output.print(&json!({"lease": lease, "revoked": true}), text)?;
             }
         }
@@ -90,9 +95,17 @@ struct TenantRecord {
 }
 
 impl From<TenantDescription> for TenantRecord {
-    fn from(TenantDescription { entry, collection_count, stored_bytes }: TenantDescription) -> Self {
+    fn from(
+        TenantDescription { entry, collection_count, stored_bytes }: TenantDescription,
+    ) -> Self {
         let (quota, is_over_storage_quota) = (entry.quota, entry.is_over_storage_quota);
-        Self { name: entry.name.to_string(), collection_count, stored_bytes, quota, is_over_storage_quota }
+        Self {
+            name: entry.name.to_string(),
+            collection_count,
+            stored_bytes,
+            quota,
+            is_over_storage_quota,
+        }
     }
 }
 
@@ -101,10 +114,15 @@ impl TenantCommand {
         let mut tenants = client.list_tenants().await?;
         if let Self::SetQuota { tenant: name, storage, write_rate } = self {
             let is_selected = |tenant: &TenantDescription| *tenant.entry.name == name;
-            let current = tenants.iter().find(|tenant| is_selected(tenant)).map(|tenant| tenant.entry.quota).unwrap_or_default();
+            let current = tenants
+                .iter()
+                .find(|tenant| is_selected(tenant))
+                .map(|tenant| tenant.entry.quota)
+                .unwrap_or_default();
             let quota = Quota {
                 storage_bytes: storage.map_or(current.storage_bytes, |limit| limit.0),
-                write_bytes_per_sec: write_rate.map_or(current.write_bytes_per_sec, |limit| limit.0),
+                write_bytes_per_sec: write_rate
+                    .map_or(current.write_bytes_per_sec, |limit| limit.0),
             };
             client.set_quota(&name, quota).await?;
             tenants = client.list_tenants().await?.into_iter().filter(is_selected).collect();
@@ -117,7 +135,9 @@ impl TenantCommand {
                 tenant.collection_count.to_string(),
                 format_bytes(tenant.stored_bytes),
                 format_optional(tenant.quota.storage_bytes.map(format_bytes)),
-                format_optional(tenant.quota.write_bytes_per_sec.map(|rate| format_bytes(rate) + "/s")),
+                format_optional(
+                    tenant.quota.write_bytes_per_sec.map(|rate| format_bytes(rate) + "/s"),
+                ),
             ]
         })?)
     }

@@ -40,10 +40,16 @@ impl TargetArguments {
     async fn resolve_targets(self, client: &Client) -> jovial_client::Result<Vec<ReadTarget>> {
         let range = match self.key {
             Some(key) => KeyRange::single(key),
-            None => KeyRange { start: self.from.unwrap_or_default().into(), end: self.to.map(Bytes::from) },
+            None => KeyRange {
+                start: self.from.unwrap_or_default().into(),
+                end: self.to.map(Bytes::from),
+            },
         };
         let collections = super::resolve_distinct(client, &self.names).await?;
-        Ok(collections.iter().map(|collection| ReadTarget::range(collection, range.clone())).collect())
+        Ok(collections
+            .iter()
+            .map(|collection| ReadTarget::range(collection, range.clone()))
+            .collect())
     }
 }
 
@@ -59,7 +65,8 @@ struct TimeArguments {
 
 impl TimeArguments {
     fn get_read_time(&self) -> ReadTime {
-        self.at.map_or(if self.freshest { ReadTime::Freshest } else { ReadTime::Latest }, ReadTime::At)
+        self.at
+            .map_or(if self.freshest { ReadTime::Freshest } else { ReadTime::Latest }, ReadTime::At)
     }
 }
 
@@ -134,7 +141,11 @@ impl ReadArguments {
                 }
             } else {
                 let cells = rows.inspect(|_| row_count += 1).map(|row| row.to_cells());
-                writeln!(stdout, "{}", format_table(["COLLECTION", "KEY", "VALUE", "COUNT"], cells))?;
+                writeln!(
+                    stdout,
+                    "{}",
+                    format_table(["COLLECTION", "KEY", "VALUE", "COUNT"], cells)
+                )?;
             }
             // A failure leaves the JSON unterminated, so that it cannot pass for a whole result.
             batch = collect_batch(&mut scan).await.inspect_err(|_| drop(writeln!(stdout)))?;
@@ -142,7 +153,12 @@ impl ReadArguments {
         if output.is_json() {
             writeln!(stdout, "]}}")?;
         } else {
-            writeln!(stdout, "{row_count} {} at {}", if row_count == 1 { "row" } else { "rows" }, scan.timestamp())?;
+            writeln!(
+                stdout,
+                "{row_count} {} at {}",
+                if row_count == 1 { "row" } else { "rows" },
+                scan.timestamp()
+            )?;
         }
         Ok(stdout.flush()?)
     }
@@ -181,7 +197,8 @@ impl ListenArguments {
         let mut stop = pin!(catch_stop_signals()?);
         let targets = self.targets.resolve_targets(client).await?;
         let lease = client.open_lease(super::build_lease_options("listen")).await?;
-        let start = self.after.map_or(ListenStart::Snapshot(self.time.get_read_time()), ListenStart::After);
+        let start =
+            self.after.map_or(ListenStart::Snapshot(self.time.get_read_time()), ListenStart::After);
         let mut listen = lease.listen(&targets, start).await?;
         let end = self.until.map_or(Timestamp::MAX, Timestamp::next);
         let mut upper = listen.start_timestamp();
@@ -191,8 +208,12 @@ impl ListenArguments {
                 () = &mut stop => break,
             };
             batch.updates.retain(|chunk| chunk.timestamp < end);
-            let rows = convert_rows(&targets, &batch.updates, |timestamp, diff| Amount::Update { timestamp, diff });
-            output.print_lines(rows, |row| escape_control_characters(&row.to_cells().join("  ")))?;
+            let rows = convert_rows(&targets, &batch.updates, |timestamp, diff| Amount::Update {
+                timestamp,
+                diff,
+            });
+            output
+                .print_lines(rows, |row| escape_control_characters(&row.to_cells().join("  ")))?;
             // People see progress in the timestamps of the updates.
             if std::mem::replace(&mut upper, batch.upper.min(end)) < upper && output.is_json() {
                 output.print(&json!({"upper": upper}), "")?;
@@ -229,11 +250,20 @@ impl FrontiersArguments {
         }
     }
 
-    async fn print_changes(&self, client: &Client, collections: &[Collection], output: Output) -> anyhow::Result<()> {
+    async fn print_changes(
+        &self,
+        client: &Client,
+        collections: &[Collection],
+        output: Output,
+    ) -> anyhow::Result<()> {
         let watch = client.watch_frontiers(collections, FrontierOptions { include_sinces: true });
         let descriptions = client.describe_collections(collections).await?;
         let mut records: Vec<_> = (collections.iter().zip(descriptions))
-            .map(|(collection, state)| FrontierRecord { name: collection.name(), since: state.since, upper: state.upper })
+            .map(|(collection, state)| FrontierRecord {
+                name: collection.name(),
+                since: state.since,
+                upper: state.upper,
+            })
             .collect();
         let mut changed = records.clone();
         loop {

@@ -43,7 +43,10 @@ fn format_health(report: &StatusReport) -> String {
     let Some(failure_count) = report.failures_survivable else {
         let groups = report.groups.iter();
         let down_count = groups.filter(|group| group.failures_survivable.is_none()).count();
-        return format!("UNAVAILABLE: {down_count} of {} groups serve no requests.", report.groups.len());
+        return format!(
+            "UNAVAILABLE: {down_count} of {} groups serve no requests.",
+            report.groups.len()
+        );
     };
     let health = if report.health == Availability::Healthy { "Healthy" } else { "Degraded" };
     let noun = if failure_count == 1 { "failure" } else { "failures" };
@@ -51,14 +54,17 @@ fn format_health(report: &StatusReport) -> String {
 }
 
 fn format_list(title: &str, items: &[String]) -> Option<String> {
-    let lines: String = items.iter().map(|item| format!("\n  - {}", escape_control_characters(item))).collect();
+    let lines: String =
+        items.iter().map(|item| format!("\n  - {}", escape_control_characters(item))).collect();
     (!items.is_empty()).then(|| format!("{title}:{lines}"))
 }
 
 fn format_nodes(report: &StatusReport) -> String {
-    let header = ["NODE", "ADDRESS", "ZONE", "STATE", "LEADS", "UPTIME", "MEMORY", "DISK USED", "DISK FREE"];
+    let header =
+        ["NODE", "ADDRESS", "ZONE", "STATE", "LEADS", "UPTIME", "MEMORY", "DISK USED", "DISK FREE"];
     let rows = report.nodes.iter().map(|node| {
-        let if_known = |figure: String| format_optional((!node.version.is_empty()).then_some(figure));
+        let if_known =
+            |figure: String| format_optional((!node.version.is_empty()).then_some(figure));
         [
             node.id.to_string(),
             node.address.clone(),
@@ -86,7 +92,8 @@ fn format_totals(report: &StatusReport) -> Option<String> {
     }
     lines.extend(report.hold_count.map(|count| format!("Holds:       {count}")));
     let lowest_hold = report.lowest_holds.first();
-    lines.extend(lowest_hold.map(|hold| escape_control_characters(&format!("Lowest hold: {hold}"))));
+    lines
+        .extend(lowest_hold.map(|hold| escape_control_characters(&format!("Lowest hold: {hold}"))));
     (!lines.is_empty()).then(|| lines.join("\n"))
 }
 
@@ -101,9 +108,13 @@ fn format_details(report: &StatusReport) -> Vec<String> {
             format_optional(group.failures_survivable),
         ]
     });
-    let mut tables = vec![format_table(["GROUP", "LEADER", "TERM", "VOTERS", "HEALTHY", "CAN LOSE"], groups)];
+    let mut tables =
+        vec![format_table(["GROUP", "LEADER", "TERM", "VOTERS", "HEALTHY", "CAN LOSE"], groups)];
     if !report.roles.is_empty() {
-        let roles = report.roles.iter().map(|role| [role.role.clone(), role.epoch.to_string(), role.leader.to_string()]);
+        let roles = report
+            .roles
+            .iter()
+            .map(|role| [role.role.clone(), role.epoch.to_string(), role.leader.to_string()]);
         tables.push(format_table(["ROLE", "EPOCH", "LEADER"], roles));
     }
     if !report.lowest_holds.is_empty() {
@@ -120,13 +131,16 @@ pub struct ExplainArguments {
 
 impl ExplainArguments {
     pub async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
-        let explanation = client.explain_collection(&client.resolve_collection(&self.name).await?).await?;
+        let explanation =
+            client.explain_collection(&client.resolve_collection(&self.name).await?).await?;
         Ok(output.print(&explanation, format_explanation(&explanation))?)
     }
 }
 
 fn format_explanation(explanation: &Explanation) -> String {
-    let Explanation { name, kind, partition, upper, upper_reason, since, since_reason, holds, .. } = explanation;
+    let Explanation {
+        name, kind, partition, upper, upper_reason, since, since_reason, holds, ..
+    } = explanation;
     let lines = [
         format!("{name} is a {} on partition {partition}.", format_variant(kind)),
         format!("Upper {}: {upper_reason}", format_optional(*upper)),
