@@ -20,6 +20,9 @@ pub trait Protocol: Clone + Debug + Hash + Eq + Send + Sync + 'static {
 
     /// Whether the protocol has done its work. Some state must have, or safety would be trivial.
     fn is_goal_reached(&self) -> bool;
+
+    /// Maps states that differ only by a symmetry to the same one.
+    fn normalize(&mut self) {}
 }
 
 /// Every rule, except at most one.
@@ -44,6 +47,7 @@ impl<P: Protocol> Steps<'_, P> {
     pub fn add(&mut self, name: &'static str, index: usize, apply: impl FnOnce(&mut P)) {
         let mut successor = self.state.clone();
         apply(&mut successor);
+        successor.normalize();
         if successor != *self.state {
             self.successors.push(((name, index), successor));
         }
@@ -80,7 +84,10 @@ impl<P: Protocol> Model for Exploration<P> {
 }
 
 /// Searches breadth first. Returns a shortest counterexample, or else the number of states.
-fn explore<P: Protocol>(initial_states: &[P], removed: Option<P::Rule>) -> Result<usize, String> {
+pub fn explore<P: Protocol>(
+    initial_states: &[P],
+    removed: Option<P::Rule>,
+) -> Result<usize, String> {
     let checker = Exploration { initial_states: initial_states.to_vec(), rules: Rules(removed) }
         .checker()
         .threads(std::thread::available_parallelism().map_or(1, |count| count.get().min(4)))

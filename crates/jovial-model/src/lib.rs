@@ -10,6 +10,7 @@
 
 mod commit;
 mod conditional;
+mod disk_recovery;
 mod explore;
 mod fencing;
 mod ordering;

@@ -1,0 +1,352 @@
+//! A Raft group whose voters reboot, and come back with old or empty disks.
+//!
+//! Properties: a term has one leader, and a committed entry is never lost or replaced. They hold
+//! if only one voter loses writes, or if all that do know it. A message and its response are one
+//! step, but a candidate or leader may act on the response arbitrarily late.
+
+use crate::explore::{Protocol, Rules, Steps, assert_rules_needed, assert_safe, explore};
+
+/// Only the first nodes campaign. The others are interchangeable.
+const CANDIDATE_COUNT: usize = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Rule {
+    /// A quorum with a recovering voter is large enough to outvote one.
+    OutvoteRecoveringVoter,
+    /// It is large enough to outvote all voters that know of their loss.
+    OutvoteEveryStaleVoter,
+    /// A voter does not repeat its vote for a candidate, which may have forgotten leading the term.
+    VoteOncePerTerm,
+    /// A leader forgets what an earlier incarnation acknowledged.
+    ResetProgress,
+    /// A replica ignores a confirmation that is meant for an earlier incarnation.
+    AddressIncarnation,
+    CommitRejoinEntry,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq, PartialOrd, Ord)]
+enum Trust {
+    #[default]
+    Trusted,
+    /// It may have lost writes.
+    Unverified,
+    /// It knows that it has lost writes.
+    Stale,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq, PartialOrd, Ord)]
+enum Role {
+    #[default]
+    Follower,
+    Candidate,
+    Leader {
+        commit: usize,
+    },
+}
+
+/// What a candidate or a leader knows about a voter.
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq, PartialOrd, Ord)]
+struct Progress {
+    /// From the voter's grant, or from its latest response to the leader.
+    trust: Option<Trust>,
+    is_earlier_incarnation: bool,
+    matched: usize,
+    rejoin_index: Option<usize>,
+}
+
+#[derive(Clone, Debug, Default, Hash, PartialEq, Eq, PartialOrd, Ord)]
+struct Node {
+    term: u8,
+    vote: Option<usize>,
+    /// The term of each entry.
+    log: Vec<u8>,
+    trust: Trust,
+    role: Role,
+    /// By candidate. It is stored with the voter, so that voters can be sorted.
+    progress: [Progress; CANDIDATE_COUNT],
+}
+
+impl Node {
+    fn get_last_position(&self) -> (Option<u8>, usize) {
+        (self.log.last().copied(), self.log.len())
+    }
+}
+
+/// The elections and faults that may still happen.
+#[derive(Clone, Copy, Debug, Hash, PartialEq, Eq)]
+struct Budget {
+    max_term: u8,
+    power_losses: u8,
+    wipes: u8,
+    /// Rollbacks that the node takes for a reboot.
+    rollbacks: u8,
+}
+
+#[derive(Clone, Debug, Hash, PartialEq, Eq)]
+struct Group {
+    nodes: Vec<Node>,
+    budget: Budget,
+    committed: Vec<u8>,
+    /// A bit for each term that has had a leader.
+    led_terms: u8,
+    violation: Option<&'static str>,
+}
+
+impl Group {
+    fn new(voter_count: usize, budget: Budget) -> Self {
+        let nodes = vec![Node::default(); voter_count];
+        Self { nodes, budget, committed: Vec::new(), led_terms: 0, violation: None }
+    }
+
+    /// Returns whether `candidate` and the voters that satisfy `predicate` are a quorum.
+    fn has_quorum(
+        &self,
+        candidate: usize,
+        rules: Rules<Rule>,
+        predicate: impl Fn(&Progress) -> bool,
+    ) -> bool {
+        let others = self.nodes.iter().map(|node| node.progress[candidate]).filter(predicate);
+        let trusts: Vec<_> =
+            others.filter_map(|it| it.trust).chain([self.nodes[candidate].trust]).collect();
+        let count = |trust| trusts.iter().filter(|it| **it == trust).count();
+        let stale_count =
+            count(Trust::Stale) * usize::from(rules.has(Rule::OutvoteEveryStaleVoter));
+        let discount = stale_count.max(usize::from(rules.has(Rule::OutvoteRecoveringVoter)));
+        let majority = self.nodes.len() / 2 + 1;
+        count(Trust::Trusted) >= majority || trusts.len() >= majority + discount
+    }
+
+    fn set_role(&mut self, index: usize, role: Role) {
+        self.nodes[index].role = role;
+        for node in self.nodes.iter_mut().filter(|_| index < CANDIDATE_COUNT) {
+            node.progress[index] = Progress::default();
+        }
+    }
+
+    fn follow_term(&mut self, index: usize, term: u8) {
+        if self.nodes[index].term < term {
+            (self.nodes[index].term, self.nodes[index].vote) = (term, None);
+        }
+        self.set_role(index, Role::Follower);
+    }
+
+    fn restart_node(&mut self, index: usize, trust: Trust) {
+        self.set_role(index, Role::Follower);
+        let node = &mut self.nodes[index];
+        node.trust = node.trust.max(trust);
+        for progress in node.progress.iter_mut().filter(|progress| progress.trust.is_some()) {
+            progress.is_earlier_incarnation = true;
+        }
+    }
+
+    fn lose_writes(&mut self, index: usize, entry_count: usize, trust: Trust) {
+        let node = &mut self.nodes[index];
+        node.log.truncate(entry_count);
+        (node.term, node.vote) = (node.log.last().copied().unwrap_or(0), None);
+        self.restart_node(index, trust);
+    }
+
+    fn become_leader(&mut self, index: usize) {
+        self.set_role(index, Role::Leader { commit: 0 });
+        let Node { term, log, .. } = &mut self.nodes[index];
+        if self.led_terms & 1 << *term != 0 {
+            self.violation = Some("a term has two leaders");
+        } else if self.committed.last() < Some(term) && !log.starts_with(&self.committed) {
+            self.violation = Some("a leader lacks a committed entry");
+        }
+        self.led_terms |= 1 << *term;
+        log.push(*term);
+    }
+
+    /// Exchanges a heartbeat and its response.
+    fn send_heartbeat(&mut self, leader: usize, commit: usize, index: usize, rules: Rules<Rule>) {
+        self.follow_term(index, self.nodes[leader].term);
+        let mut progress = self.nodes[index].progress[leader];
+        let is_rejoined = progress.rejoin_index.is_some_and(|rejoin_index| {
+            (rejoin_index <= commit || !rules.has(Rule::CommitRejoinEntry))
+                && rejoin_index <= progress.matched
+        });
+        if is_rejoined && !(progress.is_earlier_incarnation && rules.has(Rule::AddressIncarnation))
+        {
+            self.nodes[index].trust = Trust::Trusted;
+        }
+        if std::mem::take(&mut progress.is_earlier_incarnation) && rules.has(Rule::ResetProgress) {
+            progress = Progress::default();
+        }
+        progress.trust = Some(self.nodes[index].trust);
+        if self.nodes[index].trust != Trust::Trusted && progress.rejoin_index.is_none() {
+            let Node { term, log, .. } = &mut self.nodes[leader];
+            log.push(*term);
+            progress.rejoin_index = Some(log.len());
+        }
+        self.nodes[index].progress[leader] = progress;
+    }
+
+    fn commit_through(&mut self, leader: usize, commit: usize) {
+        let node = &mut self.nodes[leader];
+        // The term's first entry is the leader's own rejoin entry.
+        (node.role, node.trust) = (Role::Leader { commit }, Trust::Trusted);
+        let entries = &node.log[..commit];
+        if entries.starts_with(&self.committed) {
+            self.committed = entries.to_vec();
+        } else if !self.committed.starts_with(entries) {
+            self.violation = Some("a committed entry is replaced");
+        }
+    }
+
+    fn add_candidate_steps(
+        &self,
+        candidate: usize,
+        rules: Rules<Rule>,
+        steps: &mut Steps<'_, Self>,
+    ) {
+        let own = &self.nodes[candidate];
+        if self.has_quorum(candidate, rules, |_| true) {
+            steps.add("become leader", candidate, |next| next.become_leader(candidate));
+        }
+        for (index, voter) in self.nodes.iter().enumerate().filter(|(index, _)| *index != candidate)
+        {
+            let is_repeated = voter.vote == Some(candidate) && !rules.has(Rule::VoteOncePerTerm);
+            let is_free = voter.term == own.term && (voter.vote.is_none() || is_repeated);
+            if (voter.term < own.term || is_free)
+                && voter.get_last_position() <= own.get_last_position()
+            {
+                steps.add("vote", index, |next| {
+                    next.follow_term(index, own.term);
+                    next.nodes[index].vote = Some(candidate);
+                    next.nodes[index].progress[candidate].trust = Some(voter.trust);
+                });
+            }
+        }
+    }
+
+    fn add_leader_steps(
+        &self,
+        (leader, commit): (usize, usize),
+        rules: Rules<Rule>,
+        steps: &mut Steps<'_, Self>,
+    ) {
+        let own = &self.nodes[leader];
+        for index in (commit + 1..=own.log.len()).filter(|index| own.log[index - 1] == own.term) {
+            if self.has_quorum(leader, rules, |progress| progress.matched >= index) {
+                steps.add("commit", leader, |next| next.commit_through(leader, index));
+            }
+        }
+        let is_follower = |index: &usize| *index != leader && self.nodes[*index].term <= own.term;
+        for index in (0..self.nodes.len()).filter(is_follower) {
+            steps.add("heartbeat", index, |next| next.send_heartbeat(leader, commit, index, rules));
+            steps.add("append", index, |next| {
+                next.send_heartbeat(leader, commit, index, rules);
+                next.nodes[index].log = own.log.clone();
+                next.nodes[index].progress[leader].matched = own.log.len();
+            });
+        }
+    }
+
+    fn add_fault_steps(&self, steps: &mut Steps<'_, Self>) {
+        if self.budget.power_losses > 0 {
+            steps.add("lose power", 0, |next| {
+                next.budget.power_losses -= 1;
+                (0..self.nodes.len()).for_each(|index| next.restart_node(index, Trust::Unverified));
+            });
+        }
+        for (index, node) in self.nodes.iter().enumerate() {
+            if self.budget.wipes > 0 {
+                steps.add("wipe", index, |next| {
+                    next.budget.wipes -= 1;
+                    next.lose_writes(index, 0, Trust::Stale);
+                });
+            }
+            for entry_count in (0..=node.log.len()).filter(|_| self.budget.rollbacks > 0) {
+                steps.add("roll back", index, |next| {
+                    next.budget.rollbacks -= 1;
+                    next.lose_writes(index, entry_count, Trust::Unverified);
+                });
+            }
+        }
+    }
+}
+
+impl Protocol for Group {
+    type Rule = Rule;
+
+    fn add_steps(&self, rules: Rules<Rule>, steps: &mut Steps<'_, Self>) {
+        self.add_fault_steps(steps);
+        for (index, node) in self.nodes.iter().enumerate().take(CANDIDATE_COUNT) {
+            if node.term < self.budget.max_term {
+                steps.add("campaign", index, |next| {
+                    next.set_role(index, Role::Candidate);
+                    (next.nodes[index].term, next.nodes[index].vote) = (node.term + 1, Some(index));
+                });
+            }
+            match node.role {
+                Role::Follower => {}
+                Role::Candidate => self.add_candidate_steps(index, rules, steps),
+                Role::Leader { commit } => self.add_leader_steps((index, commit), rules, steps),
+            }
+        }
+    }
+
+    fn find_violation(&self) -> Option<&'static str> {
+        self.violation
+    }
+
+    fn is_goal_reached(&self) -> bool {
+        let Budget { power_losses, wipes, rollbacks, max_term } = self.budget;
+        power_losses + wipes + rollbacks == 0
+            && self.committed.last() == Some(&max_term)
+            && self.nodes.iter().all(|node| node.trust == Trust::Trusted)
+    }
+
+    fn normalize(&mut self) {
+        self.nodes[CANDIDATE_COUNT..].sort_unstable();
+    }
+}
+
+const NO_FAULT: Budget = Budget { max_term: 2, power_losses: 0, wipes: 0, rollbacks: 0 };
+
+fn list_three_voter_scenarios() -> [Group; 3] {
+    [
+        Group::new(3, Budget { max_term: 3, rollbacks: 1, ..NO_FAULT }),
+        Group::new(3, Budget { power_losses: 1, rollbacks: 1, ..NO_FAULT }),
+        Group::new(3, Budget { wipes: 2, ..NO_FAULT }),
+    ]
+}
+
+#[test]
+fn keep_committed_entries_with_three_voters() {
+    assert_safe(&list_three_voter_scenarios());
+}
+
+#[test]
+fn keep_committed_entries_with_five_voters() {
+    assert_safe(&[Group::new(5, Budget { rollbacks: 1, ..NO_FAULT })]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn keep_committed_entries_with_five_voters_and_two_wipes() {
+    assert_safe(&[Group::new(5, Budget { wipes: 2, ..NO_FAULT })]);
+}
+
+#[test]
+fn fail_with_a_wipe_and_an_unnoticed_rollback_together() {
+    let group = Group::new(3, Budget { wipes: 1, rollbacks: 1, ..NO_FAULT });
+    println!("{}", explore(&[group], None).expect_err("this is beyond the tolerated faults"));
+}
+
+#[test]
+fn fail_without_each_rule() {
+    use Rule::*;
+    let rules = [
+        OutvoteRecoveringVoter,
+        OutvoteEveryStaleVoter,
+        VoteOncePerTerm,
+        ResetProgress,
+        AddressIncarnation,
+        CommitRejoinEntry,
+    ];
+    assert_rules_needed(&list_three_voter_scenarios(), &rules);
+    let five_voters = Group::new(5, Budget { rollbacks: 1, ..NO_FAULT });
+    assert_rules_needed(&[five_voters], &[OutvoteRecoveringVoter, CommitRejoinEntry]);
+}
