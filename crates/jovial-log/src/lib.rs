@@ -36,7 +36,7 @@ use crate::record::{ALIGNMENT_BYTES, Header, Operation, RecordBuilder};
 use crate::recovery::recover_log;
 use crate::segment::Segment;
 
-/// The default [`LogConfig::marker_directory`].
+/// The default directory of [`LogConfig::marker_path`].
 pub const DEFAULT_MARKER_DIRECTORY: &str = "/dev/shm";
 /// The size of the segments of [`Log::open`].
 const SEGMENT_BYTES: usize = 8 << 20;
@@ -51,15 +51,9 @@ const PAGE_BYTES: usize = 4096;
 pub struct LogConfig {
     /// A directory for the log alone. It is created if it is missing.
     pub directory: PathBuf,
-    /// A directory on a memory file system, outside the data directory. Nodes may share it.
-    pub marker_directory: PathBuf,
-}
-
-impl LogConfig {
-    /// Returns the file of the sync marker. `directory` must exist.
-    pub fn get_marker_path(&self) -> Result<PathBuf, LogError> {
-        marker::get_marker_path(&self.marker_directory, &self.directory)
-    }
+    /// A file on a memory file system, outside the data directory. Its name must depend on the
+    /// node alone: a marker per copy of the log would still vouch for a copy that was superseded.
+    pub marker_path: PathBuf,
 }
 
 /// What [`Log::open`] found.
@@ -108,7 +102,7 @@ impl Log {
         sync_directory(&directory.join(".."))?;
         let lock = File::open(directory).with_path("open", directory)?;
         lock.try_lock().with_path("lock the write-ahead log", directory)?;
-        let marker = Marker::open(&config.marker_directory, directory)?;
+        let marker = Marker::open(&config.marker_path)?;
         let mut recovered = recover_log(directory)?;
 
         let sequence = recovered.last_sequence;

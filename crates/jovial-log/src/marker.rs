@@ -4,7 +4,6 @@
 //! in the same way as the log. A log that has reached its marker has therefore forgotten nothing.
 
 use std::fs::{File, OpenOptions};
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -29,17 +28,12 @@ pub struct Marker {
     path: PathBuf,
 }
 
-/// Returns the marker file of the log in `log_directory`, which must exist.
-pub fn get_marker_path(marker_directory: &Path, log_directory: &Path) -> Result<PathBuf, LogError> {
-    let canonical = log_directory.canonicalize().with_path("resolve", log_directory)?;
-    Ok(marker_directory
-        .join(format!("jovial-{:08x}.marker", crc32fast::hash(canonical.as_os_str().as_bytes()))))
-}
-
 impl Marker {
-    pub fn open(marker_directory: &Path, log_directory: &Path) -> Result<Self, LogError> {
-        std::fs::create_dir_all(marker_directory).with_path("create", marker_directory)?;
-        let path = get_marker_path(marker_directory, log_directory)?;
+    pub fn open(path: &Path) -> Result<Self, LogError> {
+        if let Some(directory) = path.parent() {
+            std::fs::create_dir_all(directory).with_path("create", directory)?;
+        }
+        let path = path.to_owned();
         let mut options = OpenOptions::new();
         options
             .read(true)

@@ -28,7 +28,7 @@ impl Fixture {
         let root = TempDir::new().unwrap();
         let config = LogConfig {
             directory: root.path().join("log"),
-            marker_directory: root.path().join("markers"),
+            marker_path: root.path().join("markers/node.marker"),
         };
         Self { root, config, expected: BTreeMap::new(), random: ChaCha8Rng::seed_from_u64(seed) }
     }
@@ -149,7 +149,7 @@ fn matches_the_reference_across_restarts_in_bounded_space() {
 fn reboot_marks_replicas_durably() {
     let mut fixture = Fixture::new(0);
     fixture.append(&mut fixture.open().log, "first");
-    fs::remove_file(fixture.config.get_marker_path().unwrap()).unwrap();
+    fs::remove_file(&fixture.config.marker_path).unwrap();
     assert_eq!(fixture.open().trust, Trust::Unverified);
     let reopened = fixture.open();
     assert_eq!(
@@ -177,7 +177,7 @@ fn torn_tail_is_dropped_and_the_disk_stays_trusted() {
     let mut fixture = Fixture::new(0);
     let mut log = fixture.open().log;
     fixture.append(&mut log, "synced");
-    let marker_path = fixture.config.get_marker_path().unwrap();
+    let marker_path = fixture.config.marker_path.clone();
     let marker = fs::read(&marker_path).unwrap();
     fixture.append(&mut log, "torn record");
     drop(log);
@@ -204,7 +204,7 @@ fn corruption_in_the_middle_is_stale_without_a_marker() {
     ["first", "second", "third"].iter().for_each(|text| fixture.append(&mut log, text));
     drop(log);
     fixture.damage_text("second");
-    fs::remove_file(fixture.config.get_marker_path().unwrap()).unwrap();
+    fs::remove_file(&fixture.config.marker_path).unwrap();
     assert_eq!(fixture.open().trust, Trust::Stale);
     let reopened = fixture.open();
     assert_eq!((reopened.trust, list_texts(&reopened)), (Trust::Trusted, vec!["first"]));
@@ -217,7 +217,7 @@ fn random_damage_is_harmless_or_reported() {
     (0..400).for_each(|_| fixture.write_randomly(&mut log));
     drop(log);
     let image = fixture.save_image("image");
-    let marker_path = fixture.config.get_marker_path().unwrap();
+    let marker_path = fixture.config.marker_path.clone();
     let marker = fs::read(&marker_path).unwrap();
     for round in 0..60 {
         fixture.restore_image(&image);

@@ -192,7 +192,10 @@ fn open_disk(
 ) -> Result<(Log, Engine, RestoredState)> {
     let log_config = LogConfig {
         directory: node.directory.get_log_path(),
-        marker_directory: node.config.marker_dir.clone(),
+        marker_path: node
+            .config
+            .marker_dir
+            .join(format!("jovial-{}-{}.marker", identity.cluster_id, identity.node)),
     };
     let OpenedLog { log, groups, trust } = Log::open(&log_config).context("cannot open the log")?;
     let mut options = jovial_storage::Options::default();

@@ -92,8 +92,8 @@ async fn recover_quorum(is_risk_accepted: bool, options: &GlobalOptions) -> Resu
         bail!(Error::invalid(format!(
             "nothing was changed. The plan is to rebuild {}. Whatever only the lost disks had is \
              lost for good: acknowledged transactions can vanish, a transaction across partitions \
-             can become partial, and timestamps, epochs and ids can repeat. Stop all clients first, \
-             and never start a lost disk again. To proceed, pass --accept-risk",
+             can become partial, and recently created or moved collections can be unreachable. \
+             Stop all clients first, and never start a lost disk again. To proceed, pass --accept-risk",
             steps.collect::<Vec<_>>().join("; ")
         )));
     }
