@@ -36,3 +36,7 @@ impl Dataflow for OperatorAdapter {
         self.0.advance_to(upper)
     }
 }
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/embedding.md")]
+struct EmbeddingGuide;

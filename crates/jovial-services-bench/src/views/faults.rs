@@ -47,7 +47,9 @@ impl<'a> Faults<'a> {
     pub fn start_clusters(fleet: &mut Fleet, options: &'a Options) -> Result<Self> {
         let faulted_name = format_cluster_name(FAULTED_CLUSTER);
         let controller = match options.controller_fault {
-            Some(ControllerFault::Hang) => start_embedded_controller(fleet, faulted_name),
+            Some(ControllerFault::Hang) => {
+                FaultedController::Embedded(start_hanging_controller(fleet, faulted_name))
+            }
             _ => FaultedController::Process(fleet.spawn_controller(&faulted_name, &[])?),
         };
         let mut workers = Vec::new();
@@ -137,8 +139,9 @@ impl Workload for HangingWorkload {
     }
 }
 
-/// The controller's thread lasts until the process exits.
-fn start_embedded_controller(fleet: &Fleet, cluster: String) -> FaultedController {
+/// Runs a controller on a thread that lasts until the process exits. After the returned token is
+/// cancelled, it hangs at the next change of the cluster's members or views.
+pub fn start_hanging_controller(fleet: &Fleet, cluster: String) -> CancellationToken {
     let hang = CancellationToken::new();
     let workload = Arc::new(HangingWorkload(hang.clone()));
     let config = ClientConfig::new(fleet.cluster.addresses());
@@ -153,5 +156,5 @@ fn start_embedded_controller(fleet: &Fleet, cluster: String) -> FaultedControlle
             )
         })
     });
-    FaultedController::Embedded(hang)
+    hang
 }

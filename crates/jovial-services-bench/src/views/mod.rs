@@ -20,7 +20,7 @@ use futures::StreamExt;
 use jovial_client::ReadTime;
 use serde::Serialize;
 
-pub use self::faults::ControllerFault;
+pub use self::faults::{ControllerFault, start_hanging_controller};
 use self::layout::Layout;
 use self::load::Commit;
 use self::observer::UpperHistory;

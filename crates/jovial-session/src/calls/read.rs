@@ -3,11 +3,9 @@
 use std::mem;
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use jovial_api as api;
-use jovial_client::{
-    Error, HoldMode, ListenStart, ReadChunk, ReadTarget, ReadTime, Result, Row, Timestamp,
-};
+use jovial_client::{Error, ListenStart, ReadChunk, ReadTarget, ReadTime, Result, Row, Timestamp};
 
 use super::{ResponseStream, retry_stale_names, to_key_range, to_read_time};
 use crate::access::Caller;
@@ -41,7 +39,7 @@ impl Session {
         retry_stale_names(|| self.start_read(caller, &request)).await.map_err(translate_fenced)
     }
 
-    /// Answers a read of one page at once. A longer one gets a hold and a task.
+    /// Answers a read of one page at once. A longer one has a hold, and so needs a task.
     async fn start_read(
         &self,
         caller: &Caller,
@@ -56,7 +54,6 @@ impl Session {
         }
         let mut scan = self.client.scan(&targets, time).await?;
         let timestamp = scan.timestamp();
-        let sinces: Vec<_> = targets.iter().map(|t| (t.collection.clone(), timestamp)).collect();
 
         // Each item is a page and whether it is the last.
         let mut pages = Box::pin(async_stream::try_stream! {
@@ -80,11 +77,7 @@ impl Session {
         if is_last {
             return Ok(first.boxed());
         }
-        let hold = self.get_lease().await?.acquire_holds(&sinces, HoldMode::Exact).await?;
-        self.spawn_stream(first.chain(pages.map(move |page| {
-            let _keep_until_last_page = &hold;
-            page.map(|(rows, _)| to_response(rows))
-        })))
+        self.spawn_stream(first.chain(pages.map_ok(move |(rows, _)| to_response(rows))))
     }
 
     pub async fn listen(

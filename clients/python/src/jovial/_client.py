@@ -1,0 +1,257 @@
+"""The client."""
+
+import contextlib
+import itertools
+import os
+import time
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import Literal, Self, TypeVar
+
+from jovial._connection import TRANSIENT_ERRORS, Connection, Response, Session
+from jovial._errors import ConflictError
+from jovial._hold import Hold
+from jovial._transaction import Transaction
+from jovial._types import (
+    Batch,
+    Collection,
+    CollectionDescription,
+    Data,
+    Freshness,
+    Kind,
+    Row,
+    Snapshot,
+    Target,
+    Update,
+    View,
+    encode_data,
+    encode_target,
+)
+from jovial.v1 import session_pb2 as api
+
+T = TypeVar("T")
+
+
+class Client:
+    """A connection to one or more sessions. Safe to share between threads.
+
+    Each call moves on to the next of `addresses` when a session fails, and retries for `timeout`
+    seconds. `tls_directory` has `ca.crt`, `tls.crt` and `tls.key`, as `jovial cert` writes them.
+    """
+
+    def __init__(
+        self,
+        addresses: str | Sequence[str],
+        *,
+        tls_directory: str | os.PathLike[str] | None = None,
+        timeout: float = 30,
+    ) -> None:
+        self._connection = Connection(
+            addresses.split(",") if isinstance(addresses, str) else addresses,
+            None if tls_directory is None else Path(tls_directory),
+            timeout,
+        )
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def transaction(self, idempotency_key: str | None = None) -> Transaction:
+        """Begins a transaction. At most one commits with `idempotency_key`, `TENANT/KEY`."""
+        return Transaction(self._connection, idempotency_key)
+
+    def get_outcome(self, idempotency_key: str) -> int | None:
+        """Returns the key's commit timestamp, or None if it has not committed and never will."""
+        return self._connection.get_outcome(idempotency_key)
+
+    def read_then_write(
+        self, targets: Sequence[Target | str], plan: Callable[[Snapshot, Transaction], T]
+    ) -> T:
+        """Reads `targets`, calls `plan`, and commits its writes only if `targets` are unchanged.
+
+        After a conflict it waits for a turn on `targets` and repeats, so `plan` may run several
+        times. Returns what `plan` returned for the transaction that committed.
+        """
+        deadline = time.monotonic() + self._connection.timeout
+        request = _create_read_request(targets, None, "latest")
+        while True:
+            pages = self._read_pages(request)
+            snapshot = Snapshot(pages[0].timestamp, list(_decode_rows(pages)))
+            with Transaction(self._connection, None, pages[0].reservation) as transaction:
+                for target in targets:
+                    transaction.require_unchanged(target, snapshot.timestamp)
+                result = plan(snapshot, transaction)
+                try:
+                    transaction.commit()
+                    return result
+                except ConflictError:
+                    if time.monotonic() > deadline:
+                        raise
+            request.reserve = True
+
+    def read(
+        self, *targets: Target | str, timestamp: int | None = None, freshness: Freshness = "latest"
+    ) -> Snapshot:
+        """Reads `targets` at one timestamp, into memory."""
+        pages = self._read_pages(_create_read_request(targets, timestamp, freshness))
+        return Snapshot(pages[0].timestamp, list(_decode_rows(pages)))
+
+    def scan(
+        self, *targets: Target | str, timestamp: int | None = None, freshness: Freshness = "latest"
+    ) -> Generator[Row, None, None]:
+        """Yields the rows of `targets` at one timestamp, in bounded memory.
+
+        The rows are complete only if the iteration ends without an error.
+        """
+        request = _create_read_request(targets, timestamp, freshness)
+        with self._open_stream(request, api.ReadResponse) as pages:
+            yield from _decode_rows(pages)
+
+    def listen(
+        self, *targets: Target | str, from_timestamp: int | None = None
+    ) -> Generator[Batch, None, None]:
+        """Yields the latest contents as the first batch, and then every later update once.
+
+        With `from_timestamp`, such as an earlier batch's `upper`, yields only the updates at or
+        above it. Resumes through another session if one fails.
+        """
+        encoded_targets = [encode_target(target) for target in targets]
+        request = api.ListenRequest(targets=encoded_targets, from_timestamp=from_timestamp)
+        while True:
+            updates: list[Update] = []
+            with (
+                self._open_stream(request, api.ListenResponse) as responses,
+                contextlib.suppress(*TRANSIENT_ERRORS),
+            ):
+                for response in responses:
+                    updates.extend(
+                        Update(
+                            update.collection,
+                            update.key,
+                            update.value,
+                            update.timestamp,
+                            update.diff,
+                        )
+                        for update in response.updates
+                    )
+                    if response.HasField("upper"):
+                        request.from_timestamp = response.upper
+                        yield Batch(updates, response.upper)
+                        updates = []
+
+    def hold(
+        self, *collections: str, timestamp: int | None = None, freshness: Freshness = "latest"
+    ) -> Hold:
+        """Picks one timestamp that is readable in all of `collections`, and holds it."""
+        request = api.AcquireHoldRequest(
+            collections=collections, timestamp=timestamp, freshness=f"FRESHNESS_{freshness.upper()}"
+        )
+        return Hold(*self._connection.query(request, api.AcquireHoldResponse))
+
+    def create_collections(
+        self, *names: str, kind: Kind = "table", retention_ms: int | None = None
+    ) -> None:
+        """Creates all of the collections `TENANT/NAME`, or none."""
+        request = api.CreateCollectionsRequest(
+            names=names, kind=f"COLLECTION_KIND_{kind.upper()}", retention_ms=retention_ms
+        )
+        self._connection.mutate(request, api.CreateCollectionsResponse)
+
+    def drop_collections(self, *names: str) -> None:
+        request = api.DropCollectionsRequest(names=names)
+        self._connection.mutate(request, api.DropCollectionsResponse)
+
+    def list_collections(self, tenant: str = "") -> list[Collection]:
+        """Lists the collections of `tenant`, or of every tenant that the credential may see."""
+        request = api.ListCollectionsRequest(tenant=tenant)
+        _, response = self._connection.query(request, api.ListCollectionsResponse)
+        return [Collection(entry.name, _decode_kind(entry.kind)) for entry in response.collections]
+
+    def describe_collection(self, name: str) -> CollectionDescription:
+        request = api.DescribeCollectionRequest(name=name)
+        _, response = self._connection.query(request, api.DescribeCollectionResponse)
+        return CollectionDescription(
+            name=response.name,
+            kind=_decode_kind(response.kind),
+            since=response.since,
+            upper=response.upper,
+            retention_ms=response.retention_ms,
+            metadata=response.metadata,
+            metadata_version=response.metadata_version,
+        )
+
+    def set_metadata(self, name: str, metadata: Data, *, expected_version: int) -> int:
+        """Returns the new version. Raises `ConflictError` if `expected_version` is not current."""
+        request = api.SetMetadataRequest(
+            name=name, metadata=encode_data(metadata), expected_version=expected_version
+        )
+        return self._connection.mutate(request, api.SetMetadataResponse).metadata_version
+
+    def create_view(
+        self,
+        name: str,
+        *,
+        cluster: str,
+        op: Literal["count", "sum", "union", "join"],
+        inputs: Sequence[str],
+    ) -> None:
+        """Has `cluster` maintain a view of `inputs` as the new source `name`."""
+        request = api.CreateViewRequest(name=name, cluster=cluster, op=op, inputs=inputs)
+        self._connection.mutate(request, api.CreateViewResponse)
+
+    def drop_view(self, name: str) -> None:
+        self._connection.mutate(api.DropViewRequest(name=name), api.DropViewResponse)
+
+    def list_views(self, tenant: str = "") -> list[View]:
+        """Lists the views of `tenant`, or of every tenant that the credential may see."""
+        request = api.ListViewsRequest(tenant=tenant)
+        _, response = self._connection.query(request, api.ListViewsResponse)
+        return [
+            View(view.name, view.cluster, view.op, list(view.inputs)) for view in response.views
+        ]
+
+    def _read_pages(self, request: api.ReadRequest) -> list[api.ReadResponse]:
+        return self._connection.retry(
+            lambda session, _: list(session.stream(request, api.ReadResponse))
+        )
+
+    @contextlib.contextmanager
+    def _open_stream(
+        self, request: api.ReadRequest | api.ListenRequest, response_type: type[Response]
+    ) -> Iterator[Iterator[Response]]:
+        """Retries until the first response arrives. Cancels the call when the block ends."""
+
+        def receive_first(
+            session: Session, _: float
+        ) -> tuple[Response, Generator[Response, None, None]]:
+            responses = session.stream(request, response_type)
+            return next(responses), responses
+
+        first, responses = self._connection.retry(receive_first)
+        with contextlib.closing(responses):
+            yield itertools.chain([first], responses)
+
+
+def _create_read_request(
+    targets: Iterable[Target | str], timestamp: int | None, freshness: Freshness
+) -> api.ReadRequest:
+    return api.ReadRequest(
+        targets=[encode_target(target) for target in targets],
+        timestamp=timestamp,
+        freshness=f"FRESHNESS_{freshness.upper()}",
+    )
+
+
+def _decode_rows(pages: Iterable[api.ReadResponse]) -> Iterator[Row]:
+    for page in pages:
+        for row in page.rows:
+            yield Row(row.collection, row.key, row.value, row.count)
+
+
+def _decode_kind(kind: api.CollectionKind) -> Kind:
+    return "source" if kind == api.COLLECTION_KIND_SOURCE else "table"

@@ -1,0 +1,198 @@
+"""Transactions that commit exactly once, through any session, at any size."""
+
+import contextlib
+import queue
+import uuid
+from types import TracebackType
+from typing import Self
+
+import grpc
+
+from jovial._connection import Connection, Session, assume_no_effect, translate_error
+from jovial._errors import IndeterminateError, InvalidError, JovialError
+from jovial._types import Data, Target, encode_data, encode_target
+from jovial.v1 import session_pb2 as api
+
+PART_BYTES = 1 << 20
+"""A larger transaction is streamed to the session in parts of this size."""
+
+WRITE_OVERHEAD_BYTES = 24
+STREAM_POLL_INTERVAL_SECS = 0.1
+
+
+class _CommitStream:
+    """A `CommitStream` call. `send_part` blocks while the session is behind."""
+
+    def __init__(self, session: Session) -> None:
+        self._requests: queue.Queue[api.CommitStreamRequest | None] = queue.Queue(maxsize=2)
+        self._future = session.start_commit_stream(iter(self._requests.get, None))
+
+    def send_part(self, request: api.CommitStreamRequest) -> bool:
+        """Returns False if the call has ended."""
+        while not self._future.done():
+            with contextlib.suppress(queue.Full):
+                self._requests.put(request, timeout=STREAM_POLL_INTERVAL_SECS)
+                return True
+        return False
+
+    def wait_for_response(self) -> api.CommitResponse:
+        try:
+            return self._future.result()
+        except grpc.RpcError as error:
+            raise translate_error(error) from None
+
+    def close(self) -> None:
+        self._future.cancel()
+        # Ends gRPC's thread if it waits for a request. If the queue is full, it is not waiting.
+        with contextlib.suppress(queue.Full):
+            self._requests.put_nowait(None)
+
+
+class Transaction:
+    """Writes to several tables that commit atomically. For use by one thread.
+
+    As a context manager, it commits when the block ends, and commits nothing if the block raises.
+    """
+
+    def __init__(self, connection: Connection, idempotency_key: str | None, reservation: int = 0):
+        self.idempotency_key = idempotency_key
+        """`TENANT/KEY`. If none was given, it is generated when the transaction is sent."""
+        self.is_duplicate = False
+        """Whether the commit found that the key had already committed, so it wrote nothing."""
+        self._connection = connection
+        self._request = api.CommitStreamRequest(part=api.CommitRequest(reservation=reservation))
+        self._part = self._request.part
+        self._part_bytes = 0
+        self._stream: _CommitStream | None = None
+        self._is_finished = False
+        self._timestamp: int | None = None
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(
+        self,
+        exception_type: type[BaseException] | None,
+        exception: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        if exception is None and not self._is_finished:
+            self.commit()
+        else:
+            self.abort()
+
+    @property
+    def timestamp(self) -> int:
+        """The commit timestamp."""
+        if self._timestamp is None:
+            raise InvalidError("the transaction has not committed")
+        return self._timestamp
+
+    def write(self, table: str, key: Data, value: Data, diff: int = 1) -> None:
+        """Adds `diff` copies of the row. A negative `diff` retracts it."""
+        self._check_not_finished()
+        key, value = encode_data(key), encode_data(value)
+        self._part.writes.add(table=table, key=key, value=value, diff=diff)
+        self._part_bytes += WRITE_OVERHEAD_BYTES + len(table) + len(key) + len(value)
+        if self._part_bytes >= PART_BYTES:
+            self._send_part()
+
+    def require_unchanged(self, target: Target | str, read_timestamp: int) -> None:
+        """Makes the commit raise `ConflictError` if `target` changed after `read_timestamp`."""
+        self._check_not_finished()
+        encoded = encode_target(target)
+        self._part.preconditions.add(
+            table=encoded.collection,
+            key=encoded.key if encoded.HasField("key") else None,
+            range=encoded.range if encoded.HasField("range") else None,
+            read_timestamp=read_timestamp,
+        )
+
+    def require_metadata_version(self, collection: str, version: int) -> None:
+        """Makes the commit raise `ConflictError` unless the metadata has `version`."""
+        self._check_not_finished()
+        self._part.metadata_versions.add(collection=collection, version=version)
+
+    def abort(self) -> None:
+        """Discards the transaction, unless it has committed."""
+        self._is_finished = True
+        if self._stream is not None:
+            self._stream.close()
+
+    def commit(self) -> int:
+        """Returns the commit timestamp.
+
+        Every error but `IndeterminateError` means that this transaction did not commit and never
+        will. After that one, pass `idempotency_key` to `Client.get_outcome`.
+        """
+        self._check_not_finished()
+        try:
+            response = self._commit_at_once() if self._stream is None else self._commit_stream()
+        finally:
+            self.abort()
+        self._timestamp, self.is_duplicate = response.timestamp, response.is_duplicate
+        return response.timestamp
+
+    def _check_not_finished(self) -> None:
+        if self._is_finished:
+            raise InvalidError("the transaction is already committed or aborted")
+
+    def _attach_key(self) -> None:
+        if self.idempotency_key is None and self._part.writes:
+            tenant = self._part.writes[0].table.partition("/")[0]
+            self.idempotency_key = f"{tenant}/{uuid.uuid4().hex}"
+        self._part.idempotency_key = self.idempotency_key or ""
+
+    def _send_part(self) -> None:
+        try:
+            if self._stream is None:
+                self._attach_key()
+                self._stream = _CommitStream(self._connection.find_live_session())
+            if not self._stream.send_part(self._request):
+                # Raises, unless the call ended early because the key is a duplicate.
+                self._stream.wait_for_response()
+        except JovialError as error:
+            self.abort()
+            raise assume_no_effect(error) from None
+        self._request = api.CommitStreamRequest()
+        self._part, self._part_bytes = self._request.part, 0
+
+    def _commit_at_once(self) -> api.CommitResponse:
+        self._attach_key()
+        may_have_committed = False
+
+        def attempt_commit(session: Session, timeout: float) -> api.CommitResponse:
+            nonlocal may_have_committed
+            try:
+                return session.call(self._part, api.CommitResponse, timeout)
+            except IndeterminateError:
+                may_have_committed = True
+                raise
+
+        try:
+            return self._connection.retry(attempt_commit)
+        except JovialError as error:
+            if may_have_committed:
+                return self._resolve_outcome(error)
+            raise
+
+    def _commit_stream(self) -> api.CommitResponse:
+        assert self._stream is not None
+        self._request.is_last = True
+        self._stream.send_part(self._request)
+        try:
+            return self._stream.wait_for_response()
+        except IndeterminateError as error:
+            return self._resolve_outcome(error)
+
+    def _resolve_outcome(self, cause: JovialError) -> api.CommitResponse:
+        """Makes the outcome final after an unanswered attempt. Raises `cause` if it failed."""
+        try:
+            key = self.idempotency_key
+            timestamp = None if key is None else self._connection.get_outcome(key)
+        except JovialError as error:
+            message = f"the outcome is unknown: idempotency_key={self.idempotency_key}: {cause}"
+            raise IndeterminateError(message) from error
+        if timestamp is None:
+            raise assume_no_effect(cause) from None
+        return api.CommitResponse(timestamp=timestamp)

@@ -1,0 +1,107 @@
+"""Arguments and results. Timestamps are in microseconds since the Unix epoch."""
+
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+from jovial.v1 import session_pb2 as api
+
+Data = bytes | str
+"""A key, a value or metadata. A `str` is encoded as UTF-8."""
+
+Freshness = Literal["latest", "available"]
+"""`latest` is at or above every acknowledged commit. `available` needs no wait."""
+
+Kind = Literal["table", "source"]
+
+
+def encode_data(data: Data) -> bytes:
+    return data.encode() if isinstance(data, str) else data
+
+
+@dataclass(frozen=True)
+class Target:
+    """The rows of `collection` with one `key`, or with keys in `start..end`, or else all.
+
+    `shard=(index, count)` keeps one of `count` disjoint parts, split by a hash of the key.
+    """
+
+    collection: str
+    key: Data | None = None
+    start: Data | None = None
+    end: Data | None = None
+    shard: tuple[int, int] | None = None
+
+
+def encode_target(target: Target | str) -> api.Target:
+    if isinstance(target, str):
+        return api.Target(collection=target)
+    message = api.Target(collection=target.collection)
+    if target.key is not None:
+        message.key = encode_data(target.key)
+    if target.start is not None:
+        message.range.start = encode_data(target.start)
+    if target.end is not None:
+        message.range.end = encode_data(target.end)
+    if target.shard is not None:
+        message.shard.index, message.shard.count = target.shard
+    return message
+
+
+class Row(NamedTuple):
+    """A row, and how many copies of it the collection has."""
+
+    collection: str
+    key: bytes
+    value: bytes
+    row_count: int
+
+
+class Update(NamedTuple):
+    """A change to the count of a row."""
+
+    collection: str
+    key: bytes
+    value: bytes
+    timestamp: int
+    diff: int
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """The rows of the targets at `timestamp`. Those of a target are in order of key and value."""
+
+    timestamp: int
+    rows: list[Row]
+
+
+@dataclass(frozen=True)
+class Batch:
+    """The updates below `upper` that earlier batches did not have, in timestamp order."""
+
+    updates: list[Update]
+    upper: int
+
+
+@dataclass(frozen=True)
+class Collection:
+    name: str
+    kind: Kind
+
+
+@dataclass(frozen=True)
+class CollectionDescription(Collection):
+    """The collection is readable at `t` when `since <= t < upper`."""
+
+    since: int
+    upper: int
+    retention_ms: int
+    metadata: bytes
+    metadata_version: int
+
+
+@dataclass(frozen=True)
+class View:
+    name: str
+    cluster: str
+    op: str
+    inputs: list[str]

@@ -1,0 +1,1 @@
+"""The messages of the session API, generated from proto/ by generate_stubs.sh."""

@@ -1,0 +1,364 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from collections.abc import Iterable as _Iterable, Mapping as _Mapping
+from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class Freshness(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    FRESHNESS_LATEST: _ClassVar[Freshness]
+    FRESHNESS_AVAILABLE: _ClassVar[Freshness]
+
+class CollectionKind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    COLLECTION_KIND_TABLE: _ClassVar[CollectionKind]
+    COLLECTION_KIND_SOURCE: _ClassVar[CollectionKind]
+FRESHNESS_LATEST: Freshness
+FRESHNESS_AVAILABLE: Freshness
+COLLECTION_KIND_TABLE: CollectionKind
+COLLECTION_KIND_SOURCE: CollectionKind
+
+class Write(_message.Message):
+    __slots__ = ("table", "key", "value", "diff")
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    DIFF_FIELD_NUMBER: _ClassVar[int]
+    table: str
+    key: bytes
+    value: bytes
+    diff: int
+    def __init__(self, table: _Optional[str] = ..., key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., diff: _Optional[int] = ...) -> None: ...
+
+class KeyRange(_message.Message):
+    __slots__ = ("start", "end")
+    START_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    start: bytes
+    end: bytes
+    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ...) -> None: ...
+
+class Shard(_message.Message):
+    __slots__ = ("index", "count")
+    INDEX_FIELD_NUMBER: _ClassVar[int]
+    COUNT_FIELD_NUMBER: _ClassVar[int]
+    index: int
+    count: int
+    def __init__(self, index: _Optional[int] = ..., count: _Optional[int] = ...) -> None: ...
+
+class Target(_message.Message):
+    __slots__ = ("collection", "key", "range", "shard")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    RANGE_FIELD_NUMBER: _ClassVar[int]
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    key: bytes
+    range: KeyRange
+    shard: Shard
+    def __init__(self, collection: _Optional[str] = ..., key: _Optional[bytes] = ..., range: _Optional[_Union[KeyRange, _Mapping]] = ..., shard: _Optional[_Union[Shard, _Mapping]] = ...) -> None: ...
+
+class Precondition(_message.Message):
+    __slots__ = ("table", "key", "range", "read_timestamp")
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    RANGE_FIELD_NUMBER: _ClassVar[int]
+    READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    table: str
+    key: bytes
+    range: KeyRange
+    read_timestamp: int
+    def __init__(self, table: _Optional[str] = ..., key: _Optional[bytes] = ..., range: _Optional[_Union[KeyRange, _Mapping]] = ..., read_timestamp: _Optional[int] = ...) -> None: ...
+
+class MetadataVersion(_message.Message):
+    __slots__ = ("collection", "version")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    version: int
+    def __init__(self, collection: _Optional[str] = ..., version: _Optional[int] = ...) -> None: ...
+
+class CommitRequest(_message.Message):
+    __slots__ = ("writes", "preconditions", "metadata_versions", "idempotency_key", "reservation")
+    WRITES_FIELD_NUMBER: _ClassVar[int]
+    PRECONDITIONS_FIELD_NUMBER: _ClassVar[int]
+    METADATA_VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
+    RESERVATION_FIELD_NUMBER: _ClassVar[int]
+    writes: _containers.RepeatedCompositeFieldContainer[Write]
+    preconditions: _containers.RepeatedCompositeFieldContainer[Precondition]
+    metadata_versions: _containers.RepeatedCompositeFieldContainer[MetadataVersion]
+    idempotency_key: str
+    reservation: int
+    def __init__(self, writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., preconditions: _Optional[_Iterable[_Union[Precondition, _Mapping]]] = ..., metadata_versions: _Optional[_Iterable[_Union[MetadataVersion, _Mapping]]] = ..., idempotency_key: _Optional[str] = ..., reservation: _Optional[int] = ...) -> None: ...
+
+class CommitStreamRequest(_message.Message):
+    __slots__ = ("part", "is_last")
+    PART_FIELD_NUMBER: _ClassVar[int]
+    IS_LAST_FIELD_NUMBER: _ClassVar[int]
+    part: CommitRequest
+    is_last: bool
+    def __init__(self, part: _Optional[_Union[CommitRequest, _Mapping]] = ..., is_last: _Optional[bool] = ...) -> None: ...
+
+class CommitResponse(_message.Message):
+    __slots__ = ("timestamp", "is_duplicate")
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    IS_DUPLICATE_FIELD_NUMBER: _ClassVar[int]
+    timestamp: int
+    is_duplicate: bool
+    def __init__(self, timestamp: _Optional[int] = ..., is_duplicate: _Optional[bool] = ...) -> None: ...
+
+class GetOutcomeRequest(_message.Message):
+    __slots__ = ("idempotency_key",)
+    IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
+    idempotency_key: str
+    def __init__(self, idempotency_key: _Optional[str] = ...) -> None: ...
+
+class GetOutcomeResponse(_message.Message):
+    __slots__ = ("is_committed", "timestamp")
+    IS_COMMITTED_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    is_committed: bool
+    timestamp: int
+    def __init__(self, is_committed: _Optional[bool] = ..., timestamp: _Optional[int] = ...) -> None: ...
+
+class ReadRequest(_message.Message):
+    __slots__ = ("targets", "timestamp", "freshness", "reserve")
+    TARGETS_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    FRESHNESS_FIELD_NUMBER: _ClassVar[int]
+    RESERVE_FIELD_NUMBER: _ClassVar[int]
+    targets: _containers.RepeatedCompositeFieldContainer[Target]
+    timestamp: int
+    freshness: Freshness
+    reserve: bool
+    def __init__(self, targets: _Optional[_Iterable[_Union[Target, _Mapping]]] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., reserve: _Optional[bool] = ...) -> None: ...
+
+class Row(_message.Message):
+    __slots__ = ("collection", "key", "value", "count")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    COUNT_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    key: bytes
+    value: bytes
+    count: int
+    def __init__(self, collection: _Optional[str] = ..., key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., count: _Optional[int] = ...) -> None: ...
+
+class ReadResponse(_message.Message):
+    __slots__ = ("timestamp", "rows", "reservation")
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    RESERVATION_FIELD_NUMBER: _ClassVar[int]
+    timestamp: int
+    rows: _containers.RepeatedCompositeFieldContainer[Row]
+    reservation: int
+    def __init__(self, timestamp: _Optional[int] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., reservation: _Optional[int] = ...) -> None: ...
+
+class ListenRequest(_message.Message):
+    __slots__ = ("targets", "from_timestamp")
+    TARGETS_FIELD_NUMBER: _ClassVar[int]
+    FROM_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    targets: _containers.RepeatedCompositeFieldContainer[Target]
+    from_timestamp: int
+    def __init__(self, targets: _Optional[_Iterable[_Union[Target, _Mapping]]] = ..., from_timestamp: _Optional[int] = ...) -> None: ...
+
+class Update(_message.Message):
+    __slots__ = ("collection", "key", "value", "timestamp", "diff")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    DIFF_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    key: bytes
+    value: bytes
+    timestamp: int
+    diff: int
+    def __init__(self, collection: _Optional[str] = ..., key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., timestamp: _Optional[int] = ..., diff: _Optional[int] = ...) -> None: ...
+
+class ListenResponse(_message.Message):
+    __slots__ = ("updates", "upper")
+    UPDATES_FIELD_NUMBER: _ClassVar[int]
+    UPPER_FIELD_NUMBER: _ClassVar[int]
+    updates: _containers.RepeatedCompositeFieldContainer[Update]
+    upper: int
+    def __init__(self, updates: _Optional[_Iterable[_Union[Update, _Mapping]]] = ..., upper: _Optional[int] = ...) -> None: ...
+
+class AcquireHoldRequest(_message.Message):
+    __slots__ = ("collections", "timestamp", "freshness")
+    COLLECTIONS_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    FRESHNESS_FIELD_NUMBER: _ClassVar[int]
+    collections: _containers.RepeatedScalarFieldContainer[str]
+    timestamp: int
+    freshness: Freshness
+    def __init__(self, collections: _Optional[_Iterable[str]] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ...) -> None: ...
+
+class AcquireHoldResponse(_message.Message):
+    __slots__ = ("hold", "timestamp", "timeout_ms")
+    HOLD_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    hold: int
+    timestamp: int
+    timeout_ms: int
+    def __init__(self, hold: _Optional[int] = ..., timestamp: _Optional[int] = ..., timeout_ms: _Optional[int] = ...) -> None: ...
+
+class RenewHoldRequest(_message.Message):
+    __slots__ = ("hold",)
+    HOLD_FIELD_NUMBER: _ClassVar[int]
+    hold: int
+    def __init__(self, hold: _Optional[int] = ...) -> None: ...
+
+class RenewHoldResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class ReleaseHoldRequest(_message.Message):
+    __slots__ = ("hold",)
+    HOLD_FIELD_NUMBER: _ClassVar[int]
+    hold: int
+    def __init__(self, hold: _Optional[int] = ...) -> None: ...
+
+class ReleaseHoldResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class CreateCollectionsRequest(_message.Message):
+    __slots__ = ("names", "kind", "retention_ms")
+    NAMES_FIELD_NUMBER: _ClassVar[int]
+    KIND_FIELD_NUMBER: _ClassVar[int]
+    RETENTION_MS_FIELD_NUMBER: _ClassVar[int]
+    names: _containers.RepeatedScalarFieldContainer[str]
+    kind: CollectionKind
+    retention_ms: int
+    def __init__(self, names: _Optional[_Iterable[str]] = ..., kind: _Optional[_Union[CollectionKind, str]] = ..., retention_ms: _Optional[int] = ...) -> None: ...
+
+class CreateCollectionsResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class DropCollectionsRequest(_message.Message):
+    __slots__ = ("names",)
+    NAMES_FIELD_NUMBER: _ClassVar[int]
+    names: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, names: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class DropCollectionsResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class ListCollectionsRequest(_message.Message):
+    __slots__ = ("tenant",)
+    TENANT_FIELD_NUMBER: _ClassVar[int]
+    tenant: str
+    def __init__(self, tenant: _Optional[str] = ...) -> None: ...
+
+class Collection(_message.Message):
+    __slots__ = ("name", "kind")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    KIND_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    kind: CollectionKind
+    def __init__(self, name: _Optional[str] = ..., kind: _Optional[_Union[CollectionKind, str]] = ...) -> None: ...
+
+class ListCollectionsResponse(_message.Message):
+    __slots__ = ("collections",)
+    COLLECTIONS_FIELD_NUMBER: _ClassVar[int]
+    collections: _containers.RepeatedCompositeFieldContainer[Collection]
+    def __init__(self, collections: _Optional[_Iterable[_Union[Collection, _Mapping]]] = ...) -> None: ...
+
+class DescribeCollectionRequest(_message.Message):
+    __slots__ = ("name",)
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    def __init__(self, name: _Optional[str] = ...) -> None: ...
+
+class DescribeCollectionResponse(_message.Message):
+    __slots__ = ("name", "kind", "since", "upper", "retention_ms", "metadata", "metadata_version")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    KIND_FIELD_NUMBER: _ClassVar[int]
+    SINCE_FIELD_NUMBER: _ClassVar[int]
+    UPPER_FIELD_NUMBER: _ClassVar[int]
+    RETENTION_MS_FIELD_NUMBER: _ClassVar[int]
+    METADATA_FIELD_NUMBER: _ClassVar[int]
+    METADATA_VERSION_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    kind: CollectionKind
+    since: int
+    upper: int
+    retention_ms: int
+    metadata: bytes
+    metadata_version: int
+    def __init__(self, name: _Optional[str] = ..., kind: _Optional[_Union[CollectionKind, str]] = ..., since: _Optional[int] = ..., upper: _Optional[int] = ..., retention_ms: _Optional[int] = ..., metadata: _Optional[bytes] = ..., metadata_version: _Optional[int] = ...) -> None: ...
+
+class SetMetadataRequest(_message.Message):
+    __slots__ = ("name", "metadata", "expected_version")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    METADATA_FIELD_NUMBER: _ClassVar[int]
+    EXPECTED_VERSION_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    metadata: bytes
+    expected_version: int
+    def __init__(self, name: _Optional[str] = ..., metadata: _Optional[bytes] = ..., expected_version: _Optional[int] = ...) -> None: ...
+
+class SetMetadataResponse(_message.Message):
+    __slots__ = ("metadata_version",)
+    METADATA_VERSION_FIELD_NUMBER: _ClassVar[int]
+    metadata_version: int
+    def __init__(self, metadata_version: _Optional[int] = ...) -> None: ...
+
+class CreateViewRequest(_message.Message):
+    __slots__ = ("name", "cluster", "op", "inputs")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    OP_FIELD_NUMBER: _ClassVar[int]
+    INPUTS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    cluster: str
+    op: str
+    inputs: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, name: _Optional[str] = ..., cluster: _Optional[str] = ..., op: _Optional[str] = ..., inputs: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class CreateViewResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class DropViewRequest(_message.Message):
+    __slots__ = ("name",)
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    def __init__(self, name: _Optional[str] = ...) -> None: ...
+
+class DropViewResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class ListViewsRequest(_message.Message):
+    __slots__ = ("tenant",)
+    TENANT_FIELD_NUMBER: _ClassVar[int]
+    tenant: str
+    def __init__(self, tenant: _Optional[str] = ...) -> None: ...
+
+class View(_message.Message):
+    __slots__ = ("name", "cluster", "op", "inputs")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    OP_FIELD_NUMBER: _ClassVar[int]
+    INPUTS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    cluster: str
+    op: str
+    inputs: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, name: _Optional[str] = ..., cluster: _Optional[str] = ..., op: _Optional[str] = ..., inputs: _Optional[_Iterable[str]] = ...) -> None: ...
+
+class ListViewsResponse(_message.Message):
+    __slots__ = ("views",)
+    VIEWS_FIELD_NUMBER: _ClassVar[int]
+    views: _containers.RepeatedCompositeFieldContainer[View]
+    def __init__(self, views: _Optional[_Iterable[_Union[View, _Mapping]]] = ...) -> None: ...

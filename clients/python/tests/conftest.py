@@ -1,0 +1,83 @@
+"""Real clusters, started with the binary that `JOVIAL_BINARY` names."""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import tempfile
+import uuid
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+import jovial
+
+REPOSITORY = Path(__file__).resolve().parents[3]
+BINARY = Path(os.environ.get("JOVIAL_BINARY", REPOSITORY / "target/debug/jovial")).resolve()
+NODE_COUNT = 3
+SESSION_COUNT = 2
+
+
+@dataclass(frozen=True)
+class Cluster:
+    directory: Path
+    store: list[str]
+    sessions: list[str]
+
+    def signal_session(self, index: int, signal_number: signal.Signals) -> None:
+        processes = json.loads((self.directory / "cluster.json").read_text())["processes"]
+        (pid,) = [entry["pid"] for entry in processes if entry["address"] == self.sessions[index]]
+        os.kill(pid, signal_number)
+
+
+def find_free_ports(count: int) -> int:
+    """Returns the first of `count` adjacent free ports, below the ephemeral range."""
+    while True:
+        first_port = random.randrange(2000, 7000)
+        with contextlib.suppress(OSError):
+            for port in range(first_port, first_port + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first_port
+
+
+@contextlib.contextmanager
+def start_cluster(*options: str) -> Iterator[Cluster]:
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        tempfile.TemporaryDirectory(dir="/dev/shm") as marker_directory,
+    ):
+        command = [str(BINARY), "up", "--json", "--data-dir", directory, *options]
+        command += ["--port", str(find_free_ports(NODE_COUNT + SESSION_COUNT)), "--clusters", "1"]
+        command += ["--sessions", str(SESSION_COUNT), "--", "--marker-dir", marker_directory]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+            try:
+                assert process.stdout is not None
+                summary = json.loads(process.stdout.readline())
+                yield Cluster(Path(directory), summary["store"], summary["sessions"])
+            finally:
+                process.terminate()
+
+
+@pytest.fixture(scope="session")
+def cluster() -> Iterator[Cluster]:
+    with start_cluster() as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster: Cluster) -> Iterator[jovial.Client]:
+    with jovial.Client(cluster.sessions) as client:
+        yield client
+
+
+@pytest.fixture
+def table(client: jovial.Client) -> str:
+    """An empty table in a tenant of its own."""
+    name = f"{uuid.uuid4().hex}/table"
+    client.create_collections(name)
+    return name

@@ -1,0 +1,133 @@
+"""The client against a live cluster."""
+
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import Cluster, start_cluster
+
+import jovial
+
+LARGE_ROW_COUNT = 10_000
+LARGE_VALUE = bytes(1000)
+
+
+def commit_row(client: jovial.Client, table: str, key: str, value: str = "") -> int:
+    with client.transaction() as transaction:
+        transaction.write(table, key, value)
+    return transaction.timestamp
+
+
+def write_large_rows(transaction: jovial.Transaction, table: str) -> None:
+    for index in range(LARGE_ROW_COUNT):
+        transaction.write(table, f"{index:05}", LARGE_VALUE)
+
+
+def read_keys(client: jovial.Client, target: jovial.Target | str) -> list[bytes]:
+    return [row.key for row in client.read(target).rows]
+
+
+def test_select_keys_and_ranges(client: jovial.Client, table: str) -> None:
+    with client.transaction() as transaction:
+        for key in (b"", b"a", b"b", b"\xff"):
+            transaction.write(table, key, "")
+    assert read_keys(client, jovial.Target(table, key=b"")) == [b""]
+    assert read_keys(client, jovial.Target(table, start="b")) == [b"b", b"\xff"]
+    assert read_keys(client, jovial.Target(table, end="b")) == [b"", b"a"]
+    assert read_keys(client, jovial.Target(table, end="")) == []
+
+
+def test_commit_large_transaction_atomically(client: jovial.Client, table: str) -> None:
+    key = f"{table}-key"
+    with client.hold(table), client.transaction(key) as transaction:
+        write_large_rows(transaction, table)
+        assert read_keys(client, table) == []
+    assert client.read(table, timestamp=transaction.timestamp - 1).rows == []
+    with client.transaction(key) as repeated:
+        write_large_rows(repeated, table)
+    assert (repeated.is_duplicate, repeated.timestamp) == (True, transaction.timestamp)
+    shards = [client.scan(jovial.Target(table, shard=(index, 3))) for index in range(3)]
+    counts = [sum(row.row_count for row in shard) for shard in shards]
+    assert min(counts) > 0
+    assert sum(counts) == LARGE_ROW_COUNT
+
+
+def test_commit_nothing_if_block_raises(client: jovial.Client, table: str) -> None:
+    with pytest.raises(KeyError), client.transaction() as transaction:
+        write_large_rows(transaction, table)
+        raise KeyError
+    assert transaction.idempotency_key is not None
+    assert client.get_outcome(transaction.idempotency_key) is None
+    assert read_keys(client, table) == []
+
+
+def test_refuse_key_that_was_reported_uncommitted(client: jovial.Client, table: str) -> None:
+    assert client.get_outcome(f"{table}-key") is None
+    with pytest.raises(jovial.FencedError), client.transaction(f"{table}-key") as transaction:
+        transaction.write(table, "key", "")
+    assert read_keys(client, table) == []
+
+
+def test_serialize_concurrent_increments(client: jovial.Client, table: str) -> None:
+    def increment_counter(snapshot: jovial.Snapshot, transaction: jovial.Transaction) -> int:
+        (row,) = snapshot.rows
+        transaction.write(table, row.key, row.value, diff=-1)
+        transaction.write(table, row.key, str(int(row.value) + 1))
+        return int(row.value)
+
+    commit_row(client, table, "counter", "0")
+    with ThreadPoolExecutor(8) as executor:
+        values = executor.map(
+            lambda _: client.read_then_write([table], increment_counter), range(80)
+        )
+    assert sorted(values) == list(range(80))
+
+
+def test_raise_typed_errors(client: jovial.Client, table: str) -> None:
+    with pytest.raises(jovial.AlreadyExistsError):
+        client.create_collections(table)
+    with pytest.raises(jovial.NotFoundError, match="missing"):
+        client.read(f"{table}-missing")
+    with pytest.raises(jovial.InvalidError, match="TENANT/NAME"):
+        client.describe_collection("no-tenant")
+    with pytest.raises(jovial.DeniedError):
+        client.read("system/views")
+    with pytest.raises(jovial.ConflictError):
+        client.set_metadata(table, "schema", expected_version=1)
+    for value_bytes in (2 << 20, 5 << 20):
+        with pytest.raises(jovial.InvalidError, match="too large"):
+            commit_row(client, table, "key", "v" * value_bytes)
+    assert read_keys(client, table) == []
+
+
+def test_follow_table_that_another_session_recreates(cluster: Cluster, table: str) -> None:
+    with jovial.Client(cluster.sessions[0]) as first, jovial.Client(cluster.sessions[1]) as second:
+        for key in ("commit", "read"):
+            commit_row(first, table, "old")
+            with first.hold(table):
+                second.drop_collections(table)
+                second.create_collections(table)
+                commit_row(first if key == "commit" else second, table, key)
+                assert read_keys(first, table) == [key.encode()]
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_continue_through_second_session(signal_number: signal.Signals) -> None:
+    with (
+        start_cluster() as cluster,
+        jovial.Client(cluster.sessions, timeout=60) as writer,
+        jovial.Client(cluster.sessions, timeout=60) as listener,
+    ):
+        writer.create_collections("a/table", retention_ms=600_000)
+        commit_row(writer, "a/table", "before")
+        batches = listener.listen("a/table")
+        updates = next(batches).updates
+        cluster.signal_session(0, signal_number)
+        timestamp = commit_row(writer, "a/table", "after")
+        for batch in batches:
+            updates += batch.updates
+            if batch.upper > timestamp:
+                break
+        batches.close()
+        cluster.signal_session(0, signal.SIGKILL)
+        assert [(update.key, update.diff) for update in updates] == [(b"before", 1), (b"after", 1)]

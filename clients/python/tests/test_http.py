@@ -1,0 +1,72 @@
+"""Malformed and unusual HTTP requests."""
+
+import http.client
+import json
+from typing import Any
+
+import pytest
+from conftest import Cluster
+
+import jovial
+
+
+def post(cluster: Cluster, call: str, body: bytes, **headers: str) -> tuple[int, Any]:
+    connection = http.client.HTTPConnection(cluster.sessions[0])
+    connection.request("POST", f"/v1/{call}", body, headers)
+    response = connection.getresponse()
+    return response.status, json.load(response)
+
+
+@pytest.mark.parametrize(
+    ("call", "body", "expected_message"),
+    [
+        ("commit", b'{"writes": [', "malformed JSON"),
+        ("commit", b'{"wrties": []}', "unknown field `wrties`"),
+        ("commit", b"\xff\xfe{}", "UTF-8"),
+        ("commit", b'{"writes": ' + b"[" * 100_000, "malformed JSON"),
+        ("commit", b" " * ((4 << 20) + 1), "at most 4194304 bytes"),
+        ("commit", b'{"idempotency_key": "no-tenant"}', "TENANT/KEY"),
+        ("commit-stream", b"{}\n{\n", "line 2"),
+        ("read", b"{}", "targets must have 1 to 4096"),
+        ("read", b'{"freshness": "stale"}', "expected `latest` or `available`"),
+        (
+            "create-view",
+            b'{"name": "a/v", "cluster": "c1", "op": "join", "inputs": ["a/t"]}',
+            "2 inputs",
+        ),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "body",
+)
+def test_reject_invalid_request(
+    cluster: Cluster, call: str, body: bytes, expected_message: str
+) -> None:
+    status, response = post(cluster, call, body)
+    assert (status, response["error"]) == (400, "invalid")
+    assert expected_message in response["message"]
+
+
+def test_commit_stream_only_with_last_part(
+    cluster: Cluster, client: jovial.Client, table: str
+) -> None:
+    part = json.dumps({"part": {"writes": [{"table": table, "key": "ключ"}]}}, ensure_ascii=False)
+    lines = f"\ufeff{part}\r\n\r\n".encode()
+    assert post(cluster, "commit-stream", lines)[0] == 400
+    assert client.read(table).rows == []
+    assert post(cluster, "commit-stream", lines + b'{"is_last": true}')[0] == 200
+    assert client.read(table).rows == [jovial.Row(table, "ключ".encode(), b"", 1)]
+
+
+def test_return_many_pages_as_one_document(
+    cluster: Cluster, client: jovial.Client, table: str
+) -> None:
+    with client.transaction() as transaction:
+        for index in range(20):
+            transaction.write(table, b"\xff%02d" % index, "v" * 100_000)
+    _, response = post(cluster, "read", json.dumps({"targets": [{"collection": table}]}).encode())
+    assert len(response["rows"]) == 20
+    assert response["rows"][0]["key"] == {"base64": "/zAw"}
+
+
+def test_refuse_unknown_call_and_browser_request(cluster: Cluster) -> None:
+    assert post(cluster, "unknown", b"{}")[1]["error"] == "not_found"
+    assert post(cluster, "list-collections", b"{}", Origin="null")[1]["error"] == "denied"

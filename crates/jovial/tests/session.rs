@@ -1,0 +1,109 @@
+//! What a session releases over time, and the race between a commit and a query for its outcome.
+//! `clients/python/tests` covers the calls themselves.
+
+use std::path::Path;
+use std::time::Duration;
+
+use jovial_api as api;
+use jovial_client::{Collection, CollectionSpec, ReadTarget, ReadTime};
+use jovial_services_bench::Fleet;
+use tokio::time::{sleep, timeout};
+
+const TIMEOUT: Duration = Duration::from_secs(90);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+async fn start_store() -> (Fleet, Collection) {
+    let fleet = Fleet::start(Path::new(env!("CARGO_BIN_EXE_jovial")), 1).await.unwrap();
+    let tables = fleet.client.create_collections(&[CollectionSpec::table("t/table")]).await;
+    (fleet, tables.unwrap().remove(0))
+}
+
+fn create_commit(key: &str, value_bytes: usize) -> api::CommitRequest {
+    let (table, value) = ("t/table".into(), vec![0; value_bytes].into());
+    let writes = vec![api::Write { table, key: key.to_owned().into(), value, diff: None }];
+    api::CommitRequest { writes, idempotency_key: format!("t/{key}"), ..Default::default() }
+}
+
+#[tokio::test]
+async fn agree_on_outcome_when_commits_and_query_race() {
+    let (mut fleet, table) = start_store().await;
+    let (_, mut first) = fleet.spawn_session(&[]).await.unwrap();
+    let (_, mut second) = fleet.spawn_session(&[]).await.unwrap();
+    let mut querier = first.clone();
+    for index in 0..100 {
+        let request = create_commit(&index.to_string(), 1);
+        let query = api::GetOutcomeRequest { idempotency_key: request.idempotency_key.clone() };
+        let (first_result, second_result, outcome) =
+            tokio::join!(first.commit(request.clone()), second.commit(request), async {
+                sleep(Duration::from_millis(index % 4)).await;
+                querier.get_outcome(query).await.unwrap().into_inner()
+            });
+        let responses = [first_result, second_result].into_iter().flatten();
+        let responses: Vec<_> = responses.map(|response| response.into_inner()).collect();
+        assert!(responses.iter().all(|response| response.timestamp == outcome.timestamp));
+        let original_count = responses.iter().filter(|response| !response.is_duplicate).count();
+        let targets = [ReadTarget::key(&table, index.to_string().as_bytes())];
+        let snapshot = fleet.client.read(&targets, ReadTime::Latest).await.unwrap();
+        let row_count: i64 = snapshot.rows(0).map(|row| row.diff).sum();
+        let expected = usize::from(outcome.is_committed);
+        assert_eq!((original_count, row_count as usize), (expected, expected), "index={index}");
+    }
+}
+
+#[tokio::test]
+async fn expire_idempotency_key_after_retention() {
+    let (mut fleet, _) = start_store().await;
+    let (_, mut session) = fleet.spawn_session(&["--idempotency-retention", "2s"]).await.unwrap();
+    let started_at = fleet.client.get_timestamp().await.unwrap();
+    let mut commit = async || session.commit(create_commit("key", 1)).await.unwrap().into_inner();
+    assert!(!commit().await.is_duplicate);
+    let reuse_key = async {
+        loop {
+            match commit().await {
+                response if response.is_duplicate => sleep(POLL_INTERVAL).await,
+                response => return response.timestamp,
+            }
+        }
+    };
+    let reused_at = timeout(TIMEOUT, reuse_key).await.unwrap();
+    assert!(reused_at >= (started_at + Duration::from_secs(2)).0);
+}
+
+#[tokio::test]
+async fn release_holds_of_silent_callers() {
+    let (mut fleet, table) = start_store().await;
+    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    for index in 0..40 {
+        session.commit(create_commit(&index.to_string(), 500_000)).await.unwrap();
+    }
+    let acquire =
+        api::AcquireHoldRequest { collections: vec!["t/table".into()], ..Default::default() };
+    let renewed = session.acquire_hold(acquire.clone()).await.unwrap().into_inner();
+    let abandoned = session.acquire_hold(acquire).await.unwrap().into_inner();
+    // Its own connection, because an unread stream fills the connection's flow-control window.
+    let (_, mut reader) = fleet.spawn_session(&[]).await.unwrap();
+    let targets = vec![api::Target { collection: "t/table".into(), ..Default::default() }];
+    let mut unread = reader.read(api::ReadRequest { targets, ..Default::default() }).await.unwrap();
+
+    let count_holds =
+        async || fleet.client.list_holds(std::slice::from_ref(&table)).await.unwrap().len();
+    let wait = async {
+        while count_holds().await < 3 {
+            sleep(POLL_INTERVAL).await;
+        }
+        while count_holds().await > 1 {
+            session.renew_hold(api::RenewHoldRequest { hold: renewed.hold }).await.unwrap();
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    timeout(TIMEOUT, wait).await.unwrap();
+    assert!(session.renew_hold(api::RenewHoldRequest { hold: abandoned.hold }).await.is_err());
+    assert!(fleet.client.describe_collection(&table).await.unwrap().since.0 <= renewed.timestamp);
+    let status = loop {
+        match unread.get_mut().message().await {
+            Ok(page) => assert!(page.is_some(), "an interrupted read ended with OK"),
+            Err(status) => break status,
+        }
+    };
+    assert!(status.message().contains("not read for 20s"), "{status}");
+}
