@@ -22,7 +22,9 @@ def secure_cluster() -> Iterator[Cluster]:
 
 def issue_credential(cluster: Cluster, role: str, directory: Path) -> Path:
     command = [str(BINARY), "cert", "issue", "test", "--role", role]
-    subprocess.check_call([*command, "--ca-dir", cluster.directory / "tls/ca", "--output-dir", directory])
+    subprocess.check_call(
+        [*command, "--ca-dir", cluster.directory / "tls/ca", "--output-dir", directory]
+    )
     return directory
 
 
