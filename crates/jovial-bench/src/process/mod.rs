@@ -1,0 +1,118 @@
+//! One session, controller or worker of a workload, on the public client library.
+//!
+//! Load is open loop: every operation starts at its scheduled time in a task of its own, and its
+//! latency counts from that time. A process that loses its lease opens a new one and goes on.
+
+mod context;
+mod controller;
+mod frontiers;
+mod holds;
+mod lease;
+mod load;
+mod reads;
+mod session;
+mod transaction;
+mod worker;
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result};
+use jovial_client::{Client, ClientConfig};
+use nix::time::{ClockId, clock_gettime};
+use tokio::net::UnixStream;
+use tokio::sync::{mpsc, watch};
+
+use self::context::Context;
+use crate::measurement::Measurement;
+use crate::protocol::{Assignment, MessageReader, MessageWriter, Notice, Stage, split_stream};
+use crate::workload::Role;
+
+const FLUSH_INTERVAL: Duration = Duration::from_millis(500);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Runs the process that the launcher at `socket_path` assigns. It deregisters and returns when
+/// the run finishes or `stop` completes.
+pub async fn run_client_process(
+    socket_path: &Path,
+    mut config: ClientConfig,
+    stop: impl Future<Output = ()>,
+) -> Result<()> {
+    let stream = UnixStream::connect(socket_path).await;
+    let stream = stream.with_context(|| format!("cannot connect to {}", socket_path.display()))?;
+    let (mut reader, writer) = split_stream(stream);
+    let assignment: Assignment = reader.receive().await?;
+    config.timeout = assignment.settings.workload.get_timeout();
+    let client = retry_until_available(|| Client::connect(config.clone())).await?;
+    let (stage_sender, stage) = watch::channel(reader.receive().await?);
+    let (notice_sender, notices) = mpsc::channel(1024);
+    let context = Context::create(assignment, client, stage, notice_sender)?;
+
+    let run_role = async {
+        match context.slot.role {
+            Role::Session => session::run_session(context).await,
+            Role::Controller => controller::run_controller(context).await,
+            Role::Worker => worker::run_worker(context).await,
+        }
+    };
+    let result = tokio::select! {
+        result = run_role => result,
+        result = lease::maintain_lease(context) => result,
+        result = receive_stages(reader, stage_sender) => result,
+        result = send_notices(context, writer, notices) => result,
+        () = stop => Ok(()),
+    };
+    context.flush();
+    result?;
+    lease::close_lease(context).await;
+    context.flush();
+    Ok(())
+}
+
+async fn receive_stages(mut reader: MessageReader, stage: watch::Sender<Stage>) -> Result<()> {
+    loop {
+        stage.send_replace(reader.receive().await?);
+    }
+}
+
+/// Forwards `notices`, and periodically reports progress and flushes the files.
+async fn send_notices(
+    context: &Context,
+    mut writer: MessageWriter,
+    mut notices: mpsc::Receiver<Notice>,
+) -> Result<()> {
+    let mut interval = tokio::time::interval(FLUSH_INTERVAL);
+    interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let mut reported_cpu_time = Duration::ZERO;
+    loop {
+        tokio::select! {
+            Some(notice) = notices.recv() => writer.send(&notice).await?,
+            _ = interval.tick() => {
+                let cpu_time = Duration::from(clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID)?);
+                let cpu_micros = (cpu_time - reported_cpu_time).as_micros() as u64;
+                reported_cpu_time = cpu_time;
+                context.measure(&Measurement::CpuUsage { time: context.now(), cpu_micros });
+                context.flush();
+                let progress = context.take_progress();
+                if progress != Default::default() {
+                    writer.send(&Notice::Progress(progress)).await?;
+                }
+            }
+        }
+    }
+}
+
+/// Repeats `call` while it fails for a reason that a fault can cause.
+async fn retry_until_available<T, F: Future<Output = jovial_client::Result<T>>>(
+    mut call: impl FnMut() -> F,
+) -> jovial_client::Result<T> {
+    use jovial_client::ErrorKind::{Indeterminate, Overloaded, Unavailable};
+    loop {
+        match call().await {
+            Err(error) if matches!(error.kind, Unavailable | Indeterminate | Overloaded) => {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! The report as one HTML page with no scripts and no outside assets.
+
+use html_escape::encode_text;
+
+use super::text::{FAULT_HEADER, LATENCY_HEADER, format_number};
+use super::{Report, TimelineEntry};
+
+const STYLE: &str = include_str!("report.css");
+const CHART_WIDTH: f64 = 900.0;
+const CHART_HEIGHT: f64 = 160.0;
+
+/// A name, and its value in each second. `None` is infinite.
+type Series = (&'static str, fn(&TimelineEntry) -> Option<f64>);
+
+/// Maps values to heights. The axis ends at `ticks`' last value.
+struct Axis {
+    ticks: Vec<f64>,
+    is_logarithmic: bool,
+}
+
+impl Axis {
+    fn new(max_value: f64, is_logarithmic: bool) -> Self {
+        let ticks = if is_logarithmic {
+            (-1..=max_value.max(10.0).log10().ceil() as i32)
+                .map(|power| 10f64.powi(power))
+                .collect()
+        } else {
+            let max_value = max_value.max(1.0);
+            let unit = 10f64.powf((max_value / 4.0).log10().floor());
+            let step = (max_value / 4.0 / unit).ceil() * unit;
+            (0..=4).map(|index| f64::from(index) * step).collect()
+        };
+        Self { ticks, is_logarithmic }
+    }
+
+    fn compute_y(&self, value: f64) -> f64 {
+        let scale = |value: f64| if self.is_logarithmic { value.ln() } else { value };
+        let (min, max) = (self.ticks[0], self.ticks[self.ticks.len() - 1]);
+        CHART_HEIGHT * (scale(max) - scale(value.clamp(min, max))) / (scale(max) - scale(min))
+    }
+}
+
+fn render_table<const N: usize>(header: [&str; N], rows: &[[String; N]]) -> String {
+    fn render_row(tag: &str, cells: &[impl AsRef<str>]) -> String {
+        let cells =
+            cells.iter().map(|cell| format!("<{tag}>{}</{tag}>", encode_text(cell.as_ref())));
+        format!("<tr>{}</tr>\n", cells.collect::<String>())
+    }
+    let body: String = rows.iter().map(|row| render_row("td", row)).collect();
+    if rows.is_empty() {
+        String::new()
+    } else {
+        format!("<table>{}{body}</table>", render_row("th", &header))
+    }
+}
+
+impl Report {
+    /// Returns the page, with charts of the timeline in which the faults are shaded.
+    pub fn render_html(&self) -> String {
+        let charts = [
+            self.render_chart(
+                "Table writes per second",
+                false,
+                &[
+                    ("acknowledged", |entry| Some(entry.table_writes_per_sec as f64)),
+                    ("offered", |entry| Some(entry.offered_table_writes_per_sec as f64)),
+                ],
+            ),
+            self.render_chart(
+                "p99 latency (ms); a dot at the top is infinite",
+                true,
+                &[
+                    ("commit to visible", |entry| entry.p99_ms),
+                    ("commit", |entry| entry.commit_p99_ms),
+                ],
+            ),
+            self.render_chart(
+                "Store CPU (cores)",
+                false,
+                &[("all nodes", |entry| Some(entry.store_cpu_cores))],
+            ),
+            self.render_chart(
+                "Store memory (MiB)",
+                false,
+                &[("largest node", |entry| Some((entry.store_rss_bytes_max >> 20) as f64))],
+            ),
+        ];
+        let (name, verdict) =
+            (encode_text(&self.name), if self.violations == 0 { "pass" } else { "fail" });
+        format!(
+            "<!doctype html>\n<html lang=\"en\"><meta charset=\"utf-8\">\
+             <meta name=\"viewport\" content=\"width=device-width\">\
+             <title>jovial bench: {name}</title><style>{STYLE}</style>\
+             <h1>{name}</h1><p class=\"{verdict}\">{} violations in {} checked operations</p>\
+             <div class=\"columns\">{}{}</div>{}{}<h2>History check</h2><pre>{}</pre>\
+             <details><summary>Workload</summary><pre>{}</pre></details></html>\n",
+            self.violations,
+            self.operations_checked,
+            render_table(["result", ""], &self.list_summary_rows()),
+            render_table(LATENCY_HEADER, &self.list_latency_rows()),
+            charts.concat(),
+            render_table(FAULT_HEADER, &self.list_fault_rows()),
+            encode_text(&self.check.to_string()),
+            encode_text(&toml::to_string(&self.workload).unwrap_or_default()),
+        )
+    }
+
+    fn render_chart(&self, title: &str, is_logarithmic: bool, series: &[Series]) -> String {
+        let values =
+            series.iter().flat_map(|(_, get_value)| self.timeline.iter().filter_map(get_value));
+        let axis = Axis::new(values.fold(0.0, f64::max), is_logarithmic);
+        let compute_x = |secs: f64| secs / self.timeline.len() as f64 * CHART_WIDTH;
+        let mut shapes = Vec::new();
+        for fault in &self.faults {
+            let (x, width) = (
+                compute_x(fault.start_secs),
+                compute_x(fault.end_secs - fault.start_secs).max(1.0),
+            );
+            let label = encode_text(&fault.description);
+            shapes.push(format!(r#"<rect x="{x:.1}" width="{width:.1}" height="{CHART_HEIGHT}"><title>{label}</title></rect>"#));
+            if width > 6.0 * label.len() as f64 {
+                shapes.push(format!(r#"<text x="{:.1}" y="-4">{label}</text>"#, x + width / 2.0));
+            }
+        }
+        for tick in &axis.ticks {
+            let (y, label) = (axis.compute_y(*tick), *tick as f32);
+            shapes.push(format!(r#"<path class="grid" d="M0 {y:.1}h{CHART_WIDTH}"/><text class="tick" x="-6" y="{y:.1}">{label}</text>"#));
+        }
+        for second in (0..=self.timeline.len()).step_by(self.timeline.len().div_ceil(12)) {
+            shapes.push(format!(
+                r#"<text x="{:.1}" y="{}">{second} s</text>"#,
+                compute_x(second as f64),
+                CHART_HEIGHT + 16.0
+            ));
+        }
+        let mut legend = String::new();
+        for (index, (name, get_value)) in series.iter().enumerate().rev() {
+            legend.insert_str(0, &format!(r#" <span class="series{index}">{name}</span>"#));
+            let mut points = Vec::new();
+            for entry in &self.timeline {
+                let (x, value) = (compute_x(entry.second as f64 + 0.5), get_value(entry));
+                let y = axis.compute_y(value.unwrap_or(f64::INFINITY));
+                points.push(format!("{x:.1},{y:.1}"));
+                let class = if value.is_some() { "finite" } else { "infinite" };
+                let tooltip = format!("{name} at {} s: {}", entry.second, format_number(value));
+                shapes.push(format!(r#"<circle class="series{index} {class}" cx="{x:.1}" cy="{y:.1}" r="4"><title>{tooltip}</title></circle>"#));
+            }
+            shapes.push(format!(
+                r#"<polyline class="series{index}" points="{}"/>"#,
+                points.join(" ")
+            ));
+        }
+        let view_box = format!("-60 -18 {} {}", CHART_WIDTH + 85.0, CHART_HEIGHT + 42.0);
+        format!(
+            r#"<h2>{title}{legend}</h2><svg role="img" aria-label="{title}" viewBox="{view_box}">{}</svg>"#,
+            shapes.join("\n")
+        )
+    }
+}

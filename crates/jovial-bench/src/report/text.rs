@@ -1,0 +1,161 @@
+//! The report as rows of text, for the terminal and the HTML page.
+
+use std::fmt;
+
+use super::{FaultReport, Latency, Report};
+
+pub const LATENCY_HEADER: [&str; 6] = ["latency (ms)", "p50", "p99", "p99.9", "max", "count"];
+pub const FAULT_HEADER: [&str; 7] = [
+    "fault",
+    "seconds",
+    "stall ms",
+    "return stall ms",
+    "untouched p99 ms",
+    "current after s",
+    "holds after s",
+];
+
+/// Formats a number that is `None` if it is infinite.
+pub fn format_number(value: Option<f64>) -> String {
+    value.map_or("inf".into(), |value| format!("{value:.*}", if value < 100.0 { 2 } else { 0 }))
+}
+
+fn format_mebibytes(byte_count: u64) -> String {
+    format!("{} MiB", byte_count >> 20)
+}
+
+impl Report {
+    pub(super) fn list_latency_rows(&self) -> Vec<[String; 6]> {
+        let format_row = |name: &str, latency: &Latency| {
+            let [p50, p99, p999, max] =
+                [latency.p50, latency.p99, latency.p999, latency.max].map(format_number);
+            [name.into(), p50, p99, p999, max, latency.count.to_string()]
+        };
+        let mut rows = vec![
+            format_row("commit", &self.commit_ms),
+            format_row("commit to visible", &self.commit_to_visible_ms),
+        ];
+        rows.extend(
+            self.operation_ms.iter().map(|(kind, latency)| format_row(kind.as_str(), latency)),
+        );
+        rows
+    }
+
+    pub(super) fn list_fault_rows(&self) -> Vec<[String; 7]> {
+        let format_row = |fault: &FaultReport| {
+            [
+                fault.description.clone(),
+                format!("{:.1}-{:.1}", fault.start_secs, fault.end_secs),
+                format_number(fault.longest_stall_ms),
+                format_number(fault.return_stall_ms),
+                format_number(fault.untouched_visible_p99_ms),
+                format_number(fault.time_to_current_secs),
+                format_number(fault.time_to_rehold_secs),
+            ]
+        };
+        self.faults.iter().map(format_row).collect()
+    }
+
+    pub(super) fn list_summary_rows(&self) -> Vec<[String; 2]> {
+        let failures =
+            self.failures_by_kind.iter().map(|(kind, count)| format!(", {count} {kind}"));
+        let rows = [
+            (
+                "table writes/s",
+                format!(
+                    "{:.0} of {:.0} offered",
+                    self.table_writes_per_sec, self.offered_table_writes_per_sec
+                ),
+            ),
+            (
+                "worst 5 s p99",
+                format!(
+                    "{} ms, bystanders {} ms",
+                    format_number(self.worst_window_p99_ms),
+                    format_number(self.bystander_p99_ms)
+                ),
+            ),
+            (
+                "failed operations",
+                format!("{}{}", self.failed_operations, failures.collect::<String>()),
+            ),
+            ("false expirations", self.false_expirations.to_string()),
+            (
+                "holds",
+                format!("{}, compaction lag p99 {:.1} s", self.holds, self.compaction_lag_secs_p99),
+            ),
+            (
+                "silent owners",
+                format!(
+                    "{}, released within {} s",
+                    self.hold_releases,
+                    format_number(self.hold_release_secs_max)
+                ),
+            ),
+            (
+                "calls after a fence",
+                format!(
+                    "{} refused, {} accepted",
+                    self.fenced_calls_refused, self.fenced_calls_accepted
+                ),
+            ),
+            (
+                "frontier messages/s",
+                format!(
+                    "{:.0} ({:.0} KiB/s)",
+                    self.frontier_messages_per_sec,
+                    self.frontier_bytes_per_sec / 1024.0
+                ),
+            ),
+            ("heartbeats/s", format!("{:.0}", self.heartbeats_per_sec)),
+            (
+                "CPU cores",
+                format!("store {:.2}, clients {:.2}", self.store_cpu_cores, self.client_cpu_cores),
+            ),
+            (
+                "store size",
+                format!(
+                    "{} in the largest process, {} on disk",
+                    format_mebibytes(self.store_rss_bytes_max),
+                    format_mebibytes(self.store_disk_bytes)
+                ),
+            ),
+            ("set-up", format!("{:.1} s", self.setup_secs)),
+            ("clock error", format!("{:.2} ms", self.clock_error_ms)),
+            (
+                "final audit",
+                format!(
+                    "{} collections read, {} failed",
+                    self.collections_audited, self.collections_not_audited
+                ),
+            ),
+        ];
+        rows.map(|(name, value)| [name.into(), value]).into()
+    }
+}
+
+fn write_table<const N: usize>(
+    formatter: &mut fmt::Formatter<'_>,
+    header: [&str; N],
+    rows: Vec<[String; N]>,
+) -> fmt::Result {
+    if rows.is_empty() {
+        return Ok(());
+    }
+    let mut table = comfy_table::Table::new();
+    table.load_preset(comfy_table::presets::NOTHING).set_header(header).add_rows(rows);
+    writeln!(formatter, "{}\n", table.trim_fmt())
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write_table(
+            formatter,
+            ["workload", &self.name.escape_debug().to_string()],
+            self.list_summary_rows(),
+        )?;
+        write_table(formatter, LATENCY_HEADER, self.list_latency_rows())?;
+        write_table(formatter, FAULT_HEADER, self.list_fault_rows())?;
+        self.check.fmt(formatter)
+    }
+}

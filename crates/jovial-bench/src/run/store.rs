@@ -1,0 +1,216 @@
+//! The store of a run: a local cluster that the launcher starts, or a running one.
+
+use std::cell::{RefCell, RefMut};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use jovial_client::{Client, ClientConfig};
+use jovial_cluster::{AdminClient, ClusterOptions, LocalCluster, Process, Signal};
+use jovial_proto::admin::NodeStatus;
+use tempfile::TempDir;
+
+use super::RunOptions;
+use super::proxy::Network;
+use crate::record::Target;
+use crate::workload::{Action, FaultRole, Workload};
+
+/// A node that does not answer in this time is left out of a sample.
+const STATUS_TIMEOUT: Duration = Duration::from_millis(900);
+
+pub struct Store {
+    /// The advertised addresses, by node index.
+    pub addresses: Vec<String>,
+    /// The launcher's own configuration, which no partition affects.
+    pub config: ClientConfig,
+    pub admin: AdminClient,
+    local: Option<LocalStore>,
+}
+
+struct LocalStore {
+    cluster: RefCell<LocalCluster>,
+    /// The nodes that a fault has killed.
+    killed_nodes: RefCell<Vec<u32>>,
+    /// Declared after `cluster`, so that it is deleted after the nodes are killed.
+    _directory: TempDir,
+}
+
+/// Formats `--address-map` arguments.
+pub fn format_address_map(entries: &[(String, String)]) -> Vec<String> {
+    entries
+        .iter()
+        .map(|(advertised, actual)| format!("--address-map={advertised}={actual}"))
+        .collect()
+}
+
+impl Store {
+    pub async fn open(
+        workload: &Workload,
+        options: &RunOptions,
+        output_directory: &Path,
+        network: &mut Network,
+    ) -> Result<Self> {
+        let log_directory = output_directory.join("logs");
+        std::fs::create_dir(&log_directory)?;
+        let (mut config, addresses, local) = match &options.store {
+            Some(config) => {
+                let nodes = Client::connect(config.clone()).await?.list_nodes().await?;
+                (config.clone(), nodes.into_iter().map(|node| node.address).collect(), None)
+            }
+            None => {
+                let local = LocalStore::start(workload, options, &log_directory, network).await?;
+                let addresses = local.cluster.borrow().addresses().to_vec();
+                let mut config = ClientConfig::new(&addresses);
+                config.security = local.cluster.borrow().admin().security.clone();
+                (config, addresses, Some(local))
+            }
+        };
+        config.timeout = config.timeout.max(workload.get_timeout());
+        let admin = AdminClient {
+            security: config.security.clone(),
+            address_map: config.address_map.clone(),
+            timeout: STATUS_TIMEOUT,
+        };
+        Ok(Self { addresses, config, admin, local })
+    }
+
+    /// Returns the credential of a client: its own on a local store, or else the launcher's.
+    pub fn issue_credential(&self, name: &str, role: &jovial_net::Role) -> Result<Option<PathBuf>> {
+        match &self.local {
+            Some(local) => local.cluster.borrow().issue_credential(name, role),
+            None => Ok(self.config.security.directory().map(Path::to_path_buf)),
+        }
+    }
+
+    /// Returns the status of each node for which `is_included` holds and that answers.
+    pub async fn query_nodes(&self, is_included: impl Fn(u32) -> bool) -> Vec<(u32, NodeStatus)> {
+        let query = async |(index, address): (u32, &String)| {
+            Some((index, self.admin.get_node_status(address).await.ok()?))
+        };
+        let nodes = (0..).zip(&self.addresses).filter(|(index, _)| is_included(*index));
+        futures::future::join_all(nodes.map(query)).await.into_iter().flatten().collect()
+    }
+
+    /// Fails if a local node has exited by itself.
+    pub fn ensure_running(&self) -> Result<()> {
+        let Some(local) = &self.local else { return Ok(()) };
+        let (mut cluster, killed_nodes) = (local.cluster.borrow_mut(), local.killed_nodes.borrow());
+        let mut nodes =
+            (0..).zip(&mut cluster.nodes).filter(|(index, _)| !killed_nodes.contains(index));
+        nodes.try_for_each(|(_, node)| node.ensure_running())
+    }
+
+    fn get_local(&self) -> &LocalStore {
+        self.local.as_ref().expect("store faults are refused with a running store")
+    }
+
+    fn get_node(&self, index: u32) -> RefMut<'_, Process> {
+        RefMut::map(self.get_local().cluster.borrow_mut(), |cluster| {
+            &mut cluster.nodes[index as usize]
+        })
+    }
+
+    /// Returns a node's data directory and the directory of its image.
+    fn get_directories(&self, index: u32) -> (PathBuf, PathBuf) {
+        let data_directory =
+            self.get_node(index).spec.data_dir.clone().expect("a node has a directory");
+        let image_directory = data_directory.with_extension("image");
+        (data_directory, image_directory)
+    }
+
+    /// Copies a node's data directory while the node is stopped, as a disk snapshot would.
+    pub async fn take_image(&self, index: u32) -> Result<()> {
+        let (data_directory, image_directory) = self.get_directories(index);
+        self.get_node(index).send_signal(Signal::SIGSTOP);
+        // A system call in progress completes before its thread stops.
+        tokio::time::sleep(super::POLL_INTERVAL).await;
+        let mut command = tokio::process::Command::new("cp");
+        let status =
+            command.arg("-a").args([&data_directory, &image_directory]).kill_on_drop(true).status();
+        let status = status.await.context("cannot run cp")?;
+        self.get_node(index).send_signal(Signal::SIGCONT);
+        ensure!(
+            status.success(),
+            "cannot copy {}: cp ended with {status}",
+            data_directory.display()
+        );
+        Ok(())
+    }
+
+    pub fn start_fault(&self, index: u32, action: Action) {
+        match action {
+            Action::Partition => {}
+            Action::Pause => self.get_node(index).send_signal(Signal::SIGSTOP),
+            Action::Kill | Action::WipeDisk | Action::RollbackDisk => {
+                self.get_local().killed_nodes.borrow_mut().push(index);
+                self.get_node(index).send_signal(Signal::SIGKILL);
+            }
+        }
+    }
+
+    pub fn end_fault(&self, index: u32, action: Action) -> Result<()> {
+        match action {
+            Action::Partition => {}
+            Action::Pause => self.get_node(index).send_signal(Signal::SIGCONT),
+            Action::Kill | Action::WipeDisk | Action::RollbackDisk => {
+                self.get_node(index).kill();
+                self.replace_disk(index, action).context("cannot replace a data directory")?;
+                self.get_node(index).restart()?;
+                self.get_local().killed_nodes.borrow_mut().retain(|node| *node != index);
+            }
+        }
+        Ok(())
+    }
+
+    fn replace_disk(&self, index: u32, action: Action) -> std::io::Result<()> {
+        let (data_directory, image_directory) = self.get_directories(index);
+        if !action.is_disk_action() {
+            return Ok(());
+        }
+        // The replaced disk becomes the image of this node's next rollback.
+        let replaced_directory = data_directory.with_extension("replaced");
+        std::fs::rename(&data_directory, &replaced_directory)?;
+        if action == Action::RollbackDisk {
+            std::fs::rename(&image_directory, &data_directory)?;
+            std::fs::rename(&replaced_directory, &image_directory)
+        } else {
+            std::fs::create_dir(&data_directory)?;
+            std::fs::remove_dir_all(&replaced_directory)
+        }
+    }
+}
+
+impl LocalStore {
+    async fn start(
+        workload: &Workload,
+        options: &RunOptions,
+        log_directory: &Path,
+        network: &mut Network,
+    ) -> Result<Self> {
+        let topology = &workload.topology;
+        eprintln!("starting {} store nodes", topology.store_nodes);
+        let directory = TempDir::with_prefix_in("jovial-store-", &options.work_directory)
+            .with_context(|| format!("cannot write to {}", options.work_directory.display()))?;
+        std::os::unix::fs::symlink(log_directory, directory.path().join("logs"))?;
+        let mut cluster_options = ClusterOptions::new(&options.executable, directory.path());
+        cluster_options.is_tls_enabled = topology.tls;
+        cluster_options.store_arguments.clone_from(&topology.store_arguments);
+        let mut cluster = LocalCluster::prepare(cluster_options, topology.store_nodes as usize)?;
+
+        let mut arguments = vec![Vec::new(); topology.store_nodes as usize];
+        if workload.list_partitioned_roles().contains(&FaultRole::Store) {
+            let translation = jovial_net::AddressMap::default();
+            for (index, arguments) in (0..).zip(&mut arguments) {
+                let links =
+                    network.open_links(Target::Store(index), cluster.addresses(), &translation);
+                *arguments = format_address_map(&links.await?);
+            }
+        }
+        cluster.start_nodes(|index| arguments[index].clone())?;
+        Ok(Self {
+            cluster: RefCell::new(cluster),
+            killed_nodes: RefCell::default(),
+            _directory: directory,
+        })
+    }
+}
