@@ -7,11 +7,11 @@ use jovial_types::Timestamp;
 
 use crate::batch::SectionReader;
 use crate::error::Result;
-use crate::memtable::{IndexEntry, Segment};
+use crate::segment::Segment;
 use crate::update::{Order, Update, UpdateSpan, View};
 
 enum Input {
-    Segment { segment: Arc<Segment>, view: View, position: usize, entry: IndexEntry },
+    Segment { segment: Arc<Segment>, view: View, position: usize },
     Blocks { block: Bytes, reader: SectionReader },
 }
 
@@ -32,13 +32,12 @@ impl Cursor {
         let index = segment.get_index(view);
         let position = start.map_or(0, |start| {
             index.partition_point(|entry| {
-                let update = segment.decode_entry(*entry).resolve(segment.get_buffer(*entry));
+                let update = segment.decode_entry(*entry).resolve(segment.buffer());
                 view.order().compare(&update, &start).is_lt()
             })
         });
-        let entry = *index.get(position)?;
-        let span = segment.decode_entry(entry);
-        let input = Input::Segment { segment, view, position, entry };
+        let span = segment.decode_entry(*index.get(position)?);
+        let input = Input::Segment { segment, view, position };
         Some(Self { input, span, timestamp: None })
     }
 
@@ -66,7 +65,7 @@ impl Cursor {
     #[inline]
     pub fn update(&self) -> Update<'_> {
         let update = self.span.resolve(match &self.input {
-            Input::Segment { segment, entry, .. } => segment.get_buffer(*entry),
+            Input::Segment { segment, .. } => segment.buffer(),
             Input::Blocks { block, .. } => block,
         });
         Update { timestamp: self.timestamp.unwrap_or(update.timestamp), ..update }
@@ -75,10 +74,9 @@ impl Cursor {
     /// Moves to the next update. After it returns false or an error, the cursor must not be used.
     pub fn advance(&mut self) -> Result<bool> {
         match &mut self.input {
-            Input::Segment { segment, view, position, entry } => {
+            Input::Segment { segment, view, position } => {
                 *position += 1;
                 let Some(next) = segment.get_index(*view).get(*position) else { return Ok(false) };
-                *entry = *next;
                 self.span = segment.decode_entry(*next);
             }
             Input::Blocks { block, reader } => {

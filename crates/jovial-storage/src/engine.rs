@@ -171,10 +171,10 @@ impl Engine {
             }
             _ if state.is_corrupt => {}
             StorageCommand::Write { collection, timestamp, rows } => {
-                state.write(Owner::Collection(collection), timestamp, rows);
+                state.write(Owner::Collection(collection), timestamp, &rows);
             }
             StorageCommand::Stage { stage, rows } => {
-                state.write(Owner::Stage(stage), Timestamp::MIN, rows);
+                state.write(Owner::Stage(stage), Timestamp::MIN, &rows);
             }
             StorageCommand::CommitStage { stage, collection, timestamp } => {
                 state.active.commit_stage(stage, collection, timestamp);

@@ -81,9 +81,9 @@ impl Group {
 }
 
 impl GroupState {
-    pub fn write(&mut self, owner: Owner, timestamp: Timestamp, rows: Rows) {
+    pub fn write(&mut self, owner: Owner, timestamp: Timestamp, rows: &Rows) {
         self.ingested_bytes += rows.byte_count() as u64;
-        self.active.write(owner, timestamp, rows);
+        self.active.write(owner, timestamp, rows.as_bytes());
     }
 
     pub fn advance_sinces(&mut self, advanced: &[(CollectionId, Timestamp)]) {

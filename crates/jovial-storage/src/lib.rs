@@ -53,6 +53,7 @@ mod options;
 mod policy;
 mod read;
 mod recovery;
+mod segment;
 mod snapshot;
 mod source;
 #[cfg(test)]

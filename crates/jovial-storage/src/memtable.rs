@@ -1,151 +1,70 @@
 //! The commands since the last checkpoint.
 //!
-//! A write appends its `Rows` buffer, undecoded, to the tail segment of its collection. Sorting is
-//! left to the first reader of a segment or to the flush, so it never happens on a plane's thread.
+//! A write appends its rows, undecoded, to the tail segment of its collection. Sorting is left to
+//! the first reader of a segment or to the flush, so it never delays a command.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use jovial_core::storage::StageId;
-use jovial_types::{CollectionId, Rows, Timestamp};
+use jovial_types::{CollectionId, Timestamp};
 use rustc_hash::FxHashMap;
 
 use crate::edits::{Alias, Edits, Owner};
+use crate::segment::Segment;
 use crate::source::Source;
-use crate::update::{TimeBounds, Update, UpdateSpan, View};
+use crate::update::TimeBounds;
 
-/// The estimated memory of a write and of an owner, apart from the row bytes.
-const WRITE_OVERHEAD_BYTES: usize = 128;
-const OWNER_OVERHEAD_BYTES: u64 = 384;
 /// The number of small segments that are concatenated into one, to bound the seeks of a read.
 const SEGMENT_FAN_IN: usize = 16;
 
-/// A row's location in a segment, with the sum of the diffs of all rows equal to it.
-#[derive(Clone, Copy)]
-pub(crate) struct IndexEntry {
-    write_index: u32,
-    offset: u32,
-    diff: i64,
-}
-
-/// Writes of one owner, in order of arrival.
-#[derive(Default)]
-pub(crate) struct Segment {
-    writes: Vec<(Timestamp, Rows)>,
-    pub bounds: TimeBounds,
-    pub byte_count: usize,
-    /// One index for each `View`.
-    indexes: [OnceLock<Vec<IndexEntry>>; 3],
-}
-
-impl Clone for Segment {
-    /// Omits the indexes, since a segment is cloned only to be changed.
-    fn clone(&self) -> Self {
-        Self { writes: self.writes.clone(), indexes: Default::default(), ..*self }
-    }
-}
-
-impl FromIterator<(Timestamp, Rows)> for Segment {
-    fn from_iter<I: IntoIterator<Item = (Timestamp, Rows)>>(writes: I) -> Self {
-        let mut segment = Self::default();
-        writes.into_iter().for_each(|(timestamp, rows)| segment.push(timestamp, rows));
-        segment
-    }
-}
-
-impl Segment {
-    fn push(&mut self, timestamp: Timestamp, rows: Rows) {
-        self.bounds.include(timestamp);
-        self.byte_count += rows.byte_count() + WRITE_OVERHEAD_BYTES;
-        self.writes.push((timestamp, rows));
-        self.indexes = Default::default();
-    }
-
-    /// Returns a segment that has at least the writes in `window`. If those are few, it has no
-    /// others, so that a read of the newest updates sorts only them.
-    fn narrow(self: &Arc<Self>, window: TimeBounds) -> Arc<Self> {
-        const MAX_WRITE_COUNT: usize = 32;
-        if window.min <= self.bounds.min {
-            return self.clone();
-        }
-        let writes = self.writes.iter().filter(|(timestamp, _)| window.contains(*timestamp));
-        let writes: Vec<_> = writes.take(MAX_WRITE_COUNT + 1).collect();
-        let byte_count: usize = writes.iter().map(|(_, rows)| rows.byte_count()).sum();
-        if writes.len() > MAX_WRITE_COUNT || byte_count > jovial_proto::read::PAGE_BYTES {
-            return self.clone();
-        }
-        Arc::new(writes.into_iter().cloned().collect())
-    }
-
-    /// Returns the rows in the order of `view`, consolidated. The first call sorts them.
-    pub fn get_index(&self, view: View) -> &[IndexEntry] {
-        let view = if self.bounds.is_single() { View::Key } else { view };
-        self.indexes[view as usize].get_or_init(|| self.build_index(view))
-    }
-
-    fn build_index(&self, view: View) -> Vec<IndexEntry> {
-        let mut rows: Vec<(Update<'_>, u32, u32)> = Vec::with_capacity(self.writes.len() * 2);
-        for (write_index, (timestamp, write)) in self.writes.iter().enumerate() {
-            let timestamp = if view == View::Net { Timestamp::MIN } else { *timestamp };
-            let mut offset = 0;
-            while let Some(span) = UpdateSpan::decode_row(write.as_bytes(), offset, timestamp) {
-                rows.push((span.resolve(write.as_bytes()), write_index as u32, offset as u32));
-                offset = span.end;
-            }
-        }
-        let order = view.order();
-        rows.sort_unstable_by(|left, right| order.compare(&left.0, &right.0));
-        let mut index = Vec::with_capacity(rows.len());
-        for equal_rows in rows.chunk_by(|left, right| order.compare(&left.0, &right.0).is_eq()) {
-            let (_, write_index, offset) = equal_rows[0];
-            let diff = equal_rows.iter().fold(0, |sum, row| row.0.diff.wrapping_add(sum));
-            if diff != 0 {
-                index.push(IndexEntry { write_index, offset, diff });
-            }
-        }
-        index
-    }
-
-    /// Returns the buffer that has the row of `entry`.
-    pub fn get_buffer(&self, entry: IndexEntry) -> &[u8] {
-        self.writes[entry.write_index as usize].1.as_bytes()
-    }
-
-    pub fn decode_entry(&self, entry: IndexEntry) -> UpdateSpan {
-        let (timestamp, rows) = &self.writes[entry.write_index as usize];
-        let mut span = UpdateSpan::decode_row(rows.as_bytes(), entry.offset as usize, *timestamp)
-            .expect("the row was decoded when it was indexed");
-        span.diff = entry.diff;
-        span
-    }
-}
-
 #[derive(Default)]
 struct OwnerSegments {
-    /// Only the last one changes, by copy-on-write if a read has pinned it.
-    segments: Vec<Arc<Segment>>,
-    /// The index of the first segment that is not a concatenation.
+    /// Changes by copy-on-write, if a read has pinned it.
+    tail: Arc<Segment>,
+    sealed: Vec<Arc<Segment>>,
+    /// The index of the first sealed segment that is not a concatenation.
     first_small_index: usize,
+    /// The memory of all segments.
     byte_count: u64,
 }
 
 impl OwnerSegments {
-    fn push(&mut self, timestamp: Timestamp, rows: Rows, segment_bytes: usize) {
-        if self.segments.last().is_none_or(|tail| tail.byte_count >= segment_bytes) {
-            self.concatenate_small_segments(segment_bytes * SEGMENT_FAN_IN);
-            self.segments.push(Arc::default());
+    fn push(&mut self, timestamp: Timestamp, rows: &[u8], segment_bytes: usize) {
+        if self.tail.row_bytes() + rows.len() > segment_bytes && self.tail.row_bytes() > 0 {
+            let capacity = segment_bytes.max(rows.len());
+            let tail = std::mem::replace(&mut self.tail, Segment::with_capacity(capacity).into());
+            self.sealed.push(tail);
+            self.concatenate_small_segments(segment_bytes);
+            self.count_bytes();
         }
-        Arc::make_mut(self.segments.last_mut().expect("there is a tail")).push(timestamp, rows);
+        let other_bytes = self.byte_count.saturating_sub(self.tail.memory_bytes());
+        Arc::make_mut(&mut self.tail).push(timestamp, rows);
+        self.byte_count = other_bytes + self.tail.memory_bytes();
     }
 
-    fn concatenate_small_segments(&mut self, min_bytes: usize) {
-        let small_segments = &self.segments[self.first_small_index..];
-        if small_segments.iter().map(|segment| segment.byte_count).sum::<usize>() >= min_bytes {
-            let small_segments = self.segments.drain(self.first_small_index..);
-            let writes = small_segments.flat_map(|segment| Arc::unwrap_or_clone(segment).writes);
-            let segment = Arc::new(writes.collect());
-            self.segments.push(segment);
-            self.first_small_index = self.segments.len();
+    fn concatenate_small_segments(&mut self, segment_bytes: usize) {
+        let small_segments = &self.sealed[self.first_small_index..];
+        let row_bytes = small_segments.iter().map(|segment| segment.row_bytes()).sum();
+        if row_bytes < segment_bytes * SEGMENT_FAN_IN {
+            return;
         }
+        // Large writes are not worth a second copy.
+        if row_bytes < segment_bytes * SEGMENT_FAN_IN * 2 {
+            let mut concatenation = Segment::with_capacity(row_bytes);
+            for segment in self.sealed.drain(self.first_small_index..) {
+                segment.list_writes().for_each(|(time, rows)| concatenation.push(time, rows));
+            }
+            self.sealed.push(Arc::new(concatenation));
+        }
+        self.first_small_index = self.sealed.len();
+    }
+
+    fn count_bytes(&mut self) {
+        self.byte_count = self.list_segments().map(|segment| segment.memory_bytes()).sum();
+    }
+
+    fn list_segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        self.sealed.iter().chain([&self.tail])
     }
 }
 
@@ -171,22 +90,17 @@ impl Memtable {
         self.owners.is_empty() && self.edits.is_empty()
     }
 
-    pub fn write(&mut self, owner: Owner, timestamp: Timestamp, rows: Rows) {
-        if rows.is_empty() {
-            return;
+    pub fn write(&mut self, owner: Owner, timestamp: Timestamp, rows: &[u8]) {
+        if !rows.is_empty() {
+            let segments = self.owners.entry(owner).or_default();
+            self.byte_count -= segments.byte_count;
+            segments.push(timestamp, rows, self.segment_bytes);
+            self.byte_count += segments.byte_count;
         }
-        let segments = self.owners.entry(owner).or_default();
-        let added_bytes = (rows.byte_count() + WRITE_OVERHEAD_BYTES) as u64
-            + if segments.segments.is_empty() { OWNER_OVERHEAD_BYTES } else { 0 };
-        segments.byte_count += added_bytes;
-        self.byte_count += added_bytes;
-        segments.push(timestamp, rows, self.segment_bytes);
     }
 
-    fn remove_owner(&mut self, owner: Owner) -> Vec<Arc<Segment>> {
-        let removed = self.owners.remove(&owner).unwrap_or_default();
-        self.byte_count -= removed.byte_count;
-        removed.segments
+    fn remove_owner(&mut self, owner: Owner) -> Option<OwnerSegments> {
+        self.owners.remove(&owner).inspect(|removed| self.byte_count -= removed.byte_count)
     }
 
     pub fn drop_owner(&mut self, owner: Owner) {
@@ -195,10 +109,16 @@ impl Memtable {
     }
 
     pub fn commit_stage(&mut self, stage: StageId, collection: CollectionId, timestamp: Timestamp) {
-        for segment in self.remove_owner(Owner::Stage(stage)) {
-            for (_, rows) in Arc::unwrap_or_clone(segment).writes {
-                self.write(Owner::Collection(collection), timestamp, rows);
+        if let Some(staged) = self.remove_owner(Owner::Stage(stage)) {
+            let segments = self.owners.entry(Owner::Collection(collection)).or_default();
+            for mut segment in staged.sealed.into_iter().chain([staged.tail]) {
+                Arc::make_mut(&mut segment).set_timestamp(timestamp);
+                segments.sealed.push(segment);
             }
+            self.byte_count -= segments.byte_count;
+            segments.concatenate_small_segments(self.segment_bytes);
+            segments.count_bytes();
+            self.byte_count += segments.byte_count;
         }
         self.edits.commit_stage(stage, collection, timestamp);
     }
@@ -221,7 +141,7 @@ pub(crate) fn collect_segments<'a>(
     for memtable in memtables {
         for alias in &aliases {
             let Some(owned) = memtable.owners.get(&alias.owner) else { continue };
-            for segment in &owned.segments {
+            for segment in owned.list_segments() {
                 match alias.timestamp {
                     None if window.overlaps(segment.bounds) => {
                         sources.push(Source::from_segment(segment.narrow(window), None));

@@ -8,7 +8,7 @@ use crate::batch::{BatchFile, SectionReader};
 use crate::cursor::Cursor;
 use crate::error::Result;
 use crate::file_store::CacheKey;
-use crate::memtable::Segment;
+use crate::segment::Segment;
 use crate::update::{Order, TimeBounds, Update, View};
 
 #[derive(Clone)]
@@ -45,7 +45,7 @@ impl Source {
     /// Returns the size of a source in memory, and `None` for one on disk.
     pub fn memory_bytes(&self) -> Option<usize> {
         match &self.storage {
-            Storage::Segment(segment) => Some(segment.byte_count),
+            Storage::Segment(segment) => Some(segment.row_bytes()),
             Storage::Run { .. } => None,
         }
     }

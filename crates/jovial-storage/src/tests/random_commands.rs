@@ -43,7 +43,7 @@ impl Simulation {
         let mut choose_size = |sizes: &[usize]| *sizes.choose(&mut random).unwrap();
         let tuning = Tuning {
             cache_bytes: choose_size(&[1, 1 << 20]) as u64,
-            segment_bytes: choose_size(&[1, 400, 100_000]),
+            segment_bytes: choose_size(&[10, 100, 100_000]),
             block_bytes: choose_size(&[1, 100, 4000]),
             index_page_entry_count: choose_size(&[1, 3, 64]),
             sortable_run_bytes: choose_size(&[0, 500, 1 << 20]) as u64,

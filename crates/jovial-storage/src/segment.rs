@@ -1,0 +1,138 @@
+//! Writes of one owner in one buffer, in order of arrival, with sorted indexes that readers build.
+//!
+//! Rows are copied in, rather than kept in the buffers that they arrive in. Otherwise the flush
+//! would free millions of small allocations of a plane's thread, and contend for its allocator.
+
+use std::sync::{Arc, OnceLock};
+
+use jovial_types::Timestamp;
+
+use crate::update::{TimeBounds, Update, UpdateSpan, View};
+
+/// A row's location in a segment, with the sum of the diffs of all rows equal to it.
+#[derive(Clone, Copy)]
+pub(crate) struct IndexEntry {
+    write_index: u32,
+    offset: u32,
+    diff: i64,
+}
+
+#[derive(Clone, Copy)]
+struct Write {
+    timestamp: Timestamp,
+    /// The range of its rows in the buffer.
+    start: u32,
+    end: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Segment {
+    /// Rows in the encoding of `Rows`.
+    buffer: Vec<u8>,
+    writes: Vec<Write>,
+    pub bounds: TimeBounds,
+    /// One index for each `View`.
+    indexes: OnceLock<Box<[OnceLock<Vec<IndexEntry>>; 3]>>,
+}
+
+impl Clone for Segment {
+    /// Omits the indexes, since a segment is cloned only to be changed.
+    fn clone(&self) -> Self {
+        let mut buffer = Vec::with_capacity(self.buffer.capacity());
+        buffer.extend_from_slice(&self.buffer);
+        Self { buffer, writes: self.writes.clone(), bounds: self.bounds, indexes: OnceLock::new() }
+    }
+}
+
+impl Segment {
+    pub fn with_capacity(row_bytes: usize) -> Self {
+        Self { buffer: Vec::with_capacity(row_bytes), ..Self::default() }
+    }
+
+    pub fn buffer(&self) -> &[u8] {
+        &self.buffer
+    }
+
+    pub fn row_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Returns the allocated bytes, with an allowance for one index and for the owner's entry.
+    pub fn memory_bytes(&self) -> u64 {
+        (256 + self.buffer.capacity() + self.writes.len() * 48) as u64
+    }
+
+    pub fn push(&mut self, timestamp: Timestamp, rows: &[u8]) {
+        let start = self.buffer.len() as u32;
+        self.buffer.extend_from_slice(rows);
+        let end = u32::try_from(self.buffer.len()).expect("a write is far below 4 GiB");
+        self.writes.push(Write { timestamp, start, end });
+        self.bounds.include(timestamp);
+        self.indexes.take();
+    }
+
+    pub fn set_timestamp(&mut self, timestamp: Timestamp) {
+        self.writes.iter_mut().for_each(|write| write.timestamp = timestamp);
+        self.bounds = TimeBounds { min: timestamp, max: timestamp };
+    }
+
+    pub fn list_writes(&self) -> impl Iterator<Item = (Timestamp, &[u8])> + Clone {
+        let get_rows = |write: &Write| &self.buffer[write.start as usize..write.end as usize];
+        self.writes.iter().map(move |write| (write.timestamp, get_rows(write)))
+    }
+
+    /// Returns a segment that has at least the writes in `window`. If those are small, it has no
+    /// others, so that a read of the newest updates sorts only them.
+    pub fn narrow(self: &Arc<Self>, window: TimeBounds) -> Arc<Self> {
+        const MAX_COPIED_BYTES: usize = 16 << 10;
+        if window.min <= self.bounds.min {
+            return self.clone();
+        }
+        let writes = self.list_writes().filter(|(timestamp, _)| window.contains(*timestamp));
+        let row_bytes = writes.clone().map(|(_, rows)| rows.len()).sum();
+        if row_bytes > MAX_COPIED_BYTES {
+            return self.clone();
+        }
+        let mut segment = Self::with_capacity(row_bytes);
+        writes.for_each(|(timestamp, rows)| segment.push(timestamp, rows));
+        Arc::new(segment)
+    }
+
+    /// Returns the rows in the order of `view`, consolidated. The first call sorts them.
+    pub fn get_index(&self, view: View) -> &[IndexEntry] {
+        let view = if self.bounds.is_single() { View::Key } else { view };
+        self.indexes.get_or_init(Box::default)[view as usize].get_or_init(|| self.build_index(view))
+    }
+
+    fn build_index(&self, view: View) -> Vec<IndexEntry> {
+        let mut rows: Vec<(Update<'_>, u32, u32)> = Vec::with_capacity(self.writes.len() * 3);
+        for (write_index, write) in (0..).zip(&self.writes) {
+            let timestamp = if view == View::Net { Timestamp::MIN } else { write.timestamp };
+            let (buffer, mut offset) = (&self.buffer[..write.end as usize], write.start as usize);
+            while let Some(span) = UpdateSpan::decode_row(buffer, offset, timestamp) {
+                rows.push((span.resolve(buffer), write_index, offset as u32));
+                offset = span.end;
+            }
+        }
+        let order = view.order();
+        rows.sort_unstable_by(|left, right| order.compare(&left.0, &right.0));
+        let mut index = Vec::with_capacity(rows.len());
+        for equal_rows in rows.chunk_by(|left, right| order.compare(&left.0, &right.0).is_eq()) {
+            let (_, write_index, offset) = equal_rows[0];
+            let diff = equal_rows.iter().fold(0, |sum, row| row.0.diff.wrapping_add(sum));
+            if diff != 0 {
+                index.push(IndexEntry { write_index, offset, diff });
+            }
+        }
+        index
+    }
+
+    /// Returns the update of `entry`, as a span of `buffer`.
+    pub fn decode_entry(&self, entry: IndexEntry) -> UpdateSpan {
+        let timestamp = self.writes[entry.write_index as usize].timestamp;
+        let mut span = UpdateSpan::decode_row(&self.buffer, entry.offset as usize, timestamp)
+            .expect("the row was decoded when it was indexed");
+        span.diff = entry.diff;
+        span
+    }
+}
