@@ -1,0 +1,76 @@
+use jovial_client::FrontierOptions;
+use jovial_cluster::Signal;
+
+use super::*;
+
+/// Commits distinct keys to both tables while `signal` hits the first table's leader. Each commit
+/// must succeed, appear once, and be announced.
+async fn commit_through_leader_fault(signal: Signal) {
+    const TASK_COUNT: usize = 8;
+    const COMMIT_COUNT: usize = 50;
+    let mut fixture = Fixture::start().await;
+    let tables = fixture.create_separate_tables().await;
+    let watch = fixture.client.watch_frontiers(&tables, FrontierOptions::default());
+    let leader = fixture.find_leader(tables[0].partition()).await;
+    let (halfway, lease, tables) = (&tokio::sync::Notify::new(), &fixture.lease, &tables.each_ref());
+    let run_task = |task_index| async move {
+        for index in 0..COMMIT_COUNT {
+            commit_key(lease, tables, &format!("{task_index}-{index}")).await.unwrap();
+            if index == COMMIT_COUNT / 2 {
+                halfway.notify_one();
+            }
+        }
+    };
+    let inject_fault = async {
+        halfway.notified().await;
+        fixture.cluster.nodes[leader].send_signal(signal);
+    };
+    tokio::join!(futures::future::join_all((0..TASK_COUNT).map(run_task)), inject_fault);
+
+    let snapshot = fixture.client.read(&tables.map(ReadTarget::all), ReadTime::Latest).await.unwrap();
+    for (index, table) in tables.iter().enumerate() {
+        assert!(snapshot.rows(index).map(|row| row.diff).eq([1; TASK_COUNT * COMMIT_COUNT]));
+        watch.wait_for_upper(table, snapshot.timestamp()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn commit_once_when_leader_is_killed() {
+    commit_through_leader_fault(Signal::SIGKILL).await;
+}
+
+#[tokio::test]
+async fn commit_once_when_leader_is_frozen() {
+    commit_through_leader_fault(Signal::SIGSTOP).await;
+}
+
+#[tokio::test]
+async fn tell_unknown_outcome_from_unavailability() {
+    let mut fixture = Fixture::start().await;
+    let table = &fixture.create_table("a/table").await;
+    commit_key(&fixture.lease, &[table], "before").await.unwrap();
+    let lease = fixture.lease.with_timeout(Duration::from_secs(1));
+    fixture.cluster.nodes.iter_mut().for_each(|node| node.send_signal(Signal::SIGSTOP));
+    assert_error_kind(commit_key(&lease, &[table], "sent").await, ErrorKind::Indeterminate);
+    fixture.cluster.nodes.iter_mut().for_each(|node| node.kill());
+    assert_error_kind(lease.client().get_timestamp().await, ErrorKind::Unavailable);
+    assert_error_kind(commit_key(&lease, &[table], "unsent").await, ErrorKind::Unavailable);
+
+    fixture.cluster.nodes.iter_mut().for_each(|node| node.restart().unwrap());
+    commit_key(&fixture.lease, &[table], "after").await.unwrap();
+    assert_eq!(fixture.read_keys(table, ReadTime::Latest).await.unwrap(), ["after", "before"]);
+}
+
+#[tokio::test]
+async fn connect_through_any_live_seed() {
+    let mut cluster = TestCluster::start(3);
+    cluster.nodes[0].kill();
+    cluster.nodes[1].send_signal(Signal::SIGSTOP);
+    let client = Client::connect(build_config(&cluster)).await.unwrap();
+    assert_eq!(client.get_topology().await.unwrap().nodes.len(), 3);
+
+    let mut config = ClientConfig::new(&cluster.addresses()[..2]);
+    config.timeout = Duration::from_millis(500);
+    assert_error_kind(Client::connect(config).await, ErrorKind::Unavailable);
+    assert_error_kind(Client::connect(ClientConfig::new(["no-port"])).await, ErrorKind::Invalid);
+}

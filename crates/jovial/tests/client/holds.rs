@@ -1,0 +1,83 @@
+use jovial_client::HoldMode;
+use jovial_cluster::Signal;
+
+use super::*;
+
+async fn create_short_lived_table(fixture: &Fixture, name: &str) -> Collection {
+    fixture.create(CollectionSpec::table(name).with_retention(Duration::from_millis(100))).await
+}
+
+#[tokio::test]
+async fn pin_since_until_downgrade_and_drop() {
+    let fixture = Fixture::start().await;
+    let held = create_short_lived_table(&fixture, "a/held").await;
+    let unheld = create_short_lived_table(&fixture, "a/unheld").await;
+    let (first, hold) = fixture.lease.hold_timestamp(std::slice::from_ref(&held), ReadTime::Latest).await.unwrap();
+    let second = commit_key(&fixture.lease, &[&held], "key").await.unwrap();
+    fixture.wait_until_since_above(&unheld, second).await;
+    assert!(fixture.read_keys(&held, ReadTime::At(first)).await.unwrap().is_empty());
+
+    let too_old = [(unheld.clone(), first)];
+    assert_error_kind(hold.add(&too_old, HoldMode::Exact).await, ErrorKind::Compacted);
+    hold.add(&too_old, HoldMode::AtLeast).await.unwrap();
+    assert!(hold.get_since(&unheld) > Some(second));
+
+    fixture.move_collection(&held).await;
+    hold.downgrade(&held, second);
+    fixture.wait_until_since_above(&held, first).await;
+    assert_error_kind(fixture.read_keys(&held, ReadTime::At(second.previous())).await, ErrorKind::Compacted);
+    assert_eq!(fixture.read_keys(&held, ReadTime::At(second)).await.unwrap(), ["key"]);
+    assert_error_kind(hold.add(&[(held.clone(), first)], HoldMode::AtLeast).await, ErrorKind::Invalid);
+
+    hold.remove(&[unheld]).await.unwrap();
+    assert_eq!(fixture.count_holds().await, 1);
+    drop(hold);
+    fixture.client.finish_cleanup().await;
+    assert_eq!(fixture.count_holds().await, 0);
+}
+
+#[tokio::test]
+async fn hold_many_collections_each_at_its_own_since() {
+    let fixture = Fixture::start().await;
+    let build_spec = |index| CollectionSpec::table(format!("t{}/c{index}", index % 600)).with_retention(10 * TIMEOUT);
+    let collections = fixture.client.create_collections(&(0..15_000).map(build_spec).collect::<Vec<_>>()).await.unwrap();
+    let now = commit_key(&fixture.lease, &[&collections[0]], "key").await.unwrap();
+    let get_since = |collection: &Collection, base: Timestamp| Timestamp(base.0 + u64::from(collection.id().0));
+    let sinces: Vec<_> = collections.iter().map(|collection| (collection.clone(), get_since(collection, now))).collect();
+    let hold = fixture.lease.acquire_holds(&sinces, HoldMode::Exact).await.unwrap();
+    hold.downgrade_each(|collection| get_since(collection, now.next()));
+    hold.flush().await.unwrap();
+
+    let mut listed: Vec<_> = fixture.client.list_holds(&[]).await.unwrap().into_iter().flat_map(|set| set.sinces.into_vec()).collect();
+    listed.sort();
+    assert!(listed.into_iter().eq(hold.list_sinces().into_iter().map(|(collection, since)| (collection.id(), since))));
+    hold.release().await.unwrap();
+    assert_eq!(fixture.count_holds().await, 0);
+}
+
+#[tokio::test]
+async fn release_partial_acquisition() {
+    let fixture = Fixture::start().await;
+    let [kept, dropped] = fixture.create_separate_tables().await;
+    fixture.client.drop_collections(std::slice::from_ref(&dropped)).await.unwrap();
+    wait_until("the removal", async || fixture.client.describe_collection(&dropped).await.is_err()).await;
+    let sinces = [(kept, Timestamp::MIN), (dropped, Timestamp::MIN)];
+    assert_error_kind(fixture.lease.acquire_holds(&sinces, HoldMode::AtLeast).await, ErrorKind::NotFound);
+    fixture.client.finish_cleanup().await;
+    assert_eq!(fixture.count_holds().await, 0);
+}
+
+#[tokio::test]
+async fn release_cancelled_acquisition() {
+    let mut fixture = Fixture::start().await;
+    let table = fixture.create_table("a/table").await;
+    commit_key(&fixture.lease, &[&table], "key").await.unwrap();
+    fixture.cluster.nodes.iter_mut().for_each(|node| node.send_signal(Signal::SIGSTOP));
+    let sinces = [(table, Timestamp::MIN)];
+    let acquire = fixture.lease.acquire_holds(&sinces, HoldMode::AtLeast);
+    assert!(tokio::time::timeout(Duration::from_millis(200), acquire).await.is_err());
+    fixture.cluster.nodes.iter_mut().for_each(|node| node.send_signal(Signal::SIGCONT));
+    fixture.client.finish_cleanup().await;
+    commit_key(&fixture.lease, &[&sinces[0].0], "barrier").await.unwrap();
+    assert_eq!(fixture.count_holds().await, 0);
+}

@@ -1,0 +1,85 @@
+use jovial_client::{LeaseState, Membership, MembershipWatch};
+
+use super::*;
+
+const SHORT_DURATION: Duration = Duration::from_secs(3);
+
+async fn open_short_lease(fixture: &Fixture, watchdog: Option<Duration>) -> Lease {
+    let mut options = LeaseOptions::new(OwnerKind::Worker, "worker");
+    (options.cluster, options.duration, options.watchdog) = (Some("c1".into()), SHORT_DURATION, watchdog);
+    fixture.client.open_lease(options).await.unwrap()
+}
+
+async fn wait_for_membership(watch: &mut MembershipWatch, condition: impl Fn(&Membership) -> bool) {
+    within_timeout(async { while !condition(&watch.next_membership().await.unwrap()) {} }).await;
+}
+
+#[tokio::test]
+async fn renew_while_runtime_is_blocked() {
+    let fixture = Fixture::start().await;
+    let table = fixture.create_table("a/table").await;
+    let lease = open_short_lease(&fixture, None).await;
+    std::thread::sleep(2 * SHORT_DURATION);
+    commit_key(&lease, &[&table], "key").await.unwrap();
+}
+
+#[tokio::test]
+async fn lose_lease_when_watchdog_is_not_reset() {
+    let fixture = Fixture::start().await;
+    let table = fixture.create_table("a/table").await;
+    let mut watch = fixture.client.watch_membership(Some("c1"));
+    let lease = open_short_lease(&fixture, Some(Duration::from_millis(100))).await;
+    wait_for_membership(&mut watch, |membership| membership.members.len() == 1).await;
+    assert_eq!(within_timeout(lease.wait_for_state_change(LeaseState::Active)).await, LeaseState::Stale);
+    wait_for_membership(&mut watch, |membership| membership.members.is_empty()).await;
+    assert_error_kind(commit_key(&lease, &[&table], "key").await, ErrorKind::Fenced);
+    assert_eq!(lease.state(), LeaseState::Fenced);
+}
+
+#[tokio::test]
+async fn fence_children_and_release_holds_of_revoked_lease() {
+    let fixture = Fixture::start().await;
+    let tables = [fixture.create_table("a/table").await];
+    let lease = open_short_lease(&fixture, None).await;
+    let leadership = within_timeout(lease.open_election("role").campaign()).await.unwrap();
+    let (_, hold) = leadership.hold_timestamp(&tables, ReadTime::Latest).await.unwrap();
+    fixture.client.revoke_lease(lease.id()).await.unwrap();
+    within_timeout(leadership.wait_until_ended()).await;
+    assert_error_kind(commit_key(&leadership, &[&tables[0]], "key").await, ErrorKind::Fenced);
+    assert_error_kind(hold.flush().await, ErrorKind::Fenced);
+    wait_until("the release", async || fixture.count_holds().await == 0).await;
+}
+
+#[tokio::test]
+async fn skip_cancelled_campaign_and_dropped_leadership() {
+    let fixture = Fixture::start().await;
+    let mut watch = fixture.client.watch_membership(None);
+    let (first, cancelled) = (open_short_lease(&fixture, None).await, open_short_lease(&fixture, None).await);
+    let leadership = within_timeout(first.open_election("role").campaign()).await.unwrap();
+    let has_standbys = |count| move |membership: &Membership| membership.leaders.first().is_some_and(|leader| leader.standby_count == count);
+    let cancelled_election = cancelled.open_election("role");
+    tokio::select! {
+        _ = cancelled_election.campaign() => panic!("two leaders"),
+        () = wait_for_membership(&mut watch, has_standbys(1)) => {}
+    }
+    wait_for_membership(&mut watch, has_standbys(0)).await;
+
+    let first_epoch = leadership.epoch();
+    drop(leadership);
+    let successor = within_timeout(fixture.lease.open_election("role").campaign()).await.unwrap();
+    assert!(successor.epoch() > first_epoch);
+    assert_eq!(first.state(), LeaseState::Active);
+}
+
+#[tokio::test]
+async fn refuse_invalid_options_and_closed_lease() {
+    let fixture = Fixture::start().await;
+    let table = fixture.create_table("a/table").await;
+    let mut options = LeaseOptions::new(OwnerKind::Client, "test");
+    options.duration = Duration::ZERO;
+    assert_error_kind(fixture.client.open_lease(options).await, ErrorKind::Invalid);
+    assert_error_kind(fixture.lease.open_election("").campaign().await, ErrorKind::Invalid);
+    fixture.lease.close().await.unwrap();
+    assert_eq!(fixture.lease.state(), LeaseState::Closed);
+    assert_error_kind(commit_key(&fixture.lease, &[&table], "key").await, ErrorKind::Invalid);
+}

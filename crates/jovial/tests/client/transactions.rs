@@ -1,0 +1,115 @@
+use jovial_client::KeyRange;
+use jovial_client::limits::{MAX_KEY_BYTES, MAX_REQUEST_ROW_BYTES, MAX_ROW_BYTES};
+
+use super::*;
+
+#[tokio::test]
+async fn commit_across_partitions_at_one_timestamp() {
+    let fixture = Fixture::start().await;
+    let [first, second] = &fixture.create_separate_tables().await;
+    let timestamp = commit_key(&fixture.lease, &[first, second], "key").await.unwrap();
+    let targets = [ReadTarget::all(second), ReadTarget::all(first)];
+    for (time, expected_count) in [(ReadTime::At(timestamp.previous()), 0), (ReadTime::At(timestamp), 1), (ReadTime::Latest, 1)] {
+        let snapshot = fixture.client.read(&targets, time).await.unwrap();
+        assert_eq!([0, 1].map(|index| snapshot.rows(index).count()), [expected_count; 2], "{time:?}");
+    }
+    assert!(fixture.client.get_timestamp().await.unwrap() >= timestamp);
+}
+
+#[tokio::test]
+async fn refuse_bad_transaction_whole() {
+    let fixture = Fixture::start().await;
+    let table = &fixture.create_table("a/table").await;
+    let source = &fixture.create(CollectionSpec::source("a/source")).await;
+    assert_error_kind(fixture.lease.begin_transaction().commit().await, ErrorKind::Invalid);
+    for (collection, key_bytes, value_bytes) in [(source, 1, 1), (table, MAX_KEY_BYTES + 1, 1), (table, 1, MAX_ROW_BYTES), (table, 1, 20 * MAX_ROW_BYTES)] {
+        let mut transaction = fixture.lease.begin_transaction();
+        transaction.write(table, b"valid", b"", 1);
+        transaction.write(collection, &vec![0; key_bytes], &vec![0; value_bytes], 1);
+        assert_error_kind(transaction.commit().await, ErrorKind::Invalid);
+    }
+    let mut transaction = fixture.lease.begin_transaction();
+    for _ in 0..1000 {
+        transaction.require_unchanged(table, KeyRange::single(vec![0; MAX_KEY_BYTES]), Timestamp::MIN);
+    }
+    assert_error_kind(transaction.commit().await, ErrorKind::Invalid);
+    assert!(fixture.read_keys(table, ReadTime::Latest).await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn conflict_only_on_changed_range() {
+    let fixture = Fixture::start().await;
+    let [guarded, written] = &fixture.create_separate_tables().await;
+    let read_timestamp = commit_key(&fixture.lease, &[guarded], "a").await.unwrap();
+    commit_key(&fixture.lease, &[guarded], "m").await.unwrap();
+    let commit_unless_changed = async |range| {
+        let mut transaction = fixture.lease.begin_transaction();
+        transaction.write(written, b"key", b"", 1);
+        transaction.require_unchanged(guarded, range, read_timestamp);
+        transaction.commit().await
+    };
+    // A move leaves the recent writes behind, so the second pass reads the stored history.
+    for _ in 0..2 {
+        assert_error_kind(commit_unless_changed(KeyRange::new("b", "n")).await, ErrorKind::Conflict);
+        commit_unless_changed(KeyRange::new("a", "m")).await.unwrap();
+        fixture.move_collection(guarded).await;
+    }
+    let snapshot = fixture.client.read(&[ReadTarget::all(written)], ReadTime::Latest).await.unwrap();
+    assert_eq!(snapshot.rows(0).next().unwrap().diff, 2);
+}
+
+#[tokio::test]
+async fn serialize_increments_of_one_hot_key() {
+    const TASK_COUNT: u64 = 16;
+    const INCREMENT_COUNT: u64 = 10;
+    let fixture = Fixture::start().await;
+    let table = &fixture.create_table("a/counter").await;
+    let targets = [ReadTarget::key(table, b"counter")];
+    let increment = || {
+        fixture.lease.read_then_write(&targets, |snapshot, transaction| {
+            let row = snapshot.rows(0).next();
+            let count = row.map_or(0, |row| u64::from_be_bytes(row.value.try_into().unwrap())) + 1;
+            row.inspect(|row| transaction.write(table, row.key, row.value, -1));
+            transaction.write(table, b"counter", &count.to_be_bytes(), 1);
+            Ok(count)
+        })
+    };
+    let run_task = |_| async {
+        let mut results = Vec::new();
+        for _ in 0..INCREMENT_COUNT {
+            results.push(increment().await.unwrap());
+        }
+        results
+    };
+    let mut results = futures::future::join_all((0..TASK_COUNT).map(run_task)).await.concat();
+    results.sort();
+    assert!(results.iter().map(|(_, count)| *count).eq(1..=TASK_COUNT * INCREMENT_COUNT));
+}
+
+#[tokio::test]
+async fn commit_staged_rows_atomically() {
+    const VALUE_BYTES: usize = 10_000;
+    const ROW_COUNT: usize = 2 * MAX_REQUEST_ROW_BYTES / VALUE_BYTES;
+    let fixture = Fixture::start().await;
+    let tables = fixture.create_separate_tables().await;
+    let stage_rows = async || {
+        let mut transaction = fixture.lease.begin_transaction();
+        for index in 0..ROW_COUNT {
+            tables.iter().for_each(|table| transaction.write(table, &index.to_be_bytes(), &[7; VALUE_BYTES], 1));
+            transaction.stage().await.unwrap();
+        }
+        transaction
+    };
+    drop(stage_rows().await);
+    let transaction = stage_rows().await;
+    assert!(fixture.read_keys(&tables[0], ReadTime::Latest).await.unwrap().is_empty());
+    let timestamp = transaction.commit().await.unwrap();
+
+    let targets = tables.each_ref().map(ReadTarget::all);
+    let snapshot = fixture.client.read(&targets, ReadTime::At(timestamp)).await.unwrap();
+    for target_index in 0..2 {
+        let rows = snapshot.rows(target_index).map(|row| (row.key.to_vec(), row.diff));
+        assert!(rows.eq((0..ROW_COUNT).map(|index| (index.to_be_bytes().to_vec(), 1))));
+    }
+    assert!(fixture.read_keys(&tables[1], ReadTime::At(timestamp.previous())).await.unwrap().is_empty());
+}
