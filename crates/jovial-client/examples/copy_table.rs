@@ -31,7 +31,7 @@ pub async fn run_example(config: ClientConfig) -> Result<()> {
         let snapshot = client.read(&[ReadTarget::all(copy)], ReadTime::Freshest).await?;
         println!("committed at {timestamp}; the copy is complete below {upper}");
         assert_eq!(snapshot.rows(0).count(), 1);
-        Ok(())
+        Result::<()>::Ok(())
     };
     tokio::select! {
         result = maintain_copy(&lease, table, copy) => result?,

@@ -74,7 +74,7 @@ pub(super) struct Heartbeat {
     counters: Arc<Counters>,
     record: Arc<LeaseRecord>,
     children: Mutex<Vec<Arc<LeaseRecord>>>,
-    interval: Duration,
+    duration: Duration,
     watchdog: Option<Duration>,
     watchdog_reset_at: Mutex<Instant>,
     renewal_requested: Notify,
@@ -98,7 +98,7 @@ impl Heartbeat {
             counters: client.shared.counters.clone(),
             record: LeaseRecord::new(grant.certificate, valid_until),
             children: Mutex::default(),
-            interval: duration / RENEWALS_PER_DURATION,
+            duration,
             watchdog,
             watchdog_reset_at: Mutex::new(Instant::now()),
             renewal_requested: Notify::new(),
@@ -153,28 +153,41 @@ impl Heartbeat {
     }
 
     async fn renew_until_fenced(&self, opened_at: Instant) {
-        let mut renewal_at = opened_at + add_jitter(self.interval);
+        let mut renewal_at = opened_at + self.draw_interval();
+        let mut suspended_at = None;
         loop {
             tokio::select! {
                 () = tokio::time::sleep_until(renewal_at.min(self.get_first_expiry())) => {}
                 () = self.renewal_requested.notified() => {}
             }
             let sent_at = Instant::now();
-            if self
-                .watchdog
-                .is_none_or(|timeout| self.watchdog_reset_at.lock().elapsed() <= timeout)
-            {
-                match self.renew(sent_at).await {
-                    Ok(()) => renewal_at = sent_at + add_jitter(self.interval),
-                    Err(error) if error.kind == ErrorKind::Fenced => break,
-                    Err(error) => {
-                        tracing::debug!(lease = %self.record.id, %error, "renewal failed")
-                    }
-                }
+            let is_hung = self.watchdog.is_some_and(|timeout| self.watchdog_reset_at.lock().elapsed() > timeout);
+            suspended_at = is_hung.then(|| suspended_at.unwrap_or(sent_at));
+            let result = match suspended_at {
+                None => self.renew(sent_at).await.map(|()| renewal_at = sent_at + self.draw_interval()),
+                Some(suspended_at) if suspended_at.elapsed() > self.duration => self.abandon(sent_at).await,
+                Some(_) => Ok(()),
+            };
+            match result {
+                Err(error) if error.kind == ErrorKind::Fenced => break,
+                Err(error) => tracing::debug!(lease = %self.record.id, %error, "renewal failed"),
+                Ok(()) => {}
             }
             tokio::time::sleep_until(sent_at + MIN_RENEWAL_INTERVAL).await;
         }
         self.end_all(LeaseState::Fenced);
+    }
+
+    fn draw_interval(&self) -> Duration {
+        add_jitter(self.duration / RENEWALS_PER_DURATION)
+    }
+
+    /// Asks whether a lease that the watchdog let run out is fenced. Only a renewal tells, so the
+    /// lease is closed first, which keeps that renewal from extending it.
+    async fn abandon(&self, sent_at: Instant) -> Result<()> {
+        let request = AuthorityRequest::CloseLease { lease: self.record.id };
+        self.lane.call(Effect::Idempotent, request, sent_at + RENEWAL_TIMEOUT).await?;
+        self.renew(sent_at).await
     }
 
     /// A lease that is no longer extended is polled from its expiry on, to learn when it is fenced.
