@@ -15,7 +15,9 @@ fn get_number(record: &Value, field: &str) -> u64 {
 }
 
 fn wait_until_since_above(cluster: &TestCluster, name: &str, timestamp: u64) {
-    wait_until("compaction", || get_number(&cluster.run(&["collection", "show", name])[0], "since") > timestamp);
+    wait_until("compaction", || {
+        get_number(&cluster.run(&["collection", "show", name])[0], "since") > timestamp
+    });
 }
 
 /// Returns what the command prints for people.
@@ -47,7 +49,8 @@ fn manage_collections() {
     assert!(get_number(shown, "since") < get_number(shown, "upper"));
 
     cluster.run(&["collection", "drop", "a/one", "a/one"]);
-    let names: Vec<_> = cluster.run(&["collection", "list"]).iter().map(|line| line["name"].clone()).collect();
+    let names: Vec<_> =
+        cluster.run(&["collection", "list"]).iter().map(|line| line["name"].clone()).collect();
     assert_eq!(names, ["a/source", "b/two"]);
     assert!(cluster.run(&["events"]).iter().any(|event| event["kind"] == "collection"));
 
@@ -64,8 +67,11 @@ fn commit_lines_and_read_each_timestamp() {
         {"table": "a/t", "key": "ключ", "value": "\u{1b}[31m", "diff": 2},
         {"table": "b/t", "key": {"base64": "/w=="}, "value": ""},
     ]});
-    let second = json!({"writes": [{"table": "a/t", "key": "ключ", "value": "\u{1b}[31m", "diff": -2}]});
-    let lines = cluster.run_with_input(&["commit"], format!("\u{feff}{first}\r\n\r\n{second}")).expect_success();
+    let second =
+        json!({"writes": [{"table": "a/t", "key": "ключ", "value": "\u{1b}[31m", "diff": -2}]});
+    let lines = cluster
+        .run_with_input(&["commit"], format!("\u{feff}{first}\r\n\r\n{second}"))
+        .expect_success();
     let timestamps: Vec<_> = lines.iter().map(|line| get_number(line, "timestamp")).collect();
     assert!(timestamps.len() == 2 && timestamps[0] < timestamps[1]);
 
@@ -74,7 +80,10 @@ fn commit_lines_and_read_each_timestamp() {
         {"collection": "b/t", "key": {"base64": "/w=="}, "value": "", "count": 1},
         {"collection": "a/t", "key": "ключ", "value": "\u{1b}[31m", "count": 2},
     ]);
-    assert_eq!(cluster.run(&["read", "b/t", "a/t", "--at", &at_first]), [json!({"timestamp": timestamps[0], "rows": expected_rows})]);
+    assert_eq!(
+        cluster.run(&["read", "b/t", "a/t", "--at", &at_first]),
+        [json!({"timestamp": timestamps[0], "rows": expected_rows})]
+    );
     assert!(cluster.read_keys("a/t").is_empty());
     let text = run_without_json(&cluster, &["read", "a/t", "--at", &at_first]);
     assert!(text.contains(r"ключ  \u{1b}[31m  2"), "{text}");
@@ -92,16 +101,28 @@ fn stop_commit_at_first_bad_line() {
     for (bad_line, expected_kind) in [
         (format!(r#"{{"writes": [{valid},"#), "invalid"),
         (json!({"writes": [valid, oversized]}).to_string(), "invalid"),
-        (json!({"writes": [valid, {"table": "a/missing", "key": "", "value": ""}]}).to_string(), "not_found"),
+        (
+            json!({"writes": [valid, {"table": "a/missing", "key": "", "value": ""}]}).to_string(),
+            "not_found",
+        ),
         (json!({"writes": []}).to_string(), "invalid"),
     ] {
-        let input = format!("{}\n{bad_line}\n{}\n", build_line("a/t", "before"), build_line("a/t", "after"));
+        let input = format!(
+            "{}\n{bad_line}\n{}\n",
+            build_line("a/t", "before"),
+            build_line("a/t", "after")
+        );
         let finished = cluster.run_with_input(&["commit"], input);
         assert!(finished.expect_error(expected_kind).starts_with("line 2: "));
         assert!(finished.get_stderr().contains("line 2") && finished.get_lines().len() == 2);
     }
     assert_eq!(cluster.read_keys("a/t"), ["before"]);
-    assert!(cluster.run_with_input(&["commit", "/missing/file"], "").expect_error("invalid").contains("/missing/file"));
+    assert!(
+        cluster
+            .run_with_input(&["commit", "/missing/file"], "")
+            .expect_error("invalid")
+            .contains("/missing/file")
+    );
 }
 
 #[test]
@@ -109,10 +130,19 @@ fn commit_and_read_line_larger_than_one_request() {
     let cluster = TestCluster::start(3);
     cluster.run(&["collection", "create", "a/t"]);
     let keys: Vec<_> = (0..12_000).map(|index| format!("{index:05}")).collect();
-    let writes: Vec<_> = keys.iter().map(|key| json!({"table": "a/t", "key": key, "value": "x".repeat(1000)})).collect();
+    let writes: Vec<_> = keys
+        .iter()
+        .map(|key| json!({"table": "a/t", "key": key, "value": "x".repeat(1000)}))
+        .collect();
     cluster.run_with_input(&["commit"], json!({"writes": writes}).to_string()).expect_success();
     assert!(cluster.read_keys("a/t") == keys);
-    assert_eq!(cluster.run(&["read", "a/t", "--from", "00010", "--to", "00013"])[0]["rows"].as_array().unwrap().len(), 3);
+    assert_eq!(
+        cluster.run(&["read", "a/t", "--from", "00010", "--to", "00013"])[0]["rows"]
+            .as_array()
+            .unwrap()
+            .len(),
+        3
+    );
 }
 
 #[test]
@@ -124,7 +154,9 @@ fn explain_and_revoke_hold() {
     let since = get_number(&acquired, "since");
     wait_until_since_above(&cluster, "a/unheld", cluster.commit_row("a/held", "later", ""));
     assert_eq!(cluster.run(&["read", "a/held", "--at", &since.to_string()])[0]["rows"], json!([]));
-    cluster.run_with_input(&["hold", "acquire", "a/unheld", "--at", &since.to_string()], "").expect_error("compacted");
+    cluster
+        .run_with_input(&["hold", "acquire", "a/unheld", "--at", &since.to_string()], "")
+        .expect_error("compacted");
 
     assert_eq!(cluster.run(&["hold", "list"])[0]["owner"]["pid"], holder.child.id());
     let explanation = run_without_json(&cluster, &["explain", "a/held"]);
@@ -172,15 +204,28 @@ fn stream_updates_and_frontiers() {
     let cluster = TestCluster::start(3);
     cluster.run(&["collection", "create", "a/t", "--retention", "10m"]);
     let first = cluster.commit_row("a/t", "first", "v");
-    let (listener, frontiers) = (cluster.spawn(&["listen", "a/t"]), cluster.spawn(&["frontiers", "a/t"]));
+    let (listener, frontiers) =
+        (cluster.spawn(&["listen", "a/t"]), cluster.spawn(&["frontiers", "a/t"]));
     assert_eq!(listener.read_line()["key"], "first");
     let second = cluster.commit_row("a/t", "second", "v");
-    let expected = json!({"collection": "a/t", "key": "second", "value": "v", "timestamp": second, "diff": 1});
-    assert_eq!(wait_for("the update", || Some(listener.read_line()).filter(|line| line["upper"].is_null())), expected);
+    let expected =
+        json!({"collection": "a/t", "key": "second", "value": "v", "timestamp": second, "diff": 1});
+    assert_eq!(
+        wait_for("the update", || Some(listener.read_line())
+            .filter(|line| line["upper"].is_null())),
+        expected
+    );
     wait_until("the upper", || get_number(&frontiers.read_line(), "upper") > second);
 
     cluster.commit_row("a/t", "third", "v");
-    let replay = cluster.run(&["listen", "a/t", "--after", &first.to_string(), "--until", &second.to_string()]);
+    let replay = cluster.run(&[
+        "listen",
+        "a/t",
+        "--after",
+        &first.to_string(),
+        "--until",
+        &second.to_string(),
+    ]);
     assert_eq!(replay, [expected, json!({"upper": second + 1})]);
 }
 
@@ -188,7 +233,9 @@ fn stream_updates_and_frontiers() {
 fn report_status_down_to_lost_quorum() {
     let mut cluster = TestCluster::start(3);
     let wait_for_health = |cluster: &TestCluster, health: &str| {
-        wait_for(health, || cluster.run(&["status"]).pop().filter(|status| status["health"] == health))
+        wait_for(health, || {
+            cluster.run(&["status"]).pop().filter(|status| status["health"] == health)
+        })
     };
     assert_eq!(wait_for_health(&cluster, "healthy")["failures_survivable"], 1);
     cluster.nodes[0].kill();
@@ -207,7 +254,9 @@ fn report_status_down_to_lost_quorum() {
 
 #[test]
 fn report_usage_errors_as_json() {
-    for arguments in [&["read"][..], &["read", "a/t", "--at", "noon"], &["status", "--store", "no-port"]] {
+    for arguments in
+        [&["read"][..], &["read", "a/t", "--at", "noon"], &["status", "--store", "no-port"]]
+    {
         run_command(create_command(arguments), "").expect_error("invalid");
     }
 }

@@ -161,11 +161,17 @@ impl Heartbeat {
                 () = self.renewal_requested.notified() => {}
             }
             let sent_at = Instant::now();
-            let is_hung = self.watchdog.is_some_and(|timeout| self.watchdog_reset_at.lock().elapsed() > timeout);
+            let is_hung = self
+                .watchdog
+                .is_some_and(|timeout| self.watchdog_reset_at.lock().elapsed() > timeout);
             suspended_at = is_hung.then(|| suspended_at.unwrap_or(sent_at));
             let result = match suspended_at {
-                None => self.renew(sent_at).await.map(|()| renewal_at = sent_at + self.draw_interval()),
-                Some(suspended_at) if suspended_at.elapsed() > self.duration => self.abandon(sent_at).await,
+                None => {
+                    self.renew(sent_at).await.map(|()| renewal_at = sent_at + self.draw_interval())
+                }
+                Some(suspended_at) if suspended_at.elapsed() > self.duration => {
+                    self.abandon(sent_at).await
+                }
                 Some(_) => Ok(()),
             };
             match result {

@@ -9,7 +9,10 @@ async fn create_all_or_none() {
     assert_error_kind(fixture.client.resolve_collection("a/new").await, ErrorKind::NotFound);
     assert_eq!(fixture.client.ensure_collections(&specs).await.unwrap()[1], existing);
     for name in ["", "a", "a/", "/b", "a/b\n", &format!("a/{}", "x".repeat(256))] {
-        assert_error_kind(fixture.client.create_collections(&[CollectionSpec::table(name)]).await, ErrorKind::Invalid);
+        assert_error_kind(
+            fixture.client.create_collections(&[CollectionSpec::table(name)]).await,
+            ErrorKind::Invalid,
+        );
     }
 }
 
@@ -32,10 +35,15 @@ async fn resolve_successor_after_drop_by_another_client() {
     let fixture = Fixture::start().await;
     let old = fixture.create_table("a/table").await;
     let held_at = commit_key(&fixture.lease, &[&old], "old").await.unwrap();
-    let _hold = fixture.lease.hold_timestamp(std::slice::from_ref(&old), ReadTime::At(held_at)).await.unwrap();
+    let _hold = fixture
+        .lease
+        .hold_timestamp(std::slice::from_ref(&old), ReadTime::At(held_at))
+        .await
+        .unwrap();
     let other = fixture.connect().await;
     other.drop_collections(std::slice::from_ref(&old)).await.unwrap();
-    let new = other.create_collections(&[CollectionSpec::table("a/table")]).await.unwrap().remove(0);
+    let new =
+        other.create_collections(&[CollectionSpec::table("a/table")]).await.unwrap().remove(0);
 
     assert_error_kind(commit_key(&fixture.lease, &[&old], "late").await, ErrorKind::NotFound);
     assert_error_kind(fixture.read_keys(&old, ReadTime::Latest).await, ErrorKind::NotFound);

@@ -12,7 +12,8 @@ async fn commit_through_leader_fault(signal: Signal) {
     let tables = fixture.create_separate_tables().await;
     let watch = fixture.client.watch_frontiers(&tables, FrontierOptions::default());
     let leader = fixture.find_leader(tables[0].partition()).await;
-    let (halfway, lease, tables) = (&tokio::sync::Notify::new(), &fixture.lease, &tables.each_ref());
+    let (halfway, lease, tables) =
+        (&tokio::sync::Notify::new(), &fixture.lease, &tables.each_ref());
     let run_task = |task_index| async move {
         for index in 0..COMMIT_COUNT {
             commit_key(lease, tables, &format!("{task_index}-{index}")).await.unwrap();
@@ -27,7 +28,8 @@ async fn commit_through_leader_fault(signal: Signal) {
     };
     tokio::join!(futures::future::join_all((0..TASK_COUNT).map(run_task)), inject_fault);
 
-    let snapshot = fixture.client.read(&tables.map(ReadTarget::all), ReadTime::Latest).await.unwrap();
+    let snapshot =
+        fixture.client.read(&tables.map(ReadTarget::all), ReadTime::Latest).await.unwrap();
     for (index, table) in tables.iter().enumerate() {
         assert!(snapshot.rows(index).map(|row| row.diff).eq([1; TASK_COUNT * COMMIT_COUNT]));
         watch.wait_for_upper(table, snapshot.timestamp()).await.unwrap();

@@ -8,7 +8,10 @@ async fn follow_uppers_through_additions_moves_and_drops() {
     let tables = fixture.create_separate_tables().await;
     let source = fixture.create(CollectionSpec::source("first/source")).await;
     let watcher = fixture.connect().await;
-    let watched = watcher.resolve_collections(&["first/table", "second/table", "first/source"]).await.unwrap();
+    let watched = watcher
+        .resolve_collections(&["first/table", "second/table", "first/source"])
+        .await
+        .unwrap();
     let watch = watcher.watch_frontiers(&watched[..1], FrontierOptions::default());
     assert_error_kind(watch.wait_for_upper(&source, Timestamp::MIN).await, ErrorKind::Invalid);
     watch.add_collections(&watched);
@@ -30,8 +33,11 @@ async fn follow_uppers_through_additions_moves_and_drops() {
 #[tokio::test]
 async fn stream_partition_changes_with_sinces() {
     let fixture = Fixture::start().await;
-    let table = fixture.create(CollectionSpec::table("a/table").with_retention(Duration::ZERO)).await;
-    let watch = fixture.client.watch_frontiers(std::slice::from_ref(&table), FrontierOptions { include_sinces: true });
+    let table =
+        fixture.create(CollectionSpec::table("a/table").with_retention(Duration::ZERO)).await;
+    let watch = fixture
+        .client
+        .watch_frontiers(std::slice::from_ref(&table), FrontierOptions { include_sinces: true });
     let timestamp = commit_key(&fixture.lease, &[&table], "key").await.unwrap();
     within_timeout(async {
         loop {

@@ -12,7 +12,8 @@ async fn pin_since_until_downgrade_and_drop() {
     let fixture = Fixture::start().await;
     let held = create_short_lived_table(&fixture, "a/held").await;
     let unheld = create_short_lived_table(&fixture, "a/unheld").await;
-    let (first, hold) = fixture.lease.hold_timestamp(std::slice::from_ref(&held), ReadTime::Latest).await.unwrap();
+    let (first, hold) =
+        fixture.lease.hold_timestamp(std::slice::from_ref(&held), ReadTime::Latest).await.unwrap();
     let second = commit_key(&fixture.lease, &[&held], "key").await.unwrap();
     fixture.wait_until_since_above(&unheld, second).await;
     assert!(fixture.read_keys(&held, ReadTime::At(first)).await.unwrap().is_empty());
@@ -25,9 +26,15 @@ async fn pin_since_until_downgrade_and_drop() {
     fixture.move_collection(&held).await;
     hold.downgrade(&held, second);
     fixture.wait_until_since_above(&held, first).await;
-    assert_error_kind(fixture.read_keys(&held, ReadTime::At(second.previous())).await, ErrorKind::Compacted);
+    assert_error_kind(
+        fixture.read_keys(&held, ReadTime::At(second.previous())).await,
+        ErrorKind::Compacted,
+    );
     assert_eq!(fixture.read_keys(&held, ReadTime::At(second)).await.unwrap(), ["key"]);
-    assert_error_kind(hold.add(&[(held.clone(), first)], HoldMode::AtLeast).await, ErrorKind::Invalid);
+    assert_error_kind(
+        hold.add(&[(held.clone(), first)], HoldMode::AtLeast).await,
+        ErrorKind::Invalid,
+    );
 
     hold.remove(&[unheld]).await.unwrap();
     assert_eq!(fixture.count_holds().await, 1);
@@ -39,18 +46,39 @@ async fn pin_since_until_downgrade_and_drop() {
 #[tokio::test]
 async fn hold_many_collections_each_at_its_own_since() {
     let fixture = Fixture::start().await;
-    let build_spec = |index| CollectionSpec::table(format!("t{}/c{index}", index % 600)).with_retention(10 * TIMEOUT);
-    let collections = fixture.client.create_collections(&(0..15_000).map(build_spec).collect::<Vec<_>>()).await.unwrap();
+    let build_spec = |index| {
+        CollectionSpec::table(format!("t{}/c{index}", index % 600)).with_retention(10 * TIMEOUT)
+    };
+    let collections = fixture
+        .client
+        .create_collections(&(0..15_000).map(build_spec).collect::<Vec<_>>())
+        .await
+        .unwrap();
     let now = commit_key(&fixture.lease, &[&collections[0]], "key").await.unwrap();
-    let get_since = |collection: &Collection, base: Timestamp| Timestamp(base.0 + u64::from(collection.id().0));
-    let sinces: Vec<_> = collections.iter().map(|collection| (collection.clone(), get_since(collection, now))).collect();
+    let get_since =
+        |collection: &Collection, base: Timestamp| Timestamp(base.0 + u64::from(collection.id().0));
+    let sinces: Vec<_> = collections
+        .iter()
+        .map(|collection| (collection.clone(), get_since(collection, now)))
+        .collect();
     let hold = fixture.lease.acquire_holds(&sinces, HoldMode::Exact).await.unwrap();
     hold.downgrade_each(|collection| get_since(collection, now.next()));
     hold.flush().await.unwrap();
 
-    let mut listed: Vec<_> = fixture.client.list_holds(&[]).await.unwrap().into_iter().flat_map(|set| set.sinces.into_vec()).collect();
+    let mut listed: Vec<_> = fixture
+        .client
+        .list_holds(&[])
+        .await
+        .unwrap()
+        .into_iter()
+        .flat_map(|set| set.sinces.into_vec())
+        .collect();
     listed.sort();
-    assert!(listed.into_iter().eq(hold.list_sinces().into_iter().map(|(collection, since)| (collection.id(), since))));
+    assert!(
+        listed
+            .into_iter()
+            .eq(hold.list_sinces().into_iter().map(|(collection, since)| (collection.id(), since)))
+    );
     hold.release().await.unwrap();
     assert_eq!(fixture.count_holds().await, 0);
 }
@@ -60,9 +88,13 @@ async fn release_partial_acquisition() {
     let fixture = Fixture::start().await;
     let [kept, dropped] = fixture.create_separate_tables().await;
     fixture.client.drop_collections(std::slice::from_ref(&dropped)).await.unwrap();
-    wait_until("the removal", async || fixture.client.describe_collection(&dropped).await.is_err()).await;
+    wait_until("the removal", async || fixture.client.describe_collection(&dropped).await.is_err())
+        .await;
     let sinces = [(kept, Timestamp::MIN), (dropped, Timestamp::MIN)];
-    assert_error_kind(fixture.lease.acquire_holds(&sinces, HoldMode::AtLeast).await, ErrorKind::NotFound);
+    assert_error_kind(
+        fixture.lease.acquire_holds(&sinces, HoldMode::AtLeast).await,
+        ErrorKind::NotFound,
+    );
     fixture.client.finish_cleanup().await;
     assert_eq!(fixture.count_holds().await, 0);
 }

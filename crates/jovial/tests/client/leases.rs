@@ -6,7 +6,8 @@ const SHORT_DURATION: Duration = Duration::from_secs(3);
 
 async fn open_short_lease(fixture: &Fixture, watchdog: Option<Duration>) -> Lease {
     let mut options = LeaseOptions::new(OwnerKind::Worker, "worker");
-    (options.cluster, options.duration, options.watchdog) = (Some("c1".into()), SHORT_DURATION, watchdog);
+    (options.cluster, options.duration, options.watchdog) =
+        (Some("c1".into()), SHORT_DURATION, watchdog);
     fixture.client.open_lease(options).await.unwrap()
 }
 
@@ -30,7 +31,10 @@ async fn lose_lease_when_watchdog_is_not_reset() {
     let mut watch = fixture.client.watch_membership(Some("c1"));
     let lease = open_short_lease(&fixture, Some(Duration::from_millis(100))).await;
     wait_for_membership(&mut watch, |membership| membership.members.len() == 1).await;
-    assert_eq!(within_timeout(lease.wait_for_state_change(LeaseState::Active)).await, LeaseState::Stale);
+    assert_eq!(
+        within_timeout(lease.wait_for_state_change(LeaseState::Active)).await,
+        LeaseState::Stale
+    );
     wait_for_membership(&mut watch, |membership| membership.members.is_empty()).await;
     assert_error_kind(commit_key(&lease, &[&table], "key").await, ErrorKind::Fenced);
     assert_eq!(lease.state(), LeaseState::Fenced);
@@ -54,9 +58,14 @@ async fn fence_children_and_release_holds_of_revoked_lease() {
 async fn skip_cancelled_campaign_and_dropped_leadership() {
     let fixture = Fixture::start().await;
     let mut watch = fixture.client.watch_membership(None);
-    let (first, cancelled) = (open_short_lease(&fixture, None).await, open_short_lease(&fixture, None).await);
+    let (first, cancelled) =
+        (open_short_lease(&fixture, None).await, open_short_lease(&fixture, None).await);
     let leadership = within_timeout(first.open_election("role").campaign()).await.unwrap();
-    let has_standbys = |count| move |membership: &Membership| membership.leaders.first().is_some_and(|leader| leader.standby_count == count);
+    let has_standbys = |count| {
+        move |membership: &Membership| {
+            membership.leaders.first().is_some_and(|leader| leader.standby_count == count)
+        }
+    };
     let cancelled_election = cancelled.open_election("role");
     tokio::select! {
         _ = cancelled_election.campaign() => panic!("two leaders"),

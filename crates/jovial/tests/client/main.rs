@@ -53,7 +53,8 @@ impl Fixture {
 
     /// Creates two tables on different partitions.
     async fn create_separate_tables(&self) -> [Collection; 2] {
-        let tables = [self.create_table("first/table").await, self.create_table("second/table").await];
+        let tables =
+            [self.create_table("first/table").await, self.create_table("second/table").await];
         if tables[0].partition() == tables[1].partition() {
             self.move_collection(&tables[1]).await;
             self.client.describe_collection(&tables[1]).await.unwrap();
@@ -64,11 +65,20 @@ impl Fixture {
     /// Moves `collection` to another partition, unbeknown to `self.client`.
     async fn move_collection(&self, collection: &Collection) {
         let client = self.connect().await;
-        let get_partition = async || client.resolve_collection_ids(&[collection.id()]).await.unwrap()[0].partition();
+        let get_partition = async || {
+            client.resolve_collection_ids(&[collection.id()]).await.unwrap()[0].partition()
+        };
         let origin = get_partition().await;
-        let partition = if origin == GroupId::FIRST_PARTITION { GroupId(origin.0 + 1) } else { GroupId::FIRST_PARTITION };
+        let partition = if origin == GroupId::FIRST_PARTITION {
+            GroupId(origin.0 + 1)
+        } else {
+            GroupId::FIRST_PARTITION
+        };
         let collections = vec![collection.id()];
-        client.change_catalog(CatalogMutation::MoveCollections { collections, partition }).await.unwrap();
+        client
+            .change_catalog(CatalogMutation::MoveCollections { collections, partition })
+            .await
+            .unwrap();
         wait_until("the move", async || get_partition().await == partition).await;
     }
 
@@ -88,7 +98,9 @@ impl Fixture {
 
     /// Returns the index in `cluster.nodes` of the leader of `group`.
     async fn find_leader(&self, group: GroupId) -> usize {
-        let leads = |index: &usize| self.cluster.get_node_status(*index).unwrap().led_groups.contains(&group);
+        let leads = |index: &usize| {
+            self.cluster.get_node_status(*index).unwrap().led_groups.contains(&group)
+        };
         common::wait_for("a leader", || (0..self.cluster.nodes.len()).find(leads))
     }
 }

@@ -8,7 +8,9 @@ const ROW_COUNT: usize = 2500;
 async fn commit_many_rows(fixture: &Fixture, tables: &[&Collection]) -> Timestamp {
     let mut transaction = fixture.lease.begin_transaction();
     for index in 0..ROW_COUNT {
-        tables.iter().for_each(|table| transaction.write(table, format!("{index:05}").as_bytes(), &[7; 1000], 1));
+        tables.iter().for_each(|table| {
+            transaction.write(table, format!("{index:05}").as_bytes(), &[7; 1000], 1)
+        });
     }
     transaction.commit().await.unwrap()
 }
@@ -19,7 +21,11 @@ async fn receive_through(listen: &mut Listen, end: Timestamp) -> Vec<(Timestamp,
     while upper <= end {
         let batch = within_timeout(listen.next_batch()).await.unwrap();
         for chunk in &batch.updates {
-            assert!((upper..=batch.upper).contains(&chunk.timestamp), "{} is outside the batch", chunk.timestamp);
+            assert!(
+                (upper..=batch.upper).contains(&chunk.timestamp),
+                "{} is outside the batch",
+                chunk.timestamp
+            );
             updates.extend(chunk.rows.iter().map(|_| (chunk.timestamp, chunk.target_index)));
         }
         assert!(batch.upper >= upper);
@@ -36,18 +42,29 @@ async fn select_ranges_and_shards() {
     let table = &fixture.create_table("a/table").await;
     commit_many_rows(&fixture, &[table]).await;
     let range = ReadTarget::range(table, KeyRange::new("00100", "00900"));
-    let targets = [ReadTarget::key(table, b"00007"), range.clone().with_shard(0, 2), range.clone().with_shard(1, 2)];
+    let targets = [
+        ReadTarget::key(table, b"00007"),
+        range.clone().with_shard(0, 2),
+        range.clone().with_shard(1, 2),
+    ];
     let snapshot = fixture.client.read(&targets, ReadTime::Latest).await.unwrap();
     let [key_count, even_count, odd_count] = [0, 1, 2].map(|index| snapshot.rows(index).count());
     assert_eq!((key_count, even_count + odd_count), (1, 800));
     assert!(even_count > 0 && odd_count > 0);
-    assert_error_kind(fixture.client.read(&[range.with_shard(2, 2)], ReadTime::Latest).await, ErrorKind::Invalid);
+    assert_error_kind(
+        fixture.client.read(&[range.with_shard(2, 2)], ReadTime::Latest).await,
+        ErrorKind::Invalid,
+    );
 }
 
 #[tokio::test]
 async fn keep_slow_scan_exact_through_compaction_and_move() {
     let fixture = Fixture::start().await;
-    let tables = [fixture.create_table("a/first").await, fixture.create_table("a/second").await, fixture.create_table("a/unread").await];
+    let tables = [
+        fixture.create_table("a/first").await,
+        fixture.create_table("a/second").await,
+        fixture.create_table("a/unread").await,
+    ];
     let timestamp = commit_many_rows(&fixture, &[&tables[0], &tables[1]]).await;
     let targets = [ReadTarget::all(&tables[0]), ReadTarget::all(&tables[1])];
     let mut scan = fixture.client.scan(&targets, ReadTime::At(timestamp)).await.unwrap();
@@ -61,9 +78,11 @@ async fn keep_slow_scan_exact_through_compaction_and_move() {
 
     let mut keys = [Vec::new(), Vec::new()];
     while let Some(chunk) = scan.next_chunk().await.unwrap() {
-        keys[chunk.target_index as usize].extend(chunk.rows.iter().map(|row| (row.key.to_vec(), row.diff)));
+        keys[chunk.target_index as usize]
+            .extend(chunk.rows.iter().map(|row| (row.key.to_vec(), row.diff)));
     }
-    let expected: Vec<_> = (0..ROW_COUNT).map(|index| (format!("{index:05}").into_bytes(), 1)).collect();
+    let expected: Vec<_> =
+        (0..ROW_COUNT).map(|index| (format!("{index:05}").into_bytes(), 1)).collect();
     assert!(keys.iter().all(|keys| *keys == expected));
     wait_until("the release", async || fixture.count_holds().await == 0).await;
 }
@@ -74,11 +93,13 @@ async fn listen_in_timestamp_order_across_partitions_and_resume() {
     let tables = fixture.create_separate_tables().await;
     let targets = tables.each_ref().map(ReadTarget::all);
     let start = commit_key(&fixture.lease, &[&tables[0]], "snapshot").await.unwrap();
-    let mut listen = fixture.lease.listen(&targets, ListenStart::Snapshot(ReadTime::At(start))).await.unwrap();
+    let mut listen =
+        fixture.lease.listen(&targets, ListenStart::Snapshot(ReadTime::At(start))).await.unwrap();
     let mut expected = vec![(start, 0)];
     for index in 0..40 {
         let target_index = index % 3 % 2;
-        let timestamp = commit_key(&fixture.lease, &[&tables[target_index]], &index.to_string()).await.unwrap();
+        let timestamp =
+            commit_key(&fixture.lease, &[&tables[target_index]], &index.to_string()).await.unwrap();
         expected.push((timestamp, target_index as u32));
         if index == 20 {
             fixture.move_collection(&tables[0]).await;
@@ -88,7 +109,8 @@ async fn listen_in_timestamp_order_across_partitions_and_resume() {
     expected.extend([0, 1].into_iter().flat_map(|target_index| [(end, target_index); ROW_COUNT]));
     assert!(receive_through(&mut listen, end).await == expected);
 
-    let mut resumed = fixture.lease.listen(&targets, ListenStart::After(expected[10].0)).await.unwrap();
+    let mut resumed =
+        fixture.lease.listen(&targets, ListenStart::After(expected[10].0)).await.unwrap();
     assert!(receive_through(&mut resumed, end).await == expected[11..]);
 }
 
@@ -96,7 +118,8 @@ async fn listen_in_timestamp_order_across_partitions_and_resume() {
 async fn delay_listen_until_lagging_source_advances() {
     let fixture = Fixture::start().await;
     let [table, neighbor] = &fixture.create_separate_tables().await;
-    let source = &fixture.create(CollectionSpec::source("second/source").with_retention(10 * TIMEOUT)).await;
+    let source =
+        &fixture.create(CollectionSpec::source("second/source").with_retention(10 * TIMEOUT)).await;
     let writer = fixture.lease.open_writer(source).await.unwrap();
     let start = commit_key(&fixture.lease, &[neighbor], "start").await.unwrap();
     writer.compare_and_append(writer.upper(), start.next(), Vec::new()).await.unwrap();
@@ -116,7 +139,8 @@ async fn delay_listen_until_lagging_source_advances() {
 #[tokio::test]
 async fn refuse_listen_below_since() {
     let fixture = Fixture::start().await;
-    let table = &fixture.create(CollectionSpec::table("a/table").with_retention(Duration::ZERO)).await;
+    let table =
+        &fixture.create(CollectionSpec::table("a/table").with_retention(Duration::ZERO)).await;
     let timestamp = commit_key(&fixture.lease, &[table], "key").await.unwrap();
     fixture.wait_until_since_above(table, timestamp).await;
     let (targets, start) = ([ReadTarget::all(table)], ListenStart::After(timestamp));

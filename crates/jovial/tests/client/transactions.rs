@@ -9,9 +9,17 @@ async fn commit_across_partitions_at_one_timestamp() {
     let [first, second] = &fixture.create_separate_tables().await;
     let timestamp = commit_key(&fixture.lease, &[first, second], "key").await.unwrap();
     let targets = [ReadTarget::all(second), ReadTarget::all(first)];
-    for (time, expected_count) in [(ReadTime::At(timestamp.previous()), 0), (ReadTime::At(timestamp), 1), (ReadTime::Latest, 1)] {
+    for (time, expected_count) in [
+        (ReadTime::At(timestamp.previous()), 0),
+        (ReadTime::At(timestamp), 1),
+        (ReadTime::Latest, 1),
+    ] {
         let snapshot = fixture.client.read(&targets, time).await.unwrap();
-        assert_eq!([0, 1].map(|index| snapshot.rows(index).count()), [expected_count; 2], "{time:?}");
+        assert_eq!(
+            [0, 1].map(|index| snapshot.rows(index).count()),
+            [expected_count; 2],
+            "{time:?}"
+        );
     }
     assert!(fixture.client.get_timestamp().await.unwrap() >= timestamp);
 }
@@ -22,7 +30,12 @@ async fn refuse_bad_transaction_whole() {
     let table = &fixture.create_table("a/table").await;
     let source = &fixture.create(CollectionSpec::source("a/source")).await;
     assert_error_kind(fixture.lease.begin_transaction().commit().await, ErrorKind::Invalid);
-    for (collection, key_bytes, value_bytes) in [(source, 1, 1), (table, MAX_KEY_BYTES + 1, 1), (table, 1, MAX_ROW_BYTES), (table, 1, 20 * MAX_ROW_BYTES)] {
+    for (collection, key_bytes, value_bytes) in [
+        (source, 1, 1),
+        (table, MAX_KEY_BYTES + 1, 1),
+        (table, 1, MAX_ROW_BYTES),
+        (table, 1, 20 * MAX_ROW_BYTES),
+    ] {
         let mut transaction = fixture.lease.begin_transaction();
         transaction.write(table, b"valid", b"", 1);
         transaction.write(collection, &vec![0; key_bytes], &vec![0; value_bytes], 1);
@@ -30,7 +43,11 @@ async fn refuse_bad_transaction_whole() {
     }
     let mut transaction = fixture.lease.begin_transaction();
     for _ in 0..1000 {
-        transaction.require_unchanged(table, KeyRange::single(vec![0; MAX_KEY_BYTES]), Timestamp::MIN);
+        transaction.require_unchanged(
+            table,
+            KeyRange::single(vec![0; MAX_KEY_BYTES]),
+            Timestamp::MIN,
+        );
     }
     assert_error_kind(transaction.commit().await, ErrorKind::Invalid);
     assert!(fixture.read_keys(table, ReadTime::Latest).await.unwrap().is_empty());
@@ -50,11 +67,15 @@ async fn conflict_only_on_changed_range() {
     };
     // A move leaves the recent writes behind, so the second pass reads the stored history.
     for _ in 0..2 {
-        assert_error_kind(commit_unless_changed(KeyRange::new("b", "n")).await, ErrorKind::Conflict);
+        assert_error_kind(
+            commit_unless_changed(KeyRange::new("b", "n")).await,
+            ErrorKind::Conflict,
+        );
         commit_unless_changed(KeyRange::new("a", "m")).await.unwrap();
         fixture.move_collection(guarded).await;
     }
-    let snapshot = fixture.client.read(&[ReadTarget::all(written)], ReadTime::Latest).await.unwrap();
+    let snapshot =
+        fixture.client.read(&[ReadTarget::all(written)], ReadTime::Latest).await.unwrap();
     assert_eq!(snapshot.rows(0).next().unwrap().diff, 2);
 }
 
@@ -95,7 +116,9 @@ async fn commit_staged_rows_atomically() {
     let stage_rows = async || {
         let mut transaction = fixture.lease.begin_transaction();
         for index in 0..ROW_COUNT {
-            tables.iter().for_each(|table| transaction.write(table, &index.to_be_bytes(), &[7; VALUE_BYTES], 1));
+            tables.iter().for_each(|table| {
+                transaction.write(table, &index.to_be_bytes(), &[7; VALUE_BYTES], 1)
+            });
             transaction.stage().await.unwrap();
         }
         transaction
@@ -111,5 +134,7 @@ async fn commit_staged_rows_atomically() {
         let rows = snapshot.rows(target_index).map(|row| (row.key.to_vec(), row.diff));
         assert!(rows.eq((0..ROW_COUNT).map(|index| (index.to_be_bytes().to_vec(), 1))));
     }
-    assert!(fixture.read_keys(&tables[1], ReadTime::At(timestamp.previous())).await.unwrap().is_empty());
+    assert!(
+        fixture.read_keys(&tables[1], ReadTime::At(timestamp.previous())).await.unwrap().is_empty()
+    );
 }

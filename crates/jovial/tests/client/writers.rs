@@ -18,14 +18,20 @@ async fn append_only_at_expected_upper() {
     let writer = fixture.lease.open_writer(source).await.unwrap();
     let (start, now) = (writer.upper(), fixture.client.estimate_timestamp());
     writer.compare_and_append(start, now.next(), vec![(now, build_rows("first"))]).await.unwrap();
-    let repeated = writer.compare_and_append(start, now.next(), vec![(now, build_rows("again"))]).await;
+    let repeated =
+        writer.compare_and_append(start, now.next(), vec![(now, build_rows("again"))]).await;
     assert_eq!(repeated, Err(AppendError::UpperMismatch { current_upper: now.next() }));
-    let too_early = writer.compare_and_append(now.next(), now.next().next(), vec![(now, build_rows("early"))]).await;
+    let too_early = writer
+        .compare_and_append(now.next(), now.next().next(), vec![(now, build_rows("early"))])
+        .await;
     assert_error_kind(too_early.map_err(Error::from), ErrorKind::Invalid);
 
     assert_eq!(fixture.read_keys(source, ReadTime::Freshest).await.unwrap(), ["first"]);
     let short_timeout_client = fixture.client.with_timeout(Duration::from_secs(1));
-    assert_error_kind(short_timeout_client.read(&[ReadTarget::all(source)], ReadTime::At(now.next())).await, ErrorKind::Unavailable);
+    assert_error_kind(
+        short_timeout_client.read(&[ReadTarget::all(source)], ReadTime::At(now.next())).await,
+        ErrorKind::Unavailable,
+    );
 }
 
 #[tokio::test]
@@ -33,13 +39,22 @@ async fn fence_superseded_writer_after_move() {
     let fixture = Fixture::start().await;
     let source = &create_source(&fixture).await;
     let old = fixture.lease.open_writer(source).await.unwrap();
-    assert_error_kind(fixture.lease.open_writer_if(source, old.generation() + 1).await, ErrorKind::Conflict);
+    assert_error_kind(
+        fixture.lease.open_writer_if(source, old.generation() + 1).await,
+        ErrorKind::Conflict,
+    );
     let new = fixture.lease.open_writer_if(source, old.generation()).await.unwrap();
     fixture.move_collection(source).await;
     let now = fixture.client.estimate_timestamp();
-    assert_error_kind(old.compare_and_append(old.upper(), now, Vec::new()).await.map_err(Error::from), ErrorKind::Fenced);
+    assert_error_kind(
+        old.compare_and_append(old.upper(), now, Vec::new()).await.map_err(Error::from),
+        ErrorKind::Fenced,
+    );
     new.compare_and_append(new.upper(), now, Vec::new()).await.unwrap();
-    assert_error_kind(fixture.lease.open_writer(&fixture.create_table("a/table").await).await, ErrorKind::Invalid);
+    assert_error_kind(
+        fixture.lease.open_writer(&fixture.create_table("a/table").await).await,
+        ErrorKind::Invalid,
+    );
 }
 
 #[tokio::test]
@@ -57,5 +72,8 @@ async fn refuse_reads_below_readable_from_of_staged_append() {
     }
     append.compare_and_append(writer.upper(), now.next()).await.unwrap();
     assert_eq!(fixture.read_keys(source, ReadTime::At(now)).await.unwrap().len(), ROW_COUNT);
-    assert_error_kind(fixture.read_keys(source, ReadTime::At(now.previous())).await, ErrorKind::Compacted);
+    assert_error_kind(
+        fixture.read_keys(source, ReadTime::At(now.previous())).await,
+        ErrorKind::Compacted,
+    );
 }
