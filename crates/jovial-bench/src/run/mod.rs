@@ -22,7 +22,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 use self::fleet::Fleet;
 use self::monitor::SilentLease;
-use self::proxy::Network;
+pub use self::proxy::Network;
 use self::reference_clock::ReferenceClock;
 use self::store::Store;
 use crate::clock::{Clock, Micros, SECOND, convert_to_secs};

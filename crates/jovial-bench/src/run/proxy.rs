@@ -6,13 +6,14 @@
 
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use jovial_net::AddressMap;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::record::Target;
@@ -44,6 +45,8 @@ fn is_blocked(cuts: &Cuts, sender: Target, receiver: Target) -> bool {
 pub struct Network {
     cuts: watch::Sender<Cuts>,
     listeners: Vec<AbortOnDropHandle<()>>,
+    /// Each closes the connections of one link of a source.
+    closers: Vec<(Target, Arc<Notify>)>,
 }
 
 impl Network {
@@ -67,7 +70,9 @@ impl Network {
             address_map.push((address.clone(), listener.local_addr()?.to_string()));
             let address = translation.translate(address).into();
             let link = Link { source, destination, address, cuts: self.cuts.subscribe() };
-            self.listeners.push(AbortOnDropHandle::new(tokio::spawn(link.serve(listener))));
+            let closer = Arc::new(Notify::new());
+            self.closers.push((source, closer.clone()));
+            self.listeners.push(AbortOnDropHandle::new(tokio::spawn(link.serve(listener, closer))));
         }
         Ok(address_map)
     }
@@ -75,6 +80,12 @@ impl Network {
     /// Cuts `victims` off until [`Network::heal`] is called with `fault_index`.
     pub fn cut(&self, fault_index: usize, victims: Vec<Target>, direction: Direction) {
         self.cuts.send_modify(|cuts| drop(cuts.insert(fault_index, Cut { victims, direction })));
+    }
+
+    /// Closes the connections that `source` has dialed.
+    pub fn close_connections(&self, source: Target) {
+        let closers = self.closers.iter().filter(|(dialer, _)| *dialer == source);
+        closers.for_each(|(_, closer)| closer.notify_waiters());
     }
 
     pub fn heal(&self, fault_index: usize) {
@@ -91,11 +102,15 @@ struct Link {
 }
 
 impl Link {
-    async fn serve(self, listener: TcpListener) {
+    async fn serve(self, listener: TcpListener, closer: Arc<Notify>) {
         loop {
             match listener.accept().await {
                 // A failed connection closes, which is all that its ends need to know.
-                Ok((stream, _)) => drop(tokio::spawn(self.clone().relay_connection(stream))),
+                Ok((stream, _)) => {
+                    let relay = Box::pin(self.clone().relay_connection(stream));
+                    let closed = Box::pin(closer.clone().notified_owned());
+                    tokio::spawn(async { drop(futures::future::select(relay, closed).await) });
+                }
                 Err(error) => {
                     eprintln!("warning: the proxy of {} cannot accept: {error}", self.source);
                     tokio::time::sleep(std::time::Duration::from_secs(1)).await;

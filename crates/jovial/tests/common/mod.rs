@@ -31,10 +31,17 @@ impl TestCluster {
     }
 
     pub fn start_with(node_count: usize, configure: impl FnOnce(&mut ClusterOptions)) -> Self {
+        let mut cluster = Self::prepare(node_count, configure);
+        cluster.start_nodes(|_| Vec::new()).unwrap();
+        cluster
+    }
+
+    /// Chooses the addresses, and starts no node.
+    pub fn prepare(node_count: usize, configure: impl FnOnce(&mut ClusterOptions)) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let mut options = ClusterOptions::new(EXECUTABLE, directory.path());
         configure(&mut options);
-        Self { cluster: LocalCluster::start(options, node_count).unwrap(), _directory: directory }
+        Self { cluster: LocalCluster::prepare(options, node_count).unwrap(), _directory: directory }
     }
 
     /// Returns `jovial ARGUMENTS --json` with the cluster's addresses and the operator's credential.
