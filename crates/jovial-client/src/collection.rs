@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::hash::{Hash, Hasher};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
@@ -151,16 +152,33 @@ impl NameCache {
         }
     }
 
-    /// Evicts `collections` if `error` says that one of them does not exist.
-    pub fn evict_if_not_found<'a>(
+    /// Prepares the error of a request on `collections` for the caller. Evicts them if one does
+    /// not exist, and puts their names where the store, which knows only ids, mentions them.
+    pub fn interpret_error<'a>(
         &self,
-        error: &Error,
+        mut error: Error,
         collections: impl IntoIterator<Item = &'a Collection>,
-    ) {
-        if error.kind == ErrorKind::NotFound {
-            collections.into_iter().for_each(|collection| self.evict(collection));
+    ) -> Error {
+        let mut mention = find_mentioned_id(&error.message);
+        for collection in collections {
+            if error.kind == ErrorKind::NotFound {
+                self.evict(collection);
+            }
+            if let Some((_, range)) = mention.take_if(|(id, _)| *id == collection.id()) {
+                error.message.replace_range(range, collection.name());
+            }
         }
+        error
     }
+}
+
+/// Finds the first `collection ID` or `collection=ID`, and returns the id and its position.
+fn find_mentioned_id(message: &str) -> Option<(CollectionId, Range<usize>)> {
+    message.match_indices("collection").find_map(|(index, word)| {
+        let start = index + word.len() + 1;
+        let digits = message.get(start..)?.split([' ', ',', ':']).next()?;
+        Some((CollectionId(digits.parse().ok()?), start..start + digits.len()))
+    })
 }
 
 impl Client {
@@ -234,9 +252,8 @@ impl Client {
                 let mut values = match response {
                     Err(Failure::Refused(Refusal::Moved { .. })) => Vec::new().into_iter(),
                     other => other
-                        .map_err(Error::from)
-                        .inspect_err(|error| {
-                            self.shared.names.evict_if_not_found(error, collections)
+                        .map_err(|failure| {
+                            self.shared.names.interpret_error(failure.into(), collections)
                         })?
                         .into_iter(),
                 };
@@ -293,4 +310,25 @@ pub(crate) fn group_by_partition<T>(
         batches.entry(get_partition(&item)).or_default().push(item);
     }
     batches
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replace_mentioned_id_with_name() {
+        let table =
+            Collection::new(CollectionId(7), "a/b".into(), CollectionKind::Table, GroupId(2));
+        for (message, expected) in [
+            ("collection 7 is compacted: since=7", "collection a/b is compacted: since=7"),
+            ("no such collection: collection=7", "no such collection: collection=a/b"),
+            ("collection 71 was dropped", "collection 71 was dropped"),
+            ("collection 7/x was dropped", "collection 7/x was dropped"),
+            ("collection", "collection"),
+        ] {
+            let error = NameCache::default().interpret_error(Error::invalid(message), [&table]);
+            assert_eq!(error.message, expected);
+        }
+    }
 }

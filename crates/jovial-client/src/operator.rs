@@ -139,6 +139,20 @@ impl Client {
         Ok(holds)
     }
 
+    /// Like [`Self::resolve_collection`], but if `name` does not exist, returns the latest dropped
+    /// collection of that name that is still held. That lists every hold.
+    pub async fn resolve_held_collection(&self, name: &str) -> Result<Collection> {
+        let not_found = match self.resolve_collection(name).await {
+            Err(error) if error.kind == ErrorKind::NotFound => error,
+            result => return result,
+        };
+        let Ok(holds) = self.list_holds(&[]).await else { return Err(not_found) };
+        let ids: BTreeSet<_> =
+            holds.iter().flat_map(|set| set.sinces.iter().map(|(id, _)| *id)).collect();
+        let held = self.find_collections(&Vec::from_iter(ids)).await?.into_iter().flatten();
+        held.filter(|collection| collection.name() == name).max().ok_or(not_found)
+    }
+
     /// Returns those of `leases` whose holds are not released yet, or all such leases if it is empty.
     pub async fn list_leases(&self, leases: &[LeaseId]) -> Result<Vec<LeaseDescription>> {
         let request =

@@ -96,7 +96,7 @@ pub struct AttemptState {
     overload_budget: Duration,
     /// The sends that have not been reported to have had no effect.
     unresolved_send_count: u32,
-    /// Why the latest send was rejected, if it was.
+    /// Why the leader put the attempt off, until something else happens to a send.
     last_cause: Option<Error>,
 }
 
@@ -106,9 +106,13 @@ impl AttemptState {
         Self { effect, overload_budget, unresolved_send_count: 0, last_cause: None }
     }
 
-    /// Records a send. One that is never answered needs no further call.
+    /// Records a send. It counts as unanswered until its rejection is handled.
     pub fn record_send(&mut self) {
         self.unresolved_send_count += 1;
+    }
+
+    /// Records that a send will not be answered. This affects only the message of a timeout.
+    pub fn record_lost_send(&mut self) {
         self.last_cause = None;
     }
 
@@ -119,6 +123,7 @@ impl AttemptState {
 
     /// Handles the rejection of one send, at most once per send, `elapsed` after the attempt began.
     pub fn handle_rejection(&mut self, rejection: Rejection, elapsed: Duration) -> Step {
+        self.last_cause = None;
         if rejection != Rejection::Unknown {
             self.unresolved_send_count = self.unresolved_send_count.saturating_sub(1);
         }

@@ -189,13 +189,11 @@ impl Transaction {
         let deadline = deadline.filter(|_| writes.iter().all(|write| write.staged.is_none()));
         let result =
             self.commit_writes(&writes, deadline.unwrap_or_else(|| client.get_deadline())).await;
-        match &result {
-            Ok(_) => self.rows.mark_committed(),
-            Err(error) => {
-                client.shared.names.evict_if_not_found(error, self.list_collections(&writes))
-            }
-        }
-        result
+        let timestamp = result.map_err(|error| {
+            client.shared.names.interpret_error(error, self.list_collections(&writes))
+        })?;
+        self.rows.mark_committed();
+        Ok(timestamp)
     }
 
     async fn commit_writes(&mut self, writes: &[Write], deadline: Instant) -> Result<Timestamp> {

@@ -168,14 +168,45 @@ fn explain_and_revoke_hold() {
 }
 
 #[test]
-fn release_hold_on_sigterm() {
+fn explain_stale_view() {
+    let cluster = TestCluster::start(3);
+    cluster.run(&["collection", "create", "a/source", "--kind", "source"]);
+    cluster.run(&[
+        "view",
+        "create",
+        "a/view",
+        "--cluster",
+        "c1",
+        "--op",
+        "count",
+        "--input",
+        "a/source",
+    ]);
+    let get_cause = || cluster.run(&["explain", "a/view"])[0]["view"]["cause"].to_string();
+    wait_until("the missing worker", || get_cause().contains("cluster c1 has no live worker"));
+    let _worker = cluster.spawn(&["worker", "--cluster", "c1"]);
+    wait_until("the lagging input", || get_cause().contains("input a/source is behind"));
+    assert!(run_without_json(&cluster, &["explain", "a/source"]).contains("no write handle"));
+    let message = cluster
+        .run_with_input(&["read", "a/source", "--timeout", "5s"], "")
+        .expect_error("unavailable");
+    assert!(message.contains("collection a/source has not reached"), "{message}");
+}
+
+#[test]
+fn read_dropped_collection_until_hold_is_released() {
     let cluster = TestCluster::start(3);
     cluster.run(&["collection", "create", "a/t"]);
+    cluster.commit_row("a/t", "key", "v");
     let mut holder = cluster.spawn(&["hold", "acquire", "a/t"]);
-    holder.read_line();
+    let read_held = ["read", "a/t", "--at", &holder.read_line()["since"].to_string()];
+    cluster.run(&["collection", "drop", "a/t"]);
+    cluster.run_with_input(&["read", "a/t"], "").expect_error("not_found");
+    assert_eq!(cluster.run(&read_held)[0]["rows"][0]["key"], "key");
     holder.send_signal(Signal::SIGTERM);
     assert!(holder.wait_for_exit().success());
     assert!(cluster.run(&["hold", "list"]).is_empty());
+    cluster.run_with_input(&read_held, "").expect_error("not_found");
 }
 
 #[test]

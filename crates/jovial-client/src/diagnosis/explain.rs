@@ -25,6 +25,8 @@ pub struct Explanation {
     pub partition: GroupId,
     /// `None` if the partition does not answer.
     pub upper: Option<Timestamp>,
+    /// The upper is within 2 s of the present.
+    pub is_upper_current: bool,
     /// What the upper waits for.
     pub upper_reason: String,
     /// `None` if the partition does not answer.
@@ -47,6 +49,7 @@ impl Client {
             kind: collection.kind(),
             partition: collection.partition(),
             upper: None,
+            is_upper_current: false,
             upper_reason: String::new(),
             since: None,
             since_reason: "unknown while its partition is unavailable".into(),
@@ -67,9 +70,10 @@ impl Client {
         let transaction_lease = description.undecided.as_ref().map(|(lease, _)| *lease);
         let writer_lease = transaction_lease.or(description.writer.map(|(_, lease)| lease));
         let (writer, writer_name) = client.find_lease(writer_lease).await;
-        let holds = client.report_holds(std::slice::from_ref(collection)).await?;
+        let holds = self.report_holds(std::slice::from_ref(collection)).await?;
         Ok(Explanation {
             upper: Some(description.upper),
+            is_upper_current: present.duration_since(description.upper) <= CURRENT_UPPER_LAG,
             upper_reason: explain_upper(collection.kind(), &description, present, &writer_name),
             since: Some(description.since),
             since_reason: explain_since(&description, present, holds.first()),

@@ -132,8 +132,12 @@ impl Lease {
                         .await?;
                 }
                 Err(Failure::Error(error)) => {
-                    self.client.shared.names.evict_if_not_found(&error, [collection]);
-                    return Err(error.into());
+                    return Err(self
+                        .client
+                        .shared
+                        .names
+                        .interpret_error(error, [collection])
+                        .into());
                 }
                 result => return result,
             }

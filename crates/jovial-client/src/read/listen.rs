@@ -266,8 +266,11 @@ impl Merger {
             Err(_) if feed.has_waited_for_sources && result.as_ref().is_err_and(is_transient) => {}
             Err(error) if is_transient(&error) => drop(feed.backoff.get_or_insert_default()),
             Err(error) => {
-                self.client.shared.names.evict_if_not_found(&error, feed.pager.collections());
-                return Err(error);
+                return Err(self
+                    .client
+                    .shared
+                    .names
+                    .interpret_error(error, feed.pager.collections()));
             }
         }
         Ok(())

@@ -125,9 +125,8 @@ impl Pager {
         // A read that has begun is not abandoned under load.
         let call = if self.has_more_pages() { call } else { call.with_brief_overload_retries() };
         let page = request_page(client, call, request).await;
-        let page = page.inspect_err(|error| {
-            client.shared.names.evict_if_not_found(error, self.collections())
-        })?;
+        let page =
+            page.map_err(|error| client.shared.names.interpret_error(error, self.collections()))?;
         Ok(page.map(|page| (page.timestamp, self.apply_page(page))))
     }
 

@@ -111,7 +111,10 @@ impl Router {
                 };
                 attempt.record_send();
                 let rejection = match self.receive_reply(&call, node, receiver).await {
-                    None => continue,
+                    None => {
+                        attempt.record_lost_send();
+                        continue;
+                    }
                     Some(Ok(response)) => return Ok(response),
                     Some(Err(rejection)) => rejection,
                 };

@@ -2,6 +2,7 @@
 
 mod collection;
 mod commit;
+mod explain;
 mod hold;
 mod input;
 mod operator;
@@ -9,7 +10,7 @@ mod read;
 mod status;
 
 use clap::{Args, CommandFactory, Subcommand};
-use jovial_client::{Client, Lease, LeaseOptions, OwnerKind, Timestamp};
+use jovial_client::{Client, Collection, Lease, LeaseOptions, OwnerKind, Timestamp};
 
 use crate::options::GlobalOptions;
 use crate::output::Output;
@@ -28,7 +29,7 @@ pub enum StoreCommand {
     /// Show the store's health, and what needs attention
     Status(status::StatusArguments),
     /// Say why a collection's upper and since are behind
-    Explain(status::ExplainArguments),
+    Explain(explain::ExplainArguments),
     /// Create, list, inspect and drop collections
     #[command(subcommand)]
     Collection(collection::Command),
@@ -121,7 +122,7 @@ impl LeaseArguments {
 }
 
 fn build_lease_options(command_name: &str) -> LeaseOptions {
-    LeaseOptions::new(OwnerKind::Client, format!("jovial {command_name}"))
+    LeaseOptions::new(OwnerKind::Client, format!("jovial-{command_name}"))
 }
 
 /// Parses microseconds since the Unix epoch, or a UTC time such as `2027-01-07T15:00:00Z`.
@@ -151,9 +152,12 @@ fn format_text(bytes: &[u8]) -> String {
 async fn resolve_distinct(
     client: &Client,
     names: &[String],
-) -> jovial_client::Result<Vec<jovial_client::Collection>> {
-    let mut collections = client.resolve_collections(names).await?;
+) -> jovial_client::Result<Vec<Collection>> {
+    client.resolve_collections(names).await.map(remove_duplicates)
+}
+
+fn remove_duplicates(mut collections: Vec<Collection>) -> Vec<Collection> {
     let mut seen = std::collections::HashSet::new();
     collections.retain(|collection| seen.insert(collection.id()));
-    Ok(collections)
+    collections
 }

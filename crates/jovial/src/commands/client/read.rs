@@ -8,8 +8,8 @@ use bytes::Bytes;
 use clap::Args;
 use jovial_api::json::text;
 use jovial_client::{
-    Client, Collection, FrontierOptions, KeyRange, ListenStart, ReadChunk, ReadTarget, ReadTime,
-    Scan, Timestamp,
+    Client, Collection, ErrorKind, FrontierOptions, KeyRange, ListenStart, ReadChunk, ReadTarget,
+    ReadTime, Scan, Timestamp,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -23,6 +23,7 @@ const BATCH_BYTES: usize = 8 << 20;
 
 #[derive(Debug, Args)]
 struct TargetArguments {
+    /// Tables, sources or views
     #[arg(required = true, value_name = "TENANT/NAME")]
     names: Vec<String>,
     /// Only this key
@@ -37,7 +38,12 @@ struct TargetArguments {
 }
 
 impl TargetArguments {
-    async fn resolve_targets(self, client: &Client) -> jovial_client::Result<Vec<ReadTarget>> {
+    /// With `is_historical`, a name may be that of a dropped collection that is still held.
+    async fn resolve_targets(
+        self,
+        client: &Client,
+        is_historical: bool,
+    ) -> jovial_client::Result<Vec<ReadTarget>> {
         let range = match self.key {
             Some(key) => KeyRange::single(key),
             None => KeyRange {
@@ -45,7 +51,16 @@ impl TargetArguments {
                 end: self.to.map(Bytes::from),
             },
         };
-        let collections = super::resolve_distinct(client, &self.names).await?;
+        let collections = match super::resolve_distinct(client, &self.names).await {
+            Err(error) if is_historical && error.kind == ErrorKind::NotFound => {
+                let mut collections = Vec::new();
+                for name in &self.names {
+                    collections.push(client.resolve_held_collection(name).await?);
+                }
+                super::remove_duplicates(collections)
+            }
+            result => result?,
+        };
         Ok(collections
             .iter()
             .map(|collection| ReadTarget::range(collection, range.clone()))
@@ -123,7 +138,7 @@ pub struct ReadArguments {
 
 impl ReadArguments {
     pub async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
-        let targets = self.targets.resolve_targets(client).await?;
+        let targets = self.targets.resolve_targets(client, self.time.at.is_some()).await?;
         let mut scan = client.scan(&targets, self.time.get_read_time()).await?;
         let mut stdout = io::BufWriter::with_capacity(64 << 10, io::stdout());
         let mut batch = collect_batch(&mut scan).await?;
@@ -195,7 +210,7 @@ pub struct ListenArguments {
 impl ListenArguments {
     pub async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         let mut stop = pin!(catch_stop_signals()?);
-        let targets = self.targets.resolve_targets(client).await?;
+        let targets = self.targets.resolve_targets(client, false).await?;
         let lease = client.open_lease(super::build_lease_options("listen")).await?;
         let start =
             self.after.map_or(ListenStart::Snapshot(self.time.get_read_time()), ListenStart::After);

@@ -1,9 +1,7 @@
-//! The `status` and `explain` commands.
+//! The `status` command.
 
 use clap::Args;
-use jovial_client::diagnosis::{
-    Availability, Explanation, StatusReport, format_duration, format_variant, join_values,
-};
+use jovial_client::diagnosis::{Availability, StatusReport, format_duration, join_values};
 use jovial_client::{Client, Error, ErrorKind};
 
 use super::hold::{HOLD_HEADER, format_hold};
@@ -121,34 +119,4 @@ fn format_details(report: &StatusReport) -> Vec<String> {
         tables.push(format_table(HOLD_HEADER, report.lowest_holds.iter().map(format_hold)));
     }
     tables
-}
-
-#[derive(Debug, Args)]
-pub struct ExplainArguments {
-    #[arg(value_name = "TENANT/NAME")]
-    name: String,
-}
-
-impl ExplainArguments {
-    pub async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
-        let explanation =
-            client.explain_collection(&client.resolve_collection(&self.name).await?).await?;
-        Ok(output.print(&explanation, format_explanation(&explanation))?)
-    }
-}
-
-fn format_explanation(explanation: &Explanation) -> String {
-    let Explanation {
-        name, kind, partition, upper, upper_reason, since, since_reason, holds, ..
-    } = explanation;
-    let lines = [
-        format!("{name} is a {} on partition {partition}.", format_variant(kind)),
-        format!("Upper {}: {upper_reason}", format_optional(*upper)),
-        format!("Since {}: {since_reason}", format_optional(*since)),
-    ];
-    let mut text = lines.map(|line| escape_control_characters(&line)).join("\n");
-    if !holds.is_empty() {
-        text = format!("{text}\n\n{}", format_table(HOLD_HEADER, holds.iter().map(format_hold)));
-    }
-    text
 }
