@@ -113,3 +113,7 @@ const _: fn(Client, Lease, Transaction, WriteHandle) = |client, lease, transacti
         lease.close().await
     });
 };
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/client.md")]
+struct Guide;
