@@ -123,6 +123,9 @@ async fn add_replicas(member: &Member, status: &mut NodeStatus) {
             Some(ReplicaStatus { leader: None, .. }) => {
                 Some(format!("group {group} has no leader"))
             }
+            Some(replica) if !replica.voters.contains(&node) => {
+                Some(format!("its replica of group {group} is not a voter yet"))
+            }
             Some(replica) => {
                 replica.is_recovering.then(|| format!("its replica of group {group} is recovering"))
             }

@@ -218,7 +218,7 @@ impl AuthorityLeader {
 
     /// Proposes the first entry of the cluster, or the first after a forced quorum.
     fn initialize(&mut self, context: &mut Context, state: &AuthorityState) {
-        let timeline_replicas = context.create_group_report(GroupId::AUTHORITY).voters;
+        let timeline_replicas = context.get_target_voters(GroupId::AUTHORITY).to_vec();
         let command = match context.bootstrap {
             _ if !self.proposed.is_empty() => return,
             _ if state.is_initialized() => {

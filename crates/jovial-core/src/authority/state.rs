@@ -146,7 +146,8 @@ impl AuthorityState {
     }
 
     /// Skips everything that lost entries may have issued, and fences every lease. The previous
-    /// generation cannot be sealed: the operator has promised that its majority is gone for good.
+    /// generation cannot be sealed: the operator has promised that its majority's disks are gone for good,
+    /// and has started blank nodes in their places.
     fn recover(&mut self, wall: Timestamp, timeline_replicas: Vec<NodeId>) {
         self.present = self.timeline.ceiling.max(wall) + RECOVERY_TIME_SKIP;
         self.timeline.ceiling = self.present + CEILING_MARGIN;

@@ -250,7 +250,8 @@ fn skip_what_a_lost_majority_issued() {
     let lease = cluster.open_lease(DEFAULT_LEASE_DURATION);
     let old = cluster.win_election(lease);
     let lost = cluster.get_process(NodeId(1)).link.catalog().find_collection("t/lost").unwrap().id;
-    (1..=2).for_each(|node| cluster.stop_node(NodeId(node)));
+    let topology = cluster.get_process(survivor).plane.get_topology();
+    (1..=2).for_each(|node| cluster.add_node(NodeId(node), topology.clone()));
     cluster.isolated.clear();
     cluster.run_for(2 * SECOND);
 
