@@ -182,6 +182,8 @@ pub struct RunRecord {
     pub name_prefix: String,
     pub schedule: Schedule,
     pub setup_secs: f64,
+    /// The present on the store's timeline before the collections were created.
+    pub creation_timestamp: u64,
     /// The measured bound on this part's clock error.
     pub clock_error_micros: Micros,
     /// The name and the slot of every client process that was started.

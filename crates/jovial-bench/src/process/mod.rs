@@ -110,6 +110,7 @@ async fn retry_until_available<T, F: Future<Output = jovial_client::Result<T>>>(
     loop {
         match call().await {
             Err(error) if matches!(error.kind, Unavailable | Indeterminate | Overloaded) => {
+                tracing::warn!(%error, "retrying");
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }
             result => return result,

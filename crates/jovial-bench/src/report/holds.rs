@@ -41,7 +41,8 @@ pub fn compute_max_release_secs(run: &RunData) -> Option<f64> {
 }
 
 /// Returns the p99 of how far the sampled sinces trailed the lowest of their retention windows and
-/// of the holds that the controllers had last requested.
+/// of the holds that the controllers had last requested. A collection has nothing to compact below
+/// the time of its creation.
 pub fn compute_compaction_lag_secs_p99(run: &RunData) -> f64 {
     let leases = run.processes.iter().flat_map(|(_, process)| {
         process
@@ -63,8 +64,9 @@ pub fn compute_compaction_lag_secs_p99(run: &RunData) -> f64 {
                 limits.entry(*collection).and_modify(|limit| *limit = (*limit).min(*since));
             }
         }
-        let compute_lag =
-            |(collection, since, _): &(u32, u64, u64)| limits[collection].saturating_sub(*since);
+        let compute_lag = |(collection, since, _): &(u32, u64, u64)| {
+            limits[collection].saturating_sub(run.record.creation_timestamp.max(*since))
+        };
         lags.extend(sample.entries.iter().map(compute_lag).map(convert_to_sample));
     }
     convert_to_secs(select_quantile(&mut lags, 0.99).into())

@@ -196,23 +196,23 @@ impl Fleet {
         })
     }
 
-    fn find_process(&self, predicate: impl Fn(ClientStatus) -> bool) -> Option<String> {
+    fn list_names(&self, predicate: impl Fn(ClientStatus) -> bool) -> Vec<String> {
         let children = self.children.borrow();
-        let child =
-            children.iter().find(|child| !child.is_leaving && predicate(*child.status.lock()));
-        child.map(|child| child.process.spec.name.clone())
+        let children =
+            children.iter().filter(|child| !child.is_leaving && predicate(*child.status.lock()));
+        children.map(|child| child.process.spec.name.clone()).collect()
     }
 
-    pub fn find_unready(&self) -> Option<String> {
-        self.find_process(|status| !status.is_ready)
+    pub fn list_unready(&self) -> Vec<String> {
+        self.list_names(|status| !status.is_ready)
     }
 
-    pub fn find_undrained(&self) -> Option<String> {
-        self.find_process(|status| !status.is_drained)
+    pub fn list_undrained(&self) -> Vec<String> {
+        self.list_names(|status| !status.is_drained)
     }
 
-    pub fn find_running(&self) -> Option<String> {
-        self.find_process(|_| true)
+    pub fn list_running(&self) -> Vec<String> {
+        self.list_names(|_| true)
     }
 
     pub fn list_processes(&self) -> Vec<(String, Slot)> {

@@ -16,7 +16,7 @@ use std::cell::{Cell, RefCell};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use jovial_client::{Client, ClientConfig, Collection, CollectionSpec, ErrorKind};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
@@ -34,9 +34,10 @@ use crate::workload::{FaultRole, Workload};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const PROGRESS_INTERVAL: Micros = 2 * SECOND;
+const STAGE_PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 const CREATE_BATCH_SIZE: usize = 5000;
 /// Bounds the set-up and the audit, which grow with the data.
-const STAGE_TIMEOUT: Duration = Duration::from_secs(1800);
+const STAGE_TIMEOUT: Duration = Duration::from_secs(900);
 /// How long after the operations' deadline a faulted process may take to be ready again.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long controllers wait for the last transactions of other parts.
@@ -128,10 +129,12 @@ pub async fn run_part(
         output_directory: output_directory.into(),
     };
     let layout = Layout::new(workload);
+    let creation_timestamp = client.get_timestamp().await?.0;
     let collections = prepare_collections(&client, &settings, &layout, options.part).await?;
     let record = RunRecord {
         workload: workload.clone(),
         part: options.part,
+        creation_timestamp,
         name_prefix: settings.name_prefix.clone(),
         table_partitions: collections
             .iter()
@@ -257,12 +260,7 @@ impl Launcher {
         let slots = options.part.list_slots(self.workload());
         eprintln!("starting {} client processes", slots.len());
         slots.into_iter().try_for_each(|slot| self.fleet.spawn(slot))?;
-        if !wait_until(STAGE_TIMEOUT, || self.fleet.find_unready().is_none()).await {
-            bail!(
-                "{} is not ready after {STAGE_TIMEOUT:?}",
-                self.fleet.find_unready().unwrap_or_default()
-            );
-        }
+        self.wait_for_processes("set-up", || self.fleet.list_unready()).await?;
         let setup_secs = start_instant.elapsed().as_secs_f64();
         eprintln!("set-up took {setup_secs:.1} s");
 
@@ -284,10 +282,27 @@ impl Launcher {
 
         eprintln!("auditing the collections");
         self.fleet.set_stage(Stage { schedule: Some(schedule), is_finishing: true });
-        if !wait_until(STAGE_TIMEOUT, || self.fleet.find_running().is_none()).await {
-            eprintln!("warning: {} did not finish", self.fleet.find_running().unwrap_or_default());
-        }
+        self.wait_for_processes("audit", || self.fleet.list_running()).await?;
         self.fleet.ensure_running()
+    }
+
+    /// Waits until `list_pending` returns no process, and names one of them every few seconds.
+    async fn wait_for_processes(
+        &self,
+        stage: &str,
+        list_pending: impl Fn() -> Vec<String>,
+    ) -> Result<()> {
+        let start_instant = Instant::now();
+        while !wait_until(STAGE_PROGRESS_INTERVAL, || list_pending().is_empty()).await {
+            let (pending, elapsed) = (list_pending(), start_instant.elapsed());
+            let (count, name) = (pending.len(), pending.first().map_or("", String::as_str));
+            let message = format!(
+                "the {stage} waits for {count} processes, such as {name}, after {elapsed:.0?}"
+            );
+            ensure!(elapsed < STAGE_TIMEOUT, message);
+            eprintln!("{message}");
+        }
+        Ok(())
     }
 
     fn choose_warmup_time(&self, options: &RunOptions) -> Result<Micros> {
@@ -308,9 +323,9 @@ impl Launcher {
     /// Waits for the operations in flight, and for the holds of silenced controllers.
     async fn drain_load(&self, part: Part) {
         let timeout = 2 * self.workload().get_timeout() + RECOVERY_TIMEOUT;
-        if !wait_until(timeout, || self.fleet.find_undrained().is_none()).await {
-            let name = self.fleet.find_undrained().unwrap_or_default();
-            self.print_event(format_args!("warning: {name} has not completed its operations"));
+        if !wait_until(timeout, || self.fleet.list_undrained().is_empty()).await {
+            let names = self.fleet.list_undrained().join(", ");
+            self.print_event(format_args!("warning: operations are incomplete in {names}"));
         }
         self.wait_for_releases().await;
         if part.count > 1 {
