@@ -20,6 +20,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 
 use crate::admin::handle_admin_request;
+use crate::deferral::can_defer;
 use crate::frontier::FrontierEvent;
 use crate::gate::{Requester, VerifiedCertificates, authorize_admin};
 use crate::member::Member;
@@ -212,15 +213,19 @@ impl ClientConnection {
         request: DataRequest,
         frame_bytes: usize,
     ) -> Result<(), Rejection> {
-        let (gate, requester) = (&get_member(&self.node)?.gate, &self.client.requester);
-        let permit = gate.check_data_request(
+        let (member, requester) = (get_member(&self.node)?, &self.client.requester);
+        let permit = member.gate.check_data_request(
             requester,
             &mut self.verified_certificates,
             &request,
             frame_bytes,
         )?;
         let responder = Responder::new(self.client.clone(), id, Some(permit));
-        self.data_events.push(Event::DataRequest(responder, request));
+        if can_defer(&request) {
+            member.planes.deferred.push(Event::DataRequest(responder, request));
+        } else {
+            self.data_events.push(Event::DataRequest(responder, request));
+        }
         Ok(())
     }
 

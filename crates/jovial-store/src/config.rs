@@ -34,6 +34,9 @@ pub struct StoreConfig {
     pub rebuild_delay: Duration,
     /// The most frontier frames per second. More lowers commit-to-visible latency and costs CPU.
     pub frontier_rate: u32,
+    /// The longest that a busy node holds back appends without rows and downgrades.
+    #[serde(with = "humantime_serde")]
+    pub batch_delay: Duration,
     /// The most table writes in flight, which bounds queueing delay under overload.
     pub admission_limit: u64,
     /// The threads that decode client requests.
@@ -54,6 +57,7 @@ impl Default for StoreConfig {
             snapshot_rate: ByteSize::mib(64),
             rebuild_delay: jovial_core::catalog::DEFAULT_REBUILD_DELAY,
             frontier_rate: 2500 * core_count.min(6) as u32,
+            batch_delay: Duration::from_millis(5),
             admission_limit: 4096,
             client_threads: 1,
         }

@@ -18,6 +18,7 @@ mod client;
 mod clock;
 mod config;
 mod counters;
+mod deferral;
 mod dialer;
 mod directory;
 mod frontier;

@@ -16,6 +16,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
 
 use crate::clock::Clock;
+use crate::deferral::Deferral;
 use crate::dialer::Dialer;
 use crate::directory::Identity;
 use crate::frontier::{FrontierDriver, FrontierEvent};
@@ -73,11 +74,14 @@ impl Member {
             identity.bootstrap.clone(),
         );
         control.set_rebuild_delay(node.config.rebuild_delay);
+        let deferral = Deferral::new(member.planes.deferred.clone(), node.config.batch_delay);
         let data = DataPlane::new(&create_config(), now, restored, topology);
+        node.runtimes.control.spawn(
+            PlaneDriver::new(PlaneKind::Control, member.clone()).run(control, Deferral::default()),
+        );
         node.runtimes
-            .control
-            .spawn(PlaneDriver::new(PlaneKind::Control, member.clone()).run(control));
-        node.runtimes.data.spawn(PlaneDriver::new(PlaneKind::Data, member.clone()).run(data));
+            .data
+            .spawn(PlaneDriver::new(PlaneKind::Data, member.clone()).run(data, deferral));
 
         let frontier = FrontierDriver::new(node.config.frontier_rate, node.counters.clone());
         member.spawn_thread("frontier", move |member| {

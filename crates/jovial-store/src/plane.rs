@@ -7,6 +7,7 @@ use std::any::Any;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 
 use jovial_core::control::{ControlOutput, ControlPlane};
 use jovial_core::data::DataPlane;
@@ -23,6 +24,7 @@ use jovial_types::{GroupId, NodeId, Timestamp};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
+use crate::deferral::Deferral;
 use crate::frontier::FrontierEvent;
 use crate::mailbox::Mailbox;
 use crate::member::Member;
@@ -58,6 +60,8 @@ pub enum Event {
 pub struct PlaneMailboxes {
     pub control: Mailbox<Event>,
     pub data: Mailbox<Event>,
+    /// Requests for the data plane that may wait for the next commit. See [`Deferral`].
+    pub deferred: Mailbox<Event>,
 }
 
 impl PlaneMailboxes {
@@ -112,17 +116,18 @@ impl PlaneDriver {
     }
 
     /// Runs `plane` until the process exits.
-    pub async fn run(mut self, mut plane: impl HostedPlane) {
+    pub async fn run(mut self, mut plane: impl HostedPlane, mut deferral: Deferral) {
         let (clock, mailbox) = (self.member.clock, self.member.planes.get(self.kind).clone());
         let (mut events, mut outputs) = (Vec::new(), Vec::new());
         let mut timer = pin!(tokio::time::sleep_until(clock.to_instant(Monotonic::ZERO).into()));
         loop {
             mailbox.take_all(&mut events);
             let now = clock.read();
+            deferral.release_due(now.monotonic, &mut events);
             for event in events.drain(..) {
                 self.handle_event(now, event, &mut plane, &mut outputs);
             }
-            let deadline = plane.poll(now, &mut outputs);
+            let deadline = plane.poll(now, &mut outputs).min(deferral.get_deadline());
             outputs.drain(..).for_each(|output| self.execute_output(output));
             self.flush();
 
@@ -137,9 +142,11 @@ impl PlaneDriver {
             if timer.is_elapsed() || deadline < timer.deadline() {
                 timer.as_mut().reset(deadline);
             }
-            poll_fn(|context| match mailbox.poll_nonempty(context) {
-                std::task::Poll::Pending => timer.as_mut().poll(context),
-                ready => ready,
+            let (mailbox, deferral, mut timer) = (&mailbox, &mut deferral, timer.as_mut());
+            poll_fn(move |context| {
+                let has_work = mailbox.poll_nonempty(context).is_ready()
+                    || deferral.poll_due(context).is_ready();
+                if has_work { Poll::Ready(()) } else { timer.as_mut().poll(context) }
             })
             .await;
         }

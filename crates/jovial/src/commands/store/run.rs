@@ -49,6 +49,9 @@ pub struct StoreArgs {
     /// The most frontier frames per second [default: 2500 per core, at most 15000]
     #[arg(long, value_name = "COUNT")]
     frontier_rate: Option<u32>,
+    /// The longest that a busy node holds back appends without rows and downgrades [default: 5ms]
+    #[arg(long, value_name = "DURATION")]
+    batch_delay: Option<String>,
     /// The most table writes in flight, beyond which busy tenants are refused [default: 4096]
     #[arg(long, value_name = "COUNT")]
     admission_limit: Option<u32>,
