@@ -11,7 +11,7 @@ use jovial_proto::control::{
 };
 use jovial_proto::data::{DataRequest, DataResponse, HoldDescription};
 use jovial_proto::{Rejection, Request, Response};
-use jovial_types::{CollectionId, Error, ErrorKind, GroupId, LeaseId, NodeId, Result};
+use jovial_types::{CollectionId, Epoch, Error, ErrorKind, GroupId, LeaseId, NodeId, Result};
 
 use crate::collection::group_by_partition;
 use crate::retry::Effect;
@@ -164,6 +164,12 @@ impl Client {
     /// Ends `lease` at its current expiry, and then releases its holds.
     pub async fn revoke_lease(&self, lease: LeaseId) -> Result<()> {
         let request = ControlRequest::Authority(AuthorityRequest::RevokeLease { lease });
+        self.call_control(Effect::Idempotent, request, self.get_deadline()).await.map(drop)
+    }
+
+    /// Makes every later election, of any role, give an epoch above `floor`.
+    pub async fn raise_epoch_floor(&self, floor: Epoch) -> Result<()> {
+        let request = ControlRequest::Authority(AuthorityRequest::RaiseEpochFloor { floor });
         self.call_control(Effect::Idempotent, request, self.get_deadline()).await.map(drop)
     }
 

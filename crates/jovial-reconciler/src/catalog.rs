@@ -45,31 +45,37 @@ pub async fn create_views(
         validate_spec(workload, spec)?;
         inputs.push(resolve_current_collections(client, &spec.inputs).await?);
     }
-    let table = ensure_table(client, get_views_table_spec()).await?;
     let created_at = client.get_timestamp().await?;
     let sources: Vec<_> = specs.iter().map(|spec| CollectionSpec::source(&spec.name)).collect();
     let outputs = client.create_collections(&sources).await?;
 
-    let mut transaction = lease.begin_transaction();
     let mut definitions = Vec::new();
     for ((spec, inputs), output) in specs.iter().zip(&inputs).zip(&outputs) {
-        let definition = ViewDefinition {
+        definitions.push(ViewDefinition {
             output: output.into(),
             cluster: spec.cluster.clone(),
             plan: spec.plan.clone(),
             inputs: inputs.iter().map(Into::into).collect(),
             created_at,
-        };
-        transaction.write(&table, spec.name.as_bytes(), &encode_record(&definition), 1);
-        definitions.push(definition);
+        });
     }
-    match transaction.commit().await {
+    match define_views(lease, &definitions).await {
         Err(error) if error.kind != ErrorKind::Indeterminate => {
             client.drop_collections(&outputs).await?;
             Err(error)
         }
-        result => result.map(|_| definitions),
+        result => result.map(|()| definitions),
     }
+}
+
+/// Writes `definitions` in one transaction. Their outputs must exist and have no definition yet.
+pub async fn define_views(lease: &Lease, definitions: &[ViewDefinition]) -> Result<()> {
+    let table = ensure_table(lease.client(), get_views_table_spec()).await?;
+    let mut transaction = lease.begin_transaction();
+    for definition in definitions {
+        transaction.write(&table, definition.output.name.as_bytes(), &encode_record(definition), 1);
+    }
+    transaction.commit().await.map(drop)
 }
 
 fn validate_spec(workload: &dyn Workload, spec: &ViewSpec) -> Result<()> {

@@ -21,7 +21,9 @@ mod retry;
 mod worker;
 mod workload;
 
-pub use catalog::{ViewSpec, create_views, drop_view, ensure_table, list_assignments, list_views};
+pub use catalog::{
+    ViewSpec, create_views, define_views, drop_view, ensure_table, list_assignments, list_views,
+};
 pub use controller::run_controller;
 pub use definition::{Assignment, CollectionReference, SYSTEM_TENANT, ViewDefinition};
 pub use retry::{retry_transient, serve_under_leases};

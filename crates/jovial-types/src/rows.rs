@@ -19,6 +19,24 @@ pub struct Row<'a> {
     pub diff: i64,
 }
 
+impl Row<'_> {
+    /// Checks the key and the value against the size limits.
+    pub fn validate(&self) -> Result<()> {
+        let (key_bytes, row_bytes) = (self.key.len(), self.key.len() + self.value.len());
+        if key_bytes > MAX_KEY_BYTES {
+            return Err(Error::invalid(format!(
+                "key is too large: key_bytes={key_bytes}, limit={MAX_KEY_BYTES}"
+            )));
+        }
+        if row_bytes > MAX_ROW_BYTES {
+            return Err(Error::invalid(format!(
+                "row is too large: row_bytes={row_bytes}, limit={MAX_ROW_BYTES}"
+            )));
+        }
+        Ok(())
+    }
+}
+
 fn serialize_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_bytes(bytes)
 }
@@ -61,17 +79,7 @@ impl Rows {
         while !remaining.is_empty() {
             let (row, rest) = postcard::take_from_bytes::<Row<'_>>(remaining)
                 .map_err(|error| Error::invalid(format!("malformed row: {error}")))?;
-            let (key_bytes, row_bytes) = (row.key.len(), row.key.len() + row.value.len());
-            if key_bytes > MAX_KEY_BYTES {
-                return Err(Error::invalid(format!(
-                    "key is too large: key_bytes={key_bytes}, limit={MAX_KEY_BYTES}"
-                )));
-            }
-            if row_bytes > MAX_ROW_BYTES {
-                return Err(Error::invalid(format!(
-                    "row is too large: row_bytes={row_bytes}, limit={MAX_ROW_BYTES}"
-                )));
-            }
+            row.validate()?;
             remaining = rest;
         }
         Ok(())

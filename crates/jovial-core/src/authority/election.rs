@@ -118,6 +118,18 @@ impl AuthorityState {
         Ok(())
     }
 
+    pub(super) fn raise_epoch_floor(&mut self, principal: &str, floor: Epoch) -> Result<()> {
+        if floor.0 >= 1 << 53 {
+            return Err(Error::invalid(format!("epoch floor must be below 2^53: floor={floor}")));
+        }
+        if floor > self.epoch_floor {
+            self.epoch_floor = floor;
+            let message = format!("raised the epoch floor to {floor}");
+            self.events.record_event(self.present, EventKind::Election, Some(principal), message);
+        }
+        Ok(())
+    }
+
     pub(super) fn resign_campaign(
         &mut self,
         principal: &str,
@@ -164,12 +176,13 @@ impl AuthorityState {
     /// The child starts with its parent's expiry, so a dead candidate delays the next one by no
     /// more than the rest of its own lease.
     fn elect_next_candidate(&mut self, name: &Arc<str>) {
+        let floor = self.epoch_floor;
         let role = self.get_role_mut(name);
         if role.leader.is_some() {
             return;
         }
         let Some((parent, campaign)) = role.candidates.pop_front() else { return };
-        role.epoch.0 += 1;
+        role.epoch = Epoch(role.epoch.max(floor).0 + 1);
         let election = Election { parent, campaign, role: name.clone(), epoch: role.epoch };
         let child = self.insert_lease(Lease {
             opened_at: self.present,

@@ -210,6 +210,9 @@ impl AuthorityState {
             AuthorityRequest::RevokeLease { lease } => {
                 self.revoke_lease(&principal, lease).map(|()| ControlResponse::Done)
             }
+            AuthorityRequest::RaiseEpochFloor { floor } => {
+                self.raise_epoch_floor(&principal, floor).map(|()| ControlResponse::Done)
+            }
             AuthorityRequest::Campaign { lease, campaign, role, .. } => {
                 self.start_campaign(&principal, lease, campaign, &role)?;
                 self.get_campaign_state(lease, campaign).map(ControlResponse::Campaign)

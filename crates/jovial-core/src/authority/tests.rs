@@ -283,6 +283,21 @@ fn issue_only_values_above_the_floors() {
 }
 
 #[test]
+fn raise_the_epoch_floor_for_later_elections_only() {
+    let mut authority = TestAuthority::new(Floors::default());
+    let (leader, standby) = (authority.open(), authority.open());
+    authority.expect_leader(leader, 1);
+    authority.campaign(standby, 1);
+    for floor in [Epoch(100), Epoch(50)] {
+        authority.send(AuthorityRequest::RaiseEpochFloor { floor }).unwrap();
+    }
+    authority.send(AuthorityRequest::RaiseEpochFloor { floor: Epoch(u64::MAX) }).unwrap_err();
+    assert_eq!(authority.expect_leader(leader, 1).epoch, Epoch(1));
+    authority.advance(15, &[standby]);
+    assert_eq!(authority.expect_leader(standby, 1).epoch, Epoch(101));
+}
+
+#[test]
 fn mirror_releases_through_late_and_repeated_updates() {
     let mut authority = TestAuthority::new(Floors::default());
     let leases: Vec<LeaseId> = (0..6).map(|_| authority.open()).collect();

@@ -43,6 +43,9 @@ pub enum AuthorityRequest {
     RevokeLease { lease: LeaseId },
     /// Returns `Events`: the latest `limit` with a sequence number above `after`, oldest first.
     ListEvents { after: u64, limit: u32 },
+    /// Returns `Done`. Every later election gives an epoch above `floor`, which must be below
+    /// 2^53. A restore uses it to pass the epochs of an earlier cluster.
+    RaiseEpochFloor { floor: Epoch },
 }
 
 #[derive(

@@ -59,12 +59,9 @@ pub enum StoreCommand {
 impl Command {
     pub fn run(self, options: &GlobalOptions) -> anyhow::Result<()> {
         match self {
-            Self::Store(command) => crate::runtime::block_on(async {
-                let client = Client::connect(options.client_config()?).await?;
-                let result = command.run(&client, options.output()).await;
-                client.with_timeout(CLEANUP_TIMEOUT).finish_cleanup().await;
-                result
-            }),
+            Self::Store(command) => {
+                run_with_client(options, async |client| command.run(client, options.output()).await)
+            }
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(
@@ -81,6 +78,19 @@ impl Command {
 
 /// How long a command waits at its end to release its holds and its lease, which otherwise expire.
 const CLEANUP_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
+
+/// Connects to the store, runs `command`, and releases what it leaves behind.
+pub(super) fn run_with_client(
+    options: &GlobalOptions,
+    command: impl AsyncFnOnce(&Client) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    crate::runtime::block_on(async {
+        let client = Client::connect(options.client_config()?).await?;
+        let result = command(&client).await;
+        client.with_timeout(CLEANUP_TIMEOUT).finish_cleanup().await;
+        result
+    })
+}
 
 impl StoreCommand {
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
@@ -121,12 +131,12 @@ impl LeaseArguments {
     }
 }
 
-fn build_lease_options(command_name: &str) -> LeaseOptions {
+pub(super) fn build_lease_options(command_name: &str) -> LeaseOptions {
     LeaseOptions::new(OwnerKind::Client, format!("jovial-{command_name}"))
 }
 
 /// Parses microseconds since the Unix epoch, or a UTC time such as `2027-01-07T15:00:00Z`.
-fn parse_timestamp(text: &str) -> Result<Timestamp, &'static str> {
+pub(super) fn parse_timestamp(text: &str) -> Result<Timestamp, &'static str> {
     let parse_time =
         || humantime::parse_rfc3339(text).ok()?.duration_since(std::time::UNIX_EPOCH).ok();
     let timestamp =

@@ -1,11 +1,14 @@
 //! `jovial init` and `jovial ready`.
 
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use clap::Args;
+use jovial_backup::{Backup, compute_floors};
 use jovial_cluster::{AdminClient, initialize_cluster};
 use jovial_proto::control::Floors;
-use jovial_types::{Error, ErrorKind};
+use jovial_types::{Error, ErrorKind, Timestamp};
 use serde_json::json;
 
 use super::create_admin_client;
@@ -14,11 +17,32 @@ use crate::runtime;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-pub fn initialize_nodes(options: &GlobalOptions) -> Result<()> {
+#[derive(Debug, Args)]
+pub struct InitArgs {
+    /// Start timestamps and epochs above those of the cluster that this backup came from.
+    /// Follow it with `jovial restore`
+    #[arg(long, value_name = "DIRECTORY")]
+    from_backup: Option<PathBuf>,
+    /// Also start above this timestamp, if the old cluster's clocks were far ahead
+    #[arg(long, value_name = "MICROSECONDS", requires = "from_backup")]
+    #[arg(value_parser = clap::value_parser!(u64).range(..1 << 53))]
+    min_timestamp: Option<u64>,
+}
+
+impl InitArgs {
+    async fn compute_floors(&self) -> Result<Floors> {
+        let Some(directory) = &self.from_backup else { return Ok(Floors::default()) };
+        let min_timestamp = Timestamp(self.min_timestamp.unwrap_or_default());
+        Ok(compute_floors(&Backup::open(directory).await?, min_timestamp))
+    }
+}
+
+pub fn initialize_nodes(arguments: &InitArgs, options: &GlobalOptions) -> Result<()> {
     let (client, addresses) = (create_admin_client(options)?, options.get_store_addresses());
     let cluster_id = runtime::block_on(async {
+        let floors = arguments.compute_floors().await?;
         wait_for_nodes(&client, &addresses, false).await?;
-        let cluster_id = initialize_cluster(&client, &addresses, Floors::default()).await?;
+        let cluster_id = initialize_cluster(&client, &addresses, floors).await?;
         wait_for_nodes(&client, &addresses, true).await.map_err(|error| {
             let message = format!(
                 "cluster {cluster_id} was created and does not serve yet: {}",

@@ -18,7 +18,7 @@ pub enum Command {
     /// Run one store node
     Store(Box<run::StoreArgs>),
     /// Make the blank nodes in --store a new cluster, once
-    Init,
+    Init(init::InitArgs),
     /// Wait until a store node has caught up and serves. Fails after --timeout
     Ready {
         /// The node's address
@@ -38,7 +38,7 @@ impl Command {
         match self {
             Self::Up(arguments) => up::run_cluster(arguments, options),
             Self::Store(arguments) => run::run_node(*arguments, options),
-            Self::Init => init::initialize_nodes(options),
+            Self::Init(arguments) => init::initialize_nodes(&arguments, options),
             Self::Ready { node } => init::wait_until_ready(node, options),
             Self::Cert(command) => command.run(options),
             Self::Recover(command) => command.run(options),

@@ -1,0 +1,249 @@
+//! The files of a backup: `manifest.json`, which is written last, and parts with the rows.
+//!
+//! A part is a sequence of chunks, each a big-endian `u32` length and a `Rows` in `postcard`
+//! encoding. The chunks of a collection are adjacent, and its rows are in order of key and value.
+
+use std::collections::BTreeMap;
+use std::io::SeekFrom;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use fs_err::tokio::{self as fs, File};
+use futures::{StreamExt, TryStreamExt};
+use jovial_api::json::text;
+use jovial_client::limits::MAX_FRAME_BYTES;
+use jovial_client::{CollectionKind, Quota, Rows, Timestamp};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use sha2::{Digest, Sha256};
+use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt, BufWriter};
+
+use crate::checksum::Contents;
+use crate::files::{sync_file, write_atomically};
+
+const FORMAT_VERSION: u32 = 1;
+const MANIFEST_NAME: &str = "manifest.json";
+
+/// The number of collections that are read or written at a time.
+pub(crate) const CONCURRENCY: usize = 8;
+
+#[derive(Serialize, Deserialize)]
+struct Envelope<'a> {
+    format_version: u32,
+    /// Of the text of `manifest`.
+    sha256: String,
+    #[serde(borrow)]
+    manifest: &'a RawValue,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub timestamp: Timestamp,
+    /// The system clock of the machine that took the backup, just after `timestamp` was chosen.
+    pub wall_clock: Timestamp,
+    pub tenants: BTreeMap<String, Quota>,
+    pub collections: Vec<CollectionRecord>,
+    pub views: Vec<ViewRecord>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct CollectionRecord {
+    pub name: String,
+    pub kind: CollectionKind,
+    pub retention: Duration,
+    pub metadata_version: u64,
+    #[serde(with = "text")]
+    pub metadata: Bytes,
+    /// The rows are the contents just below it. Only a source can lag the backup's timestamp.
+    pub upper: Timestamp,
+    pub contents: Contents,
+    pub extent: Extent,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ViewRecord {
+    pub name: String,
+    pub cluster: String,
+    pub plan: String,
+    pub inputs: Vec<String>,
+}
+
+/// The bytes of one collection in a part.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    pub part: usize,
+    pub offset: u64,
+    pub length: u64,
+}
+
+/// What a backup or a restore covers.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct BackupSummary {
+    /// The timestamp of the backup.
+    pub timestamp: Timestamp,
+    /// The number of collections, including the outputs of views.
+    pub collection_count: usize,
+    /// The number of views.
+    pub view_count: usize,
+    /// The number of distinct rows.
+    pub row_count: u64,
+    /// The size of the rows.
+    pub byte_count: u64,
+}
+
+/// A complete backup in a directory.
+#[derive(Debug)]
+pub struct Backup {
+    pub(crate) directory: PathBuf,
+    pub(crate) manifest: Manifest,
+}
+
+fn compute_sha256(text: &str) -> String {
+    format!("{:x}", Sha256::digest(text))
+}
+
+fn get_part_path(directory: &Path, part: usize) -> PathBuf {
+    directory.join(format!("part-{part}.rows"))
+}
+
+impl Backup {
+    /// Reads and checks the manifest.
+    pub async fn open(directory: &Path) -> Result<Self> {
+        let path = directory.join(MANIFEST_NAME);
+        let text = fs::read_to_string(&path).await;
+        let text =
+            text.with_context(|| format!("{} is not a complete backup", directory.display()))?;
+        let manifest = decode_manifest(&text).with_context(|| path.display().to_string())?;
+        Ok(Self { directory: directory.to_owned(), manifest })
+    }
+
+    /// Completes the backup. The parts must be durable.
+    pub(crate) async fn write_manifest(&self) -> Result<()> {
+        let manifest = &serde_json::value::to_raw_value(&self.manifest)?;
+        let sha256 = compute_sha256(manifest.get());
+        let envelope = Envelope { format_version: FORMAT_VERSION, sha256, manifest };
+        let path = self.directory.join(MANIFEST_NAME);
+        Ok(write_atomically(&path, &serde_json::to_vec(&envelope)?).await?)
+    }
+
+    /// Returns the totals.
+    pub fn summarize(&self) -> BackupSummary {
+        let Manifest { timestamp, collections, views, .. } = &self.manifest;
+        BackupSummary {
+            timestamp: *timestamp,
+            collection_count: collections.len(),
+            view_count: views.len(),
+            row_count: collections.iter().map(|record| record.contents.row_count).sum(),
+            byte_count: collections.iter().map(|record| record.extent.length).sum(),
+        }
+    }
+
+    /// Reads every row, and checks it against the manifest.
+    pub async fn verify_rows(&self) -> Result<()> {
+        let verify_collection = async |record| {
+            let mut reader = self.read_rows(record);
+            while reader.read_chunk().await?.is_some() {}
+            Ok(())
+        };
+        let collections = futures::stream::iter(&self.manifest.collections);
+        collections.map(Ok).try_for_each_concurrent(CONCURRENCY, verify_collection).await
+    }
+
+    pub(crate) fn read_rows<'a>(&self, record: &'a CollectionRecord) -> RowReader<'a> {
+        let path = get_part_path(&self.directory, record.extent.part);
+        RowReader { path, record, file: None, consumed_bytes: 0, contents: Contents::default() }
+    }
+}
+
+fn decode_manifest(text: &str) -> Result<Manifest> {
+    #[derive(Deserialize)]
+    struct Versioned {
+        format_version: u32,
+    }
+    let Versioned { format_version } = serde_json::from_str(text)?;
+    ensure!(
+        format_version == FORMAT_VERSION,
+        "unsupported format: format_version={format_version}, supported_version={FORMAT_VERSION}"
+    );
+    let Envelope { sha256, manifest, .. } = serde_json::from_str(text)?;
+    ensure!(compute_sha256(manifest.get()) == sha256, "the manifest fails its checksum");
+    Ok(serde_json::from_str(manifest.get())?)
+}
+
+pub(crate) struct PartWriter {
+    file: BufWriter<File>,
+    /// The collection that is being written.
+    extent: Extent,
+}
+
+impl PartWriter {
+    pub async fn create(directory: &Path, part: usize) -> Result<Self> {
+        let file = File::create_new(get_part_path(directory, part)).await?;
+        let extent = Extent { part, offset: 0, length: 0 };
+        Ok(Self { file: BufWriter::with_capacity(1 << 20, file), extent })
+    }
+
+    pub async fn write_chunk(&mut self, rows: &Rows) -> Result<()> {
+        let chunk = postcard::to_stdvec(rows)?;
+        self.file.write_u32(chunk.len().try_into()?).await?;
+        self.file.write_all(&chunk).await?;
+        self.extent.length += 4 + chunk.len() as u64;
+        Ok(())
+    }
+
+    /// Returns the extent of the chunks since the previous call.
+    pub fn finish_collection(&mut self) -> Extent {
+        let Extent { part, offset, length } = self.extent;
+        std::mem::replace(&mut self.extent, Extent { part, offset: offset + length, length: 0 })
+    }
+
+    pub async fn finish(mut self) -> Result<()> {
+        self.file.flush().await?;
+        Ok(sync_file(self.file.get_mut()).await?)
+    }
+}
+
+/// Reads the rows of one collection.
+pub(crate) struct RowReader<'a> {
+    path: PathBuf,
+    record: &'a CollectionRecord,
+    file: Option<File>,
+    consumed_bytes: u64,
+    contents: Contents,
+}
+
+impl RowReader<'_> {
+    /// Returns the next chunk, or `None` at the end if all rows match the manifest.
+    pub async fn read_chunk(&mut self) -> Result<Option<Rows>> {
+        let result = self.decode_chunk().await;
+        let (path, name) = (self.path.display(), &self.record.name);
+        result.with_context(|| format!("the backup of {name} in {path} is damaged"))
+    }
+
+    async fn decode_chunk(&mut self) -> Result<Option<Rows>> {
+        let CollectionRecord { extent, contents: expected, .. } = *self.record;
+        if self.consumed_bytes >= extent.length {
+            ensure!(self.contents == expected, "expected {expected}, found {}", self.contents);
+            return Ok(None);
+        }
+        let file = match &mut self.file {
+            Some(file) => file,
+            None => {
+                let mut file = File::open(&self.path).await?;
+                file.seek(SeekFrom::Start(extent.offset)).await?;
+                self.file.insert(file)
+            }
+        };
+        let chunk_bytes = file.read_u32().await? as usize;
+        ensure!(chunk_bytes <= MAX_FRAME_BYTES, "a chunk is too large: chunk_bytes={chunk_bytes}");
+        let mut chunk = vec![0; chunk_bytes];
+        file.read_exact(&mut chunk).await?;
+        let rows: Rows = postcard::from_bytes(&chunk)?;
+        rows.validate()?;
+        self.consumed_bytes += 4 + chunk_bytes as u64;
+        self.contents.add_rows(&rows);
+        Ok(Some(rows))
+    }
+}

@@ -1,0 +1,28 @@
+//! Backup, restore, bulk import and export, on the public client library.
+//!
+//! - A [`Backup`] has the contents of every collection at one timestamp, and the catalog.
+//! - [`restore_backup`] checks the files before it changes anything, and the store afterwards.
+//! - [`import_file`] adds each row of a file exactly once, however often it is interrupted.
+//! - [`export_collection`] writes one timestamp, and continues after an interruption.
+//!
+//! A failure of the store has a [`jovial_client::Error`] in its chain of causes.
+
+#![warn(missing_docs)]
+
+mod archive;
+mod backup;
+mod checksum;
+mod export;
+mod files;
+mod import;
+mod load;
+mod restore;
+mod row_file;
+
+pub use archive::{Backup, BackupSummary};
+pub use backup::create_backup;
+pub use checksum::{Checksum, Contents, compute_collection_checksum};
+pub use export::{ExportSummary, export_collection};
+pub use import::{ImportSummary, import_file};
+pub use restore::{compute_floors, restore_backup};
+pub use row_file::compute_file_checksum;
