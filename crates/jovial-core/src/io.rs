@@ -70,6 +70,10 @@ pub enum Input {
         from: NodeId,
         message: PeerMessage,
     },
+    /// A client connection that has requested a reservation was closed. For the data plane.
+    ClientDisconnected {
+        connection: ConnectionId,
+    },
     /// The connection to `node` was closed or refused: a hint that its process has ended.
     PeerDisconnected {
         node: NodeId,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use jovial_core::{Caller, ConnectionId};
+use jovial_core::{Caller, ConnectionId, Input};
 use jovial_net::{Connection, FrameReader, Principal};
 use jovial_proto::admin::{AdminRequest, AdminResponse};
 use jovial_proto::control::ControlRequest;
@@ -50,6 +50,7 @@ struct ClientConnection {
     /// The number of entries of each subscription, by request id.
     subscriptions: FxHashMap<u64, usize>,
     has_subscribed: bool,
+    has_reserved: bool,
     /// Admitted requests that go to the data plane together.
     data_events: Vec<Event>,
 }
@@ -87,11 +88,16 @@ pub async fn serve_client(
         verified_certificates: VerifiedCertificates::default(),
         subscriptions: FxHashMap::default(),
         has_subscribed: false,
+        has_reserved: false,
         data_events: Vec::new(),
     };
     connection.serve(reader).await;
     if let Some(member) = connection.node.member.get().filter(|_| connection.has_subscribed) {
         member.frontier_events.push(FrontierEvent::ConnectionClosed(id));
+    }
+    if connection.has_reserved {
+        connection.data_events.push(Event::Input(Input::ClientDisconnected { connection: id }));
+        connection.flush();
     }
     connection.client.sender.close();
     connection.node.client_connection_count.fetch_sub(1, Ordering::Relaxed);
@@ -224,6 +230,7 @@ impl ClientConnection {
         if can_defer(&request) {
             member.planes.deferred.push(Event::DataRequest(responder, request));
         } else {
+            self.has_reserved |= matches!(request, DataRequest::Reserve { .. });
             self.data_events.push(Event::DataRequest(responder, request));
         }
         Ok(())

@@ -174,7 +174,7 @@ impl Plane for ControlPlane {
             Input::Log(event) => self.shared.host.handle_log_event(event),
             Input::Storage(event) => self.shared.host.handle_storage_event(event),
             Input::BeginShutdown => self.shared.host.begin_shutdown(),
-            Input::DataRequest { .. } | Input::Page { .. } => {
+            Input::DataRequest { .. } | Input::Page { .. } | Input::ClientDisconnected { .. } => {
                 unreachable!("the control plane got a data plane's input")
             }
         }

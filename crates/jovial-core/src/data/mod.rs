@@ -330,6 +330,15 @@ impl Plane for DataPlane {
                 PeerMessage::Data(message) => self.handle_data_message(now, from, message, outputs),
             },
             Input::PeerDisconnected { node } => self.replicas.handle_disconnect(node),
+            Input::ClientDisconnected { connection } => {
+                for leader in
+                    self.partitions.values_mut().filter_map(|replica| replica.leader.as_mut())
+                {
+                    for caller in leader.proposals.cancel_turns(connection) {
+                        self.outbox.reject(caller, Rejection::Unknown);
+                    }
+                }
+            }
             Input::DataRequest { caller, request } => {
                 if let Err(rejection) = self.admit_request(now, caller, request) {
                     self.outbox.reject(caller, rejection);

@@ -115,7 +115,11 @@ impl DataPlane {
                 self.get_leader(partition)?.proposals.submit_command(Command::Barrier, responder);
             }
             DataRequest::Reserve { partition, certificate, reservation, ranges } => {
-                let reservation = Reservation { id: (certificate.lease, reservation), ranges };
+                let reservation = Reservation {
+                    id: (certificate.lease, reservation),
+                    connection: caller.connection,
+                    ranges,
+                };
                 self.get_leader(partition)?.proposals.request_turn(reservation, caller);
             }
         }

@@ -8,7 +8,7 @@ use jovial_proto::data::TransactionPart;
 use jovial_types::{CollectionId, KeyRange, LeaseId};
 
 use crate::partition::is_range_written;
-use crate::{Caller, Monotonic};
+use crate::{Caller, ConnectionId, Monotonic};
 
 /// How long a stuck owner can delay other writers of its ranges.
 const TURN_TIMEOUT: Duration = Duration::from_millis(250);
@@ -16,6 +16,7 @@ const TURN_TIMEOUT: Duration = Duration::from_millis(250);
 #[derive(Debug)]
 pub struct Reservation {
     pub id: (LeaseId, u64),
+    pub connection: ConnectionId,
     pub ranges: Vec<(CollectionId, KeyRange)>,
 }
 
@@ -42,6 +43,15 @@ impl ReservationQueue {
     pub fn request_turn(&mut self, reservation: Reservation, caller: Caller) {
         self.waiting.push_back((reservation, caller));
         self.has_changed = true;
+    }
+
+    /// Removes the waiting requests of `connection`, and returns their callers.
+    pub fn remove_waiting(&mut self, connection: ConnectionId) -> Vec<Caller> {
+        let (removed, remaining): (VecDeque<_>, _) =
+            self.waiting.drain(..).partition(|(_, caller)| caller.connection == connection);
+        self.waiting = remaining;
+        self.has_changed |= !removed.is_empty();
+        removed.into_iter().map(|(_, caller)| caller).collect()
     }
 
     /// Returns whether a turn ended.
@@ -92,5 +102,27 @@ impl ReservationQueue {
 
     pub fn into_waiting_callers(self) -> impl Iterator<Item = Caller> {
         self.waiting.into_iter().map(|(_, caller)| caller)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn skip_waiting_turn_of_closed_connection() {
+        let callers = [1, 2, 3].map(|id| Caller { connection: ConnectionId(id), request_id: 1 });
+        let mut queue = ReservationQueue::default();
+        for caller @ Caller { connection, .. } in callers {
+            let ranges = vec![(CollectionId(1), KeyRange::all())];
+            queue.request_turn(
+                Reservation { id: (LeaseId(connection.0), 1), connection, ranges },
+                caller,
+            );
+        }
+        assert_eq!(queue.grant_turns(Monotonic::default()), [callers[0]]);
+        assert_eq!(queue.remove_waiting(callers[1].connection), [callers[1]]);
+        queue.end_turns(|_, _| true);
+        assert_eq!(queue.grant_turns(Monotonic::default()), [callers[2]]);
     }
 }

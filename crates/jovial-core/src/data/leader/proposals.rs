@@ -13,7 +13,7 @@ use crate::partition::{
     Applied, Command, Decision, Entry, Partition, Transaction, TransactionId, is_range_written,
 };
 use crate::transaction::{RecentWrites, Reservation, ReservationQueue};
-use crate::{Caller, Monotonic};
+use crate::{Caller, ConnectionId, Monotonic};
 
 const MAX_ENTRY_BYTES: usize = 512 << 10;
 const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
@@ -171,6 +171,13 @@ impl Proposals {
 
     pub fn request_turn(&mut self, reservation: Reservation, caller: Caller) {
         self.reservations.request_turn(reservation, caller);
+    }
+
+    /// Ends the turns of a closed connection, so that others do not wait for their timeouts.
+    /// Returns its callers that were still waiting.
+    pub fn cancel_turns(&mut self, connection: ConnectionId) -> Vec<Caller> {
+        self.end_turns(|active, _| active.connection == connection);
+        self.reservations.remove_waiting(connection)
     }
 
     pub fn get_deadline(&self) -> Option<Monotonic> {
