@@ -95,6 +95,16 @@ pub fn limit_log_memory(replicas: &mut [&mut Replica], budget_bytes: usize) -> u
             total_bytes += replica.log().get_bytes_after(0);
         }
     }
+    // Uncommitted entries fill the budget. Appends may be waiting for the memory of the applied ones.
+    if total_bytes > budget_bytes {
+        let is_idle = |replica: &Replica| {
+            replica.log().checkpoint_index == replica.checkpoints.requested_index
+        };
+        let unsaved = replicas
+            .iter_mut()
+            .filter(|replica| is_idle(replica) && replica.get_unsaved_bytes() > 0);
+        unsaved.for_each(|replica| replica.checkpoints.set_due());
+    }
     total_bytes
 }
 

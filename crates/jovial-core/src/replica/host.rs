@@ -38,6 +38,17 @@ impl Replicas {
         Some(replica)
     }
 
+    /// A refused call queues nothing: its caller repeats it after every poll, which would never end.
+    fn call_leader<T>(
+        &mut self,
+        group: GroupId,
+        call: impl FnOnce(&mut Replica) -> Result<T, NotLeader>,
+    ) -> Result<T, NotLeader> {
+        let result = call(self.by_group.get_mut(&group).ok_or(NotLeader { leader: None })?)?;
+        self.activate(group);
+        Ok(result)
+    }
+
     fn activate_all(&mut self) -> impl Iterator<Item = &mut Replica> {
         self.active = self.by_group.keys().copied().collect();
         self.by_group.values_mut().for_each(|replica| replica.is_active = true);
@@ -158,12 +169,12 @@ impl ReplicaHost {
     /// Appends `data` and returns its index. Succeeds only after `LeaderReady`; if it fails after
     /// that, `LeaderLost` follows before any proposal succeeds again.
     pub fn propose(&mut self, group: GroupId, data: Bytes) -> Result<u64, NotLeader> {
-        self.replicas.activate(group).ok_or(NotLeader { leader: None })?.propose(data)
+        self.replicas.call_leader(group, |replica| replica.propose(data))
     }
 
     /// Requests a `ReadReady` with `token`. The reads of one poll share a round trip.
     pub fn read_index(&mut self, group: GroupId, token: u64) -> Result<(), NotLeader> {
-        self.replicas.activate(group).ok_or(NotLeader { leader: None })?.read_index(token)
+        self.replicas.call_leader(group, |replica| replica.read_index(token))
     }
 
     /// Handles a message from the same plane of node `from`.

@@ -348,8 +348,8 @@ impl Replica {
     }
 
     /// Steps down, and tells the followers, which may still hear this node.
-    fn resign(&mut self) {
-        tracing::info!(group = %self.group, term = self.raft.term, "stepping down: no quorum answers");
+    pub(super) fn resign(&mut self) {
+        tracing::info!(group = %self.group, term = self.raft.term, "stepping down: no quorum answers, or it was removed");
         for node in self
             .leadership
             .take()

@@ -8,8 +8,8 @@
 //!
 //! - An entry is delivered as [`ReplicaEvent::Committed`] only after a quorum has synced it, and
 //!   every replica delivers the same entries in the same order.
-//! - That holds while at most one voter of a group has lost writes without knowing it. Voters that
-//!   know of their loss never cause a wrong result, however many they are: the group waits.
+//! - That holds if only one voter of a group has lost writes, or if all that have are marked
+//!   [`Trust::Stale`]. In the second case the group may have to wait for an operator.
 //! - The outputs are a function of the inputs and of [`NodeConfig::seed`].
 //!
 //! # Disk recovery

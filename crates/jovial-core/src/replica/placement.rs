@@ -103,6 +103,10 @@ impl Replica {
     }
 
     pub(super) fn apply_membership(&mut self, next: Membership) {
+        // A leader can inherit the entry that removes it, and `raft` panics if it then commits again.
+        if self.leadership.is_some() && !next.voters.contains(&self.node) {
+            self.resign();
+        }
         for change in self.membership.list_changes(&next) {
             if let Err(error) = self.raft.apply_conf_change(&change) {
                 panic!(

@@ -1,0 +1,349 @@
+//! Injects the faults of nodes, disks, clocks and the network.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use jovial_core::replica::Trust;
+use jovial_core::storage::StorageEvent;
+use jovial_core::{Input, PlaneKind};
+use jovial_types::NodeId;
+
+use crate::network::Cut;
+use crate::node::{Disk, Node};
+use crate::scenario::Profile;
+use crate::simulation::Simulation;
+use crate::world::{Environment, Event};
+
+const PLANES: [PlaneKind; 2] = [PlaneKind::Control, PlaneKind::Data];
+const HOUR_MICROS: i64 = 3_600_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// The process ends, and loses what it has not synced.
+    Crash,
+    /// Like `Crash`, and the sync marker is lost.
+    Reboot,
+    /// The node hands over its leaderships, and then ends.
+    Shutdown,
+    Pause,
+    /// The node is cut off from all others, in one direction or in both.
+    Isolate,
+    StallSync,
+    /// The node's wall clock steps by up to an hour.
+    StepClock,
+    SlowNode,
+    /// All nodes crash or reboot at once.
+    CrashAll,
+    /// Random directions between nodes are cut.
+    Partition,
+    /// Messages are lost, late and duplicated.
+    LossyNetwork,
+    /// A connection closes, although its peer is alive.
+    Disconnect,
+    WipeDisk,
+    /// The disk, or the log alone, returns to an earlier image, with or without the sync marker's evidence.
+    RollBackDisk,
+    /// A checksum fails in the storage engine.
+    CorruptData,
+}
+
+impl Fault {
+    pub const ALL: &[Self] = &[
+        Self::Crash,
+        Self::Reboot,
+        Self::Shutdown,
+        Self::Pause,
+        Self::Isolate,
+        Self::StallSync,
+        Self::StepClock,
+        Self::WipeDisk,
+        Self::RollBackDisk,
+        Self::SlowNode,
+        Self::CrashAll,
+        Self::Partition,
+        Self::LossyNetwork,
+        Self::Disconnect,
+        Self::CorruptData,
+    ];
+    /// The faults that must cause no outage when they come one at a time.
+    pub const OF_ONE_NODE: &[Self] = Self::ALL.split_at(9).0;
+}
+
+#[derive(Default)]
+struct FaultState {
+    images: BTreeMap<NodeId, Vec<Disk>>,
+    /// The nodes that have lost data and have not recovered yet.
+    recovering: BTreeSet<NodeId>,
+    /// The nodes that a fault keeps stopped.
+    stopped: BTreeSet<NodeId>,
+}
+
+#[derive(Clone)]
+struct Injector {
+    simulation: Simulation,
+    state: Rc<RefCell<FaultState>>,
+}
+
+/// Injects faults for the fault phase. Returns their number, once all have ended.
+pub async fn run_faults(simulation: Simulation) -> u64 {
+    let injector = Injector { simulation: simulation.clone(), state: Rc::default() };
+    let is_single_fault = simulation.scenario.profile == Profile::SingleFault;
+    let (mut tasks, mut fault_count) = (Vec::new(), 0);
+    if is_single_fault || simulation.draw_bool(0.8) {
+        simulation.sleep(Duration::from_millis(1500)).await;
+    }
+    while simulation.is_fault_phase() {
+        injector.update_state();
+        let fault = simulation.choose(&simulation.scenario.faults).expect("a scenario has a fault");
+        if !is_single_fault {
+            tasks.push(simulation.spawn(injector.clone().inject_fault(fault)));
+            fault_count += 1;
+        } else if simulation.world().list_unrecovered_nodes().is_empty() {
+            injector.clone().inject_fault(fault).await;
+            simulation.sleep(Duration::from_secs(1)).await;
+            fault_count += 1;
+        }
+        simulation.sleep_about(simulation.scenario.fault_interval).await;
+    }
+    join_all(tasks).await;
+    fault_count
+}
+
+impl Injector {
+    fn with_node<T>(
+        &self,
+        node: NodeId,
+        action: impl FnOnce(&mut Node, &mut Environment) -> T,
+    ) -> T {
+        let mut world = self.simulation.world();
+        let (node, environment) = world.get_node(node);
+        action(node, environment)
+    }
+
+    fn list_nodes(&self) -> Vec<NodeId> {
+        self.simulation
+            .world()
+            .nodes
+            .values()
+            .filter(|node| !node.is_retired)
+            .map(|node| node.id)
+            .collect()
+    }
+
+    /// Takes a disk image, and asks for a checkpoint as the storage engine does at any time.
+    fn update_state(&self) {
+        let mut state = self.state.borrow_mut();
+        if !state.recovering.is_empty() {
+            let unrecovered = self.simulation.world().list_unrecovered_nodes();
+            state.recovering.retain(|node| unrecovered.contains(node));
+        }
+        for id in self.list_nodes() {
+            if self.simulation.scenario.faults.contains(&Fault::RollBackDisk)
+                && self.simulation.draw_bool(0.3)
+            {
+                state
+                    .images
+                    .entry(id)
+                    .or_default()
+                    .push(self.with_node(id, |node, _| node.disk.clone()));
+            }
+            let statuses = self.with_node(id, |node, _| node.list_statuses());
+            if let Some(group) = self.simulation.choose(&statuses).map(|status| status.group) {
+                let event = StorageEvent::CheckpointDue { group };
+                self.with_node(id, |node, environment| {
+                    node.push_storage_event(environment, group, event)
+                });
+            }
+        }
+    }
+
+    async fn inject_fault(self, fault: Fault) {
+        let simulation = &self.simulation;
+        let leaders = simulation.world().list_leaders();
+        let leader = simulation.choose(&leaders).filter(|_| simulation.draw_bool(0.5));
+        let id =
+            leader.or_else(|| simulation.choose(&self.list_nodes())).expect("a cluster has nodes");
+        let mean_millis = simulation.choose(&[10, 300, 700, 1500]).expect("the list is not empty");
+        let duration = simulation.draw_delay(Duration::from_millis(mean_millis));
+        let until = simulation.now() + duration;
+        tracing::info!(time = ?simulation.now(), ?fault, node = %id, ?duration, "injecting a fault");
+        match fault {
+            Fault::Crash => self.restart_node(id, until, |_| {}).await,
+            Fault::Reboot => self.restart_node(id, until, lose_marker).await,
+            Fault::Shutdown => {
+                for plane in PLANES {
+                    self.with_node(id, |node, environment| {
+                        node.push_input(environment, plane, Input::BeginShutdown)
+                    });
+                }
+                simulation.sleep_about(Duration::from_millis(100)).await;
+                self.restart_node(id, until, |_| {}).await;
+            }
+            Fault::CrashAll => {
+                let is_reboot = simulation.draw_bool(0.5);
+                let restart = |id| {
+                    let until = until + simulation.draw_delay(duration / 4);
+                    self.restart_node(id, until, move |node| {
+                        if is_reboot {
+                            lose_marker(node)
+                        }
+                    })
+                };
+                join_all(self.list_nodes().into_iter().map(restart)).await;
+            }
+            Fault::Pause => {
+                self.with_node(id, |node, _| node.paused_until = until.max(node.paused_until))
+            }
+            Fault::StallSync => self.with_node(id, |node, _| {
+                node.sync_stalled_until = until.max(node.sync_stalled_until)
+            }),
+            Fault::StepClock => {
+                let limit = simulation
+                    .choose(&[50_000, 5_000_000, HOUR_MICROS])
+                    .expect("the list is not empty");
+                let offset = simulation.draw(-limit..=limit);
+                self.with_node(id, |node, _| node.wall_offset_micros = offset);
+                simulation.sleep_until(until).await;
+                self.with_node(id, |node, _| node.wall_offset_micros = 0);
+            }
+            Fault::SlowNode => {
+                let delay = simulation.draw_delay(Duration::from_millis(60));
+                self.with_node(id, |node, _| node.scheduling_delay = delay);
+                simulation.sleep_until(until).await;
+                self.with_node(id, |node, _| node.scheduling_delay = Duration::ZERO);
+            }
+            Fault::Isolate => {
+                let (is_mute, is_deaf) =
+                    [(true, true), (true, false), (false, true)][simulation.draw(0..3)];
+                self.cut_links(until, |from, to| (is_mute && from == id) || (is_deaf && to == id))
+                    .await;
+            }
+            Fault::Partition if simulation.draw_bool(0.5) => {
+                self.cut_links(until, |_, _| simulation.draw_bool(0.3)).await
+            }
+            Fault::Partition => {
+                let side: Vec<_> =
+                    self.list_nodes().into_iter().filter(|_| simulation.draw_bool(0.5)).collect();
+                self.cut_links(until, |from, to| side.contains(&from) != side.contains(&to)).await;
+            }
+            Fault::LossyNetwork => {
+                let probability = simulation.draw(0.01..0.2);
+                simulation.world().environment.network.fault_probability = probability;
+                simulation.sleep_until(until).await;
+                simulation.world().environment.network.fault_probability = 0.0;
+            }
+            Fault::Disconnect => self.report_disconnect(id),
+            Fault::WipeDisk | Fault::RollBackDisk | Fault::CorruptData => {
+                self.lose_data(fault, id, until).await
+            }
+        }
+        simulation.sleep_until(until).await;
+    }
+
+    fn report_disconnect(&self, node: NodeId) {
+        for to in self.list_nodes().into_iter().filter(|to| *to != node) {
+            for plane in PLANES {
+                let environment = &mut self.simulation.world().environment;
+                if let Some(delay) =
+                    environment.draw_transit().filter(|_| !environment.network.is_cut(node, to))
+                {
+                    environment.schedule(
+                        delay,
+                        Event::Peer { to, plane, input: Input::PeerDisconnected { node } },
+                    );
+                }
+            }
+        }
+    }
+
+    /// Crashes the node, applies `change` to it, and starts it at `until` unless another fault will.
+    async fn restart_node(&self, id: NodeId, until: Duration, change: impl FnOnce(&mut Node)) {
+        self.with_node(id, |node, environment| {
+            node.crash(environment);
+            change(node);
+        });
+        if self.state.borrow_mut().stopped.insert(id) {
+            if self.simulation.draw_bool(0.7) {
+                self.report_disconnect(id);
+            }
+            self.simulation.sleep_until(until).await;
+            self.state.borrow_mut().stopped.remove(&id);
+            self.with_node(id, Node::start);
+        }
+    }
+
+    async fn cut_links(&self, until: Duration, is_cut: impl Fn(NodeId, NodeId) -> bool) {
+        let (nodes, cut) =
+            (self.list_nodes(), Cut { until, is_buffered: self.simulation.draw_bool(0.5) });
+        let links = nodes.iter().flat_map(|from| nodes.iter().map(|to| (*from, *to)));
+        let cuts: Vec<_> =
+            links.filter(|(from, to)| is_cut(*from, *to)).map(|link| (link, cut)).collect();
+        self.simulation.world().environment.network.cuts.extend(cuts);
+        self.simulation.sleep_until(until).await;
+        self.simulation.world().environment.network.cuts.retain(|_, cut| cut.until > until);
+    }
+
+    async fn lose_data(&self, fault: Fault, id: NodeId, until: Duration) {
+        let simulation = &self.simulation;
+        let may_overlap = simulation.scenario.has_overlapping_disk_loss;
+        // A node that takes a group for new assumes that no other disk has forgotten it.
+        let is_created =
+            simulation.world().environment.topology.partitions().iter().all(|it| !it.is_new);
+        if self.state.borrow().recovering.iter().any(|other| *other != id)
+            && !(may_overlap && is_created)
+        {
+            return;
+        }
+        self.state.borrow_mut().recovering.insert(id);
+        let mut topology = simulation.world().environment.topology.clone();
+        let image =
+            self.state.borrow().images.get(&id).and_then(|images| simulation.choose(images));
+        let (is_log_only, is_noticed) =
+            (simulation.draw_bool(0.2), may_overlap || simulation.draw_bool(0.5));
+        if let Some(image) = image.as_ref().filter(|_| !may_overlap && simulation.draw_bool(0.3)) {
+            topology = image.get_topology().clone();
+        }
+        match (fault, image) {
+            (Fault::CorruptData, _) => self.corrupt_data(id),
+            (Fault::RollBackDisk, Some(image)) if is_log_only || may_overlap => {
+                let roll_back = |node: &mut Node| {
+                    node.disk.roll_back_log(&image);
+                    node.trust = Trust::Stale;
+                };
+                self.restart_node(id, until, roll_back).await;
+            }
+            (Fault::RollBackDisk, Some(image)) => {
+                let trust = if is_noticed { Trust::Stale } else { Trust::Unverified };
+                self.restart_node(id, until, |node| (node.disk, node.trust) = (image, trust)).await;
+            }
+            _ => {
+                self.restart_node(id, until, |node| {
+                    (node.disk, node.trust) = (Disk::new(topology), Trust::Stale)
+                })
+                .await
+            }
+        }
+    }
+
+    fn corrupt_data(&self, id: NodeId) {
+        let statuses = self.with_node(id, |node, _| node.list_statuses());
+        let Some(group) = self.simulation.choose(&statuses).map(|status| status.group) else {
+            return;
+        };
+        self.with_node(id, |node, environment| {
+            let engine = node.get_engine().expect("a node with replicas is running");
+            // The engine reports no damage of data that it is replacing.
+            if engine.unsynced.iter().all(|(unsynced_group, ..)| *unsynced_group != group) {
+                engine.groups.entry(group).or_default().is_corrupt = true;
+                node.push_storage_event(environment, group, StorageEvent::Corrupt { group });
+            }
+        });
+    }
+}
+
+fn lose_marker(node: &mut Node) {
+    node.trust = node.trust.max(Trust::Unverified);
+}

@@ -1,0 +1,107 @@
+//! What a healed cluster must reach.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jovial_core::data::DataPlane;
+use jovial_core::replica::{GroupStatus, Trust};
+use jovial_types::{GroupId, NodeId};
+
+use crate::node::Node;
+use crate::scenario::Profile;
+use crate::world::World;
+
+impl World {
+    fn list_groups(&self) -> impl Iterator<Item = (GroupId, &[NodeId])> {
+        let is_replica_profile = self.environment.scenario.profile == Profile::Replica;
+        let placements = self.environment.topology.groups.iter();
+        placements
+            .filter(move |placement| placement.group.is_partition() || !is_replica_profile)
+            .map(|placement| (placement.group, placement.replicas.as_slice()))
+    }
+
+    fn collect_statuses(&mut self) -> BTreeMap<(GroupId, NodeId), GroupStatus> {
+        let mut statuses = BTreeMap::new();
+        for (id, node) in &mut self.nodes {
+            statuses.extend(
+                node.list_statuses().into_iter().map(|status| ((status.group, *id), status)),
+            );
+        }
+        statuses
+    }
+
+    /// Returns the nodes that believe that they lead a group, once for each group.
+    pub fn list_leaders(&mut self) -> Vec<NodeId> {
+        let statuses = self.collect_statuses().into_iter();
+        statuses
+            .filter(|((_, node), status)| status.leader == Some(*node))
+            .map(|((_, node), _)| node)
+            .collect()
+    }
+
+    /// Returns the nodes that may be voters of a group without a trusted and intact replica of it.
+    /// Returns all nodes while one is stopped or a group has no leader, since their view is missing.
+    pub fn list_unrecovered_nodes(&mut self) -> BTreeSet<NodeId> {
+        let statuses = self.collect_statuses();
+        let has_leader = |group| {
+            statuses.iter().any(|(key, status)| key.0 == group && status.leader == Some(key.1))
+        };
+        let is_stopped = |node: &Node| !node.is_retired && node.get_process_id().is_none();
+        if self.nodes.values().any(is_stopped)
+            || !self.list_groups().all(|(group, _)| has_leader(group))
+        {
+            return self.nodes.keys().copied().collect();
+        }
+        let voters = statuses.values().flat_map(|status| {
+            status
+                .members
+                .iter()
+                .filter(|member| member.is_voter)
+                .map(|member| (status.group, member.node))
+        });
+        let mut is_recovered = |&(group, node): &(GroupId, NodeId)| {
+            let engine = self.nodes.get_mut(&node).and_then(Node::get_engine);
+            let is_corrupt = engine
+                .and_then(|engine| engine.groups.get(&group))
+                .is_some_and(|data| data.is_corrupt);
+            !is_corrupt
+                && statuses.get(&(group, node)).is_some_and(|status| status.trust == Trust::Trusted)
+        };
+        voters.filter(|voter| !is_recovered(voter)).map(|(_, node)| node).collect()
+    }
+
+    /// Checks that every group is exactly on its target nodes, caught up, with equal data and nothing undecided.
+    pub fn check_convergence(&mut self) -> Result<(), String> {
+        let statuses = self.collect_statuses();
+        let groups: Vec<_> =
+            self.list_groups().map(|(group, target)| (group, target.to_vec())).collect();
+        for (group, target) in groups {
+            let replicas: Vec<_> =
+                statuses.range((group, NodeId(0))..=(group, NodeId(u32::MAX))).collect();
+            let is_converged = |status: &GroupStatus| {
+                status.members.iter().map(|member| member.node).eq(target.iter().copied())
+                    && status.members.iter().all(|member| member.is_voter && member.is_caught_up)
+            };
+            if !replicas.iter().map(|((_, node), _)| node).eq(&target)
+                || !replicas.iter().any(|(_, status)| is_converged(status))
+            {
+                return Err(format!(
+                    "group {group} has not reached target={target:?}: replicas={replicas:?}"
+                ));
+            }
+            let get_writes = |node: &NodeId| {
+                let data = self.nodes.get_mut(node)?.get_engine()?.groups.get(&group)?;
+                (!data.is_corrupt).then(|| data.writes.clone())
+            };
+            let writes: Vec<_> =
+                target.iter().map(get_writes).map(Option::unwrap_or_default).collect();
+            if writes.iter().any(|replica_writes| *replica_writes != writes[0]) {
+                return Err(format!("the replicas of group {group} have different data"));
+            }
+        }
+        let planes = self.nodes.values_mut().filter_map(|node| node.get_data_plane::<DataPlane>());
+        let undecided = planes
+            .flat_map(|plane| plane.list_partition_stats())
+            .find(|stats| stats.undecided_count > 0);
+        undecided.map_or(Ok(()), |stats| Err(format!("a transaction is undecided: {stats:?}")))
+    }
+}

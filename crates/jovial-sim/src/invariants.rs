@@ -1,0 +1,72 @@
+//! Checks on what no client can see. A violation panics at the event that causes it.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use jovial_core::replica::{GroupLog, GroupWrite, Position};
+use jovial_types::{CollectionId, GroupId, NodeId, Rows, Timestamp};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::counter::Ledger;
+
+#[derive(Default)]
+pub struct Invariants {
+    entries: FxHashMap<(GroupId, u64, u64), Bytes>,
+    committed_terms: FxHashMap<(GroupId, u64), u64>,
+    /// The highest upper of each collection that a client has seen.
+    revealed_uppers: FxHashMap<CollectionId, Timestamp>,
+    /// The value and diff of each update that some replica has applied. Clients never repeat a pair.
+    applied_updates: FxHashSet<(Vec<u8>, i64)>,
+    pub ledger: Rc<RefCell<Ledger>>,
+    pub snapshot_count: u64,
+}
+
+impl Invariants {
+    /// Checks that a term has one entry at each index, and that a committed entry never changes.
+    pub fn check_log(
+        &mut self,
+        node: NodeId,
+        write: &GroupWrite,
+        previous_commit: u64,
+        log: &GroupLog,
+    ) {
+        let group = write.group;
+        for entry in &write.entries {
+            let Position { term, index } = entry.position();
+            let first =
+                self.entries.entry((group, term, index)).or_insert_with(|| entry.data.clone());
+            assert!(
+                *first == entry.data,
+                "a term had two leaders: group={group}, term={term}, index={index}, node={node}"
+            );
+        }
+        let unchecked = log.entries.iter().rev().take_while(|entry| entry.index > previous_commit);
+        for Position { term, index } in
+            unchecked.map(|entry| entry.position()).filter(|it| it.index <= log.state.commit)
+        {
+            let first_term = *self.committed_terms.entry((group, index)).or_insert(term);
+            assert!(
+                first_term == term,
+                "a committed entry was replaced: group={group}, index={index}, terms={first_term} and {term}, node={node}"
+            );
+        }
+    }
+
+    pub fn record_upper(&mut self, collection: CollectionId, upper: Timestamp) {
+        let revealed = self.revealed_uppers.entry(collection).or_default();
+        *revealed = upper.max(*revealed);
+    }
+
+    /// Checks that no update is added below an upper that was revealed.
+    pub fn check_write(&mut self, collection: CollectionId, timestamp: Timestamp, rows: &Rows) {
+        let upper = self.revealed_uppers.get(&collection).copied().unwrap_or_default();
+        for row in rows.iter() {
+            let is_new = self.applied_updates.insert((row.value.to_vec(), row.diff));
+            assert!(
+                !is_new || timestamp >= upper,
+                "an update was added below a revealed upper: collection={collection}, timestamp={timestamp}, upper={upper}"
+            );
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Runs a range of seeds, and reports those that fail.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use jovial_sim::{Profile, Summary, run_seed};
+use tracing_subscriber::EnvFilter;
+
+/// Simulates the store under faults. Set RUST_LOG to info, debug or trace to follow one seed.
+#[derive(Parser)]
+struct Options {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The number of consecutive seeds.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// Use this profile, instead of the one that each seed selects.
+    #[arg(long)]
+    profile: Option<Profile>,
+    /// The number of threads.
+    #[arg(long, default_value_t = std::thread::available_parallelism().map_or(1, usize::from))]
+    threads: usize,
+    /// Start no more seeds after this many have failed.
+    #[arg(long, default_value_t = 10)]
+    max_failures: u64,
+}
+
+thread_local! {
+    static CURRENT_SEED: Cell<u64> = const { Cell::new(0) };
+}
+
+#[derive(Default)]
+struct Totals {
+    passed_count: u64,
+    failed_count: u64,
+    counts: BTreeMap<&'static str, u64>,
+    /// With its seed.
+    longest_commit_wait: (Duration, u64),
+}
+
+impl Totals {
+    fn add_summary(&mut self, seed: u64, summary: &Summary) {
+        let coverage = &summary.coverage;
+        self.passed_count += 1;
+        self.longest_commit_wait =
+            self.longest_commit_wait.max((summary.longest_commit_wait, seed));
+        for (name, count) in [
+            ("events", summary.event_count),
+            ("simulated seconds", summary.simulated_time.as_secs()),
+            ("faults", summary.fault_count),
+            ("snapshots", summary.snapshot_count),
+            ("acknowledged commits", coverage.acknowledged_commits),
+            ("acknowledged appends", coverage.acknowledged_appends),
+            ("indeterminate writes", coverage.indeterminate_writes),
+            ("key ranges read", coverage.read_slices),
+            ("live hold intervals", coverage.live_hold_intervals),
+            ("role elections", coverage.elections),
+            ("calls after a fence", coverage.calls_after_fence),
+            ("silent owners released", coverage.released_owners),
+        ] {
+            *self.counts.entry(name).or_default() += count;
+        }
+    }
+}
+
+fn run_seeds(options: &Options, next_offset: &AtomicU64, totals: &Mutex<Totals>) {
+    let lock_totals = || totals.lock().expect("no thread panics with the lock");
+    while lock_totals().failed_count < options.max_failures {
+        let offset = next_offset.fetch_add(1, Ordering::Relaxed);
+        if offset >= options.count {
+            return;
+        }
+        let seed = options.seed.wrapping_add(offset);
+        CURRENT_SEED.set(seed);
+        match std::panic::catch_unwind(|| run_seed(seed, options.profile)) {
+            Ok(summary) => lock_totals().add_summary(seed, &summary),
+            Err(_) => lock_totals().failed_count += 1,
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let options = Options::parse();
+    tracing_subscriber::fmt()
+        .with_env_filter(
+            EnvFilter::builder()
+                .with_default_directive(tracing::level_filters::LevelFilter::OFF.into())
+                .from_env_lossy(),
+        )
+        .without_time()
+        .with_ansi(false)
+        .init();
+    std::panic::set_hook(Box::new(|panic| {
+        let location = panic.location().map(ToString::to_string).unwrap_or_default();
+        println!(
+            "seed {} failed at {location}: {}",
+            CURRENT_SEED.get(),
+            panic.payload_as_str().unwrap_or_default()
+        );
+    }));
+    let (started_at, next_offset, totals) = (Instant::now(), AtomicU64::new(0), Mutex::default());
+    std::thread::scope(|scope| {
+        for _ in 0..options.threads {
+            scope.spawn(|| {
+                // The checker uses rayon. A pool of one thread keeps each seed's work on one core.
+                let pool = rayon::ThreadPoolBuilder::new()
+                    .num_threads(1)
+                    .build()
+                    .expect("a thread can start");
+                pool.install(|| run_seeds(&options, &next_offset, &totals));
+            });
+        }
+    });
+    let totals: Totals = totals.into_inner().expect("no thread panics with the lock");
+    totals.counts.iter().for_each(|(name, count)| println!("{count:>14} {name}"));
+    let (wait, seed) = totals.longest_commit_wait;
+    println!("longest wait for a commit under a single fault: {wait:.2?} (seed {seed})");
+    println!(
+        "{} seeds passed and {} failed in {:.1?}",
+        totals.passed_count,
+        totals.failed_count,
+        started_at.elapsed()
+    );
+    if totals.failed_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

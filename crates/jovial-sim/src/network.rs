@@ -1,0 +1,73 @@
+//! A network that loses, delays, reorders and duplicates messages.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use jovial_core::{Input, PeerMessage, PlaneKind};
+use jovial_types::NodeId;
+use rand::Rng;
+
+use crate::world::{Environment, Event};
+
+/// The mean extra delay of a late message. It can outlast an election or a restart.
+const LATE_DELAY: Duration = Duration::from_millis(700);
+
+/// A direction between two nodes that carries nothing for a while.
+#[derive(Clone, Copy)]
+pub struct Cut {
+    pub until: Duration,
+    /// Its messages arrive when it ends, as over TCP. Otherwise they are lost.
+    pub is_buffered: bool,
+}
+
+#[derive(Default)]
+pub struct Network {
+    pub cuts: BTreeMap<(NodeId, NodeId), Cut>,
+    /// The probability of each of loss, duplication and lateness.
+    pub fault_probability: f64,
+}
+
+impl Network {
+    pub fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
+        self.cuts.contains_key(&(from, to))
+    }
+}
+
+impl Environment {
+    fn draw_fault(&mut self) -> bool {
+        self.network.fault_probability > 0.0
+            && self.random.random_bool(self.network.fault_probability)
+    }
+
+    /// Returns the delay of one message, or `None` if it is lost.
+    pub fn draw_transit(&mut self) -> Option<Duration> {
+        let mean = if self.draw_fault() { LATE_DELAY } else { self.scenario.network_latency / 2 };
+        (!self.draw_fault()).then(|| self.scenario.network_latency / 2 + self.draw_delay(mean))
+    }
+
+    pub fn send_peer_message(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        plane: PlaneKind,
+        message: PeerMessage,
+    ) {
+        let buffered = match self.network.cuts.get(&(from, to)) {
+            Some(cut) if cut.is_buffered => cut.until.saturating_sub(self.now),
+            Some(_) => return,
+            None => Duration::ZERO,
+        };
+        if self.draw_fault() {
+            let encoded = postcard::to_stdvec(&message).expect("a message encodes");
+            let message = postcard::from_bytes(&encoded).expect("a message decodes");
+            let delay = buffered + self.draw_delay(LATE_DELAY);
+            self.schedule(delay, Event::Peer { to, plane, input: Input::Peer { from, message } });
+        }
+        if let Some(delay) = self.draw_transit() {
+            self.schedule(
+                buffered + delay,
+                Event::Peer { to, plane, input: Input::Peer { from, message } },
+            );
+        }
+    }
+}

@@ -1,0 +1,541 @@
+//! A simulated node: the production planes and publisher, driven as the store drives them.
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use jovial_core::control::{ControlOutput, ControlPlane};
+use jovial_core::data::{DataPlane, Publisher, validate_request};
+use jovial_core::replica::{
+    GroupLog, GroupStatus, LogCommand, NodeConfig, ReplicaHost, RestoredState, Trust,
+};
+use jovial_core::storage::{StorageCommand, StorageEvent};
+use jovial_core::{Caller, ConnectionId, Input, Now, Output, Plane, PlaneKind};
+use jovial_proto::control::Topology;
+use jovial_proto::data::DataResponse;
+use jovial_proto::frontier::FrontierRequest;
+use jovial_proto::{Rejection, Request, Response};
+use jovial_types::{GroupId, NodeId, Timestamp};
+use rand::Rng;
+
+use crate::counter::CounterPlane;
+use crate::scenario::Profile;
+use crate::storage::{Engine, Snapshot};
+use crate::world::{Environment, Event, ProcessId, Reply};
+
+/// The wall clock at the start of a simulation.
+const START_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
+const MIN_POLL_INTERVAL: Duration = Duration::from_micros(20);
+const STORAGE_SYNC_LATENCY: Duration = Duration::from_millis(30);
+const SNAPSHOT_TRANSFER_TIME: Duration = Duration::from_millis(60);
+const MAX_FRAMES_PER_SEC: u32 = 2000;
+
+pub trait HostedPlane: Plane + Any {
+    fn host(&mut self) -> &mut ReplicaHost;
+}
+
+impl HostedPlane for ControlPlane {
+    fn host(&mut self) -> &mut ReplicaHost {
+        self.host_mut()
+    }
+}
+
+impl HostedPlane for DataPlane {
+    fn host(&mut self) -> &mut ReplicaHost {
+        self.replicas_mut()
+    }
+}
+
+/// A thread of the node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    Plane(PlaneKind),
+    Publisher,
+}
+
+/// What survives a crash.
+#[derive(Clone, Default)]
+pub struct Disk {
+    logs: BTreeMap<GroupId, GroupLog>,
+    snapshots: BTreeMap<GroupId, Snapshot>,
+    topology: Topology,
+    /// Whether it has the cluster's bootstrap parameters.
+    is_founder: bool,
+}
+
+impl Disk {
+    /// Returns an empty disk, on a node that has fetched `topology` from a seed.
+    pub fn new(topology: Topology) -> Self {
+        Self { topology, ..Self::default() }
+    }
+
+    pub fn get_topology(&self) -> &Topology {
+        &self.topology
+    }
+
+    /// Takes the write-ahead log of `image`, as after corruption in the middle of the log.
+    pub fn roll_back_log(&mut self, image: &Self) {
+        self.logs = image.logs.clone();
+    }
+}
+
+struct Process {
+    started_at: Duration,
+    planes: BTreeMap<PlaneKind, (Box<dyn HostedPlane>, Vec<Input>)>,
+    publisher: Publisher,
+    /// The time at which the latest frame to each subscriber arrives.
+    frame_arrivals: BTreeMap<u64, Duration>,
+    poll_times: BTreeMap<Lane, Duration>,
+    engine: Engine,
+    is_storage_syncing: bool,
+    syncing_commands: Vec<LogCommand>,
+    queued_commands: Vec<LogCommand>,
+}
+
+pub struct Node {
+    pub id: NodeId,
+    pub disk: Disk,
+    /// The sync marker's verdict at the next start.
+    pub trust: Trust,
+    pub wall_offset_micros: i64,
+    pub paused_until: Duration,
+    pub sync_stalled_until: Duration,
+    /// The mean delay before a plane takes its inputs.
+    pub scheduling_delay: Duration,
+    /// It was removed from the cluster or destroyed, and never starts again.
+    pub is_retired: bool,
+    start_count: u32,
+    process: Option<Process>,
+}
+
+impl Node {
+    pub fn new(id: NodeId, is_founder: bool, topology: Topology) -> Self {
+        Self {
+            id,
+            disk: Disk { is_founder, ..Disk::new(topology) },
+            trust: Trust::Stale,
+            wall_offset_micros: 0,
+            paused_until: Duration::ZERO,
+            sync_stalled_until: Duration::ZERO,
+            scheduling_delay: Duration::ZERO,
+            is_retired: false,
+            start_count: 0,
+            process: None,
+        }
+    }
+
+    pub fn get_process_id(&self) -> Option<ProcessId> {
+        self.process.as_ref().map(|_| ProcessId { node: self.id, start_count: self.start_count })
+    }
+
+    fn read_clocks(&self, now: Duration, started_at: Duration) -> Now {
+        let wall = Timestamp((START_TIME + now).0.saturating_add_signed(self.wall_offset_micros));
+        Now { monotonic: now - started_at, wall }
+    }
+
+    pub fn start(&mut self, environment: &mut Environment) {
+        if self.process.is_some() || self.is_retired {
+            return;
+        }
+        tracing::info!(time = ?environment.now, node = %self.id, trust = ?self.trust, "starting a node");
+        for log in self.disk.logs.values_mut() {
+            log.state.trust = log.state.trust.max(self.trust);
+        }
+        self.trust = Trust::Trusted;
+        self.start_count += 1;
+        let planes = self.create_planes(environment);
+        let kinds: Vec<PlaneKind> = planes.iter().map(|(kind, _)| *kind).collect();
+        self.process = Some(Process {
+            started_at: environment.now,
+            planes: planes.into_iter().map(|(kind, plane)| (kind, (plane, Vec::new()))).collect(),
+            publisher: Publisher::new(MAX_FRAMES_PER_SEC),
+            frame_arrivals: BTreeMap::new(),
+            poll_times: BTreeMap::new(),
+            engine: Engine::open(&self.disk.snapshots),
+            is_storage_syncing: false,
+            syncing_commands: Vec::new(),
+            queued_commands: Vec::new(),
+        });
+        kinds
+            .into_iter()
+            .for_each(|kind| self.schedule_poll(environment, Lane::Plane(kind), Duration::ZERO));
+    }
+
+    fn create_planes(
+        &self,
+        environment: &mut Environment,
+    ) -> Vec<(PlaneKind, Box<dyn HostedPlane>)> {
+        let checkpoints = self
+            .disk
+            .snapshots
+            .iter()
+            .map(|(group, snapshot)| (*group, snapshot.checkpoint.clone()));
+        let mut restored = RestoredState::new(self.disk.logs.clone(), checkpoints.collect());
+        let log_memory_bytes = environment.scenario.log_memory_bytes;
+        let config = NodeConfig {
+            log_memory_bytes,
+            ..NodeConfig::new(self.id, environment.random.random())
+        };
+        let (now, topology) =
+            (self.read_clocks(environment.now, environment.now), self.disk.topology.clone());
+        if environment.scenario.profile == Profile::Replica {
+            return vec![(
+                PlaneKind::Data,
+                Box::new(CounterPlane::new(&config, restored, &topology, environment)),
+            )];
+        }
+        let bootstrap = self.disk.is_founder.then(|| environment.bootstrap.clone());
+        let restored_control = restored.take_plane(PlaneKind::Control);
+        let mut control =
+            ControlPlane::new(&config, now, restored_control, topology.clone(), bootstrap);
+        control.set_rebuild_delay(environment.scenario.rebuild_delay);
+        let data = DataPlane::new(&config, now, restored, topology);
+        vec![(PlaneKind::Control, Box::new(control)), (PlaneKind::Data, Box::new(data))]
+    }
+
+    /// Ends the process. A sync in progress may or may not have reached the disk.
+    pub fn crash(&mut self, environment: &mut Environment) {
+        let Some(process) = self.process.take() else { return };
+        tracing::info!(time = ?environment.now, node = %self.id, "crashing a node");
+        if environment.random.random_bool(0.3) {
+            self.store_commands(environment, &process.syncing_commands);
+        }
+        (self.paused_until, self.sync_stalled_until) = (Duration::ZERO, Duration::ZERO);
+    }
+
+    pub fn list_statuses(&mut self) -> Vec<GroupStatus> {
+        let planes = self.process.iter_mut().flat_map(|process| process.planes.values_mut());
+        planes.flat_map(|(plane, _)| plane.host().list_statuses()).collect()
+    }
+
+    pub fn get_data_plane<P: HostedPlane>(&mut self) -> Option<&mut P> {
+        let (plane, _) = self.process.as_mut()?.planes.get_mut(&PlaneKind::Data)?;
+        (&mut **plane as &mut dyn Any).downcast_mut()
+    }
+
+    pub fn get_engine(&mut self) -> Option<&mut Engine> {
+        self.process.as_mut().map(|process| &mut process.engine)
+    }
+
+    pub fn push_input(&mut self, environment: &mut Environment, plane: PlaneKind, input: Input) {
+        if let Some((_, inputs)) =
+            self.process.as_mut().and_then(|process| process.planes.get_mut(&plane))
+        {
+            inputs.push(input);
+            let delay = environment.draw_delay(self.scheduling_delay + MIN_POLL_INTERVAL);
+            self.schedule_poll(environment, Lane::Plane(plane), delay);
+        }
+    }
+
+    pub fn push_storage_event(
+        &mut self,
+        environment: &mut Environment,
+        group: GroupId,
+        event: StorageEvent,
+    ) {
+        self.push_input(environment, PlaneKind::for_group(group), Input::Storage(event));
+    }
+
+    fn schedule_poll(&mut self, environment: &mut Environment, lane: Lane, delay: Duration) {
+        let (Some(id), Some(process)) = (self.get_process_id(), &mut self.process) else { return };
+        let time = (environment.now + delay).max(self.paused_until);
+        let scheduled = process.poll_times.entry(lane).or_insert(Duration::MAX);
+        if time < *scheduled {
+            *scheduled = time;
+            environment.schedule(time - environment.now, Event::Poll { process: id, lane });
+        }
+    }
+
+    pub fn handle_request(
+        &mut self,
+        environment: &mut Environment,
+        request_id: u64,
+        request: Request,
+    ) {
+        let caller = Caller { connection: ConnectionId(request_id), request_id };
+        match request {
+            Request::Data(request) => {
+                validate_request(&request).expect("the simulated clients send valid requests");
+                self.push_input(
+                    environment,
+                    PlaneKind::Data,
+                    Input::DataRequest { caller, request },
+                );
+            }
+            Request::Control(request) => {
+                let input =
+                    Input::ControlRequest { caller, principal: "simulation".into(), request };
+                self.push_input(environment, PlaneKind::Control, input);
+            }
+            Request::Frontier(request) => {
+                let process = self.process.as_mut().expect("the node is running");
+                match request {
+                    FrontierRequest::Subscribe { partitions, include_sinces } => {
+                        process.publisher.subscribe(caller, partitions, include_sinces)
+                    }
+                    FrontierRequest::Unsubscribe { subscription } => {
+                        process.publisher.close_connection(ConnectionId(subscription))
+                    }
+                }
+                self.schedule_poll(environment, Lane::Publisher, Duration::ZERO);
+            }
+            Request::Admin(_) => unreachable!("the driver serves admin requests"),
+        }
+    }
+
+    pub fn handle_poll_timer(&mut self, environment: &mut Environment, lane: Lane) {
+        let process = self.process.as_mut().expect("the node is running");
+        let scheduled = process.poll_times.get_mut(&lane).expect("the poll was scheduled");
+        if *scheduled != environment.now {
+            return;
+        }
+        *scheduled = Duration::MAX;
+        if environment.now < self.paused_until {
+            return self.schedule_poll(environment, lane, Duration::ZERO);
+        }
+        let _span = tracing::info_span!("poll", time = ?environment.now, node = %self.id).entered();
+        let started_at = process.started_at;
+        let now = self.read_clocks(environment.now, started_at);
+        let deadline = match lane {
+            Lane::Plane(plane) => Some(self.poll_plane(environment, plane, now)),
+            Lane::Publisher => self.poll_publisher(environment, now),
+        };
+        if let Some(deadline) = deadline {
+            self.schedule_poll(
+                environment,
+                lane,
+                deadline.saturating_sub(now.monotonic).max(MIN_POLL_INTERVAL),
+            );
+        }
+    }
+
+    fn poll_plane(&mut self, environment: &mut Environment, kind: PlaneKind, now: Now) -> Duration {
+        let process = self.process.as_mut().expect("the node is running");
+        let (plane, inputs) = process.planes.get_mut(&kind).expect("the lane has a plane");
+        let mut outputs = Vec::new();
+        for input in inputs.drain(..) {
+            tracing::trace!(?input);
+            plane.handle_input(now, input, &mut outputs);
+        }
+        let deadline = plane.poll(now, &mut outputs);
+        for output in outputs {
+            tracing::trace!(?output);
+            self.execute_output(environment, output);
+        }
+        if self.disk.topology.get_node(self.id).is_none() {
+            self.is_retired = true;
+            self.crash(environment);
+        }
+        deadline
+    }
+
+    /// Frames arrive in order and are never lost, as on a connection.
+    fn poll_publisher(&mut self, environment: &mut Environment, now: Now) -> Option<Duration> {
+        let process = self.process.as_mut().expect("the node is running");
+        let mut frames = Vec::new();
+        let deadline = process.publisher.poll(now.monotonic, &mut frames);
+        for (Caller { request_id, .. }, frame) in frames {
+            let arrival = process.frame_arrivals.entry(request_id).or_default();
+            *arrival = (environment.now
+                + environment.draw_delay(environment.scenario.network_latency))
+            .max(*arrival);
+            let reply = Ok(Response::Frontier(frame));
+            environment.schedule(*arrival - environment.now, Event::Reply { request_id, reply });
+        }
+        (process.publisher.subscriber_count() > 0).then_some(deadline)
+    }
+
+    fn execute_output(&mut self, environment: &mut Environment, output: Output) {
+        let process = self.process.as_mut().expect("the node is running");
+        match output {
+            Output::Send { to, plane, message } if to == self.id => {
+                self.push_input(environment, plane, Input::Peer { from: to, message })
+            }
+            Output::Send { to, plane, message } => {
+                environment.send_peer_message(self.id, to, plane, message)
+            }
+            Output::Reply { caller, result } => send_reply(environment, caller, result),
+            Output::Read { caller, group, timestamp, query } => {
+                let result = process.engine.read_page(
+                    group,
+                    timestamp,
+                    &query,
+                    environment.scenario.page_row_count,
+                );
+                if caller.connection == ConnectionId::INTERNAL {
+                    self.push_input(
+                        environment,
+                        PlaneKind::Data,
+                        Input::Page { request_id: caller.request_id, result },
+                    );
+                } else {
+                    let reply = result.map(|page| Response::Data(DataResponse::Page(page)));
+                    send_reply(environment, caller, reply.map_err(Rejection::Failed));
+                }
+            }
+            Output::Log(command) => {
+                process.queued_commands.push(command);
+                self.start_log_sync(environment);
+            }
+            Output::Storage { group, command: StorageCommand::SendSnapshot { to, .. } } => {
+                self.send_snapshot(environment, group, to)
+            }
+            Output::Storage { group, command } => {
+                let invariants = &mut environment.invariants;
+                process.engine.execute(group, command, |id, timestamp, rows| {
+                    invariants.check_write(id, timestamp, rows)
+                });
+                self.start_storage_sync(environment);
+            }
+            Output::Frontier(update) => {
+                process.publisher.apply_update(update);
+                if process.publisher.subscriber_count() > 0 {
+                    self.schedule_poll(environment, Lane::Publisher, Duration::ZERO);
+                }
+            }
+            Output::Control(ControlOutput::Topology(topology)) => {
+                self.save_topology(environment, topology)
+            }
+            Output::Control(_) => {}
+        }
+    }
+
+    pub fn save_topology(&mut self, environment: &mut Environment, topology: Topology) {
+        if topology.version > environment.topology.version {
+            environment.topology = topology.clone();
+        }
+        self.disk.topology = topology;
+    }
+
+    fn draw_sync_delay(&self, environment: &mut Environment, mean: Duration) -> Duration {
+        self.sync_stalled_until.saturating_sub(environment.now)
+            + mean / 2
+            + environment.draw_delay(mean / 2)
+    }
+
+    fn start_log_sync(&mut self, environment: &mut Environment) {
+        let (Some(id), Some(process)) = (self.get_process_id(), &mut self.process) else { return };
+        if process.syncing_commands.is_empty() && !process.queued_commands.is_empty() {
+            process.syncing_commands = std::mem::take(&mut process.queued_commands);
+            let delay = self.draw_sync_delay(environment, environment.scenario.sync_latency);
+            environment.schedule(delay, Event::LogSynced(id));
+        }
+    }
+
+    fn store_commands(&mut self, environment: &mut Environment, commands: &[LogCommand]) {
+        for write in commands.iter().flat_map(|command| &command.writes) {
+            let log = self.disk.logs.entry(write.group).or_default();
+            let previous_commit = log.state.commit;
+            log.apply_write(write);
+            environment.invariants.check_log(self.id, write, previous_commit, log);
+        }
+    }
+
+    pub fn complete_log_sync(&mut self, environment: &mut Environment) {
+        let commands = std::mem::take(
+            &mut self.process.as_mut().expect("the node is running").syncing_commands,
+        );
+        self.store_commands(environment, &commands);
+        for command in commands {
+            self.push_input(environment, command.plane, Input::Log(command.to_event()));
+        }
+        self.start_log_sync(environment);
+    }
+
+    fn start_storage_sync(&mut self, environment: &mut Environment) {
+        let (Some(id), Some(process)) = (self.get_process_id(), &mut self.process) else { return };
+        if !process.engine.unsynced.is_empty()
+            && !std::mem::replace(&mut process.is_storage_syncing, true)
+        {
+            let delay = environment.draw_delay(STORAGE_SYNC_LATENCY);
+            environment.schedule(delay, Event::StorageSynced(id));
+        }
+    }
+
+    /// Completes a random number of the pending syncs, in order.
+    pub fn complete_storage_sync(&mut self, environment: &mut Environment) {
+        let process = self.process.as_mut().expect("the node is running");
+        process.is_storage_syncing = false;
+        let synced_count = environment.random.random_range(1..=process.engine.unsynced.len());
+        for (group, snapshot, event) in
+            process.engine.unsynced.drain(..synced_count).collect::<Vec<_>>()
+        {
+            match snapshot {
+                Some(snapshot) => self.disk.snapshots.insert(group, snapshot),
+                None => self.disk.snapshots.remove(&group),
+            };
+            self.push_storage_event(environment, group, event);
+        }
+        self.start_storage_sync(environment);
+    }
+
+    fn send_snapshot(&mut self, environment: &mut Environment, group: GroupId, to: NodeId) {
+        let from = self.get_process_id().expect("the node is running");
+        let is_corrupt = self
+            .get_engine()
+            .and_then(|engine| engine.groups.get(&group))
+            .is_some_and(|it| it.is_corrupt);
+        let snapshot = self
+            .disk
+            .snapshots
+            .get(&group)
+            .expect("a truncated log has a durable checkpoint")
+            .clone();
+        match environment.draw_transit().filter(|_| !is_corrupt) {
+            Some(transit) => {
+                let delay = transit + environment.draw_delay(SNAPSHOT_TRANSFER_TIME);
+                environment.schedule(
+                    delay,
+                    Event::Snapshot { from, to, group, snapshot: Box::new(snapshot) },
+                );
+            }
+            None => self.report_snapshot(environment, group, to, false),
+        }
+    }
+
+    pub fn report_snapshot(
+        &mut self,
+        environment: &mut Environment,
+        group: GroupId,
+        to: NodeId,
+        is_delivered: bool,
+    ) {
+        self.push_storage_event(
+            environment,
+            group,
+            StorageEvent::SnapshotSent { group, to, is_delivered },
+        );
+    }
+
+    /// Returns whether the node is running, and so has taken the snapshot.
+    pub fn receive_snapshot(
+        &mut self,
+        environment: &mut Environment,
+        from: NodeId,
+        group: GroupId,
+        received: Snapshot,
+    ) -> bool {
+        let checkpoint = received.checkpoint.clone();
+        let Some(snapshot) = self.get_engine().map(|engine| engine.receive_snapshot(received))
+        else {
+            return false;
+        };
+        environment.invariants.snapshot_count += 1;
+        let event = StorageEvent::SnapshotReceived {
+            group,
+            from,
+            header: Bytes::new(),
+            snapshot,
+            checkpoint,
+        };
+        self.push_storage_event(environment, group, event);
+        true
+    }
+}
+
+fn send_reply(environment: &mut Environment, caller: Caller, reply: Reply) {
+    if let Some(delay) = environment.draw_transit() {
+        environment.schedule(delay, Event::Reply { request_id: caller.request_id, reply });
+    }
+}

@@ -1,0 +1,98 @@
+//! The parameters that a seed selects. Each seed enables its own subset of the faults, which finds
+//! more bugs than a fixed mix, in which one fault masks another.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+
+use crate::faults::Fault;
+
+/// What is simulated, and how hard it is disturbed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Profile {
+    /// The whole store, with overlapping faults, moves and membership changes.
+    Store,
+    /// The whole store, with one faulty node at a time, for long enough to check the release of holds.
+    SingleFault,
+    /// The replica layer alone, with denser faults and random placements.
+    Replica,
+}
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub profile: Profile,
+    pub node_count: u32,
+    pub faults: Vec<Fault>,
+    pub fault_phase: Duration,
+    /// The mean interval between the starts of faults.
+    pub fault_interval: Duration,
+    /// Whether a disk may lose data before the previous one has recovered. Progress is then not required.
+    pub has_overlapping_disk_loss: bool,
+    pub has_membership_changes: bool,
+    pub has_moves: bool,
+    pub network_latency: Duration,
+    pub sync_latency: Duration,
+    pub log_memory_bytes: usize,
+    pub page_row_count: usize,
+    pub rebuild_delay: Duration,
+    pub retention: Duration,
+    /// The mean interval between the operations of one client task.
+    pub operation_interval: Duration,
+}
+
+fn choose<T: Copy>(random: &mut ChaCha8Rng, options: &[T]) -> T {
+    *options.choose(random).expect("options is not empty")
+}
+
+fn choose_millis(random: &mut ChaCha8Rng, options: &[u64]) -> Duration {
+    Duration::from_millis(choose(random, options))
+}
+
+impl Scenario {
+    /// Draws a scenario, of `profile` if one is given.
+    pub fn draw(random: &mut ChaCha8Rng, profile: Option<Profile>) -> Self {
+        let drawn_profile = match random.random_range(0..20) {
+            0 => Profile::SingleFault,
+            1..8 => Profile::Replica,
+            _ => Profile::Store,
+        };
+        let profile = profile.unwrap_or(drawn_profile);
+        let is_single_fault = profile == Profile::SingleFault;
+        let candidates = if is_single_fault { Fault::OF_ONE_NODE } else { Fault::ALL };
+        let mut faults: Vec<Fault> =
+            candidates.iter().copied().filter(|_| random.random_bool(0.5)).collect();
+        faults.push(choose(random, candidates));
+        let (fault_phase, fault_intervals, operation_intervals): (_, &[u64], &[u64]) = match profile
+        {
+            Profile::Store => (8, &[200, 500, 1200], &[30, 100, 200]),
+            Profile::SingleFault => (34, &[2000], &[300]),
+            Profile::Replica => (20, &[100, 250, 600], &[10, 50, 400]),
+        };
+        Self {
+            profile,
+            node_count: choose(
+                random,
+                if profile == Profile::Replica { &[3, 4, 5, 6] } else { &[3, 3, 3, 4, 5] },
+            ),
+            faults,
+            fault_phase: Duration::from_secs(fault_phase),
+            fault_interval: choose_millis(random, fault_intervals),
+            has_overlapping_disk_loss: profile == Profile::Replica && random.random_ratio(1, 8),
+            has_membership_changes: !is_single_fault && random.random_bool(0.4),
+            has_moves: random.random_bool(0.5),
+            network_latency: Duration::from_micros(choose(random, &[50, 500, 3000])),
+            sync_latency: Duration::from_micros(choose(random, &[200, 2000, 15_000])),
+            log_memory_bytes: choose(random, &[32 << 10, 128 << 10, 128 << 20])
+                >> if profile == Profile::Replica { 3 } else { 0 },
+            page_row_count: choose(random, &[5, 20, 1000]),
+            rebuild_delay: choose_millis(
+                random,
+                if is_single_fault { &[60_000] } else { &[2000, 60_000] },
+            ),
+            retention: choose_millis(random, &[0, 200, 2000]),
+            operation_interval: choose_millis(random, operation_intervals),
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! A model of the storage engine. It refuses reads below a since, and never consolidates.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+
+use jovial_core::storage::{Checkpoint, SnapshotId, StageId, StorageCommand, StorageEvent};
+use jovial_proto::read::{Cursor, Query, ReadChunk, ReadPage};
+use jovial_types::{CollectionId, Error, ErrorKind, GroupId, Result, Rows, RowsBuilder, Timestamp};
+
+/// The collection data of one replica.
+#[derive(Clone, Debug, Default)]
+pub struct GroupData {
+    pub writes: BTreeMap<CollectionId, Rc<Vec<(Timestamp, Rows)>>>,
+    sinces: BTreeMap<CollectionId, Timestamp>,
+    stages: BTreeMap<StageId, Vec<Rows>>,
+    pub is_corrupt: bool,
+}
+
+/// A checkpoint with its data.
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    pub checkpoint: Checkpoint,
+    data: GroupData,
+}
+
+/// The engine's memory, which a crash loses.
+#[derive(Default)]
+pub struct Engine {
+    pub groups: BTreeMap<GroupId, GroupData>,
+    /// What each pending sync stores or deletes, and the event that follows it.
+    pub unsynced: VecDeque<(GroupId, Option<Snapshot>, StorageEvent)>,
+    received: BTreeMap<SnapshotId, Snapshot>,
+    received_count: u64,
+}
+
+impl Engine {
+    pub fn open(durable: &BTreeMap<GroupId, Snapshot>) -> Self {
+        let groups =
+            durable.iter().map(|(group, snapshot)| (*group, snapshot.data.clone())).collect();
+        Self { groups, ..Self::default() }
+    }
+
+    pub fn receive_snapshot(&mut self, snapshot: Snapshot) -> SnapshotId {
+        self.received_count += 1;
+        self.received.insert(SnapshotId(self.received_count), snapshot);
+        SnapshotId(self.received_count)
+    }
+
+    /// Executes any command but `SendSnapshot`. Passes each new update to `observe_write`.
+    pub fn execute(
+        &mut self,
+        group: GroupId,
+        command: StorageCommand,
+        mut observe_write: impl FnMut(CollectionId, Timestamp, &Rows),
+    ) {
+        let data = self.groups.entry(group).or_default();
+        let mut write_rows = |data: &mut GroupData, collection, timestamp, rows| {
+            observe_write(collection, timestamp, &rows);
+            Rc::make_mut(data.writes.entry(collection).or_default()).push((timestamp, rows));
+        };
+        match command {
+            StorageCommand::Write { collection, timestamp, rows } => {
+                write_rows(data, collection, timestamp, rows)
+            }
+            StorageCommand::Stage { stage, rows } => {
+                data.stages.entry(stage).or_default().push(rows)
+            }
+            StorageCommand::CommitStage { stage, collection, timestamp } => {
+                for rows in data.stages.remove(&stage).unwrap_or_default() {
+                    write_rows(data, collection, timestamp, rows);
+                }
+            }
+            StorageCommand::DropStage { stage } => drop(data.stages.remove(&stage)),
+            StorageCommand::AdvanceSinces(sinces) => {
+                for (collection, since) in sinces {
+                    let current = data.sinces.entry(collection).or_default();
+                    *current = since.max(*current);
+                }
+            }
+            StorageCommand::DropCollection { collection } => {
+                data.writes.remove(&collection);
+                data.sinces.remove(&collection);
+            }
+            StorageCommand::Checkpoint(_) if data.is_corrupt => {}
+            StorageCommand::Checkpoint(checkpoint) => {
+                let event = StorageEvent::CheckpointDurable { group, index: checkpoint.index };
+                self.unsynced.push_back((
+                    group,
+                    Some(Snapshot { checkpoint, data: data.clone() }),
+                    event,
+                ));
+            }
+            StorageCommand::InstallSnapshot { snapshot } => {
+                let installed =
+                    self.received.remove(&snapshot).expect("a snapshot is answered once");
+                *data = installed.data.clone();
+                self.unsynced.push_back((
+                    group,
+                    Some(installed),
+                    StorageEvent::SnapshotInstalled { group, snapshot },
+                ));
+            }
+            StorageCommand::DiscardSnapshot { snapshot } => {
+                self.received.remove(&snapshot).expect("a snapshot is answered once");
+            }
+            StorageCommand::DestroyGroup => {
+                self.groups.remove(&group);
+                self.unsynced.push_back((group, None, StorageEvent::GroupDestroyed { group }));
+            }
+            StorageCommand::SendSnapshot { .. } => unreachable!("the node sends snapshots"),
+        }
+    }
+
+    pub fn read_page(
+        &self,
+        group: GroupId,
+        timestamp: Timestamp,
+        query: &Query,
+        row_limit: usize,
+    ) -> Result<ReadPage> {
+        let empty = GroupData::default();
+        let sums = self.groups.get(&group).unwrap_or(&empty).sum_updates(timestamp, query)?;
+        let is_selected =
+            |(position, diff): &(Cursor, i64)| *diff != 0 && Some(position) > query.cursor.as_ref();
+        let mut rows = sums.into_iter().filter(is_selected).peekable();
+        let mut page = ReadPage { timestamp, ..ReadPage::default() };
+        for (position, diff) in rows.by_ref().take(row_limit) {
+            let mut builder = RowsBuilder::default();
+            builder.push(&position.key, &position.value, diff);
+            let Cursor { target_index, timestamp, .. } = position;
+            page.chunks.push(ReadChunk { target_index, timestamp, rows: builder.finish() });
+            page.next = Some(position);
+        }
+        page.next = page.next.filter(|_| rows.peek().is_some());
+        Ok(page)
+    }
+}
+
+impl GroupData {
+    fn sum_updates(&self, timestamp: Timestamp, query: &Query) -> Result<BTreeMap<Cursor, i64>> {
+        if self.is_corrupt {
+            return Err(Error::new(ErrorKind::Unavailable, "the replica is corrupt"));
+        }
+        let mut sums = BTreeMap::new();
+        for (target_index, target) in (0..).zip(&query.targets) {
+            let since = self.sinces.get(&target.collection).copied().unwrap_or_default();
+            if query.updates_after.unwrap_or(timestamp) < since {
+                return Err(Error::new(
+                    ErrorKind::Compacted,
+                    format!("the data is compacted: since={since}"),
+                ));
+            }
+            let writes =
+                self.writes.get(&target.collection).into_iter().flat_map(|writes| writes.iter());
+            for (written_at, rows) in
+                writes.filter(|write| write.0 <= timestamp && Some(write.0) > query.updates_after)
+            {
+                let timestamp = query.updates_after.map_or(timestamp, |_| *written_at);
+                for row in rows.iter().filter(|row| target.range.contains(row.key)) {
+                    let (key, value) = (row.key.to_vec().into(), row.value.to_vec().into());
+                    *sums.entry(Cursor { timestamp, target_index, key, value }).or_default() +=
+                        row.diff;
+                }
+            }
+        }
+        Ok(sums)
+    }
+}

@@ -1,0 +1,231 @@
+//! The event loop's state: virtual time, the event queue, the nodes and the network.
+
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::hash::{Hash, Hasher};
+use std::time::Duration;
+
+use futures::channel::{mpsc, oneshot};
+use jovial_core::{Input, PlaneKind};
+use jovial_proto::control::{Bootstrap, Topology};
+use jovial_proto::{Rejection, Request, Response};
+use jovial_types::{GroupId, NodeId};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use rustc_hash::{FxHashMap, FxHasher};
+
+use crate::invariants::Invariants;
+use crate::network::Network;
+use crate::node::{Lane, Node};
+use crate::scenario::Scenario;
+use crate::storage::Snapshot;
+
+pub type Reply = Result<Response, Rejection>;
+
+/// One start of a node's process. Events for an earlier start are dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProcessId {
+    pub node: NodeId,
+    pub start_count: u32,
+}
+
+pub enum Event {
+    /// Unlike a socket, this reaches a later process of `to` as well.
+    Peer {
+        to: NodeId,
+        plane: PlaneKind,
+        input: Input,
+    },
+    Request {
+        process: ProcessId,
+        request_id: u64,
+        request: Request,
+    },
+    Reply {
+        request_id: u64,
+        reply: Reply,
+    },
+    Poll {
+        process: ProcessId,
+        lane: Lane,
+    },
+    LogSynced(ProcessId),
+    StorageSynced(ProcessId),
+    Snapshot {
+        from: ProcessId,
+        to: NodeId,
+        group: GroupId,
+        snapshot: Box<Snapshot>,
+    },
+    Timer(oneshot::Sender<()>),
+}
+
+struct Scheduled {
+    time: Duration,
+    sequence: u64,
+    event: Box<Event>,
+}
+
+impl Ord for Scheduled {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (other.time, other.sequence).cmp(&(self.time, self.sequence))
+    }
+}
+
+impl PartialOrd for Scheduled {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Scheduled {
+    fn eq(&self, other: &Self) -> bool {
+        self.sequence == other.sequence
+    }
+}
+
+impl Eq for Scheduled {}
+
+/// All that nodes act on, besides their own state.
+pub struct Environment {
+    pub now: Duration,
+    pub random: ChaCha8Rng,
+    pub scenario: Scenario,
+    pub network: Network,
+    pub invariants: Invariants,
+    pub bootstrap: Bootstrap,
+    /// The newest topology that any node has seen.
+    pub topology: Topology,
+    queue: BinaryHeap<Scheduled>,
+    scheduled_count: u64,
+}
+
+impl Environment {
+    pub fn schedule(&mut self, delay: Duration, event: Event) {
+        self.scheduled_count += 1;
+        self.queue.push(Scheduled {
+            time: self.now + delay,
+            sequence: self.scheduled_count,
+            event: Box::new(event),
+        });
+    }
+
+    /// Returns a duration between zero and twice `mean`.
+    pub fn draw_delay(&mut self, mean: Duration) -> Duration {
+        Duration::from_micros(self.random.random_range(0..=2 * mean.as_micros() as u64))
+    }
+}
+
+pub struct World {
+    pub environment: Environment,
+    pub nodes: BTreeMap<NodeId, Node>,
+    /// Where the replies to each request go.
+    pub reply_senders: FxHashMap<u64, mpsc::UnboundedSender<Reply>>,
+    pub last_request_id: u64,
+    pub event_count: u64,
+    trace: FxHasher,
+}
+
+impl World {
+    pub fn new(
+        scenario: Scenario,
+        random: ChaCha8Rng,
+        bootstrap: Bootstrap,
+        topology: Topology,
+    ) -> Self {
+        let nodes = topology
+            .nodes
+            .iter()
+            .map(|entry| (entry.id, Node::new(entry.id, true, topology.clone())))
+            .collect();
+        let environment = Environment {
+            now: Duration::ZERO,
+            random,
+            scenario,
+            network: Network::default(),
+            invariants: Invariants::default(),
+            bootstrap,
+            topology,
+            queue: BinaryHeap::new(),
+            scheduled_count: 0,
+        };
+        let trace = FxHasher::default();
+        Self {
+            environment,
+            nodes,
+            reply_senders: FxHashMap::default(),
+            last_request_id: 0,
+            event_count: 0,
+            trace,
+        }
+    }
+
+    /// Returns a hash of the time and kind of every event so far.
+    pub fn get_trace_digest(&self) -> u64 {
+        self.trace.finish()
+    }
+
+    pub fn get_node(&mut self, node: NodeId) -> (&mut Node, &mut Environment) {
+        (self.nodes.get_mut(&node).expect("a node is never deleted"), &mut self.environment)
+    }
+
+    fn get_running_node(&mut self, process: ProcessId) -> Option<(&mut Node, &mut Environment)> {
+        Some(self.get_node(process.node)).filter(|(node, _)| node.get_process_id() == Some(process))
+    }
+
+    /// Runs the next event. Returns whether it may have woken a task.
+    pub fn run_next_event(&mut self) -> bool {
+        let Scheduled { time, event, .. } =
+            self.environment.queue.pop().expect("a task is always waiting");
+        self.environment.now = time;
+        self.event_count += 1;
+        (time, std::mem::discriminant(&*event)).hash(&mut self.trace);
+        match *event {
+            Event::Timer(sender) => sender.send(()).is_ok(),
+            Event::Reply { request_id, reply } => self
+                .reply_senders
+                .get(&request_id)
+                .is_some_and(|sender| sender.unbounded_send(reply).is_ok()),
+            event => {
+                self.run_node_event(event);
+                false
+            }
+        }
+    }
+
+    fn run_node_event(&mut self, event: Event) -> Option<()> {
+        match event {
+            Event::Peer { to, plane, input } => {
+                self.nodes.get_mut(&to)?.push_input(&mut self.environment, plane, input)
+            }
+            Event::Request { process, request_id, request } => {
+                let (node, environment) = self.get_running_node(process)?;
+                node.handle_request(environment, request_id, request);
+            }
+            Event::Poll { process, lane } => {
+                let (node, environment) = self.get_running_node(process)?;
+                node.handle_poll_timer(environment, lane);
+            }
+            Event::LogSynced(process) => {
+                let (node, environment) = self.get_running_node(process)?;
+                node.complete_log_sync(environment);
+            }
+            Event::StorageSynced(process) => {
+                let (node, environment) = self.get_running_node(process)?;
+                node.complete_storage_sync(environment);
+            }
+            Event::Snapshot { from, to, group, snapshot } => {
+                let environment = &mut self.environment;
+                let recipient =
+                    self.nodes.get_mut(&to).filter(|_| !environment.network.is_cut(from.node, to));
+                let is_delivered = recipient.is_some_and(|node| {
+                    node.receive_snapshot(environment, from.node, group, *snapshot)
+                });
+                let (node, environment) = self.get_running_node(from)?;
+                node.report_snapshot(environment, group, to, is_delivered);
+            }
+            Event::Timer(_) | Event::Reply { .. } => unreachable!("the event is for a task"),
+        }
+        Some(())
+    }
+}
