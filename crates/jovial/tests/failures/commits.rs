@@ -1,0 +1,181 @@
+//! Exactly-once, atomicity and order of commits.
+
+use std::slice::from_ref;
+use std::time::Duration;
+
+use jovial_bench::Target;
+use jovial_bench::workload::Direction;
+use jovial_client::*;
+use jovial_proto::data::{Attempt, DataRequest, Mutation, Outcome};
+use jovial_proto::{CollectionTimes, Rejection};
+
+use crate::load::Load;
+use crate::store::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ignore_packet_delayed_past_abort_fence_and_their_cleanup() {
+    let store = Store::start().await;
+    let tables = store.create_table_pair("t").await;
+    let certificate = store.open_raw_lease(1).await;
+    let build_attempt = |sequence, watermark| Attempt { certificate, sequence, watermark };
+    let mut aborted = build_commit(build_attempt(1, 0), &tables, 1);
+    if let DataRequest::Commit { parts, .. } = &mut aborted {
+        parts[1].metadata_versions.push((tables[1].id(), 1));
+    }
+    let assert_ignored = async |request: &DataRequest| {
+        let answer = store.send_attempt(request).await;
+        assert!(matches!(answer, Err(Rejection::Refused(_) | Rejection::Forgotten)), "{answer:?}");
+        store.assert_keys(&tables, &[]).await;
+    };
+    assert_ignored(&aborted).await;
+    // The cause of the abort is gone, so a new attempt would commit.
+    open_lease(&store.client, "other").await.set_metadata(&tables[1], 0, "m").await.unwrap();
+    assert_ignored(&aborted).await;
+
+    let mut acquires = Vec::new();
+    for (sequence, table) in (2..).zip(&tables) {
+        let sinces = CollectionTimes::new(vec![(table.id(), Timestamp::MIN)]);
+        let mutation = Mutation::AcquireHolds { hold: 1, sinces, is_exact: false };
+        let attempt = build_attempt(sequence, 2);
+        let acquire = DataRequest::Mutate { partition: table.partition(), attempt, mutation };
+        store.send_attempt(&acquire).await.unwrap();
+        acquires.push(acquire);
+    }
+    assert_ignored(&aborted).await;
+
+    store.client.revoke_lease(certificate.lease).await.unwrap();
+    store.wait_for_release().await;
+    for request in acquires.iter().chain([&aborted, &build_commit(build_attempt(9, 0), &tables, 2)])
+    {
+        assert_ignored(request).await;
+    }
+    assert_eq!(store.count_holds().await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commit_once_when_acknowledgement_is_lost_and_leader_fails() {
+    let mut store = Store::start().await;
+    let tables = store.create_table_pair("t").await;
+    for (key, written) in [(1, &tables[..]), (2, &tables[..1])] {
+        let certificate = store.open_raw_lease(key.into()).await;
+        let commit = build_commit(Attempt { certificate, sequence: 1, watermark: 0 }, written, key);
+        let outcome = store.send_attempt(&commit).await.unwrap();
+        assert!(matches!(outcome, Outcome::Committed(_)));
+
+        let leader = store.find_leader(tables[0].partition(), &[]).await;
+        store.cluster.nodes[leader].kill();
+        assert_eq!(store.send_attempt(&commit).await, Ok(outcome));
+        store.restart_node(leader);
+    }
+    store.assert_keys(&tables[..1], &[1, 2]).await;
+    store.assert_keys(&tables[1..], &[1]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resume_uppers_when_coordinator_dies_at_each_sync_of_a_commit() {
+    let mut store = Store::start().await;
+    let tables = store.create_table_pair("t").await;
+    let mut committed_keys = Vec::new();
+    // The votes, the decisions and the settlement are each followed by a sync.
+    for sync_count in 1..=6 {
+        let (key, certificate) =
+            (sync_count as u64, store.open_raw_lease(sync_count as u128).await);
+        let commit = build_commit(Attempt { certificate, sequence: 1, watermark: 0 }, &tables, key);
+        let leader = store.find_leader(tables[0].partition(), &[]).await;
+        store.set_fault(leader, Fault::SyncCountdown, sync_count);
+        let request = jovial_proto::Request::Data(commit);
+        let answer =
+            store.cluster.admin().send_request(&store.cluster.addresses()[leader], request).await;
+        wait_until("the crash", async || store.cluster.nodes[leader].get_exit_status().is_some())
+            .await;
+
+        // Nobody resends the attempt, so these reads succeed only after a recovery.
+        let targets = tables.each_ref().map(ReadTarget::all);
+        let snapshot = store.client.read(&targets, ReadTime::Latest).await.unwrap();
+        let [first, second] =
+            [0, 1].map(|index| snapshot.rows(index).map(decode_key).collect::<Vec<_>>());
+        assert_eq!(first, second, "sync_count={sync_count}");
+        committed_keys.extend(matches!(answer, Ok(Ok(_))).then_some(key));
+        assert!(committed_keys.iter().all(|key| first.contains(key)), "sync_count={sync_count}");
+        store.restart_node(leader);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reread_identical_data_when_writes_are_delayed_across_leader_change() {
+    let mut store = Store::start().await;
+    let load = Load::start(&store).await;
+    for table in &load.tables()[..3] {
+        // The leader's appends and prepares wait in the proxy, and arrive after its successor's.
+        let leader = store.find_leader(table.partition(), &[]).await;
+        store.network.cut(0, vec![Target::Store(leader as u32)], Direction::Outbound);
+        store.find_leader(table.partition(), &[leader]).await;
+        load.wait_for_progress().await;
+        store.heal();
+        store.wait_until_ready();
+    }
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_real_time_order_when_leadership_returns_and_clocks_jump() {
+    let mut store = Store::start().await;
+    let load = Load::start(&store).await;
+    let partition = load.tables()[0].partition();
+    let original = store.find_leader(partition, &[]).await;
+    for offset_secs in [3600, -3600] {
+        store.cluster.nodes[original].send_signal(jovial_cluster::Signal::SIGSTOP);
+        store.set_fault_on_all(Fault::ClockOffsetSecs, offset_secs);
+        store.set_fault(original, Fault::ClockOffsetSecs, -offset_secs);
+        store.find_leader(partition, &[original]).await;
+        load.wait_for_progress().await;
+        store.cluster.nodes[original].send_signal(jovial_cluster::Signal::SIGCONT);
+        store.find_leader(partition, &[(original + 1) % 3, (original + 2) % 3]).await;
+        load.wait_for_progress().await;
+    }
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stay_atomic_when_table_is_dropped_between_vote_and_decision() {
+    let mut store = Store::start().await;
+    let lease = open_lease(&store.client, "writer").await;
+    // Slow syncs keep some transaction undecided at all times.
+    store.set_fault_on_all(Fault::SyncDelayMs, 10);
+    for round in 0..4 {
+        let tables = store.create_table_pair(&format!("round{round}-")).await;
+        let (dropped, kept) = (&tables[round % 2], &tables[1 - round % 2]);
+        let hold = hold_history(&lease, &tables).await;
+        let write_until_dropped = async |first_key| {
+            let mut commits = Vec::new();
+            for key in (first_key..).step_by(8) {
+                match commit_key(&lease, &tables, key).await {
+                    Ok(timestamp) => commits.push((key, timestamp)),
+                    Err(error) if error.kind == ErrorKind::NotFound => break,
+                    Err(error) => panic!("{error}"),
+                }
+            }
+            commits
+        };
+        let drop_table = async {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            store.client.drop_collections(from_ref(dropped)).await.unwrap();
+        };
+        let (commits, ()) =
+            tokio::join!(futures::future::join_all((0..8).map(write_until_dropped)), drop_table);
+        let mut commits = commits.concat();
+        commits.sort_unstable();
+
+        store
+            .assert_keys(from_ref(kept), &Vec::from_iter(commits.iter().map(|(key, _)| *key)))
+            .await;
+        let last = store.client.describe_collection(dropped).await.unwrap().upper.previous();
+        commits.retain(|(_, timestamp)| *timestamp <= last);
+        for table in &tables {
+            let keys = read_keys(&store.client, table, ReadTime::At(last)).await.unwrap();
+            assert_eq!(keys, Vec::from_iter(commits.iter().map(|(key, _)| *key)));
+        }
+        hold.release().await.unwrap();
+    }
+    store.wait_until_ready();
+}

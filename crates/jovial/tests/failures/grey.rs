@@ -1,0 +1,86 @@
+//! Failures in which a node stays up.
+
+use jovial_bench::Target;
+use jovial_bench::workload::Direction;
+use jovial_client::GroupId;
+
+use crate::load::Load;
+use crate::store::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn make_progress_through_one_way_partitions() {
+    let mut store = Store::start().await;
+    let load = Load::start(&store).await;
+    for direction in [Direction::Inbound, Direction::Outbound] {
+        let leader = store.find_leader(GroupId::AUTHORITY, &[]).await;
+        store.network.cut(0, vec![Target::Store(leader as u32)], direction);
+        store.find_leader(GroupId::AUTHORITY, &[leader]).await;
+        load.wait_for_progress().await;
+        store.heal();
+        store.wait_until_ready();
+    }
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn make_progress_with_node_that_runs_a_tenth_of_the_time() {
+    use std::time::Duration;
+
+    use jovial_cluster::Signal;
+
+    let mut store = Store::start().await;
+    let load = Load::start(&store).await;
+    let leader = store.find_leader(GroupId::AUTHORITY, &[]).await;
+    store.set_fault(leader, Fault::SyncDelayMs, 100);
+    let node = &mut store.cluster.nodes[leader];
+    let throttle_node = async {
+        for (signal, duration_ms) in [(Signal::SIGSTOP, 450), (Signal::SIGCONT, 50)].iter().cycle()
+        {
+            node.send_signal(*signal);
+            tokio::time::sleep(Duration::from_millis(*duration_ms)).await;
+        }
+    };
+    tokio::select! {
+        () = throttle_node => {}
+        () = load.wait_for_progress() => {}
+    }
+    node.send_signal(Signal::SIGCONT);
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ignore_one_clock_stepped_by_an_hour() {
+    let store = Store::start().await;
+    let load = Load::start(&store).await;
+    let start = store.client.get_timestamp().await.unwrap();
+    let leader = store.find_leader(GroupId::AUTHORITY, &[]).await;
+    for offset_secs in [3600, -3600, 0] {
+        store.set_fault(leader, Fault::ClockOffsetSecs, offset_secs);
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        load.wait_for_progress().await;
+    }
+    let elapsed = store.client.get_timestamp().await.unwrap().duration_since(start);
+    assert!(elapsed.as_secs() < 1800, "the timeline followed one clock: elapsed={elapsed:?}");
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_leases_and_release_on_time_when_all_clocks_step_by_an_hour() {
+    let mut store = Store::start().await;
+    let load = Load::start(&store).await;
+    let (client, target) = store.connect().await;
+    let _hold = hold_history(&open_lease(&client, "silent").await, load.tables()).await;
+    let start = store.client.get_timestamp().await.unwrap();
+    store.cut_off(&[target]);
+    let silenced_at = std::time::Instant::now();
+
+    store.set_fault_on_all(Fault::ClockOffsetSecs, 3600);
+    let get_elapsed = async || store.client.get_timestamp().await.unwrap().duration_since(start);
+    wait_until("the timeline's jump", async || get_elapsed().await.as_secs() >= 3600).await;
+    load.wait_for_progress().await;
+    assert!(store.count_holds().await > 0, "the jump released a hold early");
+    store.set_fault_on_all(Fault::ClockOffsetSecs, -3600);
+    store.wait_for_release().await;
+    assert!(silenced_at.elapsed() < RELEASE_DEADLINE);
+    load.finish().await;
+}

@@ -1,0 +1,15 @@
+//! Failures that systems of this kind have had, each provoked on real processes.
+//! `docs/guarantees.md` lists the scenarios.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod commits;
+mod disks;
+mod fuzz;
+mod grey;
+mod holds;
+mod leases;
+mod load;
+mod store;
+mod subscribers;
