@@ -1,0 +1,190 @@
+//! The storage engine inside real store nodes: corruption, a full disk and freeing space.
+
+mod common;
+
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use common::{TIMEOUT, TestCluster, wait_for, wait_until};
+use jovial_client::{
+    Client, ClientConfig, Collection, CollectionSpec, ErrorKind, HoldMode, Lease, LeaseOptions,
+    OwnerKind, ReadTarget, ReadTime, Timestamp,
+};
+use tempfile::TempDir;
+
+const ROW_BYTES: usize = 1000;
+const BATCH_ROW_COUNT: u32 = 1000;
+const BATCH_BYTES: u64 = ROW_BYTES as u64 * BATCH_ROW_COUNT as u64;
+
+/// Makes checkpoints frequent, so that a few megabytes reach batch files.
+fn start_cluster(directory: Option<&Path>) -> TestCluster {
+    TestCluster::start_with(3, |options| {
+        options.store_arguments.extend(["--memory-limit".into(), "64MiB".into()]);
+        options.directory = directory.map_or(options.directory.clone(), Path::to_owned);
+    })
+}
+
+async fn create_table(cluster: &TestCluster, name: &str) -> (Lease, Collection) {
+    let client = Client::connect(ClientConfig::new(cluster.addresses())).await.unwrap();
+    let client = client.with_timeout(TIMEOUT);
+    let table = client.create_collections(&[CollectionSpec::table(name)]).await.unwrap().remove(0);
+    (client.open_lease(LeaseOptions::new(OwnerKind::Client, "test")).await.unwrap(), table)
+}
+
+async fn commit_batch(
+    lease: &Lease,
+    table: &Collection,
+    batch: u32,
+    diff: i64,
+) -> jovial_client::Result<Timestamp> {
+    loop {
+        let mut transaction = lease.begin_transaction();
+        for key in batch * BATCH_ROW_COUNT..(batch + 1) * BATCH_ROW_COUNT {
+            transaction.write(table, &key.to_be_bytes(), &[key as u8; ROW_BYTES], diff);
+        }
+        match transaction.commit().await {
+            Err(error)
+                if error.kind == ErrorKind::Overloaded && !error.message.contains("full") =>
+            {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+            result => return result,
+        }
+    }
+}
+
+async fn assert_batches(lease: &Lease, table: &Collection, time: ReadTime, batch_count: u32) {
+    let snapshot = lease.client().read(&[ReadTarget::all(table)], time).await.unwrap();
+    assert_eq!(snapshot.rows(0).count() as u32, batch_count * BATCH_ROW_COUNT);
+    for (key, row) in (0_u32..).zip(snapshot.rows(0)) {
+        assert!(
+            row.key == key.to_be_bytes() && row.value == [key as u8; ROW_BYTES] && row.diff == 1
+        );
+    }
+}
+
+/// Returns the path and the size of each batch file of a node.
+fn list_batch_files(cluster: &TestCluster, index: usize) -> Vec<(PathBuf, u64)> {
+    let entries = cluster.get_data_directory(index).join("data").read_dir().unwrap();
+    let paths = entries.map(|entry| entry.unwrap().path());
+    let paths = paths.filter(|path| path.extension().is_some_and(|extension| extension == "batch"));
+    paths.filter_map(|path| Some((path.clone(), path.metadata().ok()?.len()))).collect()
+}
+
+fn wait_for_batch_bytes(cluster: &TestCluster, description: &str, is_expected: fn(u64) -> bool) {
+    let measure = |index| list_batch_files(cluster, index).iter().map(|(_, size)| size).sum();
+    wait_until(description, || (0..3).map(measure).all(is_expected));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repair_a_corrupt_leader_from_its_peers_without_serving_its_data() {
+    let mut cluster = start_cluster(None);
+    let (lease, table) = create_table(&cluster, "acme/orders").await;
+    for batch in 0..10 {
+        commit_batch(&lease, &table, batch, 1).await.unwrap();
+    }
+    wait_for_batch_bytes(&cluster, "the flush", |bytes| bytes >= 10 * BATCH_BYTES);
+
+    // After three rounds, each of which may hit another node, no original copy need be left.
+    for _ in 0..3 {
+        let leader = wait_for("a leader", || {
+            let get_groups = |index| cluster.get_node_status(index).unwrap().led_groups;
+            (0..3).find(|index| get_groups(*index).contains(&table.partition()))
+        });
+        let files = list_batch_files(&cluster, leader);
+        for (path, size) in &files {
+            // A compaction may have deleted the file since it was listed.
+            if let Ok(file) = std::fs::File::options().write(true).open(path) {
+                file.write_all_at(b"corruption", size / 2).unwrap();
+            }
+        }
+        assert_batches(&lease, &table, ReadTime::Latest, 10).await;
+        wait_until("the removal of the corrupt files", || files.iter().all(|it| !it.0.exists()));
+        wait_for_batch_bytes(&cluster, "the repair", |bytes| bytes >= 10 * BATCH_BYTES);
+        cluster.wait_until_ready().unwrap();
+    }
+    commit_batch(&lease, &table, 10, 1).await.unwrap();
+    assert_batches(&lease, &table, ReadTime::Latest, 11).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn free_the_space_of_retracted_rows_after_their_hold_is_released() {
+    let cluster = start_cluster(None);
+    let (lease, table) = create_table(&cluster, "acme/orders").await;
+    let mut timestamp = Timestamp::MIN;
+    for batch in 0..10 {
+        timestamp = commit_batch(&lease, &table, batch, 1).await.unwrap();
+    }
+    let hold = lease.acquire_holds(&[(table.clone(), timestamp)], HoldMode::AtLeast).await.unwrap();
+    let timestamp = hold.get_since(&table).unwrap();
+    for batch in 1..10 {
+        commit_batch(&lease, &table, batch, -1).await.unwrap();
+    }
+    wait_for_batch_bytes(&cluster, "the flush", |bytes| bytes >= 19 * BATCH_BYTES);
+    assert_batches(&lease, &table, ReadTime::At(timestamp), 10).await;
+
+    hold.release().await.unwrap();
+    wait_for_batch_bytes(&cluster, "the consolidation", |bytes| bytes < 2 * BATCH_BYTES);
+    assert_batches(&lease, &table, ReadTime::Latest, 1).await;
+
+    lease.client().drop_collections(&[table]).await.unwrap();
+    wait_for_batch_bytes(&cluster, "the removal of the table", |bytes| bytes == 0);
+}
+
+/// A file system of 512 MiB in memory. Dropping it unmounts it.
+struct SmallDisk(TempDir);
+
+impl SmallDisk {
+    fn mount() -> Result<Self, String> {
+        let directory = tempfile::tempdir().unwrap();
+        let mut command = Command::new("mount");
+        command.args(["-t", "tmpfs", "-o", "size=512m", "tmpfs"]).arg(directory.path());
+        match command.output() {
+            Ok(output) if output.status.success() => Ok(Self(directory)),
+            Ok(output) => Err(String::from_utf8_lossy(&output.stderr).into_owned()),
+            Err(error) => Err(error.to_string()),
+        }
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").arg(self.0.path()).status();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_new_rows_on_a_full_disk_and_resume_after_a_drop() {
+    let disk = match SmallDisk::mount() {
+        Ok(disk) => disk,
+        Err(cause) => return eprintln!("skipped, because mounting a tmpfs needs root: {cause}"),
+    };
+    let mut cluster = start_cluster(Some(disk.0.path()));
+    let (_, kept) = create_table(&cluster, "acme/kept").await;
+    let (lease, large) = create_table(&cluster, "acme/large").await;
+    commit_batch(&lease, &kept, 0, 1).await.unwrap();
+    let mut batch_count = 0;
+    let refusal = loop {
+        match commit_batch(&lease, &large, batch_count, 1).await {
+            Ok(_) => batch_count += 1,
+            Err(error) => break error,
+        }
+    };
+    assert_eq!(refusal.kind, ErrorKind::Overloaded, "{refusal}");
+    assert!(batch_count > 30, "batch_count={batch_count}");
+
+    cluster.nodes.iter_mut().for_each(|node| node.kill());
+    cluster.nodes.iter_mut().for_each(|node| node.restart().unwrap());
+    cluster.wait_until_ready().unwrap();
+    let (lease, _) = create_table(&cluster, "acme/new").await;
+    assert_batches(&lease, &large, ReadTime::Latest, batch_count).await;
+
+    lease.client().drop_collections(&[large]).await.unwrap();
+    wait_for_batch_bytes(&cluster, "the removal of the table", |bytes| bytes < 2 * BATCH_BYTES);
+    let get_refusal = |index| cluster.get_node_status(index).unwrap().write_refusal;
+    wait_until("the end of the refusals", || (0..3).all(|index| get_refusal(index).is_none()));
+    commit_batch(&lease, &kept, 1, 1).await.unwrap();
+    assert_batches(&lease, &kept, ReadTime::Latest, 2).await;
+}
