@@ -110,6 +110,17 @@ pub enum Mutation {
     DropStage { stage: u64 },
 }
 
+impl Mutation {
+    /// Returns whether the mutation only moves a frontier, so that it may wait to join a batch.
+    pub fn is_deferrable(&self) -> bool {
+        match self {
+            Self::DowngradeHolds { .. } | Self::ReleaseHolds { .. } => true,
+            Self::Append(append) => append.updates.is_empty() && append.staged_updates.is_empty(),
+            _ => false,
+        }
+    }
+}
+
 /// A compare-and-append on a source. Timestamps are in `expected_upper..new_upper`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Append {

@@ -15,6 +15,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::coalescing::Coalescer;
 use crate::ClientConfig;
 use crate::backoff::Backoff;
 
@@ -48,6 +49,7 @@ pub(crate) struct Dialer {
 
 pub(crate) struct Link {
     shared: Arc<Shared>,
+    pub coalescer: Coalescer,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -89,7 +91,7 @@ impl Link {
         let shared =
             Arc::new(Shared { address, dialer, state: Mutex::default(), demand, expectation });
         let task = shared.dialer.runtime.spawn(shared.clone().maintain_connection());
-        Self { shared, _task: AbortOnDropHandle::new(task) }
+        Self { shared, coalescer: Coalescer::new(), _task: AbortOnDropHandle::new(task) }
     }
 
     pub fn address(&self) -> &str {

@@ -5,6 +5,7 @@
 //! another leader or the connection closes.
 
 mod call;
+mod coalescing;
 mod link;
 mod probe;
 mod router;

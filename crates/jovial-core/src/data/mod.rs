@@ -364,7 +364,7 @@ impl Plane for DataPlane {
         if now.monotonic >= self.next_check_at {
             self.check_timeouts(now);
         }
-        self.floor_queue.request_floor(now.monotonic, self.link.timeline_mut());
+
         let mut replica_deadline = self.poll_replicas(now, outputs);
         // Each pass may produce work for an earlier step, such as a message to a local partition.
         loop {
@@ -394,10 +394,7 @@ impl Plane for DataPlane {
                     self.next_check_at,
                     self.next_report_at,
                 ];
-                return deadlines
-                    .into_iter()
-                    .chain(self.floor_queue.get_deadline())
-                    .fold(Monotonic::MAX, Monotonic::min);
+                return deadlines.into_iter().fold(Monotonic::MAX, Monotonic::min);
             }
         }
     }

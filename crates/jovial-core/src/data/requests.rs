@@ -9,7 +9,7 @@ use jovial_types::{Error, GroupId};
 
 use super::DataPlane;
 use super::floor_queue::QueuedRequest;
-use super::leader::{Leader, Responder, is_deferrable};
+use super::leader::{Leader, Responder};
 use super::outbox::Outgoing;
 use crate::partition::{Command, Transaction};
 use crate::transaction::Reservation;
@@ -30,12 +30,22 @@ fn get_partition(request: &DataRequest) -> Option<GroupId> {
     }
 }
 
+fn needs_floor(request: &DataRequest) -> bool {
+    match request {
+        DataRequest::Commit { .. } | DataRequest::Mutate { .. } | DataRequest::GetTimestamp => true,
+        DataRequest::Read(read) => read.time == ReadTime::Latest,
+        DataRequest::Describe { .. }
+        | DataRequest::ListHolds { .. }
+        | DataRequest::Reserve { .. } => false,
+    }
+}
+
 fn adds_rows(request: &DataRequest) -> bool {
     match request {
         DataRequest::Commit { .. }
         | DataRequest::Mutate { mutation: Mutation::Stage { .. }, .. } => true,
         DataRequest::Mutate { mutation: mutation @ Mutation::Append(_), .. } => {
-            !is_deferrable(mutation)
+            !mutation.is_deferrable()
         }
         _ => false,
     }
@@ -65,14 +75,11 @@ impl DataPlane {
                 return Err(Rejection::Failed(Error::overloaded(message, BACKLOG_RETRY_AFTER)));
             }
         }
-        let is_deferrable = match &request {
-            DataRequest::Mutate { mutation, .. } => is_deferrable(mutation),
-            DataRequest::Commit { .. } | DataRequest::GetTimestamp => false,
-            DataRequest::Read(read) if read.time == ReadTime::Latest => false,
-            _ => return self.dispatch_request(now, caller, request),
-        };
-        self.floor_queue
-            .push(QueuedRequest { caller, request, arrived_at: now.monotonic }, is_deferrable);
+        if !needs_floor(&request) {
+            return self.dispatch_request(now, caller, request);
+        }
+        let ticket = self.link.timeline_mut().request_floor();
+        self.floor_queue.push(QueuedRequest { caller, request, ticket, arrived_at: now.monotonic });
         Ok(())
     }
 

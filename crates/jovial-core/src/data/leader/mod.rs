@@ -18,7 +18,7 @@ use self::frontiers::Frontiers;
 pub use self::moves::Exports;
 use self::moves::Imports;
 use self::proposals::Proposals;
-pub use self::proposals::{Responder, is_deferrable};
+pub use self::proposals::Responder;
 use self::reads::Reads;
 use super::FrontierUpdate;
 use super::outbox::Outbox;

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use jovial_proto::data::{DataResponse, Mutation};
+use jovial_proto::data::DataResponse;
 use jovial_proto::{Refusal, Rejection};
 use jovial_types::{CollectionId, Error, ErrorKind, GroupId, NodeId, Timestamp};
 
@@ -369,13 +369,4 @@ fn predict_closed(closed: Timestamp, entry: &Entry) -> Timestamp {
         _ => closed,
     };
     entry.commands.iter().fold(closed.max(entry.stamp.previous()), apply_command).max(entry.stamp)
-}
-
-/// Returns whether nobody waits on the latency of `mutation`, so that it may wait for a batch.
-pub fn is_deferrable(mutation: &Mutation) -> bool {
-    match mutation {
-        Mutation::DowngradeHolds { .. } | Mutation::ReleaseHolds { .. } => true,
-        Mutation::Append(append) => append.updates.is_empty() && append.staged_updates.is_empty(),
-        _ => false,
-    }
 }
