@@ -20,9 +20,9 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 
 use crate::admin::handle_admin_request;
-use crate::deferral::can_defer;
 use crate::frontier::FrontierEvent;
 use crate::gate::{Requester, VerifiedCertificates, authorize_admin};
+use crate::mailbox::Mailbox;
 use crate::member::Member;
 use crate::node::Node;
 use crate::plane::Event;
@@ -51,8 +51,8 @@ struct ClientConnection {
     subscriptions: FxHashMap<u64, usize>,
     has_subscribed: bool,
     has_reserved: bool,
-    /// Admitted requests that go to the data plane together.
-    data_events: Vec<Event>,
+    /// The way to the data plane.
+    intake: Mailbox<Event>,
 }
 
 /// Serves `connection` until it closes.
@@ -61,6 +61,7 @@ pub async fn serve_client(
     connection: Connection,
     id: ConnectionId,
     principal: Principal,
+    intake: Mailbox<Event>,
     is_heartbeat: bool,
 ) {
     let keepalive = socket2::TcpKeepalive::new()
@@ -89,15 +90,14 @@ pub async fn serve_client(
         subscriptions: FxHashMap::default(),
         has_subscribed: false,
         has_reserved: false,
-        data_events: Vec::new(),
+        intake,
     };
     connection.serve(reader).await;
     if let Some(member) = connection.node.member.get().filter(|_| connection.has_subscribed) {
         member.frontier_events.push(FrontierEvent::ConnectionClosed(id));
     }
     if connection.has_reserved {
-        connection.data_events.push(Event::Input(Input::ClientDisconnected { connection: id }));
-        connection.flush();
+        connection.intake.push(Event::Input(Input::ClientDisconnected { connection: id }));
     }
     connection.client.sender.close();
     connection.node.client_connection_count.fetch_sub(1, Ordering::Relaxed);
@@ -110,7 +110,7 @@ impl ClientConnection {
             tracing::warn!(principal = %self.client.requester.principal, %error, "closing a client connection");
             self.client
                 .enqueue_response(0, Err(Rejection::Failed(Error::invalid(error.to_string()))));
-            self.flush();
+            self.client.sender.flush();
             // Closing with unread input would reset the connection, and could discard the error.
             let _ =
                 tokio::time::timeout(Duration::from_secs(1), reader.discard_until_closed()).await;
@@ -135,21 +135,13 @@ impl ClientConnection {
             while let Some(frame) = reader.take_buffered()? {
                 self.handle_frame(frame, reader.last_frame_bytes());
             }
-            if self.flush() > MAX_QUEUED_RESPONSE_BYTES {
+            if self.client.sender.flush() > MAX_QUEUED_RESPONSE_BYTES {
                 self.client.sender.wait_for_capacity(MAX_QUEUED_RESPONSE_BYTES).await;
             }
             if is_large_batch {
                 tokio::task::yield_now().await;
             }
         }
-    }
-
-    /// Returns the bytes of responses that remain queued.
-    fn flush(&mut self) -> usize {
-        if let Some(member) = self.node.member.get() {
-            member.planes.data.extend(self.data_events.drain(..));
-        }
-        self.client.sender.flush()
     }
 
     fn handle_frame(&mut self, RequestFrame { id, request }: RequestFrame, frame_bytes: usize) {
@@ -227,12 +219,7 @@ impl ClientConnection {
             frame_bytes,
         )?;
         let responder = Responder::new(self.client.clone(), id, Some(permit));
-        if can_defer(&request) {
-            member.planes.deferred.push(Event::DataRequest(responder, request));
-        } else {
-            self.has_reserved |= matches!(request, DataRequest::Reserve { .. });
-            self.data_events.push(Event::DataRequest(responder, request));
-        }
+        self.intake.push(Event::DataRequest(responder, request));
         Ok(())
     }
 

@@ -34,9 +34,9 @@ pub struct StoreConfig {
     pub rebuild_delay: Duration,
     /// The most frontier frames per second. More lowers commit-to-visible latency and costs CPU.
     pub frontier_rate: u32,
-    /// The longest that a busy node holds back appends without rows and downgrades.
+    /// The interval at which a node with many active clients takes their requests. 0 is at once.
     #[serde(with = "humantime_serde")]
-    pub batch_delay: Duration,
+    pub batch_interval: Duration,
     /// The most table writes in flight, which bounds queueing delay under overload.
     pub admission_limit: u64,
     /// The threads that decode client requests.
@@ -57,7 +57,7 @@ impl Default for StoreConfig {
             snapshot_rate: ByteSize::mib(64),
             rebuild_delay: jovial_core::catalog::DEFAULT_REBUILD_DELAY,
             frontier_rate: 2500 * core_count.min(6) as u32,
-            batch_delay: Duration::from_millis(5),
+            batch_interval: Duration::from_millis(3),
             admission_limit: 4096,
             client_threads: 1,
         }
@@ -96,7 +96,8 @@ impl StoreConfig {
         ensure!(self.snapshot_rate.0 > 0, "snapshot-rate must be above 0");
         ensure!(self.frontier_rate > 0, "frontier-rate must be above 0");
         ensure!(self.admission_limit > 0, "admission-limit must be above 0");
-        ensure!(self.client_threads <= 64, "client-threads must be at most 64");
+        ensure!((1..=64).contains(&self.client_threads), "client-threads must be 1 to 64");
+        ensure!(self.batch_interval.as_millis() <= 100, "batch-interval must be at most 100ms");
         Ok(())
     }
 }

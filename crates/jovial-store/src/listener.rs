@@ -72,8 +72,9 @@ async fn complete_handshake(
     let connection = incoming.welcome(welcome).await?;
 
     let runtimes = &node.runtimes;
+    let (client_runtime, intake) = runtimes.clients[id.0 as usize % runtimes.clients.len()].clone();
     let runtime = match purpose {
-        Purpose::Client => &runtimes.clients[id.0 as usize % runtimes.clients.len()],
+        Purpose::Client => &client_runtime,
         Purpose::Heartbeat | Purpose::ControlPeer { .. } => &runtimes.control,
         Purpose::DataPeer { .. } => &runtimes.data,
         Purpose::Snapshot { .. } => &runtimes.main,
@@ -96,8 +97,15 @@ async fn complete_handshake(
             }
         }
         _ => {
-            client::serve_client(node, connection, id, principal, purpose == Purpose::Heartbeat)
-                .await
+            client::serve_client(
+                node,
+                connection,
+                id,
+                principal,
+                intake,
+                purpose == Purpose::Heartbeat,
+            )
+            .await
         }
     });
     Ok(())

@@ -16,7 +16,6 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
 
 use crate::clock::Clock;
-use crate::deferral::Deferral;
 use crate::dialer::Dialer;
 use crate::directory::Identity;
 use crate::frontier::{FrontierDriver, FrontierEvent};
@@ -52,7 +51,7 @@ impl Member {
     /// Opens the disk, starts the planes and sets `node.member`. Returns only on a failure that
     /// must stop the node.
     pub async fn run(node: &Arc<Node>, identity: Identity, topology: Topology) -> Result<()> {
-        let planes = PlaneMailboxes::default();
+        let planes = node.planes.clone();
         let (log, engine, mut restored) = {
             let (node, identity, planes) = (node.clone(), identity.clone(), planes.clone());
             spawn_blocking(move || open_disk(&node, &identity, planes)).await??
@@ -74,14 +73,11 @@ impl Member {
             identity.bootstrap.clone(),
         );
         control.set_rebuild_delay(node.config.rebuild_delay);
-        let deferral = Deferral::new(member.planes.deferred.clone(), node.config.batch_delay);
         let data = DataPlane::new(&create_config(), now, restored, topology);
-        node.runtimes.control.spawn(
-            PlaneDriver::new(PlaneKind::Control, member.clone()).run(control, Deferral::default()),
-        );
         node.runtimes
-            .data
-            .spawn(PlaneDriver::new(PlaneKind::Data, member.clone()).run(data, deferral));
+            .control
+            .spawn(PlaneDriver::new(PlaneKind::Control, member.clone()).run(control));
+        node.runtimes.data.spawn(PlaneDriver::new(PlaneKind::Data, member.clone()).run(data));
 
         let frontier = FrontierDriver::new(node.config.frontier_rate, node.counters.clone());
         member.spawn_thread("frontier", move |member| {

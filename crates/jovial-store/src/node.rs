@@ -13,8 +13,11 @@ use tokio::runtime::Handle;
 use crate::clock::Clock;
 use crate::counters::Counters;
 use crate::directory::DataDirectory;
+use crate::intake::forward_requests;
 use crate::join::{self, Initializer};
+use crate::mailbox::Mailbox;
 use crate::member::Member;
+use crate::plane::{Event, PlaneMailboxes};
 use crate::{StoreConfig, listener};
 
 /// The timeout of a request to a seed.
@@ -31,6 +34,7 @@ pub struct Node {
     pub counters: Arc<Counters>,
     pub client_connection_count: AtomicU64,
     pub runtimes: Runtimes,
+    pub planes: PlaneMailboxes,
     pub initializer: Initializer,
     /// Set once the node has an identity and has opened its disk.
     pub member: OnceLock<Arc<Member>>,
@@ -41,19 +45,27 @@ pub struct Runtimes {
     pub main: Handle,
     pub control: Handle,
     pub data: Handle,
-    pub clients: Vec<Handle>,
+    /// Each with the mailbox through which its connections reach the data plane.
+    pub clients: Vec<(Handle, Mailbox<Event>)>,
 }
 
 impl Runtimes {
-    fn start(client_thread_count: usize) -> Result<Self> {
-        let data = start_runtime("data")?;
-        let mut clients = (0..client_thread_count)
-            .map(|_| start_runtime("client"))
-            .collect::<Result<Vec<_>>>()?;
-        if clients.is_empty() {
-            clients.push(data.clone());
-        }
-        Ok(Self { main: Handle::current(), control: start_runtime("control")?, data, clients })
+    fn start(config: &StoreConfig, planes: &PlaneMailboxes) -> Result<Self> {
+        let start_client_thread = |_| {
+            let (runtime, intake) = (start_runtime("client")?, Mailbox::default());
+            runtime.spawn(forward_requests(
+                intake.clone(),
+                planes.data.clone(),
+                config.batch_interval,
+            ));
+            Ok((runtime, intake))
+        };
+        Ok(Self {
+            main: Handle::current(),
+            control: start_runtime("control")?,
+            data: start_runtime("data")?,
+            clients: (0..config.client_threads).map(start_client_thread).collect::<Result<_>>()?,
+        })
     }
 }
 
@@ -97,8 +109,10 @@ pub async fn run_store(
         is_tls_enabled = security.directory().is_some(),
         "listening"
     );
+    let planes = PlaneMailboxes::default();
     let node = Arc::new(Node {
-        runtimes: Runtimes::start(config.client_threads)?,
+        runtimes: Runtimes::start(&config, &planes)?,
+        planes,
         initializer: Initializer::new(directory.read_identity()?.is_none()),
         config,
         directory,

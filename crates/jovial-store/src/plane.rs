@@ -24,7 +24,6 @@ use jovial_types::{GroupId, NodeId, Timestamp};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
-use crate::deferral::Deferral;
 use crate::frontier::FrontierEvent;
 use crate::mailbox::Mailbox;
 use crate::member::Member;
@@ -60,8 +59,6 @@ pub enum Event {
 pub struct PlaneMailboxes {
     pub control: Mailbox<Event>,
     pub data: Mailbox<Event>,
-    /// Requests for the data plane that may wait for the next commit. See [`Deferral`].
-    pub deferred: Mailbox<Event>,
 }
 
 impl PlaneMailboxes {
@@ -116,18 +113,17 @@ impl PlaneDriver {
     }
 
     /// Runs `plane` until the process exits.
-    pub async fn run(mut self, mut plane: impl HostedPlane, mut deferral: Deferral) {
+    pub async fn run(mut self, mut plane: impl HostedPlane) {
         let (clock, mailbox) = (self.member.clock, self.member.planes.get(self.kind).clone());
         let (mut events, mut outputs) = (Vec::new(), Vec::new());
         let mut timer = pin!(tokio::time::sleep_until(clock.to_instant(Monotonic::ZERO).into()));
         loop {
             mailbox.take_all(&mut events);
             let now = clock.read();
-            deferral.release_due(now.monotonic, &mut events);
             for event in events.drain(..) {
                 self.handle_event(now, event, &mut plane, &mut outputs);
             }
-            let deadline = plane.poll(now, &mut outputs).min(deferral.get_deadline());
+            let deadline = plane.poll(now, &mut outputs);
             outputs.drain(..).for_each(|output| self.execute_output(output));
             self.flush();
 
@@ -142,11 +138,9 @@ impl PlaneDriver {
             if timer.is_elapsed() || deadline < timer.deadline() {
                 timer.as_mut().reset(deadline);
             }
-            let (mailbox, deferral, mut timer) = (&mailbox, &mut deferral, timer.as_mut());
-            poll_fn(move |context| {
-                let has_work = mailbox.poll_nonempty(context).is_ready()
-                    || deferral.poll_due(context).is_ready();
-                if has_work { Poll::Ready(()) } else { timer.as_mut().poll(context) }
+            poll_fn(|context| match mailbox.poll_nonempty(context) {
+                Poll::Pending => timer.as_mut().poll(context),
+                ready => ready,
             })
             .await;
         }

@@ -49,13 +49,13 @@ pub struct StoreArgs {
     /// The most frontier frames per second [default: 2500 per core, at most 15000]
     #[arg(long, value_name = "COUNT")]
     frontier_rate: Option<u32>,
-    /// The longest that a busy node holds back appends without rows and downgrades [default: 5ms]
+    /// The interval at which a node with many active clients takes their requests [default: 3ms]
     #[arg(long, value_name = "DURATION")]
-    batch_delay: Option<String>,
+    batch_interval: Option<String>,
     /// The most table writes in flight, beyond which busy tenants are refused [default: 4096]
     #[arg(long, value_name = "COUNT")]
     admission_limit: Option<u32>,
-    /// The threads that decode client requests. 0 uses the data plane's thread [default: 1]
+    /// The threads that decode client requests [default: 1]
     #[arg(long, value_name = "COUNT")]
     client_threads: Option<u8>,
 }
