@@ -4,30 +4,40 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use jovial_core::control::REPORT_INTERVAL;
+use jovial_core::control::{NodeUsage, REPORT_INTERVAL};
 use jovial_core::data::DataPlane;
 use tokio::runtime::RuntimeMetrics;
 
 use crate::member::Member;
 
+/// The partitions' sizes are measured in one report of this many.
+const SIZE_REPORT_PERIOD: u64 = 10;
+
 /// Runs until the process exits. `data_thread` has the metrics of the data plane's runtime.
 pub async fn measure_load(member: Arc<Member>, data_thread: RuntimeMetrics) {
     let sample = || (Instant::now(), data_thread.worker_total_busy_duration(0));
     let mut previous = sample();
-    loop {
+    let mut stored_bytes = Vec::new();
+    for round in 0u64.. {
         tokio::time::sleep(REPORT_INTERVAL).await;
         let (earlier, current) = (previous, sample());
         previous = current;
         let busy_percent = (100.0 * (current.1 - earlier.1).div_duration_f64(current.0 - earlier.0))
             .min(100.0) as u8;
+        let usage = NodeUsage { busy_percent, stored_bytes: stored_bytes.clone() };
         let partitions = member.planes.inspect(move |plane: &mut DataPlane| {
-            plane.set_busy_percent(busy_percent);
+            plane.set_usage(usage);
             plane.list_partition_stats()
         });
         let partitions = partitions.await;
+        let led = partitions.iter().filter(|stats| stats.is_leader).map(|stats| stats.partition);
+        if round % SIZE_REPORT_PERIOD == 0 {
+            let measure = |partition| {
+                member.engine.measure_collections(partition).iter().map(|(_, bytes)| bytes).sum()
+            };
+            stored_bytes = led.clone().map(|partition| (partition, measure(partition))).collect();
+        }
         if member.gate.has_quotas() {
-            let led =
-                partitions.iter().filter(|stats| stats.is_leader).map(|stats| stats.partition);
             let measure = |partition| {
                 (
                     partition,

@@ -10,7 +10,7 @@ use jovial_types::{CollectionId, GroupId, NodeId, TenantId};
 
 use super::CatalogView;
 use crate::Monotonic;
-use crate::control::{AuthorityReport, GroupReport, NodeReport};
+use crate::control::{AuthorityReport, GroupReport, NodeReport, NodeUsage};
 
 /// How long a node may be silent before its replicas are rebuilt on other nodes.
 pub const DEFAULT_REBUILD_DELAY: Duration = Duration::from_secs(60);
@@ -36,6 +36,7 @@ pub(super) struct GroupObservation {
     pub replicas: GroupReport,
     pub smoothed_load: u64,
     pub latest_load: u64,
+    pub stored_bytes: u64,
     pub busiest_collections: Vec<(CollectionId, u64)>,
     pub tenant_bytes: Vec<(TenantId, u64)>,
 }
@@ -73,19 +74,24 @@ impl ClusterHealth {
         now: Monotonic,
         node: NodeId,
         report: NodeReport,
-        busy_percent: u8,
+        usage: &NodeUsage,
     ) {
         let known = NodeObservation { known_at: now, ..Default::default() };
         let observation = self.nodes.entry(node).or_insert(known);
         observation.heard_at = Some(now);
         observation.is_stopping = report.is_stopping;
-        observation.busy_percent = smooth(observation.busy_percent, busy_percent.into());
+        observation.busy_percent = smooth(observation.busy_percent, usage.busy_percent.into());
         for partition in report.partitions {
             if let Some(group) = self.record_group(now, node, partition.replicas) {
                 group.smoothed_load = smooth(group.smoothed_load, partition.load_per_sec);
                 group.latest_load = partition.load_per_sec;
                 group.busiest_collections = partition.busiest_collections;
                 group.tenant_bytes = partition.tenant_bytes;
+            }
+        }
+        for &(group, stored_bytes) in &usage.stored_bytes {
+            if let Some(group) = self.groups.get_mut(&group).filter(|group| group.leader == node) {
+                group.stored_bytes = stored_bytes;
             }
         }
     }
@@ -114,10 +120,6 @@ impl ClusterHealth {
     /// Returns the observation of `group` if its leader has reported recently.
     pub fn get_current(&self, now: Monotonic, group: GroupId) -> Option<&GroupObservation> {
         self.groups.get(&group).filter(|group| now < group.heard_at + REPORT_TIMEOUT)
-    }
-
-    pub fn get_load(&self, group: GroupId) -> u64 {
-        self.groups.get(&group).map_or(0, |group| group.smoothed_load)
     }
 
     fn get_silence(&self, now: Monotonic, node: NodeId) -> Duration {

@@ -14,7 +14,7 @@ use super::balancer::Balancer;
 use super::health::ClusterHealth;
 use super::state::{Action, Command, Maintenance};
 use super::{CatalogDelta, CatalogState};
-use crate::control::{AuthorityReport, Context, ControlMessage, NodeReport, Queries};
+use crate::control::{AuthorityReport, Context, ControlMessage, NodeReport, NodeUsage, Queries};
 use crate::{Caller, Monotonic, Now};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -119,7 +119,7 @@ impl CatalogLeader {
         state: &CatalogState,
         from: NodeId,
         report: NodeReport,
-        busy_percent: u8,
+        usage: &NodeUsage,
         authority: Option<Box<AuthorityReport>>,
     ) {
         if state.view.topology().get_node(from).is_none() {
@@ -140,7 +140,7 @@ impl CatalogLeader {
         if !self.finished_moves.is_empty() {
             self.maintain_at = now.monotonic;
         }
-        self.health.record_node(now.monotonic, from, report, busy_percent);
+        self.health.record_node(now.monotonic, from, report, usage);
         if let Some(authority) = authority {
             self.health.record_authority(now.monotonic, from, *authority);
         }
@@ -253,7 +253,7 @@ impl CatalogLeader {
         let now = context.now.monotonic;
         self.health.record_group(now, context.node, context.create_group_report(GroupId::CATALOG));
         let maintenance = Maintenance {
-            topology: self.balancer.plan_topology(now, state.view.topology(), &self.health),
+            topology: self.balancer.plan_topology(now, &state.view, &self.health),
             removed_collections: std::mem::take(&mut self.removed_collections)
                 .into_iter()
                 .collect(),

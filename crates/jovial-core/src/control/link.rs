@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::upstream::Upstream;
-use super::{AuthorityReport, ControlMessage, ControlOutput, NodeReport};
+use super::{AuthorityReport, ControlMessage, ControlOutput, NodeReport, NodeUsage};
 use crate::authority::ReleaseSet;
 use crate::catalog::{CatalogDelta, CatalogView};
 use crate::timeline::{TimelineClient, TimelineMessage, TimelineReplica};
@@ -57,7 +57,7 @@ pub struct ControlLink {
     authority_upstream: Upstream,
     catalog_upstream: Upstream,
     report: NodeReport,
-    busy_percent: u8,
+    usage: NodeUsage,
     authority_report: Option<Box<AuthorityReport>>,
 }
 
@@ -77,7 +77,7 @@ impl ControlLink {
             authority_upstream: Upstream::new(GroupId::AUTHORITY, now.monotonic),
             catalog_upstream: Upstream::new(GroupId::CATALOG, now.monotonic),
             report: NodeReport::default(),
-            busy_percent: 0,
+            usage: NodeUsage::default(),
             authority_report: None,
         }
     }
@@ -136,10 +136,8 @@ impl ControlLink {
         self.report = report;
     }
 
-    /// Sets the share of recent time in which the data plane's thread was not waiting for input. The
-    /// balancer splits a tenant only if its nodes are busy.
-    pub fn set_busy_percent(&mut self, busy_percent: u8) {
-        self.busy_percent = busy_percent;
+    pub fn set_usage(&mut self, usage: NodeUsage) {
+        self.usage = usage;
     }
 
     pub fn handle_timeline_message(
@@ -250,7 +248,7 @@ impl ControlLink {
             topology_version: self.topology.version,
             catalog_version: self.catalog.version(),
             report: Box::new(self.report.clone()),
-            busy_percent: self.busy_percent,
+            usage: Box::new(self.usage.clone()),
             authority: self.authority_report.take(),
         };
         for node in targets {

@@ -31,7 +31,7 @@ pub enum ControlMessage {
         topology_version: u64,
         catalog_version: u64,
         report: Box<NodeReport>,
-        busy_percent: u8,
+        usage: Box<NodeUsage>,
         authority: Option<Box<AuthorityReport>>,
     },
     CatalogUpdate {
@@ -89,6 +89,15 @@ pub struct PartitionReport {
     pub moved_collections: Vec<(CollectionId, u32)>,
     /// The bytes that each tenant with a storage quota has in this partition.
     pub tenant_bytes: Vec<(TenantId, u64)>,
+}
+
+/// What the driver measures, for the balancer.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeUsage {
+    /// The share of recent time in which the data plane's thread was not waiting for input.
+    pub busy_percent: u8,
+    /// The size of each partition that the node leads.
+    pub stored_bytes: Vec<(GroupId, u64)>,
 }
 
 /// A leader's view of its group.

@@ -19,7 +19,8 @@ pub(crate) use context::Context;
 pub(crate) use event_log::EventLog;
 pub use link::{CatalogChanges, ControlLink, LinkConfig, REPORT_INTERVAL};
 pub use message::{
-    AuthorityReport, ControlMessage, ControlOutput, GroupReport, NodeReport, PartitionReport,
+    AuthorityReport, ControlMessage, ControlOutput, GroupReport, NodeReport, NodeUsage,
+    PartitionReport,
 };
 pub use plane::{ControlPlane, ControlStats};
 pub(crate) use queries::Queries;

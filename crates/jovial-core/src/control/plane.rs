@@ -263,7 +263,7 @@ impl Groups {
                 topology_version,
                 catalog_version,
                 report,
-                busy_percent,
+                usage,
                 authority,
             } => {
                 if let Some(leader) = &mut self.catalog_leader {
@@ -272,7 +272,7 @@ impl Groups {
                         &self.catalog,
                         from,
                         *report,
-                        busy_percent,
+                        &usage,
                         authority,
                     );
                     return leader.handle_follow(context, &self.catalog, from, catalog_version);

@@ -36,7 +36,7 @@ pub use self::publisher::{FrontierChange, FrontierUpdate, Publisher};
 use self::router::Router;
 pub use self::validation::validate_request;
 use crate::control::{
-    ControlLink, GroupReport, LinkConfig, NodeReport, PartitionReport, REPORT_INTERVAL,
+    ControlLink, GroupReport, LinkConfig, NodeReport, NodeUsage, PartitionReport, REPORT_INTERVAL,
 };
 use crate::partition::{Effect, Entry, Partition};
 use crate::replica::{NodeConfig, ReplicaEvent, ReplicaHost, RestoredState};
@@ -149,9 +149,9 @@ impl DataPlane {
         self.partitions.iter().map(summarize).collect()
     }
 
-    /// Sets the share of time that the plane's thread is busy, for the reports to the catalog.
-    pub fn set_busy_percent(&mut self, busy_percent: u8) {
-        self.link.set_busy_percent(busy_percent);
+    /// Sets the driver's measurements, for the reports to the catalog.
+    pub fn set_usage(&mut self, usage: NodeUsage) {
+        self.link.set_usage(usage);
     }
 
     /// Sets the stored bytes of the tenants with a storage quota, for the reports to the catalog.

@@ -5,8 +5,9 @@
 //!
 //! # Why it does not oscillate
 //!
-//! A partition's *weight* is its smoothed load plus a constant. A node has a replica cost and a
-//! leader cost, each a sum of weights. Balancing moves a follower, which changes replica costs only,
+//! A partition's *weight* is a constant plus its smoothed load, its collections and, for a replica,
+//! its size. A node has a replica cost and a leader cost, each a sum of weights.
+//! Balancing moves a follower, which changes replica costs only,
 //! or a leadership, which changes leader costs only. Each move lowers the sum of the squared costs by
 //! a margin, so under a steady load the moves end. A tolerance around the mean, and a cooldown per
 //! group, absorb noise. Collections move only off a partition that is overloaded, and only to one
@@ -26,6 +27,7 @@ use jovial_proto::control::Topology;
 use jovial_types::{GroupId, NodeId};
 
 use self::plan::Plan;
+use super::CatalogView;
 use super::health::ClusterHealth;
 use super::placement::add_groups;
 use crate::Monotonic;
@@ -61,10 +63,10 @@ impl Balancer {
     pub fn plan_topology(
         &mut self,
         now: Monotonic,
-        topology: &Topology,
+        view: &CatalogView,
         health: &ClusterHealth,
     ) -> Option<(Topology, Vec<String>)> {
-        let mut plan = Plan::new(now, topology, health);
+        let (topology, mut plan) = (view.topology(), Plan::new(now, view, health));
         if plan.usable != self.usable.0 {
             self.usable = (plan.usable.clone(), now);
         }

@@ -6,12 +6,22 @@ use jovial_proto::control::{GroupPlacement, Liveness, NodeState, Topology};
 use jovial_types::{GroupId, NodeId};
 
 use crate::Monotonic;
+use crate::catalog::CatalogView;
 use crate::catalog::health::ClusterHealth;
 use crate::control::GroupReport;
 
-/// The weight of an idle partition, in operations per second. Under a light load it makes the
+/// The weight of an empty partition, in operations per second. Under a light load it makes the
 /// balancer even out the numbers of partitions.
-const IDLE_WEIGHT: u64 = 1000;
+const EMPTY_WEIGHT: u64 = 500;
+/// The stored bytes that weigh as much on a replica as one operation per second.
+const BYTES_PER_WEIGHT: u64 = 1 << 20;
+
+/// What a partition costs the node that leads it, and each node that has a replica of it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Weight {
+    pub leader: u64,
+    pub replica: u64,
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct NodeCost {
@@ -28,11 +38,13 @@ pub(super) struct Plan<'a> {
     pub messages: Vec<String>,
     /// The nodes that are active and live, in order of id.
     pub usable: Vec<NodeId>,
+    view: &'a CatalogView,
     costs: BTreeMap<NodeId, NodeCost>,
 }
 
 impl<'a> Plan<'a> {
-    pub fn new(now: Monotonic, topology: &Topology, health: &'a ClusterHealth) -> Self {
+    pub fn new(now: Monotonic, view: &'a CatalogView, health: &'a ClusterHealth) -> Self {
+        let topology = view.topology();
         let active = topology.nodes.iter().filter(|node| node.state == NodeState::Active);
         let usable =
             active.map(|it| it.id).filter(|&it| health.get_liveness(now, it) == Liveness::Live);
@@ -42,15 +54,16 @@ impl<'a> Plan<'a> {
             topology: topology.clone(),
             messages: Vec::new(),
             usable: usable.collect(),
+            view,
             costs: BTreeMap::new(),
         };
         for placement in &topology.groups {
             let (weight, report) =
                 (plan.get_weight(placement.group), plan.get_report(placement.group));
-            plan.costs.entry(placement.preferred_leader).or_default().leaders += weight;
+            plan.costs.entry(placement.preferred_leader).or_default().leaders += weight.leader;
             for node in &placement.replicas {
                 let cost = plan.costs.entry(*node).or_default();
-                cost.replicas += weight;
+                cost.replicas += weight.replica;
                 cost.incoming_count +=
                     usize::from(report.is_some_and(|it| !it.voters.contains(node)));
             }
@@ -58,8 +71,16 @@ impl<'a> Plan<'a> {
         plan
     }
 
-    pub fn get_weight(&self, group: GroupId) -> u64 {
-        if group.is_partition() { IDLE_WEIGHT + self.health.get_load(group) } else { 0 }
+    /// A collection counts as one operation per second, for its holds and its frontiers.
+    pub fn get_weight(&self, group: GroupId) -> Weight {
+        if !group.is_partition() {
+            return Weight::default();
+        }
+        let observation = self.health.groups.get(&group);
+        let (load, stored_bytes) =
+            observation.map_or((0, 0), |it| (it.smoothed_load, it.stored_bytes));
+        let leader = EMPTY_WEIGHT + self.view.count_partition(group) as u64 + load;
+        Weight { leader, replica: leader + stored_bytes / BYTES_PER_WEIGHT }
     }
 
     pub fn get_cost(&self, node: NodeId) -> NodeCost {
@@ -111,7 +132,7 @@ impl<'a> Plan<'a> {
         to: Option<NodeId>,
         reason: &str,
     ) {
-        let weight = self.get_weight(group);
+        let weight = self.get_weight(group).replica;
         let replicas = &mut self.topology.groups[group.0 as usize].replicas;
         replicas.retain(|&node| Some(node) != from);
         replicas.extend(to);
@@ -134,7 +155,7 @@ impl<'a> Plan<'a> {
     }
 
     pub fn change_leader(&mut self, group: GroupId, to: NodeId, reason: &str) {
-        let weight = self.get_weight(group);
+        let weight = self.get_weight(group).leader;
         let from =
             std::mem::replace(&mut self.topology.groups[group.0 as usize].preferred_leader, to);
         self.costs.entry(from).or_default().leaders -= weight;

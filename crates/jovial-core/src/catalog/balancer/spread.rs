@@ -119,10 +119,15 @@ impl Plan<'_> {
     ) -> Option<Move> {
         let (from_cost, to_cost) =
             (self.get_resource_cost(resource, from), self.get_resource_cost(resource, to));
-        let (weight, tolerance) = (self.get_weight(group), mean / TOLERANCE_DIVISOR);
+        let weight = match resource {
+            Resource::Leader => self.get_weight(group).leader,
+            Resource::Replica => self.get_weight(group).replica,
+        };
+        let tolerance = mean / TOLERANCE_DIVISOR;
+        // The noise in a gap grows with the nodes' whole costs, so the margin must too.
         let gap = from_cost.checked_sub(to_cost)?;
         let is_unbalanced = from_cost > mean + tolerance || to_cost < mean - tolerance;
-        (is_unbalanced && gap > weight + weight / 4).then(|| Move {
+        (is_unbalanced && gap > weight + (weight / 4).max(tolerance / 2)).then(|| Move {
             group,
             to,
             gain: u128::from(weight) * u128::from(gap - weight),

@@ -14,7 +14,9 @@ use crate::catalog::DEFAULT_REBUILD_DELAY;
 use crate::catalog::health::ClusterHealth;
 use crate::catalog::state::{Action, Maintenance};
 use crate::catalog::tests::TestCatalog;
-use crate::control::{AuthorityReport, GroupReport, NodeReport, PartitionReport, REPORT_INTERVAL};
+use crate::control::{
+    AuthorityReport, GroupReport, NodeReport, NodeUsage, PartitionReport, REPORT_INTERVAL,
+};
 
 struct Cluster {
     catalog: TestCatalog,
@@ -24,6 +26,7 @@ struct Cluster {
     stopped: BTreeSet<NodeId>,
     collection_loads: BTreeMap<CollectionId, u64>,
     busy_percent: u8,
+    stored_bytes: Vec<(GroupId, u64)>,
     random: ChaCha8Rng,
 }
 
@@ -37,6 +40,7 @@ impl Cluster {
             stopped: BTreeSet::new(),
             collection_loads: BTreeMap::new(),
             busy_percent: 0,
+            stored_bytes: Vec::new(),
             random: ChaCha8Rng::seed_from_u64(1),
         }
     }
@@ -117,7 +121,11 @@ impl Cluster {
         }
         for node in view.topology().nodes.iter().filter(|node| !self.stopped.contains(&node.id)) {
             let report = reports.remove(&node.id).unwrap_or_default();
-            self.health.record_node(self.now, node.id, report, self.busy_percent);
+            let usage = NodeUsage {
+                busy_percent: self.busy_percent,
+                stored_bytes: self.stored_bytes.clone(),
+            };
+            self.health.record_node(self.now, node.id, report, &usage);
         }
     }
 
@@ -128,7 +136,7 @@ impl Cluster {
             self.now += REPORT_INTERVAL;
             self.report_health();
             let view = &self.catalog.state.view;
-            let topology = self.balancer.plan_topology(self.now, view.topology(), &self.health);
+            let topology = self.balancer.plan_topology(self.now, view, &self.health);
             let started_moves = self.balancer.plan_moves(self.now, view, &self.health);
             change_count +=
                 topology.as_ref().map_or(0, |(_, messages)| messages.len()) + started_moves.len();
@@ -197,6 +205,21 @@ fn grow_lose_a_node_and_shrink() {
     cluster.run_for(60);
     assert_eq!(cluster.topology().nodes.len(), 4);
     cluster.assert_replicated(3);
+}
+
+#[test]
+fn spread_idle_data_over_new_nodes() {
+    let mut cluster = Cluster::new(&[""; 3]);
+    cluster.stored_bytes =
+        cluster.topology().partitions().iter().map(|it| (it.group, 20 << 30)).collect();
+    (0..3).for_each(|_| cluster.add_node(""));
+    cluster.run_for(120);
+    for node in &cluster.topology().nodes {
+        let full = cluster.topology().partitions()[..12]
+            .iter()
+            .filter(|it| it.replicas.contains(&node.id));
+        assert!((5..=7).contains(&full.count()), "{:?}", cluster.topology());
+    }
 }
 
 #[test]
