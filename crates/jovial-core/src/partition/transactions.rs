@@ -187,18 +187,16 @@ impl Partition {
     ) {
         let Some(Undecided { proposal, transaction }) = self.undecided.remove(&id) else { return };
         let result = match decision {
-            Decision::Commit(timestamp) => {
-                assert!(
-                    timestamp >= proposal,
-                    "commit below its proposal: timestamp={timestamp}, proposal={proposal}"
-                );
+            Decision::Commit(timestamp) if timestamp >= proposal => {
                 self.raise_closed(timestamp);
                 self.write_transaction(&transaction, timestamp, effects);
                 self.unsettled
                     .insert(id, Unsettled { timestamp, participants: transaction.participants });
                 Ok(Outcome::Committed(timestamp))
             }
-            Decision::Abort => {
+            // A commit below the proposal would add updates below an upper. It arises only if the
+            // client used one sequence number for two different transactions.
+            Decision::Commit(_) | Decision::Abort => {
                 for (table, staged) in &transaction.part.staged_writes {
                     self.stages.restore_stage(id.lease, *table, *staged);
                 }
