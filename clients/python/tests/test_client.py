@@ -1,6 +1,7 @@
 """The client against a live cluster."""
 
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -100,15 +101,44 @@ def test_raise_typed_errors(client: jovial.Client, table: str) -> None:
     assert read_keys(client, table) == []
 
 
-def test_follow_table_that_another_session_recreates(cluster: Cluster, table: str) -> None:
+@pytest.mark.parametrize("call", ["commit", "read", "listen", "hold", "describe", "set", "drop"])
+def test_follow_table_that_another_session_recreates(
+    cluster: Cluster, table: str, call: str
+) -> None:
     with jovial.Client(cluster.sessions[0]) as first, jovial.Client(cluster.sessions[1]) as second:
-        for key in ("commit", "read"):
-            commit_row(first, table, "old")
-            with first.hold(table):
-                second.drop_collections(table)
-                second.create_collections(table)
-                commit_row(first if key == "commit" else second, table, key)
-                assert read_keys(first, table) == [key.encode()]
+        commit_row(first, table, "old")
+        # The hold keeps the dropped table in the store, and its name in the first session's cache.
+        with first.hold(table):
+            second.drop_collections(table)
+            second.create_collections(table, retention_ms=0)
+            commit_row(second, table, "new")
+            match call:
+                case "commit":
+                    commit_row(first, table, "newer")
+                    assert read_keys(second, table) == [b"new", b"newer"]
+                case "read":
+                    assert read_keys(first, table) == [b"new"]
+                case "listen":
+                    assert [update.key for update in next(first.listen(table)).updates] == [b"new"]
+                case "hold":
+                    with first.hold(table) as hold:
+                        while second.describe_collection(table).since < hold.timestamp:
+                            time.sleep(0.05)
+                        assert second.describe_collection(table).since == hold.timestamp
+                case "describe":
+                    assert first.describe_collection(table).retention_ms == 0
+                case "set":
+                    first.set_metadata(table, "schema", expected_version=0)
+                    assert second.describe_collection(table).metadata == b"schema"
+                case _:
+                    first.drop_collections(table)
+                    assert second.list_collections(table.partition("/")[0]) == []
+
+
+def test_commit_transactions_without_writes(client: jovial.Client, table: str) -> None:
+    timestamp = commit_row(client, table, "key")
+    assert client.transaction().commit() >= timestamp
+    assert client.read_then_write([table], lambda snapshot, _: len(snapshot.rows)) == 1
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
@@ -129,5 +159,6 @@ def test_continue_through_second_session(signal_number: signal.Signals) -> None:
             if batch.upper > timestamp:
                 break
         batches.close()
-        cluster.signal_session(0, signal.SIGKILL)
+        if signal_number == signal.SIGSTOP:
+            cluster.signal_session(0, signal.SIGCONT)
         assert [(update.key, update.diff) for update in updates] == [(b"before", 1), (b"after", 1)]

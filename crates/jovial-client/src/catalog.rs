@@ -209,6 +209,25 @@ impl Client {
         resolved.into_iter().zip(names.iter().map(AsRef::as_ref)).map(require).collect()
     }
 
+    /// Like [`Self::resolve_collections`], but asks the partitions whether a cached collection has
+    /// been dropped. Use it before a call that a dropped collection still accepts, such as a hold.
+    pub async fn resolve_current_collections(
+        &self,
+        names: &[impl AsRef<str> + Sync],
+    ) -> Result<Vec<Collection>> {
+        let collections = self.resolve_collections(names).await?;
+        match self.describe_collections(&collections).await {
+            Ok(descriptions) if !descriptions.iter().any(|entry| entry.is_dropped) => {
+                Ok(collections)
+            }
+            Err(error) if error.kind != ErrorKind::NotFound => Err(error),
+            _ => {
+                collections.iter().for_each(|collection| self.shared.names.evict(collection));
+                self.resolve_collections(names).await
+            }
+        }
+    }
+
     /// Like [`Self::find_collections`], but fails with `NotFound` if one does not exist.
     pub async fn resolve_collection_ids(&self, ids: &[CollectionId]) -> Result<Vec<Collection>> {
         let require = |(collection, id): (Option<Collection>, &CollectionId)| {

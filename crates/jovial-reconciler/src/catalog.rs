@@ -43,7 +43,7 @@ pub async fn create_views(
     let mut inputs = Vec::new();
     for spec in specs {
         validate_spec(workload, spec)?;
-        inputs.push(resolve_current_collections(client, &spec.inputs).await?);
+        inputs.push(client.resolve_current_collections(&spec.inputs).await?);
     }
     let created_at = client.get_timestamp().await?;
     let sources: Vec<_> = specs.iter().map(|spec| CollectionSpec::source(&spec.name)).collect();
@@ -87,19 +87,6 @@ fn validate_spec(workload: &dyn Workload, spec: &ViewSpec) -> Result<()> {
         )));
     }
     workload.validate_plan(&spec.plan, input_count)
-}
-
-/// Resolves `names`, and fails if the client's cache returned a collection that is dropped.
-async fn resolve_current_collections(client: &Client, names: &[String]) -> Result<Vec<Collection>> {
-    let collections = client.resolve_collections(names).await?;
-    let descriptions = client.describe_collections(&collections).await?;
-    match descriptions.iter().position(|description| description.is_dropped) {
-        Some(index) => Err(Error::new(
-            ErrorKind::NotFound,
-            format!("collection is dropped: name={:?}", names[index]),
-        )),
-        None => Ok(collections),
-    }
 }
 
 /// Drops the view's source, and then its definition, so a call that failed can be repeated. Fails

@@ -104,3 +104,14 @@ impl Fleet {
         peaks
     }
 }
+
+/// Shows the logs when a test fails.
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for process in self.cluster.nodes.iter().chain(&self.cluster.services) {
+                eprintln!("--- {} ---\n{}", process.spec.name, process.read_log_tail());
+            }
+        }
+    }
+}

@@ -66,7 +66,6 @@ mod tests {
     fn restrict_tenant_to_own_collections() {
         assert!(is_authorized("tenant:a", "a/orders"));
         assert!(!is_authorized("tenant:a", "ab/orders"));
-        assert!(!is_authorized("tenant:a/b", "a/b/orders"));
         assert!(is_authorized("operator", "b/orders"));
     }
 

@@ -6,6 +6,7 @@
 //! `transport` adapts them to the two protocols.
 
 mod access;
+mod budget;
 mod calls;
 mod idempotency;
 mod limits;

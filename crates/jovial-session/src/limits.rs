@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use jovial_client::Error;
-
 /// The largest gRPC message, HTTP request body, or line of a streamed HTTP request.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 /// The most request bytes of all calls in progress. A stream counts as one message at most.
@@ -18,6 +16,8 @@ pub const MAX_CONNECTIONS: usize = 4096;
 pub const MAX_STREAMS: usize = 1024;
 /// The most holds, and separately the most reservations.
 pub const MAX_HANDLES: usize = 16_384;
+/// One tenant's credentials can take this fraction of the request bytes, streams and handles.
+pub const TENANT_SHARE_DIVISOR: usize = 4;
 /// The most targets of a read or a listen, and the most collections of a hold.
 pub const MAX_TARGETS: usize = 4096;
 
@@ -25,8 +25,3 @@ pub const MAX_TARGETS: usize = 4096;
 pub const CALLER_TIMEOUT: Duration = Duration::from_secs(20);
 /// A request whose next bytes take longer than this is cancelled.
 pub const REQUEST_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-
-pub fn describe_overload(resource: &str, limit: usize) -> Error {
-    let message = format!("the session is at capacity: {resource}={limit}");
-    Error::overloaded(message, Duration::from_millis(100))
-}

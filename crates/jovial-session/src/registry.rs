@@ -8,39 +8,38 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::access::Caller;
-use crate::limits::{MAX_HANDLES, describe_overload};
+use crate::budget::{Budget, Permit};
+use crate::limits::MAX_HANDLES;
 
 struct Entry<T> {
     owner: Caller,
     deadline: Instant,
     handle: T,
+    _permit: Permit,
 }
 
 /// A handle is visible to its owner only, and is dropped `timeout` after it was last renewed.
 pub struct Registry<T> {
-    /// The name of the limit, for errors.
-    limit_name: &'static str,
+    budget: Budget,
     timeout: Duration,
     entries: Mutex<HashMap<u64, Entry<T>>>,
 }
 
 impl<T> Registry<T> {
     pub fn new(limit_name: &'static str, timeout: Duration) -> Self {
-        Self { limit_name, timeout, entries: Mutex::default() }
+        Self { budget: Budget::new(limit_name, MAX_HANDLES), timeout, entries: Mutex::default() }
     }
 
     /// Returns the handle's identifier. It is random, so that another session does not mistake it
     /// for its own, and below 2^53, so that every JSON parser keeps it exact.
     pub fn insert_handle(&self, owner: &Caller, handle: T) -> Result<u64> {
+        let _permit = self.budget.take_units(owner, 1)?;
         let mut entries = self.entries.lock();
-        if entries.len() >= MAX_HANDLES {
-            return Err(describe_overload(self.limit_name, MAX_HANDLES));
-        }
         let id = std::iter::repeat_with(|| rand::random_range(1..1 << 53))
             .find(|id| !entries.contains_key(id))
             .expect("the iterator is infinite");
         let deadline = Instant::now() + self.timeout;
-        entries.insert(id, Entry { owner: owner.clone(), deadline, handle });
+        entries.insert(id, Entry { owner: owner.clone(), deadline, handle, _permit });
         Ok(id)
     }
 

@@ -1,14 +1,14 @@
 //! The state that the calls share.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_client::{Client, Error, ErrorKind, Lease, LeaseState, ReadHold, Reservation, Result};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::budget::Budget;
 use crate::limits::{CALLER_TIMEOUT, MAX_STREAMS};
 use crate::registry::Registry;
 use crate::{SessionOptions, idempotency};
@@ -27,7 +27,7 @@ pub struct Session {
     pub shutdown: CancellationToken,
     pub holds: Registry<(Lease, ReadHold)>,
     pub reservations: Registry<Reservation>,
-    pub stream_permits: Arc<Semaphore>,
+    pub streams: Budget,
     lease: watch::Sender<Option<Lease>>,
 }
 
@@ -39,7 +39,7 @@ impl Session {
             shutdown,
             holds: Registry::new("max_holds", CALLER_TIMEOUT),
             reservations: Registry::new("max_reservations", RESERVATION_TIMEOUT),
-            stream_permits: Arc::new(Semaphore::new(MAX_STREAMS)),
+            streams: Budget::new("max_streams", MAX_STREAMS),
             lease: watch::Sender::default(),
         }
     }

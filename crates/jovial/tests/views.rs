@@ -157,6 +157,35 @@ async fn keep_inputs_held_by_standby_after_controller_and_worker_crash() {
 }
 
 #[tokio::test]
+async fn continue_after_store_outage_longer_than_leases() {
+    let mut fixture = Fixture::start().await;
+    fixture.start_cluster().await;
+    let mut commits = vec![fixture.commit_row().await];
+    fixture.fleet.cluster.nodes[0].kill();
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    fixture.fleet.cluster.nodes[0].restart().unwrap();
+    commits.push(fixture.commit_row().await);
+    fixture.assert_history(&commits).await;
+    let second_view = create_view(&fixture.fleet, "t/second", "c1", &["t/input"]).await;
+    assert_eq!(fixture.read_count(&second_view, ReadTime::Latest).await.unwrap(), ["2"]);
+}
+
+#[tokio::test]
+async fn read_latest_at_end_of_long_chain() {
+    let mut fixture = Fixture::start().await;
+    fixture.start_cluster().await;
+    fixture.commit_row().await;
+    // Each idle view trails its input by up to one progress interval.
+    let mut view = fixture.view.clone();
+    for index in 0..8 {
+        view = create_view(&fixture.fleet, &format!("t/view{index}"), "c1", &[view.name()]).await;
+    }
+    for _ in 0..3 {
+        assert_eq!(fixture.read_count(&view, ReadTime::Latest).await.unwrap(), ["1"]);
+    }
+}
+
+#[tokio::test]
 async fn hand_over_without_restarting_views() {
     let mut fixture = Fixture::start().await;
     let [controller, _] = fixture.start_cluster().await;

@@ -6,7 +6,7 @@ mod pager;
 use std::collections::VecDeque;
 
 use jovial_proto::read::{ReadChunk, ReadTime};
-use jovial_types::{Error, ErrorKind, KeyRange, Result, Row, Rows, Timestamp};
+use jovial_types::{CollectionKind, Error, ErrorKind, KeyRange, Result, Row, Rows, Timestamp};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -161,8 +161,12 @@ impl Client {
     ) -> Result<Scan> {
         let mut unstarted = Pager::partition_targets(targets, after)?;
         let (mut chunks, mut unfinished) = (VecDeque::new(), Vec::new());
-        // One partition picks the timestamp itself, which saves a round trip.
+        // One partition picks the timestamp itself, which saves a round trip. Not so the latest
+        // time of a source: each resend would pick a later one, which a lagging source never reaches.
+        let is_source = |target: &ReadTarget| target.collection.kind() == CollectionKind::Source;
+        let may_lag = time == ReadTime::Latest && targets.iter().any(is_source);
         if let [pager] = &mut unstarted[..]
+            && !may_lag
             && let Some((timestamp, page)) = pager.fetch_page(self, time, deadline).await?
         {
             (time, chunks) = (ReadTime::At(timestamp), page.into());

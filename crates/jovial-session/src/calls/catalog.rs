@@ -37,11 +37,8 @@ impl Session {
         caller: &Caller,
         request: api::DropCollectionsRequest,
     ) -> Result<api::DropCollectionsResponse> {
-        retry_stale_names(|| async {
-            let collections = self.resolve_collections(caller, "names", &request.names).await?;
-            self.client.drop_collections(&collections).await
-        })
-        .await?;
+        let collections = self.resolve_current_collections(caller, &request.names).await?;
+        self.client.drop_collections(&collections).await?;
         Ok(api::DropCollectionsResponse {})
     }
 
@@ -65,11 +62,9 @@ impl Session {
         caller: &Caller,
         request: api::DescribeCollectionRequest,
     ) -> Result<api::DescribeCollectionResponse> {
-        let (description, collection) = retry_stale_names(|| async {
-            let collection = self.resolve_collection(caller, &request.name).await?;
-            Ok((self.client.describe_collection(&collection).await?, collection))
-        })
-        .await?;
+        let collection =
+            self.resolve_current_collections(caller, &[&request.name]).await?.remove(0);
+        let description = self.client.describe_collection(&collection).await?;
         Ok(api::DescribeCollectionResponse {
             name: request.name,
             kind: to_api_kind(&collection),
@@ -106,9 +101,9 @@ impl Session {
         let api::CreateViewRequest { name, cluster, op, inputs } = request;
         let specs = [ViewSpec { name, cluster, plan: op, inputs }];
         let (lease, workload) = (self.get_lease().await?, &*self.options.workload);
-        let create =
-            retry_stale_names(|| jovial_reconciler::create_views(&lease, workload, &specs));
-        create.await.map_err(translate_fenced)?;
+        jovial_reconciler::create_views(&lease, workload, &specs)
+            .await
+            .map_err(translate_fenced)?;
         Ok(api::CreateViewResponse {})
     }
 

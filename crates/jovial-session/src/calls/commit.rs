@@ -66,6 +66,8 @@ struct PendingCommit<'a> {
     session: &'a Session,
     caller: &'a Caller,
     transaction: Transaction,
+    /// Whether no part has had a write, a condition or a key.
+    is_empty: bool,
     /// The idempotency key, and a timestamp at which it was unused.
     key: Option<(IdempotencyKey, Timestamp)>,
 }
@@ -73,13 +75,15 @@ struct PendingCommit<'a> {
 impl<'a> PendingCommit<'a> {
     async fn begin(session: &'a Session, caller: &'a Caller) -> Result<Self> {
         let transaction = session.get_lease().await?.begin_transaction();
-        Ok(Self { session, caller, transaction, key: None })
+        Ok(Self { session, caller, transaction, is_empty: true, key: None })
     }
 
     /// Returns the earlier commit if the part's idempotency key has one. The key is checked first,
     /// because that commit may be the reason why the rest of the part no longer applies.
     async fn add_part(&mut self, part: &api::CommitRequest) -> Result<Option<api::CommitResponse>> {
-        let Self { session, caller, transaction, key } = self;
+        let Self { session, caller, transaction, is_empty, key } = self;
+        *is_empty &=
+            *part == api::CommitRequest { reservation: part.reservation, ..Default::default() };
         if !part.idempotency_key.is_empty() {
             if key.is_some() {
                 return Err(Error::invalid("more than one part has an idempotency_key"));
@@ -115,7 +119,12 @@ impl<'a> PendingCommit<'a> {
         if let Some((key, read_timestamp)) = &self.key {
             key.claim_for_commit(&mut self.transaction, *read_timestamp);
         }
-        match (self.transaction.commit().await, self.key) {
+        let result = if self.is_empty {
+            self.session.client.get_timestamp().await
+        } else {
+            self.transaction.commit().await
+        };
+        match (result, self.key) {
             (Ok(timestamp), _) => {
                 Ok(api::CommitResponse { timestamp: timestamp.0, is_duplicate: false })
             }

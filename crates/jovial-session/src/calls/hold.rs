@@ -3,7 +3,7 @@
 use jovial_api as api;
 use jovial_client::{Error, ErrorKind, Result};
 
-use super::{retry_stale_names, to_read_time};
+use super::{check_entry_count, to_read_time};
 use crate::access::Caller;
 use crate::limits::CALLER_TIMEOUT;
 use crate::session::{Session, translate_fenced};
@@ -15,13 +15,11 @@ impl Session {
         request: api::AcquireHoldRequest,
     ) -> Result<api::AcquireHoldResponse> {
         let time = to_read_time(request.timestamp, request.freshness)?;
+        check_entry_count("collections", request.collections.len())?;
+        let collections = self.resolve_current_collections(caller, &request.collections).await?;
         let lease = self.get_lease().await?;
-        let acquire = retry_stale_names(|| async {
-            let names = &request.collections;
-            let collections = self.resolve_collections(caller, "collections", names).await?;
-            lease.hold_timestamp(&collections, time).await
-        });
-        let (timestamp, hold) = acquire.await.map_err(translate_fenced)?;
+        let (timestamp, hold) =
+            lease.hold_timestamp(&collections, time).await.map_err(translate_fenced)?;
         Ok(api::AcquireHoldResponse {
             hold: self.holds.insert_handle(caller, (lease, hold))?,
             timestamp: timestamp.0,

@@ -21,22 +21,24 @@ impl Session {
         self.client.resolve_collection(name).await
     }
 
-    /// Resolves the 1 to `MAX_TARGETS` names of the request field `field`.
-    async fn resolve_collections(
+    /// Resolves `names` at the cost of a request, for a call that a dropped collection accepts.
+    async fn resolve_current_collections(
         &self,
         caller: &Caller,
-        field: &str,
         names: &[impl AsRef<str> + Sync],
     ) -> Result<Vec<Collection>> {
-        if !(1..=MAX_TARGETS).contains(&names.len()) {
-            return Err(Error::invalid(format!(
-                "{field} must have 1 to {MAX_TARGETS} entries: entry_count={}",
-                names.len()
-            )));
-        }
         caller.authorize_collections(names)?;
-        self.client.resolve_collections(names).await
+        self.client.resolve_current_collections(names).await
     }
+}
+
+fn check_entry_count(field: &str, entry_count: usize) -> Result<()> {
+    if !(1..=MAX_TARGETS).contains(&entry_count) {
+        return Err(Error::invalid(format!(
+            "{field} must have 1 to {MAX_TARGETS} entries: entry_count={entry_count}"
+        )));
+    }
+    Ok(())
 }
 
 /// Repeats `call` once after `not_found`, which evicts the client's cached name of a collection

@@ -5,9 +5,11 @@ use std::mem;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use jovial_api as api;
-use jovial_client::{Error, ListenStart, ReadChunk, ReadTarget, ReadTime, Result, Row, Timestamp};
+use jovial_client::{
+    Collection, Error, ListenStart, ReadChunk, ReadTarget, ReadTime, Result, Row, Timestamp,
+};
 
-use super::{ResponseStream, retry_stale_names, to_key_range, to_read_time};
+use super::{ResponseStream, check_entry_count, retry_stale_names, to_key_range, to_read_time};
 use crate::access::Caller;
 use crate::limits::PAGE_BYTES;
 use crate::session::{Session, translate_fenced};
@@ -16,21 +18,6 @@ use crate::session::{Session, translate_fenced};
 const ROW_OVERHEAD_BYTES: usize = 40;
 
 impl Session {
-    async fn resolve_targets(
-        &self,
-        caller: &Caller,
-        targets: &[api::Target],
-    ) -> Result<Vec<ReadTarget>> {
-        let names: Vec<_> = targets.iter().map(|target| &target.collection).collect();
-        let collections = self.resolve_collections(caller, "targets", &names).await?;
-        let resolved = targets.iter().zip(collections).map(|(target, collection)| {
-            let range = to_key_range(&target.key, &target.range)?;
-            let shard = target.shard.map(|shard| (shard.index, shard.count));
-            Ok(ReadTarget { collection, range, shard })
-        });
-        resolved.collect()
-    }
-
     pub async fn read(
         &self,
         caller: &Caller,
@@ -46,7 +33,10 @@ impl Session {
         request: &api::ReadRequest,
     ) -> Result<ResponseStream<api::ReadResponse>> {
         let time = to_read_time(request.timestamp, request.freshness)?;
-        let targets = self.resolve_targets(caller, &request.targets).await?;
+        let names = list_names(&request.targets)?;
+        caller.authorize_collections(&names)?;
+        let targets =
+            to_read_targets(&request.targets, self.client.resolve_collections(&names).await?)?;
         let mut reservation = 0;
         if request.reserve {
             let handle = self.get_lease().await?.reserve(&targets).await?;
@@ -77,7 +67,7 @@ impl Session {
         if is_last {
             return Ok(first.boxed());
         }
-        self.spawn_stream(first.chain(pages.map_ok(move |(rows, _)| to_response(rows))))
+        self.spawn_stream(caller, first.chain(pages.map_ok(move |(rows, _)| to_response(rows))))
     }
 
     pub async fn listen(
@@ -90,12 +80,14 @@ impl Session {
             Some(Timestamp::MIN) => return Err(Error::invalid("from_timestamp must be above 0")),
             Some(timestamp) => ListenStart::After(timestamp.previous()),
         };
-        let open = retry_stale_names(|| async {
-            let targets = self.resolve_targets(caller, &request.targets).await?;
-            Ok((self.get_lease().await?.listen(&targets, start).await?, targets))
-        });
-        let (mut listen, targets) = open.await.map_err(translate_fenced)?;
-        self.spawn_stream(async_stream::try_stream! {
+        let names = list_names(&request.targets)?;
+        let targets = to_read_targets(
+            &request.targets,
+            self.resolve_current_collections(caller, &names).await?,
+        )?;
+        let mut listen =
+            self.get_lease().await?.listen(&targets, start).await.map_err(translate_fenced)?;
+        self.spawn_stream(caller, async_stream::try_stream! {
             // An upper at or below the snapshot's timestamp is not a point to resume from.
             let mut sent_upper = listen.start_timestamp();
             let mut page = PageBuilder::default();
@@ -121,6 +113,24 @@ impl Session {
             }
         })
     }
+}
+
+/// Returns the collection of each target.
+fn list_names(targets: &[api::Target]) -> Result<Vec<&String>> {
+    check_entry_count("targets", targets.len())?;
+    Ok(targets.iter().map(|target| &target.collection).collect())
+}
+
+fn to_read_targets(
+    targets: &[api::Target],
+    collections: Vec<Collection>,
+) -> Result<Vec<ReadTarget>> {
+    let converted = targets.iter().zip(collections).map(|(target, collection)| {
+        let range = to_key_range(&target.key, &target.range)?;
+        let shard = target.shard.map(|shard| (shard.index, shard.count));
+        Ok(ReadTarget { collection, range, shard })
+    });
+    converted.collect()
 }
 
 /// Groups rows into messages of about `PAGE_BYTES`.

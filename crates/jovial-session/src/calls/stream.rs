@@ -1,7 +1,6 @@
 //! Response streams that cannot pin history for a caller who has stopped reading.
 
 use std::pin::pin;
-use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt};
@@ -9,7 +8,8 @@ use jovial_client::{Error, ErrorKind, Result};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::limits::{CALLER_TIMEOUT, MAX_STREAMS, describe_overload};
+use crate::access::Caller;
+use crate::limits::CALLER_TIMEOUT;
 use crate::session::{Session, translate_fenced};
 
 /// Ends after its first error.
@@ -20,10 +20,10 @@ impl Session {
     /// caller takes no message for `CALLER_TIMEOUT` or the session stops.
     pub(super) fn spawn_stream<T: Send + 'static>(
         &self,
+        caller: &Caller,
         source: impl Stream<Item = Result<T>> + Send + 'static,
     ) -> Result<ResponseStream<T>> {
-        let permit = Arc::clone(&self.stream_permits).try_acquire_owned();
-        let permit = permit.map_err(|_| describe_overload("max_streams", MAX_STREAMS))?;
+        let permit = self.streams.take_units(caller, 1)?;
         let (sender, mut receiver) = mpsc::channel(1);
         let forward = async move {
             let mut source = pin!(source);

@@ -11,54 +11,51 @@ use axum::middleware::{self, Next};
 use axum::response::Response;
 use jovial_client::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_stream::StreamExt;
 
 use super::{grpc, http};
+use crate::access::Caller;
+use crate::budget::{Budget, Permit};
 use crate::limits::{
     CALL_OVERHEAD_BYTES, MAX_BUFFERED_REQUEST_BYTES, MAX_MESSAGE_BYTES, REQUEST_IDLE_TIMEOUT,
-    describe_overload,
 };
 
 pub fn limit_requests(router: Router) -> Router {
-    let budget = Arc::new(Semaphore::new(MAX_BUFFERED_REQUEST_BYTES));
+    let budget = Arc::new(Budget::new("max_buffered_request_bytes", MAX_BUFFERED_REQUEST_BYTES));
     router.layer(middleware::from_fn_with_state(budget, admit_request))
 }
 
 /// The bytes of the budget that one call has taken, and the failure of its body if there is one.
 struct Account {
-    permit: OwnedSemaphorePermit,
+    budget: Arc<Budget>,
+    caller: Caller,
+    permit: Permit,
     failure: Option<Error>,
-}
-
-fn take_bytes(budget: &Arc<Semaphore>, byte_count: usize) -> Result<OwnedSemaphorePermit> {
-    let permit = Arc::clone(budget).try_acquire_many_owned(byte_count as u32);
-    permit.map_err(|_| describe_overload("max_buffered_request_bytes", MAX_BUFFERED_REQUEST_BYTES))
 }
 
 impl Account {
     fn charge_bytes(&mut self, byte_count: usize) -> Result<()> {
-        let uncharged = CALL_OVERHEAD_BYTES + MAX_MESSAGE_BYTES - self.permit.num_permits();
-        self.permit.merge(take_bytes(self.permit.semaphore(), byte_count.min(uncharged))?);
+        let uncharged = CALL_OVERHEAD_BYTES + MAX_MESSAGE_BYTES - self.permit.unit_count();
+        self.permit.merge(self.budget.take_units(&self.caller, byte_count.min(uncharged))?);
         Ok(())
     }
 }
 
 async fn admit_request(
-    State(budget): State<Arc<Semaphore>>,
+    State(budget): State<Arc<Budget>>,
     request: Request,
     next: Next,
 ) -> Response {
     let content_type = request.headers().get(header::CONTENT_TYPE);
     let is_grpc =
         content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"));
-    serve_within_budget(&budget, request, next).await.unwrap_or_else(|error| {
+    serve_within_budget(budget, request, next).await.unwrap_or_else(|error| {
         if is_grpc { grpc::to_status(error).into_http() } else { http::to_error_response(&error) }
     })
 }
 
 async fn serve_within_budget(
-    budget: &Arc<Semaphore>,
+    budget: Arc<Budget>,
     request: Request,
     next: Next,
 ) -> Result<Response> {
@@ -66,8 +63,10 @@ async fn serve_within_budget(
     if request.headers().contains_key(header::ORIGIN) {
         return Err(Error::new(ErrorKind::Denied, "requests with an Origin header are refused"));
     }
-    let permit = take_bytes(budget, CALL_OVERHEAD_BYTES)?;
-    let account = Arc::new(Mutex::new(Account { permit, failure: None }));
+    let caller =
+        request.extensions().get::<Caller>().expect("each connection has a caller").clone();
+    let permit = budget.take_units(&caller, CALL_OVERHEAD_BYTES)?;
+    let account = Arc::new(Mutex::new(Account { budget, caller, permit, failure: None }));
     let body_account = Arc::clone(&account);
     let request = request.map(|body| {
         let chunks = body.into_data_stream().timeout(REQUEST_IDLE_TIMEOUT).map(move |chunk| {
