@@ -6,7 +6,7 @@ use std::hash::BuildHasher;
 use std::rc::Rc;
 use std::time::Duration;
 
-use jovial_core::replica::{NodeConfig, ReplicaEvent, ReplicaHost, RestoredState};
+use jovial_core::replica::{NodeConfig, Position, ReplicaEvent, ReplicaHost, RestoredState};
 use jovial_core::{Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind};
 use jovial_proto::control::Topology;
 use jovial_types::{GroupId, NodeId};
@@ -17,21 +17,38 @@ use rustc_hash::FxBuildHasher;
 
 use crate::node::HostedPlane;
 use crate::simulation::Simulation;
-use crate::world::Environment;
+use crate::world::{Environment, World};
 
 const GROUP_COUNT: usize = 3;
 
 /// What any replica has done, by group.
 #[derive(Default)]
 pub struct Ledger {
-    /// The state after each delivered index.
-    states: BTreeMap<GroupId, BTreeMap<u64, u64>>,
+    /// The state after each delivered entry, by index and term.
+    states: BTreeMap<GroupId, BTreeMap<(u64, u64), u64>>,
     leaders: BTreeMap<(GroupId, u64), NodeId>,
+    /// An operator has recovered a group at the risk of losing committed entries.
+    pub is_loss_accepted: bool,
 }
 
 impl Ledger {
-    pub fn get_last_index(&self, group: GroupId) -> u64 {
-        self.states.get(&group).and_then(|states| states.keys().next_back().copied()).unwrap_or(0)
+    fn get_last_index(&self, group: GroupId) -> u64 {
+        let last = self.states.get(&group).and_then(|states| states.keys().next_back());
+        last.filter(|_| !self.is_loss_accepted).map_or(0, |(index, _)| *index)
+    }
+
+    /// Checks that the entry at `position`, which a replica delivered next after `previous_index`, gave `state`.
+    fn check_entry(&mut self, group: GroupId, previous_index: u64, position: Position, state: u64) {
+        let (states, Position { term, index }) = (self.states.entry(group).or_default(), position);
+        let expected = *states.entry((index, term)).or_insert(state);
+        assert!(state == expected, "replicas diverged: group={group}, index={index}");
+        let mut others =
+            states.range((previous_index + 1, 0)..=(index, u64::MAX)).map(|(key, _)| *key);
+        let lost = others.find(|other| *other != (index, term) && !self.is_loss_accepted);
+        assert!(
+            lost.is_none(),
+            "a committed entry was lost: group={group}, index and term={lost:?}"
+        );
     }
 
     fn has_had_leader(&self, group: GroupId) -> bool {
@@ -114,7 +131,7 @@ impl CounterPlane {
                     "Restored before LeaderLost: group={group}"
                 );
             }
-            ReplicaEvent::Committed { group, index, data, .. } => {
+            ReplicaEvent::Committed { group, index, term, data } => {
                 let counter = self.counters.get_mut(&group).expect("a replica is restored first");
                 if let Some(proposals) = &mut counter.proposals {
                     assert_eq!(
@@ -123,24 +140,15 @@ impl CounterPlane {
                         "not the next proposal: group={group}"
                     );
                 }
-                let states = ledger.states.entry(group).or_default();
-                let skipped = states.range(counter.index + 1..index).next();
-                assert!(
-                    skipped.is_none(),
-                    "a committed entry was lost: group={group}, entry={skipped:?}, node={node}"
-                );
+                let previous_index = counter.index;
                 (counter.index, counter.state) =
                     (index, FxBuildHasher.hash_one((counter.state, data)));
-                let expected = *states.entry(index).or_insert(counter.state);
-                assert!(
-                    counter.state == expected,
-                    "replicas diverged: group={group}, index={index}, node={node}"
-                );
+                ledger.check_entry(group, previous_index, Position { term, index }, counter.state);
             }
             ReplicaEvent::LeaderReady { group, term } => {
                 let first = *ledger.leaders.entry((group, term)).or_insert(node);
                 assert!(
-                    first == node,
+                    first == node || ledger.is_loss_accepted,
                     "a term had two leaders: group={group}, term={term}, nodes={first} and {node}"
                 );
                 let previous = self
@@ -246,6 +254,31 @@ pub async fn run_placement(simulation: Simulation) {
             {
                 plane.set_targets(&environment.topology);
                 node.save_topology(environment, environment.topology.clone());
+            }
+        }
+    }
+}
+
+/// Acts as the operator of a cluster that has lost several disks: forces each group without a
+/// leader onto the replica with the most complete log, or vouches for every disk.
+pub fn recover_groups(world: &mut World) {
+    let statuses = world.collect_statuses();
+    let is_vouching = world.environment.random.random_bool(0.3);
+    for placement in world.environment.topology.partitions().to_vec() {
+        let replicas = statuses.iter().filter(|((group, _), _)| *group == placement.group);
+        let has_leader = replicas.clone().any(|(_, status)| status.leader.is_some());
+        let best = replicas
+            .filter(|(_, status)| !status.members.is_empty())
+            .max_by_key(|(_, status)| status.last_entry);
+        let Some(((_, best_node), _)) = best.filter(|_| !has_leader) else { continue };
+        world.environment.invariants.ledger.borrow_mut().is_loss_accepted = true;
+        for (id, node) in &mut world.nodes {
+            let host =
+                &mut node.get_data_plane::<CounterPlane>().expect("every node is running").host;
+            if is_vouching {
+                host.vouch_for_disk();
+            } else if id == best_node {
+                host.force_sole_voter(placement.group);
             }
         }
     }

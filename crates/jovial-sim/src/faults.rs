@@ -290,41 +290,35 @@ impl Injector {
         let simulation = &self.simulation;
         let may_overlap = simulation.scenario.has_overlapping_disk_loss;
         // A node that takes a group for new assumes that no other disk has forgotten it.
-        let is_created =
-            simulation.world().environment.topology.partitions().iter().all(|it| !it.is_new);
-        if self.state.borrow().recovering.iter().any(|other| *other != id)
-            && !(may_overlap && is_created)
-        {
+        let mut topology = simulation.world().environment.topology.clone();
+        let is_created = topology.partitions().iter().all(|placement| !placement.is_new);
+        let other_count =
+            self.state.borrow().recovering.iter().filter(|other| **other != id).count();
+        if other_count > usize::from(may_overlap && is_created) {
             return;
         }
         self.state.borrow_mut().recovering.insert(id);
-        let mut topology = simulation.world().environment.topology.clone();
         let image =
             self.state.borrow().images.get(&id).and_then(|images| simulation.choose(images));
-        let (is_log_only, is_noticed) =
-            (simulation.draw_bool(0.2), may_overlap || simulation.draw_bool(0.5));
+        // The seeds of a wiped node may have an old topology.
         if let Some(image) = image.as_ref().filter(|_| !may_overlap && simulation.draw_bool(0.3)) {
             topology = image.get_topology().clone();
         }
-        match (fault, image) {
-            (Fault::CorruptData, _) => self.corrupt_data(id),
-            (Fault::RollBackDisk, Some(image)) if is_log_only || may_overlap => {
-                let roll_back = |node: &mut Node| {
-                    node.disk.roll_back_log(&image);
-                    node.trust = Trust::Stale;
-                };
-                self.restart_node(id, until, roll_back).await;
+        let (is_log_only, is_noticed) = (simulation.draw_bool(0.2), simulation.draw_bool(0.5));
+        let change_disk = |node: &mut Node| {
+            node.trust = Trust::Stale;
+            match image.filter(|_| fault == Fault::RollBackDisk) {
+                None => node.disk = Disk::new(topology),
+                Some(image) if may_overlap => node.disk = image.with_topology(topology),
+                Some(image) if is_log_only => node.disk.roll_back_log(&image),
+                Some(image) if is_noticed => node.disk = image,
+                Some(image) => (node.disk, node.trust) = (image, Trust::Unverified),
             }
-            (Fault::RollBackDisk, Some(image)) => {
-                let trust = if is_noticed { Trust::Stale } else { Trust::Unverified };
-                self.restart_node(id, until, |node| (node.disk, node.trust) = (image, trust)).await;
-            }
-            _ => {
-                self.restart_node(id, until, |node| {
-                    (node.disk, node.trust) = (Disk::new(topology), Trust::Stale)
-                })
-                .await
-            }
+        };
+        if fault == Fault::CorruptData && !may_overlap {
+            self.corrupt_data(id);
+        } else {
+            self.restart_node(id, until, change_disk).await;
         }
     }
 

@@ -3,12 +3,24 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use jovial_core::data::DataPlane;
-use jovial_core::replica::{GroupStatus, Trust};
+use jovial_core::replica::GroupStatus;
 use jovial_types::{GroupId, NodeId};
 
 use crate::node::Node;
 use crate::scenario::Profile;
 use crate::world::World;
+
+fn describe_replica(node: NodeId, status: &GroupStatus) -> String {
+    let GroupStatus { leader, term, applied_index, last_entry, trust, .. } = status;
+    let list_members = |is_voter| -> Vec<u32> {
+        status.members.iter().filter(|it| it.is_voter == is_voter).map(|it| it.node.0).collect()
+    };
+    let (voters, learners) = (list_members(true), list_members(false));
+    format!(
+        "\n  node={node}, leader={leader:?}, term={term}, applied_index={applied_index}, \
+         last_entry={last_entry:?}, trust={trust:?}, voters={voters:?}, learners={learners:?}"
+    )
+}
 
 impl World {
     fn list_groups(&self) -> impl Iterator<Item = (GroupId, &[NodeId])> {
@@ -19,7 +31,7 @@ impl World {
             .map(|placement| (placement.group, placement.replicas.as_slice()))
     }
 
-    fn collect_statuses(&mut self) -> BTreeMap<(GroupId, NodeId), GroupStatus> {
+    pub fn collect_statuses(&mut self) -> BTreeMap<(GroupId, NodeId), GroupStatus> {
         let mut statuses = BTreeMap::new();
         for (id, node) in &mut self.nodes {
             statuses.extend(
@@ -38,7 +50,7 @@ impl World {
             .collect()
     }
 
-    /// Returns the nodes that may be voters of a group without a trusted and intact replica of it.
+    /// Returns the nodes that may be members of a group without a trusted and intact replica of it.
     /// Returns all nodes while one is stopped or a group has no leader, since their view is missing.
     pub fn list_unrecovered_nodes(&mut self) -> BTreeSet<NodeId> {
         let statuses = self.collect_statuses();
@@ -51,22 +63,13 @@ impl World {
         {
             return self.nodes.keys().copied().collect();
         }
-        let voters = statuses.values().flat_map(|status| {
-            status
-                .members
-                .iter()
-                .filter(|member| member.is_voter)
-                .map(|member| (status.group, member.node))
-        });
-        let mut is_recovered = |&(group, node): &(GroupId, NodeId)| {
-            let engine = self.nodes.get_mut(&node).and_then(Node::get_engine);
-            let is_corrupt = engine
-                .and_then(|engine| engine.groups.get(&group))
-                .is_some_and(|data| data.is_corrupt);
-            !is_corrupt
-                && statuses.get(&(group, node)).is_some_and(|status| status.trust == Trust::Trusted)
+        let members = statuses
+            .values()
+            .flat_map(|status| status.members.iter().map(|it| (status.group, it.node)));
+        let is_intact = |(group, node): &(GroupId, NodeId)| {
+            self.nodes.get(node).is_some_and(|node| node.is_intact(*group))
         };
-        voters.filter(|voter| !is_recovered(voter)).map(|(_, node)| node).collect()
+        members.filter(|member| !is_intact(member)).map(|(_, node)| node).collect()
     }
 
     /// Checks that every group is exactly on its target nodes, caught up, with equal data and nothing undecided.
@@ -84,9 +87,11 @@ impl World {
             if !replicas.iter().map(|((_, node), _)| node).eq(&target)
                 || !replicas.iter().any(|(_, status)| is_converged(status))
             {
-                return Err(format!(
-                    "group {group} has not reached target={target:?}: replicas={replicas:?}"
-                ));
+                let lines: String = replicas
+                    .iter()
+                    .map(|((_, node), status)| describe_replica(*node, status))
+                    .collect();
+                return Err(format!("group {group} has not reached target={target:?}{lines}"));
             }
             let get_writes = |node: &NodeId| {
                 let data = self.nodes.get_mut(node)?.get_engine()?.groups.get(&group)?;

@@ -31,6 +31,9 @@ impl Invariants {
         previous_commit: u64,
         log: &GroupLog,
     ) {
+        if self.ledger.borrow().is_loss_accepted {
+            return;
+        }
         let group = write.group;
         for entry in &write.entries {
             let Position { term, index } = entry.position();

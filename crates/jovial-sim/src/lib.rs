@@ -43,6 +43,8 @@ use crate::world::World;
 
 /// The time after the fault phase by which everything must work again.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
+/// How long a group that has lost several disks is without a leader before an operator acts.
+const OPERATOR_DELAY: Duration = Duration::from_secs(8);
 const CONVERGENCE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A memory file system, since a history is flushed after every mutation.
 const HISTORY_DIRECTORY: &str = "/dev/shm";
@@ -91,10 +93,12 @@ async fn run_scenario(simulation: Simulation, history_directory: Box<Path>) -> S
     };
     let (fault_count, longest_commit_wait) =
         join(faults::run_faults(simulation.clone()), workload).await;
-    // Two lost disks may leave a group waiting for an operator.
-    while !simulation.scenario.has_overlapping_disk_loss
-        && simulation.world().check_convergence().is_err()
-    {
+    let mut next_recovery_at = simulation.now() + OPERATOR_DELAY;
+    while simulation.world().check_convergence().is_err() {
+        if simulation.scenario.has_overlapping_disk_loss && simulation.now() >= next_recovery_at {
+            next_recovery_at += OPERATOR_DELAY;
+            counter::recover_groups(&mut simulation.world());
+        }
         simulation.sleep(CONVERGENCE_POLL_INTERVAL).await;
     }
     Summary { fault_count, longest_commit_wait, ..Summary::default() }
@@ -118,10 +122,8 @@ pub fn run_seed(seed: u64, profile: Option<Profile>) -> Summary {
         }
         let mut world = simulation.world();
         if world.environment.now > simulation.scenario.fault_phase + RECOVERY_TIMEOUT {
-            let cause = world
-                .check_convergence()
-                .err()
-                .unwrap_or_else(|| "a client has not finished".into());
+            let cause =
+                world.check_convergence().err().unwrap_or_else(|| world.last_obstacle.clone());
             drop(world);
             panic!("no progress after the faults: {cause}");
         }

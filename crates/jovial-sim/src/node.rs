@@ -70,6 +70,10 @@ impl Disk {
         Self { topology, ..Self::default() }
     }
 
+    pub fn with_topology(self, topology: Topology) -> Self {
+        Self { topology, ..self }
+    }
+
     pub fn get_topology(&self) -> &Topology {
         &self.topology
     }
@@ -212,6 +216,22 @@ impl Node {
     pub fn get_data_plane<P: HostedPlane>(&mut self) -> Option<&mut P> {
         let (plane, _) = self.process.as_mut()?.planes.get_mut(&PlaneKind::Data)?;
         (&mut **plane as &mut dyn Any).downcast_mut()
+    }
+
+    /// Returns whether the node is running, with a replica of `group` that is durably trusted and not corrupt.
+    pub fn is_intact(&self, group: GroupId) -> bool {
+        let Some(process) = &self.process else { return false };
+        let mut unsynced = process
+            .syncing_commands
+            .iter()
+            .chain(&process.queued_commands)
+            .flat_map(|it| &it.writes);
+        self.disk.logs.get(&group).is_some_and(|log| {
+            let checkpoint_index =
+                self.disk.snapshots.get(&group).map_or(0, |it| it.checkpoint.index);
+            log.state.trust == Trust::Trusted && log.state.truncated.index <= checkpoint_index
+        }) && unsynced.all(|write| write.group != group || write.state.trust == Trust::Trusted)
+            && process.engine.groups.get(&group).is_none_or(|data| !data.is_corrupt)
     }
 
     pub fn get_engine(&mut self) -> Option<&mut Engine> {

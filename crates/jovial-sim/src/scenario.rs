@@ -28,7 +28,7 @@ pub struct Scenario {
     pub fault_phase: Duration,
     /// The mean interval between the starts of faults.
     pub fault_interval: Duration,
-    /// Whether a disk may lose data before the previous one has recovered. Progress is then not required.
+    /// Whether a disk may lose data before the previous one has recovered. An operator may then have to act.
     pub has_overlapping_disk_loss: bool,
     pub has_membership_changes: bool,
     pub has_moves: bool,

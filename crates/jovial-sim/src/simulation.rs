@@ -44,6 +44,11 @@ impl Simulation {
         self.now() < self.scenario.fault_phase
     }
 
+    /// Records why a client is waiting, for the report of a run that makes no progress.
+    pub fn report_obstacle(&self, obstacle: String) {
+        self.world().last_obstacle = obstacle;
+    }
+
     /// Starts `task`, which runs until it ends or its handle is dropped.
     pub fn spawn<T: 'static>(&self, task: impl Future<Output = T> + 'static) -> RemoteHandle<T> {
         self.spawner.spawn_local_with_handle(task).expect("the executor outlives its tasks")

@@ -123,6 +123,7 @@ pub struct World {
     pub reply_senders: FxHashMap<u64, mpsc::UnboundedSender<Reply>>,
     pub last_request_id: u64,
     pub event_count: u64,
+    pub last_obstacle: String,
     trace: FxHasher,
 }
 
@@ -156,6 +157,7 @@ impl World {
             reply_senders: FxHashMap::default(),
             last_request_id: 0,
             event_count: 0,
+            last_obstacle: "a client has not finished".into(),
             trace,
         }
     }

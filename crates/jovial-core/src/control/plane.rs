@@ -339,6 +339,14 @@ impl Groups {
     }
 
     fn start_leading(&mut self, context: &mut Context, group: GroupId, term: u64) {
+        let is_initialized = match group {
+            GroupId::AUTHORITY => self.authority.timeline().generation > 0,
+            _ => self.catalog.view().version() > 0,
+        };
+        // A founder that lost its disk before the first entry cannot write that entry.
+        if !is_initialized && context.bootstrap.is_none() {
+            context.host.yield_leadership(group);
+        }
         if group == GroupId::AUTHORITY {
             let leader =
                 AuthorityLeader::new(context, &self.authority, term, self.authority_ticked_at);

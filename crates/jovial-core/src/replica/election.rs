@@ -111,7 +111,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_vote_request(&mut self, origin: Origin, request: VoteRequest) {
+    pub(super) fn handle_vote_request(&mut self, origin: Origin, mut request: VoteRequest) {
         // `raft` would repeat a vote for the same node, which may have led that term and forgotten it.
         let has_voted = origin.term == self.raft.term && self.raft.vote != raft::INVALID_ID;
         if request.last < self.vote_floor || (has_voted && request.kind != VoteKind::PreVote) {
@@ -121,7 +121,15 @@ impl Replica {
             // A leader that campaigns has restarted or stepped down.
             self.raft.leader_id = raft::INVALID_ID;
         }
-        self.step(request.into_raft(origin), RequestEcho::Vote { candidate: request.candidate });
+        let mut trust = self.identity.trust;
+        // It cannot lead, so insisting on its longer log could block every election. It votes as an empty disk would.
+        if self.damage == Damage::Checkpoint && request.last < self.log().last() {
+            (request.last, trust) = (self.log().last(), Trust::Stale);
+        }
+        self.step(
+            request.into_raft(origin),
+            RequestEcho::Vote { candidate: request.candidate, trust },
+        );
     }
 
     pub(super) fn handle_vote_response(&mut self, origin: Origin, response: VoteResponse) {

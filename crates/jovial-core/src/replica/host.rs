@@ -6,7 +6,7 @@ use bytes::Bytes;
 use jovial_types::{GroupId, NodeId};
 
 use super::checkpoint::limit_log_memory;
-use super::group::Replica;
+use super::group::{Damage, Replica};
 use super::message::{Body, GroupMessage, Origin};
 use super::node_state::NodeState;
 use super::sync_queue::SyncQueue;
@@ -285,6 +285,15 @@ impl ReplicaHost {
         self.next_tick = Monotonic::ZERO;
     }
 
+    /// Transfers the leadership of `group` as soon as another voter can take it.
+    pub fn yield_leadership(&mut self, group: GroupId) {
+        if let Some(leadership) =
+            self.replicas.by_group.get_mut(&group).and_then(|it| it.leadership.as_mut())
+        {
+            leadership.is_yielding = true;
+        }
+    }
+
     /// Declares, on an operator's word, that the recovering local replicas of groups without a
     /// leader have lost nothing. Returns their groups. If one has, acknowledged writes may be lost.
     pub fn vouch_for_disk(&mut self) -> Vec<GroupId> {
@@ -329,7 +338,9 @@ impl ReplicaHost {
         let is_large = |replica: &Replica| {
             let reclaimable_bytes =
                 replica.log().get_bytes_after(0) - replica.log().get_bytes_after(replica.commit);
-            reclaimable_bytes > limit_bytes / self.replicas.by_group.len() / 2
+            // A damaged replica stores no checkpoint, and may be needed for the commit that permits its rebuild.
+            replica.damage == Damage::None
+                && reclaimable_bytes > limit_bytes / self.replicas.by_group.len() / 2
         };
         self.sync_queue.unsynced_bytes() > self.log_budget_bytes / 2
             || (self.log_bytes > limit_bytes

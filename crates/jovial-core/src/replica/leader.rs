@@ -55,6 +55,8 @@ pub struct Leadership {
     /// The time since the election, or since the last leadership transfer was started or aborted.
     pub transfer_ticks: u32,
     pub has_aborted_transfer: bool,
+    /// The plane wants another voter to lead.
+    pub is_yielding: bool,
     age_ticks: u32,
     /// The commit indexes at the two latest heartbeat ticks, the older first.
     recent_commits: [u64; 2],

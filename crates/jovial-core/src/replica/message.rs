@@ -252,7 +252,7 @@ pub struct SendContext {
 pub enum RequestEcho {
     None,
     Heartbeat { sequence: u64 },
-    Vote { candidate: Incarnation },
+    Vote { candidate: Incarnation, trust: Trust },
 }
 
 impl SendContext {
@@ -293,7 +293,7 @@ impl SendContext {
             (MsgRequestVote, _) => request_vote(VoteKind::Transfer),
             (
                 MsgRequestPreVoteResponse | MsgRequestVoteResponse,
-                RequestEcho::Vote { candidate },
+                RequestEcho::Vote { candidate, trust },
             ) => {
                 let is_pre_vote = message.msg_type == MsgRequestPreVoteResponse;
                 let is_granted = !message.reject;
@@ -301,7 +301,7 @@ impl SendContext {
                     is_pre_vote,
                     is_granted,
                     candidate,
-                    trust: sender.trust,
+                    trust,
                     commit,
                 })
             }

@@ -51,7 +51,8 @@ impl Replica {
         let target = &self.target;
         let is_eligible = |node: &NodeId| *node != self.node && self.is_caught_up(*node);
         let eligible = self.membership.voters.iter().copied().filter(is_eligible);
-        if !node_state.is_healthy() || self.damage != Damage::None {
+        let is_yielding = self.leadership.as_ref().is_some_and(|leadership| leadership.is_yielding);
+        if is_yielding || !node_state.is_healthy() || self.damage != Damage::None {
             let healthy = eligible.filter(|node| node_state.is_peer_healthy(*node));
             return healthy.max_by_key(|node| {
                 (target.preferred_leader == Some(*node), self.get_matched(*node))

@@ -205,7 +205,11 @@ impl Client {
             match operation().await {
                 Ok(value) => return Some(value),
                 Err(failure) if failure.has_kind(ErrorKind::NotFound) => return None,
-                Err(_) => self.sleep_about(RETRY_INTERVAL).await,
+                Err(failure) => {
+                    self.simulation
+                        .report_obstacle(format!("{} keeps failing: {failure:?}", self.name));
+                    self.sleep_about(RETRY_INTERVAL).await;
+                }
             }
         }
     }
@@ -213,7 +217,8 @@ impl Client {
     /// Waits for the moves, writes to all tables at once, and reads every collection.
     async fn check_final_state(self: &Rc<Self>) {
         let mut entries = self.fetch_entries().await;
-        while entries.iter().any(|entry| entry.moving_to.is_some()) {
+        while let Some(moving) = entries.iter().find(|entry| entry.moving_to.is_some()) {
+            self.simulation.report_obstacle(format!("a move has not finished: {moving:?}"));
             self.sleep_about(RETRY_INTERVAL).await;
             entries = self.fetch_entries().await;
         }

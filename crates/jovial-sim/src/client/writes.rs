@@ -7,7 +7,9 @@ use jovial_proto::Refusal;
 use jovial_proto::data::{
     Append, DataRequest, Mutation, Outcome, Precondition, StagedRows, TransactionPart,
 };
-use jovial_types::{CollectionId, CollectionKind, GroupId, KeyRange, Rows, RowsBuilder, Timestamp};
+use jovial_types::{
+    CollectionId, CollectionKind, ErrorKind, GroupId, KeyRange, Rows, RowsBuilder, Timestamp,
+};
 
 use super::Client;
 use super::lease::Lease;
@@ -119,18 +121,38 @@ impl Client {
         lease: &Lease,
         transaction: &Transaction,
     ) -> Result<Timestamp, Failure> {
-        let mut stage = None;
-        if let Some((&collection, update)) =
+        let Some((&collection, update)) =
             transaction.updates.first_key_value().filter(|_| transaction.is_staged)
-        {
-            let stage = *stage.insert(self.take_number());
-            self.mutate(
+        else {
+            return self.commit_parts(lease, transaction, None).await;
+        };
+        let stage = self.take_number();
+        let result = match self
+            .mutate(
                 lease,
                 collection,
                 Mutation::Stage { collection, stage, rows: update.to_rows() },
             )
-            .await?;
-        }
+            .await
+        {
+            Ok(_) => self.commit_parts(lease, transaction, Some(stage)).await,
+            Err(failure) => Err(failure),
+        };
+        // An abandoned stage would keep its collection from moving for as long as the lease lasts.
+        while result.is_err()
+            && let Err(Failure::Error(error)) =
+                self.mutate(lease, collection, Mutation::DropStage { stage }).await
+            && matches!(error.kind, ErrorKind::Indeterminate | ErrorKind::Unavailable)
+        {}
+        result
+    }
+
+    async fn commit_parts(
+        &self,
+        lease: &Lease,
+        transaction: &Transaction,
+        stage: Option<u64>,
+    ) -> Result<Timestamp, Failure> {
         let commit = self.follow_moves(async || {
             let parts = self.build_parts(transaction, stage);
             let build_request = |attempt| DataRequest::Commit { attempt, parts: parts.clone() };
