@@ -20,6 +20,8 @@ use crate::{Client, Collection};
 
 /// How long a query of every node waits for one of them.
 const NODE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node that answers a ping gets this long for its status, to find out which part of it is stuck.
+const NODE_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A store node and the groups that it leads.
 #[derive(Clone, Debug)]
@@ -48,7 +50,7 @@ impl Client {
         Ok(Topology::clone(&self.router().get_topology()))
     }
 
-    /// Asks every node about itself, and gives each 1 s. Needs no quorum.
+    /// Asks every node about itself, and gives up on a silent one after 1 s. Needs no quorum.
     pub async fn get_node_statuses(&self) -> Result<Vec<(NodeEntry, Result<NodeStatus>)>> {
         let nodes = self.get_topology().await?.nodes;
         let queries: Vec<_> = nodes.iter().map(|node| self.get_node_status(node.id)).collect();
@@ -57,9 +59,10 @@ impl Client {
     }
 
     async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus> {
-        let response = self
-            .call_node(node, AdminRequest::GetNodeStatus, self.timeout().min(NODE_TIMEOUT))
-            .await?;
+        let (_, response) = tokio::try_join!(
+            self.call_node(node, AdminRequest::Ping, self.timeout().min(NODE_TIMEOUT)),
+            self.call_node(node, AdminRequest::GetNodeStatus, self.timeout().min(NODE_STATUS_TIMEOUT)),
+        )?;
         extract_response!(response, AdminResponse::NodeStatus(status) => *status)
     }
 

@@ -54,7 +54,10 @@ async fn main() -> Result<()> {
     measure_small_calls(&lease, &tables).await?;
     measure_holds_and_frontiers(&lease, &tables).await?;
     measure_large_transaction(&lease, &tables[2]).await?;
-    measure_commands(&cluster, &tables).await
+    measure_commands(&cluster, &tables).await?;
+    let attention = client.report_status().await?.attention;
+    assert!(attention.is_empty(), "the figures are of an unhealthy store: {attention:?}");
+    Ok(())
 }
 
 /// Prints the median and the longest time of `call`, and returns its last value.

@@ -133,7 +133,7 @@ type NodeAnswer = (NodeEntry, Result<NodeStatus>);
 
 impl Client {
     /// Reports availability, how many more failures can be survived, and what needs attention.
-    /// It needs one reachable node, and takes about 3 s at most.
+    /// It needs one reachable node. A silent node delays it by about a second.
     ///
     /// It lists every hold, so do not call it many times a second.
     pub async fn report_status(&self) -> Result<StatusReport> {
