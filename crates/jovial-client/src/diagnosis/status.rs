@@ -305,8 +305,15 @@ impl GroupReport {
             let replicas = &status.as_ref().ok()?.replicas;
             Some((entry.id, replicas.iter().find(|replica| replica.group == id)?.clone()))
         };
-        let replicas: BTreeMap<NodeId, ReplicaStatus> =
+        let mut replicas: BTreeMap<NodeId, ReplicaStatus> =
             answers.iter().filter_map(find_replica).collect();
+        // A node with one stuck plane reports no replica, but may still lead on its other plane.
+        let reports_nothing = |node| answers.iter().any(|(entry, status)| entry.id == node && status.as_ref().is_ok_and(|status| status.replicas.is_empty()));
+        if let Some(follower) = replicas.values().max_by_key(|replica| replica.term)
+            && let Some(leader) = follower.leader.filter(|leader| reports_nothing(*leader))
+        {
+            replicas.insert(leader, ReplicaStatus { is_recovering: false, ..follower.clone() });
+        }
         let leaders = replicas.iter().filter(|(node, replica)| replica.leader == Some(**node));
         let leader = leaders.max_by_key(|(_, replica)| replica.term);
         let newest = leader
