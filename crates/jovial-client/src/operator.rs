@@ -61,7 +61,11 @@ impl Client {
     async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus> {
         let (_, response) = tokio::try_join!(
             self.call_node(node, AdminRequest::Ping, self.timeout().min(NODE_TIMEOUT)),
-            self.call_node(node, AdminRequest::GetNodeStatus, self.timeout().min(NODE_STATUS_TIMEOUT)),
+            self.call_node(
+                node,
+                AdminRequest::GetNodeStatus,
+                self.timeout().min(NODE_STATUS_TIMEOUT)
+            ),
         )?;
         extract_response!(response, AdminResponse::NodeStatus(status) => *status)
     }

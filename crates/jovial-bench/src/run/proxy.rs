@@ -120,10 +120,21 @@ impl Link {
     }
 
     async fn relay_connection(self, mut client: TcpStream) -> Result<()> {
+        let mut early_bytes = Vec::new();
+        let mut early_reader = (&mut client).take(BUFFER_BYTES as u64);
         // A TCP handshake needs both directions.
-        self.wait_until_open(self.source, self.destination).await?;
-        self.wait_until_open(self.destination, self.source).await?;
+        let handshake = async {
+            self.wait_until_open(self.source, self.destination).await?;
+            self.wait_until_open(self.destination, self.source).await
+        };
+        tokio::select! {
+            biased;
+            result = handshake => result?,
+            // A lost SYN leaves no state, so an attempt that the client gave up takes no socket.
+            _ = early_reader.read_to_end(&mut early_bytes) => return Ok(()),
+        }
         let mut server = TcpStream::connect(&self.address).await?;
+        server.write_all(&early_bytes).await?;
         client.set_nodelay(true)?;
         server.set_nodelay(true)?;
         let ((client_reader, client_writer), (server_reader, server_writer)) =

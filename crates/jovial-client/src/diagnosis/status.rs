@@ -308,7 +308,11 @@ impl GroupReport {
         let mut replicas: BTreeMap<NodeId, ReplicaStatus> =
             answers.iter().filter_map(find_replica).collect();
         // A node with one stuck plane reports no replica, but may still lead on its other plane.
-        let reports_nothing = |node| answers.iter().any(|(entry, status)| entry.id == node && status.as_ref().is_ok_and(|status| status.replicas.is_empty()));
+        let reports_nothing = |node| {
+            answers.iter().any(|(entry, status)| {
+                entry.id == node && status.as_ref().is_ok_and(|status| status.replicas.is_empty())
+            })
+        };
         if let Some(follower) = replicas.values().max_by_key(|replica| replica.term)
             && let Some(leader) = follower.leader.filter(|leader| reports_nothing(*leader))
         {
