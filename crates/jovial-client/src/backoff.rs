@@ -1,5 +1,6 @@
 //! Delays between retries.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use jovial_types::{Error, ErrorKind, Result};
@@ -29,12 +30,26 @@ impl Backoff {
         self.started_at.elapsed()
     }
 
+    fn get_delay(&self) -> Duration {
+        (self.elapsed() / 8).min(MAX_DELAY).max(self.min_delay)
+    }
+
     pub fn draw_delay(&self) -> Duration {
-        add_jitter((self.elapsed() / 8).min(MAX_DELAY).max(self.min_delay))
+        add_jitter(self.get_delay())
     }
 
     pub async fn wait(&self) {
-        tokio::time::sleep(self.draw_delay()).await;
+        self.wait_at_least(Duration::ZERO).await;
+    }
+
+    /// Waits until an instant that the other retries of this process share, and so its packets.
+    pub async fn wait_at_least(&self, min_delay: Duration) {
+        let (now, delay) = (Instant::now(), self.get_delay());
+        tokio::time::sleep_until(align_instant(
+            now + min_delay.max(delay / 2),
+            min_delay.max(delay),
+        ))
+        .await;
     }
 
     /// Waits, or fails with `Unavailable` and `cause` if the delay would pass `deadline`.
@@ -46,6 +61,20 @@ impl Backoff {
         tokio::time::sleep_until(retry_at).await;
         Ok(())
     }
+}
+
+/// Delays `instant` by less than `window`, to a multiple of a power of two milliseconds. The origin
+/// is random for each process, so a process's requests coincide and different processes' do not.
+pub(crate) fn align_instant(instant: Instant, window: Duration) -> Instant {
+    static ORIGIN: LazyLock<(Instant, u64)> =
+        LazyLock::new(|| (Instant::now(), rand::random_range(0..1024)));
+    let Some(exponent) = window.as_millis().checked_ilog2() else { return instant };
+    let (origin, phase_ms) = *ORIGIN;
+    let elapsed_ms = instant.saturating_duration_since(origin).as_millis() as u64;
+    origin
+        + Duration::from_millis(
+            (elapsed_ms + phase_ms + 1).next_multiple_of(1 << exponent) - phase_ms,
+        )
 }
 
 /// Scales `delay` by a random factor between 0.75 and 1.25.

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_proto::control::{ControlRequest, ControlResponse};
-use jovial_proto::data::DataRequest;
 use jovial_proto::{Refusal, Request, Response};
 use jovial_types::limits::MAX_FRAME_BYTES;
 use jovial_types::{Error, ErrorKind, GroupId, NodeId, Result};
@@ -12,7 +11,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::{Reply, Router};
-use crate::backoff::{Backoff, add_jitter};
+use crate::backoff::Backoff;
 use crate::retry::{AttemptState, Effect, Step};
 
 /// How long a request waits for its answer before it also watches for another leader.
@@ -44,11 +43,6 @@ impl Call {
 
     pub fn with_brief_overload_retries(self) -> Self {
         Self { overload_budget: self.overload_budget.min(BRIEF_OVERLOAD_BUDGET), ..self }
-    }
-
-    /// Returns whether waiting until `instant` leaves most of the time before the deadline.
-    fn has_time_after(&self, instant: Instant) -> bool {
-        instant + instant.saturating_duration_since(Instant::now()) * 3 < self.deadline
     }
 
     pub fn with_max_wait(self, max_wait: Duration) -> Self {
@@ -105,24 +99,13 @@ impl Router {
     ) -> Result<Response, Failure> {
         check_request_size(request)?;
         let mut attempt = AttemptState::new(call.effect, call.overload_budget);
-        let is_deferrable = matches!(request, Request::Data(DataRequest::Mutate { mutation, .. }) if mutation.is_deferrable());
         let send_until_decided = async {
-            let mut may_defer = is_deferrable;
             let backoff = Backoff::default();
             let mut is_redirected = false;
             loop {
                 let (node, link) = self.wait_for_leader(call.group, None, PROBE_DELAY).await;
-                if std::mem::take(&mut may_defer)
-                    && let Some(send_at) = link
-                        .coalescer
-                        .find_window_end(Instant::now())
-                        .filter(|send_at| call.has_time_after(*send_at))
-                {
-                    tokio::time::sleep_until(send_at).await;
-                }
-                let sent_at = is_deferrable.then(Instant::now);
                 update_request(request);
-                let Some(receiver) = link.send_request(request).await else {
+                let Some(receiver) = link.send_request(request, call.deadline).await else {
                     backoff.wait().await;
                     continue;
                 };
@@ -132,10 +115,7 @@ impl Router {
                         attempt.record_lost_send();
                         continue;
                     }
-                    Some(Ok(response)) => {
-                        sent_at.inspect(|sent_at| link.coalescer.record_latency(sent_at.elapsed()));
-                        return Ok(response);
-                    }
+                    Some(Ok(response)) => return Ok(response),
                     Some(Err(rejection)) => rejection,
                 };
                 match attempt.handle_rejection(rejection, backoff.elapsed()) {
@@ -146,9 +126,7 @@ impl Router {
                             backoff.wait().await;
                         }
                     }
-                    Step::Resend { min_delay } => {
-                        tokio::time::sleep(backoff.draw_delay().max(add_jitter(min_delay))).await;
-                    }
+                    Step::Resend { min_delay } => backoff.wait_at_least(min_delay).await,
                     Step::Refused(refusal) => return Err(Failure::Refused(refusal)),
                     Step::Fail(error) => return Err(Failure::Error(error)),
                 }

@@ -15,9 +15,9 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::coalescing::Coalescer;
+use super::coalescing::{Coalescer, is_answered_promptly};
 use crate::ClientConfig;
-use crate::backoff::Backoff;
+use crate::backoff::{Backoff, align_instant};
 
 /// Allows one retransmitted SYN. A fresh attempt then replaces TCP's exponential backoff.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -49,7 +49,7 @@ pub(crate) struct Dialer {
 
 pub(crate) struct Link {
     shared: Arc<Shared>,
-    pub coalescer: Coalescer,
+
     _task: AbortOnDropHandle<()>,
 }
 
@@ -70,7 +70,9 @@ struct State {
     failure: Option<Error>,
     last_id: u64,
     /// An entry stays until its response arrives or the connection closes, even if cancelled.
-    requests: FxHashMap<u64, oneshot::Sender<Reply>>,
+    /// It has the time of the send if the latency of the reply shows the load.
+    requests: FxHashMap<u64, (oneshot::Sender<Reply>, Option<Instant>)>,
+    coalescer: Coalescer,
     subscriptions: FxHashMap<u64, FrameHandler>,
     is_ticking: bool,
 }
@@ -91,7 +93,7 @@ impl Link {
         let shared =
             Arc::new(Shared { address, dialer, state: Mutex::default(), demand, expectation });
         let task = shared.dialer.runtime.spawn(shared.clone().maintain_connection());
-        Self { shared, coalescer: Coalescer::new(), _task: AbortOnDropHandle::new(task) }
+        Self { shared, _task: AbortOnDropHandle::new(task) }
     }
 
     pub fn address(&self) -> &str {
@@ -122,13 +124,23 @@ impl Link {
 
     /// Queues `request`, or returns `None` if none of it was sent. The receiver fails if the
     /// connection closes.
-    pub async fn send_request(&self, request: &Request) -> Option<oneshot::Receiver<Reply>> {
+    pub async fn send_request(
+        &self,
+        request: &Request,
+        deadline: Instant,
+    ) -> Option<oneshot::Receiver<Reply>> {
+        let now = Instant::now();
+        let window = self.shared.state.lock().coalescer.get_window(request);
+        let send_at = align_instant(now, window.min(deadline.saturating_duration_since(now) / 2));
+        if send_at > now {
+            tokio::time::sleep_until(send_at).await;
+        }
         let sender = self.shared.state.lock().sender.clone()?;
         sender.wait_for_capacity(MAX_QUEUED_BYTES).await;
         let mut state = self.shared.state.lock();
         let id = state.send_request(request)?;
         let (responder, receiver) = oneshot::channel();
-        state.requests.insert(id, responder);
+        state.requests.insert(id, (responder, is_answered_promptly(request).then(Instant::now)));
         self.shared.start_ticking(&mut state);
         Some(receiver)
     }
@@ -136,11 +148,12 @@ impl Link {
     /// Sends `request` once, connecting first if necessary. Fails at once if the node is known to
     /// be unreachable.
     pub async fn exchange_once(&self, request: &Request, timeout: Duration) -> Result<Reply> {
+        let deadline = Instant::now() + timeout;
         let exchange = async {
             loop {
                 let changed = self.shared.dialer.changed.notified();
                 if self.ensure_ready() || self.has_failed() && self.is_connected() {
-                    return self.send_request(request).await?.await.ok();
+                    return self.send_request(request, deadline).await?.await.ok();
                 }
                 if self.has_failed() {
                     return None;
@@ -148,7 +161,7 @@ impl Link {
                 changed.await;
             }
         };
-        let reply = tokio::time::timeout(timeout, exchange).await.ok().flatten();
+        let reply = tokio::time::timeout_at(deadline, exchange).await.ok().flatten();
         reply.ok_or_else(|| self.get_failure().unwrap_or_else(|| self.shared.describe_silence()))
     }
 
@@ -283,7 +296,8 @@ impl Shared {
     fn dispatch_frame(&self, frame: ResponseFrame, frame_bytes: usize) -> std::io::Result<()> {
         let ResponseFrame { id, result } = frame;
         let mut state = self.state.lock();
-        if let Some(responder) = state.requests.remove(&id) {
+        if let Some((responder, sent_at)) = state.requests.remove(&id) {
+            sent_at.inspect(|sent_at| state.coalescer.record_latency(sent_at.elapsed()));
             drop(state);
             let _ = responder.send(result);
         } else if let Some(handle_frame) = state.subscriptions.get(&id).cloned() {
