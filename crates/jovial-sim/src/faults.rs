@@ -292,8 +292,17 @@ impl Injector {
         // A node that takes a group for new assumes that no other disk has forgotten it.
         let mut topology = simulation.world().environment.topology.clone();
         let is_created = topology.partitions().iter().all(|placement| !placement.is_new);
-        let other_count =
-            self.state.borrow().recovering.iter().filter(|other| **other != id).count();
+        let is_affected = |node: &&Node| {
+            self.state.borrow().recovering.contains(&node.id)
+                || (!node.is_retired && node.disk.has_stale_replica())
+        };
+        let other_count = simulation
+            .world()
+            .nodes
+            .values()
+            .filter(is_affected)
+            .filter(|node| node.id != id)
+            .count();
         if other_count > usize::from(may_overlap && is_created) {
             return;
         }

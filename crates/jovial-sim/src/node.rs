@@ -70,6 +70,12 @@ impl Disk {
         Self { topology, ..Self::default() }
     }
 
+    /// Returns whether a replica counts as stale, which a new one does without any loss.
+    pub fn has_stale_replica(&self) -> bool {
+        self.logs.values().any(|log| log.state.trust == Trust::Stale && !log.state.is_removed)
+            || self.snapshots.keys().any(|group| !self.logs.contains_key(group))
+    }
+
     pub fn with_topology(self, topology: Topology) -> Self {
         Self { topology, ..self }
     }

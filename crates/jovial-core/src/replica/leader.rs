@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use jovial_types::NodeId;
+use raft::Progress;
 use raft::eraftpb::MessageType;
-use raft::{Progress, ProgressState};
 
 use super::group::Replica;
 use super::message::{
@@ -136,9 +136,7 @@ impl Replica {
         let Some(leadership) = &self.leadership else { return false };
         let Some(follower) = leadership.followers.get(&node) else { return node == self.node };
         let is_trusted = follower.identity.is_some_and(|identity| identity.trust == Trust::Trusted);
-        let progress = self.get_progress(node);
-        let is_close = progress.state == ProgressState::Replicate
-            && progress.matched >= leadership.recent_commits[0];
+        let is_close = self.get_matched(node) >= leadership.recent_commits[0];
         is_trusted && is_close && follower.is_active() && !follower.is_corrupt
     }
 

@@ -20,6 +20,8 @@ const ROLE: &str = "controller";
 pub struct Lease {
     certificate: Cell<Certificate>,
     sequencer: RefCell<Sequencer>,
+    /// A child lease is renewed through its parent only.
+    is_renewable: bool,
     /// The store has reported that the lease is over.
     pub has_ended: Cell<bool>,
     /// The owner no longer renews it.
@@ -29,10 +31,11 @@ pub struct Lease {
 }
 
 impl Lease {
-    fn new(certificate: Certificate) -> Rc<Self> {
+    fn new(certificate: Certificate, is_renewable: bool) -> Rc<Self> {
         let (sequencer, has_ended, is_abandoned, child) = Default::default();
         Rc::new(Self {
             certificate: Cell::new(certificate),
+            is_renewable,
             sequencer,
             has_ended,
             is_abandoned,
@@ -62,7 +65,7 @@ impl Client {
                 duration,
             };
             if let Ok(ControlResponse::Lease(grant)) = self.call_authority(request).await {
-                let (client, lease) = (self.clone(), Lease::new(grant.certificate));
+                let (client, lease) = (self.clone(), Lease::new(grant.certificate, true));
                 let renewed = lease.clone();
                 self.simulation.spawn_detached(async move {
                     while !renewed.has_ended.get() && !renewed.is_abandoned.get() {
@@ -114,7 +117,7 @@ impl Client {
             };
             match self.call_authority(request).await {
                 Ok(ControlResponse::Campaign(CampaignState::Elected(leadership))) => {
-                    let child = Lease::new(leadership.certificate);
+                    let child = Lease::new(leadership.certificate, false);
                     let reply = Reply::Elected { epoch: leadership.epoch.0, lease: child.id().0 };
                     self.record_event(&Event::Reply(call_id, reply));
                     lease.child.replace(Some(child.clone()));
@@ -158,8 +161,17 @@ impl Client {
                 Ok(Response::Data(DataResponse::Outcome(outcome))) => return Ok(outcome),
                 Ok(other) => panic!("unexpected response={other:?}"),
                 Err(Failure::Refused(Refusal::Aborted)) if retry_count < 4 => {}
-                Err(Failure::Refused(Refusal::StaleCertificate))
-                    if lease.certificate.get() != first_certificate => {}
+                Err(stale @ Failure::Refused(Refusal::StaleCertificate)) => {
+                    if lease.is_renewable
+                        && !lease.is_abandoned.get()
+                        && lease.certificate.get() == first_certificate
+                    {
+                        self.renew_lease(lease).await;
+                    }
+                    if lease.certificate.get() == first_certificate {
+                        return Err(stale);
+                    }
+                }
                 Err(failure) => return Err(failure),
             }
         }

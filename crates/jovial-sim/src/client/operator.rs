@@ -10,6 +10,7 @@ use jovial_types::{CollectionKind, ErrorKind};
 use super::Client;
 use super::transport::Failure;
 use crate::node::Node;
+use crate::scenario::Profile;
 
 const TENANT_COUNT: usize = 3;
 const MAX_NODE_COUNT: usize = 6;
@@ -102,7 +103,7 @@ pub async fn run_operator(client: Rc<Client>) {
         client.list_collections(Some(CollectionKind::Table)).pop().expect("there are tables");
     while simulation.is_fault_phase() {
         match simulation.draw(0..30) {
-            0 => {
+            0 if scenario.profile == Profile::Store => {
                 drop(client.change_catalog(CatalogMutation::DropCollections(vec![droppable])).await)
             }
             1..8 if scenario.has_membership_changes => client.change_membership().await,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use jovial_proto::control::NodeState;
+use jovial_proto::control::{GroupPlacement, Liveness, NodeState};
 use jovial_types::{GroupId, NodeId};
 
 use super::plan::Plan;
@@ -125,9 +125,13 @@ impl Plan<'_> {
         let removing = self.topology.nodes.iter().filter(|node| node.state == NodeState::Removing);
         let is_unused = |node: &NodeId| {
             let timeline_replicas = &self.health.timeline_replicas;
+            // A new group needs all its initial voters to elect, but a dead one would never report.
+            let is_dead = self.health.get_liveness(self.now, *node) == Liveness::Dead;
+            let is_awaited =
+                |it: &&GroupPlacement| !it.is_new || (!is_dead && it.replicas.contains(node));
             !timeline_replicas.is_empty()
                 && !timeline_replicas.contains(node)
-                && self.topology.groups.iter().filter(|it| !it.is_new).all(|placement| {
+                && self.topology.groups.iter().filter(is_awaited).all(|placement| {
                     let report = self.get_report(placement.group);
                     !placement.replicas.contains(node)
                         && report.is_some_and(|it| !it.voters.contains(node))
