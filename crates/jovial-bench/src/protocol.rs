@@ -10,6 +10,7 @@ use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 
 use crate::clock::{Clock, Micros};
+use crate::generator::format_cluster_name;
 use crate::record::{Schedule, Slot};
 use crate::workload::Workload;
 
@@ -27,7 +28,7 @@ impl RunSettings {
     /// Returns the compute cluster of a controller or a worker.
     pub fn format_cluster_name(&self, slot: Slot) -> String {
         let cluster_index = slot.index % self.workload.topology.controllers.max(1);
-        format!("{}c{}", self.name_prefix, cluster_index + 1)
+        format_cluster_name(&self.name_prefix, cluster_index)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Which tenant, worker and controllers each collection belongs to.
 //!
-//! Collections are numbered from 0: the tables by tenant, the sources by tenant, and then the
-//! large table if there is one. Tenant 0 is the largest.
+//! Collections are numbered from 0: the tables by tenant, the sources by tenant, the large table
+//! if there is one, and the table of each controller. Tenant 0 is the largest.
 
 use std::ops::Range;
 
@@ -20,6 +20,7 @@ pub struct Layout {
     /// The first source of each tenant, and then the number of tables and sources.
     source_offsets: Vec<u32>,
     has_large_table: bool,
+    controller_count: u32,
 }
 
 /// Divides `start..start + total` among `count` tenants: `minimum` each, and the rest by `skew`.
@@ -35,6 +36,11 @@ fn compute_offsets(start: u32, total: u32, count: u32, minimum: u32, skew: f64) 
     std::iter::once(start).chain(ends).collect()
 }
 
+/// Returns the name of the compute cluster of `controller`.
+pub fn format_cluster_name(prefix: &str, controller: u32) -> String {
+    format!("{prefix}c{}", controller + 1)
+}
+
 impl Layout {
     /// Computes the layout of a validated `workload`.
     pub fn new(workload: &Workload) -> Self {
@@ -45,6 +51,7 @@ impl Layout {
             table_offsets: compute_offsets(0, tables, tenants, 2, skew),
             source_offsets: compute_offsets(tables, collections.sources, tenants, 0, skew),
             has_large_table: workload.large_table.rows > 0,
+            controller_count: workload.topology.controllers,
         }
     }
 
@@ -65,8 +72,14 @@ impl Layout {
         self.has_large_table.then(|| self.sources().end)
     }
 
+    /// Returns the tables that the controllers write under their epochs, one each.
+    pub fn controller_tables(&self) -> Range<u32> {
+        let start = self.sources().end + u32::from(self.has_large_table);
+        start..start + self.controller_count
+    }
+
     pub fn collections(&self) -> Range<u32> {
-        0..self.sources().end + u32::from(self.has_large_table)
+        0..self.controller_tables().end
     }
 
     pub fn get_tenant_tables(&self, tenant: u32) -> Range<u32> {
@@ -89,8 +102,12 @@ impl Layout {
         offsets.partition_point(|offset| *offset <= collection) as u32 - 1
     }
 
-    /// Returns `TENANT/NAME`. The tenant's name starts with `prefix`.
+    /// Returns `TENANT/NAME`. The name of its tenant or compute cluster starts with `prefix`.
     pub fn format_name(&self, prefix: &str, collection: u32) -> String {
+        // This is the one table that a controller's credential may write.
+        if let Some(controller) = collection.checked_sub(self.controller_tables().start) {
+            return format!("system/assignments.{}", format_cluster_name(prefix, controller));
+        }
         let kind = if self.sources().contains(&collection) { "source" } else { "table" };
         format!("{prefix}tenant{}/{kind}{collection}", self.find_tenant(collection))
     }

@@ -11,7 +11,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 pub use arrivals::{Arrivals, Phase, list_phases};
-pub use layout::Layout;
+pub use layout::{Layout, format_cluster_name};
 pub use rows::{GeneratedRow, KEY_BYTES, RowGenerator, encode_key, encode_rows};
 pub use tables::TableSampler;
 

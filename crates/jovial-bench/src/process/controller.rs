@@ -16,9 +16,9 @@ use super::frontiers::record_frontiers;
 use super::holds::{HeldCollections, Holds};
 use super::lease::wait_for_lease;
 use super::load::{Arrival, build_samplers, run_stream};
-use super::reads::{ReadPlan, read_snapshot};
+use super::reads::{ReadPlan, audit_collections, read_snapshot};
 use super::transaction::commit_blind;
-use super::{RETRY_INTERVAL, retry_until_available};
+use super::{RETRY_INTERVAL, retry_overloaded, retry_until_available};
 use crate::generator::{Phase, RowGenerator};
 use crate::measurement::{Measurement, OperationKind};
 use crate::protocol::Notice;
@@ -38,9 +38,9 @@ struct Controller {
 }
 
 pub async fn run_controller(context: &'static Context) -> Result<()> {
-    let (workload, table_count) = (context.workload(), context.layout.tables().end);
+    let workload = context.workload();
     let numbers = context.layout.list_held_collections(workload, context.slot.index);
-    let own_table = table_count - 1 - context.slot.index % table_count;
+    let own_table = context.layout.controller_tables().start + context.slot.index;
     let collections = context.resolve_collections(&[&numbers[..], &[own_table]].concat()).await?;
     let held = Box::leak(Box::new(HeldCollections::new(context, &collections, numbers)));
     let rows = Mutex::new(RowGenerator::new(&workload.transactions, context.create_rng("rows")));
@@ -109,7 +109,7 @@ impl Controller {
         // A failure here leaves transactions unseen, and so makes their latency infinite.
         let catch_up = async { self.wait_for_uppers(context.client.get_timestamp().await?).await };
         let _ = catch_up.await.inspect_err(|error| context.log_failure(&"final uppers", error));
-        tokio::time::sleep(RETRY_INTERVAL).await;
+        audit_collections(context, &self.collections, &[self.own_table], None).await;
         Ok(())
     }
 
@@ -224,7 +224,9 @@ impl Controller {
 
     async fn write_under_epoch(&self, leadership: &Leadership) -> Result<Timestamp, Error> {
         let writes = [(self.own_table, self.rows.lock().draw_insertions(Bounds(1, 1)))];
-        commit_blind(self.context, &self.collections, (**leadership).clone(), &writes).await
+        let commit =
+            || commit_blind(self.context, &self.collections, (**leadership).clone(), &writes);
+        retry_overloaded(self.context, commit).await
     }
 
     /// Tries a write and a hold change under an epoch that has ended. The checker requires both

@@ -5,7 +5,7 @@ use jovial_check::history::{Call, Observation, Reply};
 use jovial_client::{Error, ErrorKind, Lease, LeaseOptions, LeaseState, OwnerKind};
 
 use super::context::Context;
-use super::retry_until_available;
+use super::{retry_overloaded, retry_until_available};
 use crate::measurement::Measurement;
 use crate::workload::Role;
 
@@ -48,7 +48,7 @@ pub async fn call_with_lease<T, F: Future<Output = Result<T, Error>>>(
     loop {
         let lease = tokio::time::timeout_at(deadline, wait_for_lease(context)).await;
         let lease = lease.map_err(|_| Error::new(ErrorKind::Unavailable, "no lease was opened"))?;
-        match call(lease.clone()).await {
+        match retry_overloaded(context, || call(lease.clone())).await {
             Err(error) if error.kind == ErrorKind::Fenced && has_ended(&lease) => {}
             result => return result,
         }

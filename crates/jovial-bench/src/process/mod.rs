@@ -15,10 +15,10 @@ mod transaction;
 mod worker;
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
-use jovial_client::{Client, ClientConfig};
+use jovial_client::{Client, ClientConfig, ErrorKind};
 use nix::time::{ClockId, clock_gettime};
 use tokio::net::UnixStream;
 use tokio::sync::{mpsc, watch};
@@ -102,11 +102,34 @@ async fn send_notices(
     }
 }
 
+/// Repeats `call` while it is refused as `overloaded`, if the workload allows, until the deadline.
+async fn retry_overloaded<T, F: Future<Output = jovial_client::Result<T>>>(
+    context: &Context,
+    mut call: impl FnMut() -> F,
+) -> jovial_client::Result<T> {
+    let (workload, start_instant) = (context.workload(), Instant::now());
+    loop {
+        match call().await {
+            Err(error) if error.kind == ErrorKind::Overloaded && workload.retry_overloaded => {
+                // The delay grows with the wait so far, so that retries cannot multiply the load.
+                let delay =
+                    error.retry_after.unwrap_or(RETRY_INTERVAL).max(start_instant.elapsed() / 8);
+                let delay = delay.mul_f64(rand::random_range(1.0..2.0));
+                if start_instant.elapsed() + delay >= workload.get_timeout() {
+                    return Err(error);
+                }
+                tokio::time::sleep(delay).await;
+            }
+            result => return result,
+        }
+    }
+}
+
 /// Repeats `call` while it fails for a reason that a fault can cause.
 async fn retry_until_available<T, F: Future<Output = jovial_client::Result<T>>>(
     mut call: impl FnMut() -> F,
 ) -> jovial_client::Result<T> {
-    use jovial_client::ErrorKind::{Indeterminate, Overloaded, Unavailable};
+    use ErrorKind::{Indeterminate, Overloaded, Unavailable};
     loop {
         match call().await {
             Err(error) if matches!(error.kind, Unavailable | Indeterminate | Overloaded) => {

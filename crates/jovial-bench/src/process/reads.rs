@@ -1,10 +1,11 @@
 //! Snapshot reads, recorded as digests of key ranges.
 
 use jovial_check::history::{self, Call, Reply, SliceBuilder};
-use jovial_client::{Collection, KeyRange, ReadTarget, ReadTime, Result};
+use jovial_client::{Collection, KeyRange, ReadTarget, ReadTime, Result, Timestamp};
 use rand::prelude::*;
 
 use super::context::{Collections, Context};
+use super::retry_overloaded;
 use crate::generator::{TableSampler, encode_key};
 use crate::history::convert_row;
 use crate::measurement::{Measurement, OperationKind};
@@ -65,7 +66,16 @@ pub async fn read_snapshot(
     context: &Context,
     collections: &Collections,
     plan: &ReadPlan,
-    timestamp: Option<jovial_client::Timestamp>,
+    timestamp: Option<Timestamp>,
+) -> Result<()> {
+    retry_overloaded(context, || attempt_read(context, collections, plan, timestamp)).await
+}
+
+async fn attempt_read(
+    context: &Context,
+    collections: &Collections,
+    plan: &ReadPlan,
+    timestamp: Option<Timestamp>,
 ) -> Result<()> {
     let numbers = plan.collections.iter();
     let targets: Vec<_> =
@@ -95,7 +105,7 @@ pub async fn audit_collections(
     context: &Context,
     collections: &Collections,
     numbers: &[u32],
-    timestamp: Option<jovial_client::Timestamp>,
+    timestamp: Option<Timestamp>,
 ) {
     for batch in numbers.chunks(AUDIT_BATCH_SIZE) {
         let plan = ReadPlan::cover_all_keys(batch.to_vec());

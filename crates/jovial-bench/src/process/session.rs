@@ -90,8 +90,11 @@ impl Session {
             let key_indexes = row_indexes.map(|index| (index % u64::from(key_count)) as u32);
             let rows =
                 key_indexes.map(|key| GeneratedRow::draw(key, row_bytes, &mut rng)).collect();
-            let lease = wait_for_lease(self.context).await;
-            commit_blind(self.context, &self.collections, lease, &[(table, rows)]).await?;
+            let writes = [(table, rows)];
+            call_with_lease(self.context, |lease| {
+                commit_blind(self.context, &self.collections, lease, &writes)
+            })
+            .await?;
         }
         Ok(())
     }

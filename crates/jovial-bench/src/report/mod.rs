@@ -16,7 +16,7 @@ use serde::Serialize;
 
 pub use self::faults::FaultReport;
 pub use self::latency::Latency;
-use self::latency::{Percentiles, SampleSeries, convert_to_millis};
+use self::latency::{Percentiles, SampleSeries, convert_to_millis, convert_to_sample};
 use self::run_data::{ProcessData, RunData};
 pub(crate) use self::text::format_number;
 use self::visibility::Visibility;
@@ -39,6 +39,8 @@ pub struct Report {
     pub worst_window_p99_ms: Option<f64>,
     pub bystander_p99_ms: Option<f64>,
     pub longest_stall_ms: Option<f64>,
+    /// How long the failed transactions took to fail.
+    pub failure_ms: Latency,
     pub operation_ms: BTreeMap<OperationKind, Latency>,
     pub clock_error_ms: f64,
     pub failed_operations: u64,
@@ -95,6 +97,10 @@ impl Report {
                 run.find_second(transaction.scheduled_time).expect("the time is in the period");
             commits.push(second, transaction.get_commit_sample());
         }
+        let failure_samples = run
+            .list_transactions(schedule.start_time, schedule.end_time)
+            .filter(|t| t.result.is_err())
+            .map(|t| convert_to_sample(t.completion_time - t.scheduled_time));
         let commit_ms = Latency::from(commits.compute_percentiles());
         let timeline = build_timeline(&run, &visibility, &mut commits);
 
@@ -134,6 +140,7 @@ impl Report {
             worst_window_p99_ms: convert_to_millis(visibility.worst_window_p99),
             bystander_p99_ms: convert_to_millis(visibility.bystander_p99),
             longest_stall_ms: commit_ms.max,
+            failure_ms: Percentiles::compute(failure_samples.collect()).into(),
             operation_ms: kinds
                 .into_iter()
                 .map(|k| (k, compute_latency(&run, |kind| kind == k)))

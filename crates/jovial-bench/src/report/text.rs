@@ -38,6 +38,9 @@ impl Report {
         rows.extend(
             self.operation_ms.iter().map(|(kind, latency)| format_row(kind.as_str(), latency)),
         );
+        rows.extend(
+            (self.failure_ms.count > 0).then(|| format_row("failed commit", &self.failure_ms)),
+        );
         rows
     }
 

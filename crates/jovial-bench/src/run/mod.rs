@@ -197,8 +197,10 @@ async fn prepare_collections(
     if part.is_first() {
         let build_spec = |(number, name)| match number {
             _ if layout.sources().contains(&number) => CollectionSpec::source(name),
-            _ if layout.tables().contains(&number) => CollectionSpec::table(name),
-            _ => CollectionSpec::table(name).with_retention(LARGE_TABLE_RETENTION),
+            _ if layout.large_table() == Some(number) => {
+                CollectionSpec::table(name).with_retention(LARGE_TABLE_RETENTION)
+            }
+            _ => CollectionSpec::table(name),
         };
         let specs: Vec<_> = layout.collections().zip(names).map(build_spec).collect();
         let mut collections = Vec::new();

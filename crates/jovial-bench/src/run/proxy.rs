@@ -199,5 +199,15 @@ mod tests {
 
         network.heal(0);
         assert_eq!(server.read_u8().await.unwrap(), 1);
+
+        // A connection that is opened and closed during a cut never reaches the node.
+        network.cut(0, vec![victim], Direction::Inbound);
+        let mut abandoned = TcpStream::connect(&address_map[0].1).await.unwrap();
+        abandoned.shutdown().await.unwrap();
+        assert!(abandoned.read_u8().await.is_err());
+        let mut waiting = TcpStream::connect(&address_map[0].1).await.unwrap();
+        waiting.write_u8(3).await.unwrap();
+        network.heal(0);
+        assert_eq!(node.accept().await.unwrap().0.read_u8().await.unwrap(), 3);
     }
 }

@@ -64,6 +64,8 @@ define_section! {
         duration_secs: f64 = 60.0,
         /// The deadline of each operation, retries included.
         timeout_secs: f64 = 30.0,
+        /// Whether an operation that is refused as `overloaded` is retried until its deadline.
+        retry_overloaded: bool = true,
         topology: Topology = Topology::default(),
         collections: Collections = Collections::default(),
         transactions: Transactions = Transactions::default(),

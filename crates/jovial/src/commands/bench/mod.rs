@@ -1,6 +1,7 @@
 //! Commands that run workloads: `bench` and `demo`.
 
 mod demo;
+mod demo_view;
 mod files;
 mod peak;
 
