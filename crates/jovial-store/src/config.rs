@@ -58,7 +58,7 @@ impl Default for StoreConfig {
             rebuild_delay: jovial_core::catalog::DEFAULT_REBUILD_DELAY,
             frontier_rate: 2500 * core_count.min(6) as u32,
             batch_interval: Duration::from_millis(3),
-            admission_limit: 4096,
+            admission_limit: 2048 * core_count.min(8) as u64,
             client_threads: 1,
         }
     }

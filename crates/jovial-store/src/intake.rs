@@ -5,10 +5,14 @@
 //! each request. Ticks are multiples of the interval on the wall clock, so that the nodes' rounds
 //! coincide and share messages and syncs; skewed clocks lose only that saving.
 //!
+//! When round trips between nodes grow, packets are the scarce resource, so the interval grows too.
+//!
 //! A few clients, who may each be waiting for one request at a time, are never paced. Neither are
 //! batches that are already large. See `journal/driver.md`.
 
 use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use jovial_core::ConnectionId;
@@ -19,6 +23,27 @@ use crate::plane::Event;
 const ACTIVITY_WINDOW: Duration = Duration::from_millis(100);
 const MIN_PACED_CLIENT_COUNT: u32 = 12;
 const MAX_PACED_BATCH_LENGTH: usize = 256;
+const MAX_INTERVAL_MULTIPLIER: u32 = 16;
+
+/// The interval between ticks, which all client threads share.
+pub struct Pace {
+    min_interval: Duration,
+    /// A power of two, so that a slower node's ticks are among a faster one's.
+    multiplier: AtomicU32,
+}
+
+impl Pace {
+    pub fn new(min_interval: Duration) -> Self {
+        Self { min_interval, multiplier: AtomicU32::new(1) }
+    }
+
+    /// Stretches the interval up to `round_trip`, of which a commit takes two anyway.
+    pub fn adapt_to_round_trip(&self, round_trip: Duration) {
+        let ratio = round_trip.div_duration_f64(self.min_interval) as u32;
+        self.multiplier
+            .store(1 << ratio.clamp(1, MAX_INTERVAL_MULTIPLIER).ilog2(), Ordering::Relaxed);
+    }
+}
 
 /// Estimates how many connections have sent requests lately.
 struct Activity {
@@ -46,11 +71,7 @@ impl Activity {
 }
 
 /// Runs on a client thread, after the connections that were ready, and blocks that thread to pace it.
-pub async fn forward_requests(
-    intake: Mailbox<Event>,
-    data_plane: Mailbox<Event>,
-    interval: Duration,
-) {
+pub async fn forward_requests(intake: Mailbox<Event>, data_plane: Mailbox<Event>, pace: Arc<Pace>) {
     let mut activity = Activity { window_end: Instant::now(), connections: 0, previous_count: 0 };
     let mut batch = Vec::new();
     loop {
@@ -61,11 +82,12 @@ pub async fn forward_requests(
             _ => None,
         });
         let client_count = activity.record_batch(Instant::now(), connections);
-        let is_paced =
-            client_count >= MIN_PACED_CLIENT_COUNT && batch.len() < MAX_PACED_BATCH_LENGTH;
+        let multiplier = pace.multiplier.load(Ordering::Relaxed);
+        let is_paced = client_count >= MIN_PACED_CLIENT_COUNT
+            && batch.len() < MAX_PACED_BATCH_LENGTH * multiplier as usize;
         data_plane.extend(batch.drain(..));
         if is_paced {
-            std::thread::sleep(get_time_to_next_tick(interval));
+            std::thread::sleep(get_time_to_next_tick(pace.min_interval * multiplier));
         }
     }
 }

@@ -7,6 +7,7 @@
 //! | `data` | The data plane and its peer links |
 //! | `client` | Decoding, authorizing and admitting client requests |
 //! | `log` | The write-ahead log of both planes |
+//! | `reply` | Writing responses, when a batch has them for many clients |
 //! | `frontier` | Frontier fan-out |
 //! | `read`, `scan` | Reads that may need the disk |
 //!

@@ -1,4 +1,4 @@
-//! Measurements that the data plane reports to the catalog, for the balancer and for quotas.
+//! Periodic measurements of the data plane: for pacing, for the balancer and for quotas.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,13 +8,14 @@ use jovial_core::control::{NodeUsage, REPORT_INTERVAL};
 use jovial_core::data::DataPlane;
 use tokio::runtime::RuntimeMetrics;
 
+use crate::intake::Pace;
 use crate::member::Member;
 
 /// The partitions' sizes are measured in one report of this many.
 const SIZE_REPORT_PERIOD: u64 = 10;
 
 /// Runs until the process exits. `data_thread` has the metrics of the data plane's runtime.
-pub async fn measure_load(member: Arc<Member>, data_thread: RuntimeMetrics) {
+pub async fn measure_load(member: Arc<Member>, pace: Arc<Pace>, data_thread: RuntimeMetrics) {
     let sample = || (Instant::now(), data_thread.worker_total_busy_duration(0));
     let mut previous = sample();
     let mut stored_bytes = Vec::new();
@@ -25,11 +26,12 @@ pub async fn measure_load(member: Arc<Member>, data_thread: RuntimeMetrics) {
         let busy_percent = (100.0 * (current.1 - earlier.1).div_duration_f64(current.0 - earlier.0))
             .min(100.0) as u8;
         let usage = NodeUsage { busy_percent, stored_bytes: stored_bytes.clone() };
-        let partitions = member.planes.inspect(move |plane: &mut DataPlane| {
+        let measurements = member.planes.inspect(move |plane: &mut DataPlane| {
             plane.set_usage(usage);
-            plane.list_partition_stats()
+            (plane.list_partition_stats(), plane.link().timeline().get_round_trip())
         });
-        let partitions = partitions.await;
+        let (partitions, round_trip) = measurements.await;
+        pace.adapt_to_round_trip(round_trip);
         let led = partitions.iter().filter(|stats| stats.is_leader).map(|stats| stats.partition);
         if round % SIZE_REPORT_PERIOD == 0 {
             let measure = |partition| {

@@ -26,6 +26,7 @@ use crate::mailbox::Mailbox;
 use crate::node::Node;
 use crate::plane::{PlaneDriver, PlaneMailboxes};
 use crate::reads::ReadPool;
+use crate::responder::{ClientHandle, flush_clients};
 use crate::snapshot::SnapshotSender;
 
 /// The longest that a stopping node waits for others to take its leaderships.
@@ -43,6 +44,8 @@ pub struct Member {
     pub snapshots: Arc<SnapshotSender>,
     pub log_commands: Mailbox<LogCommand>,
     pub frontier_events: Mailbox<FrontierEvent>,
+    /// Connections whose queued responses the `reply` thread writes.
+    pub unflushed_clients: Mailbox<Arc<ClientHandle>>,
     pub topology: watch::Sender<Topology>,
     identity: watch::Sender<Identity>,
 }
@@ -83,11 +86,12 @@ impl Member {
         member.spawn_thread("frontier", move |member| {
             frontier.run(member.clock, &member.frontier_events)
         })?;
+        member.spawn_thread("reply", |member| flush_clients(&member.unflushed_clients))?;
         let (report_failure, log_failure) = oneshot::channel();
         member.spawn_thread("log", move |member| {
             let _ = report_failure.send(run_log_writer(log, &member.log_commands, &member.planes));
         })?;
-        tokio::spawn(measure_load(member.clone(), node.runtimes.data.metrics()));
+        tokio::spawn(measure_load(member.clone(), node.pace.clone(), node.runtimes.data.metrics()));
         node.member.get_or_init(|| member);
 
         tokio::select! {
@@ -133,6 +137,7 @@ impl Member {
             snapshots: Arc::new(snapshots),
             log_commands: Mailbox::default(),
             frontier_events: Mailbox::default(),
+            unflushed_clients: Mailbox::default(),
             topology,
             identity: watch::Sender::new(identity.clone()),
         })

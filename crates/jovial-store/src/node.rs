@@ -13,7 +13,7 @@ use tokio::runtime::Handle;
 use crate::clock::Clock;
 use crate::counters::Counters;
 use crate::directory::DataDirectory;
-use crate::intake::forward_requests;
+use crate::intake::{Pace, forward_requests};
 use crate::join::{self, Initializer};
 use crate::mailbox::Mailbox;
 use crate::member::Member;
@@ -34,6 +34,7 @@ pub struct Node {
     pub counters: Arc<Counters>,
     pub client_connection_count: AtomicU64,
     pub runtimes: Runtimes,
+    pub pace: Arc<Pace>,
     pub planes: PlaneMailboxes,
     pub initializer: Initializer,
     /// Set once the node has an identity and has opened its disk.
@@ -50,14 +51,10 @@ pub struct Runtimes {
 }
 
 impl Runtimes {
-    fn start(config: &StoreConfig, planes: &PlaneMailboxes) -> Result<Self> {
+    fn start(config: &StoreConfig, planes: &PlaneMailboxes, pace: &Arc<Pace>) -> Result<Self> {
         let start_client_thread = |_| {
             let (runtime, intake) = (start_runtime("client")?, Mailbox::default());
-            runtime.spawn(forward_requests(
-                intake.clone(),
-                planes.data.clone(),
-                config.batch_interval,
-            ));
+            runtime.spawn(forward_requests(intake.clone(), planes.data.clone(), pace.clone()));
             Ok((runtime, intake))
         };
         Ok(Self {
@@ -109,9 +106,10 @@ pub async fn run_store(
         is_tls_enabled = security.directory().is_some(),
         "listening"
     );
-    let planes = PlaneMailboxes::default();
+    let (planes, pace) = (PlaneMailboxes::default(), Arc::new(Pace::new(config.batch_interval)));
     let node = Arc::new(Node {
-        runtimes: Runtimes::start(&config, &planes)?,
+        runtimes: Runtimes::start(&config, &planes, &pace)?,
+        pace,
         planes,
         initializer: Initializer::new(directory.read_identity()?.is_none()),
         config,

@@ -4,7 +4,11 @@
 //! A link opens when there is something to send, and carries both directions, so that TCP's
 //! acknowledgements ride on replies. If both nodes dial at once, both send on the connection that
 //! the lower id opened. Messages are dropped when the peer is unreachable or too slow.
+//!
+//! A silent connection may be congested, or deep in TCP's backoff after a network partition. So it
+//! stays in use while new ones are dialled, and whichever answers first wins.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -13,17 +17,20 @@ use jovial_core::{Input, PeerMessage, PlaneKind};
 use jovial_net::{Connection, FrameReader, FrameSender, Purpose};
 use jovial_types::{ErrorKind, NodeId};
 use rustc_hash::FxHashMap;
-use tokio::time::MissedTickBehavior;
+use tokio::time::{MissedTickBehavior, timeout};
 
 use crate::dialer::Dialer;
 use crate::plane::{Event, PlaneMailboxes};
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
-/// A connection is closed after this many keepalive intervals without a byte. Counting intervals
+/// A connection is silent after this many keepalive intervals without a byte. Counting intervals
 /// instead of time keeps a pause of this process from counting against the peer.
-const MAX_SILENT_INTERVALS: u32 = 4;
-/// Short, so that a healed network is noticed before the kernel's backoff would notice it.
-const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
+const SILENT_INTERVAL_COUNT: u32 = 3;
+/// A connection is closed after this many.
+const DEAD_INTERVAL_COUNT: u32 = 25;
+/// After this long another dial may start, so that a healed network is noticed soon.
+const SLOW_DIAL_DURATION: Duration = Duration::from_secs(1);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
 const REDIAL_INTERVAL: Duration = Duration::from_millis(50);
 /// Messages are dropped while more than this is queued for a peer.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
@@ -42,19 +49,47 @@ pub struct LinkEvent {
 
 enum LinkChange {
     Opened { id: u64, sender: FrameSender, is_outgoing: bool },
+    SilenceChanged { id: u64, is_silent: bool },
     Closed { id: u64 },
     DialFailed { is_refused: bool },
+}
+
+struct LinkConnection {
+    id: u64,
+    sender: FrameSender,
+    is_outgoing: bool,
+    is_silent: bool,
 }
 
 #[derive(Default)]
 struct Link {
     /// The last one is used for sending.
-    connections: Vec<(u64, FrameSender)>,
+    connections: Vec<LinkConnection>,
     waiting: Vec<(PlaneKind, PeerMessage)>,
     queued_bytes: usize,
     is_dialing: bool,
     failed_at: Option<Instant>,
     is_reported_down: bool,
+}
+
+impl Link {
+    fn is_responsive(&self) -> bool {
+        self.connections.iter().any(|connection| !connection.is_silent)
+    }
+
+    /// Closes this node's earlier connections if they are silent, or else a second one.
+    fn add_connection(&mut self, new: LinkConnection) {
+        if new.is_outgoing {
+            self.is_dialing = false;
+            for earlier in self.connections.iter().filter(|earlier| earlier.is_outgoing) {
+                if !earlier.is_silent {
+                    return new.sender.close();
+                }
+                earlier.sender.close();
+            }
+        }
+        self.connections.push(new);
+    }
 }
 
 pub struct PeerLinks {
@@ -73,7 +108,7 @@ impl PeerLinks {
     /// Queues `message` until the next [`Self::flush`].
     pub fn send(&mut self, peer: NodeId, plane: PlaneKind, message: PeerMessage) {
         let link = self.links.entry(peer).or_default();
-        let Some((_, sender)) = link.connections.last() else {
+        let Some(LinkConnection { sender, .. }) = link.connections.last() else {
             if link.waiting.len() < MAX_WAITING_MESSAGES {
                 link.waiting.push((plane, message));
             }
@@ -90,7 +125,8 @@ impl PeerLinks {
     pub fn flush(&mut self) {
         for peer in self.unflushed.drain(..) {
             let link = self.links.entry(peer).or_default();
-            link.queued_bytes = link.connections.last().map_or(0, |(_, sender)| sender.flush());
+            link.queued_bytes =
+                link.connections.last().map_or(0, |connection| connection.sender.flush());
         }
     }
 
@@ -99,36 +135,38 @@ impl PeerLinks {
         let link = self.links.entry(peer).or_default();
         match change {
             LinkChange::Opened { id, sender, is_outgoing } => {
-                let is_preferred = is_outgoing == (self.dialer.node < peer);
-                let index = if is_preferred { link.connections.len() } else { 0 };
-                link.connections.insert(index, (id, sender));
-                link.is_dialing &= !is_outgoing;
-                (link.queued_bytes, link.failed_at) = (0, None);
-                if std::mem::take(&mut link.is_reported_down) {
-                    tracing::info!(%peer, plane = ?self.plane, "peer is reachable");
-                }
-                for (plane, message) in std::mem::take(&mut link.waiting) {
-                    self.send(peer, plane, message);
-                }
+                link.add_connection(LinkConnection { id, sender, is_outgoing, is_silent: false });
             }
-            LinkChange::Closed { id } => {
-                link.connections.retain(|(other, _)| *other != id);
-                link.queued_bytes = 0;
-                if link.connections.is_empty() {
-                    // The dial tells an ended process from a lost connection.
-                    self.start_dial(peer);
-                }
+            LinkChange::SilenceChanged { id, is_silent } => {
+                let changed = link.connections.iter_mut().filter(|connection| connection.id == id);
+                changed.for_each(|connection| connection.is_silent = is_silent);
             }
+            LinkChange::Closed { id } => link.connections.retain(|connection| connection.id != id),
             LinkChange::DialFailed { is_refused } => {
                 link.waiting.clear();
                 (link.is_dialing, link.failed_at) = (false, Some(Instant::now()));
-                if link.connections.is_empty()
-                    && !std::mem::replace(&mut link.is_reported_down, true)
-                {
-                    tracing::info!(%peer, plane = ?self.plane, is_refused, "peer is unreachable");
-                    return is_refused.then_some(Input::PeerDisconnected { node: peer });
+                if link.is_responsive() || std::mem::replace(&mut link.is_reported_down, true) {
+                    return None;
                 }
+                tracing::info!(%peer, plane = ?self.plane, is_refused, "peer is unreachable");
+                return is_refused.then_some(Input::PeerDisconnected { node: peer });
             }
+        }
+        let prefers_outgoing = self.dialer.node < peer;
+        link.connections
+            .sort_by_key(|it| (!it.is_silent, it.is_outgoing == prefers_outgoing, it.id));
+        link.queued_bytes = 0;
+        if !link.is_responsive() {
+            // The dial also tells an ended process from a lost connection.
+            self.start_dial(peer);
+            return None;
+        }
+        link.failed_at = None;
+        if std::mem::take(&mut link.is_reported_down) {
+            tracing::info!(%peer, plane = ?self.plane, "peer is reachable");
+        }
+        for (plane, message) in std::mem::take(&mut link.waiting) {
+            self.send(peer, plane, message);
         }
         None
     }
@@ -149,23 +187,27 @@ impl PeerLinks {
             if let Some(start_at) = start_at {
                 tokio::time::sleep_until(start_at.into()).await;
             }
-            let is_refused =
-                match tokio::time::timeout(DIAL_TIMEOUT, dialer.dial(peer, purpose)).await {
-                    Ok(Ok(connection)) => {
-                        return serve_link(connection, plane, peer, true, mailboxes).await;
+            let report_failure = |is_refused| {
+                let change = LinkChange::DialFailed { is_refused };
+                mailboxes.get(plane).push(Event::Link(LinkEvent { peer, change }));
+            };
+            let mut dial = pin!(timeout(DIAL_TIMEOUT, dialer.dial(peer, purpose)));
+            let connection = match timeout(SLOW_DIAL_DURATION, &mut dial).await {
+                Ok(Ok(Ok(connection))) => connection,
+                Ok(Ok(Err(error))) => {
+                    if should_warn && error.kind != ErrorKind::Unavailable {
+                        tracing::warn!(%peer, %error, "cannot open a link");
                     }
-                    Ok(Err(error)) => {
-                        if should_warn && error.kind != ErrorKind::Unavailable {
-                            tracing::warn!(%peer, %error, "cannot open a link");
-                        }
-                        true
-                    }
-                    Err(_) => false,
-                };
-            mailboxes.get(plane).push(Event::Link(LinkEvent {
-                peer,
-                change: LinkChange::DialFailed { is_refused },
-            }));
+                    return report_failure(true);
+                }
+                Ok(Err(_)) => return report_failure(false),
+                Err(_) => {
+                    report_failure(false);
+                    let Ok(Ok(connection)) = dial.await else { return };
+                    connection
+                }
+            };
+            serve_link(connection, plane, peer, true, mailboxes).await;
         });
     }
 }
@@ -182,14 +224,15 @@ pub async fn serve_link(
     static NEXT_ID: AtomicU64 = AtomicU64::new(0);
     let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
     let (reader, sender) = connection.split(usize::MAX);
-    let change = LinkChange::Opened { id, sender: sender.clone(), is_outgoing };
-    mailboxes.get(plane).push(Event::Link(LinkEvent { peer, change }));
-    let Err(error) = receive_messages(reader, &sender, peer, &mailboxes).await;
+    let report = |change| mailboxes.get(plane).push(Event::Link(LinkEvent { peer, change }));
+    report(LinkChange::Opened { id, sender: sender.clone(), is_outgoing });
+    let report_silence = |is_silent| report(LinkChange::SilenceChanged { id, is_silent });
+    let Err(error) = receive_messages(reader, &sender, peer, &mailboxes, report_silence).await;
     if error.kind() == std::io::ErrorKind::InvalidData {
         tracing::warn!(%peer, %error, "closing a link");
     }
     sender.close();
-    mailboxes.get(plane).push(Event::Link(LinkEvent { peer, change: LinkChange::Closed { id } }));
+    report(LinkChange::Closed { id });
 }
 
 async fn receive_messages(
@@ -197,6 +240,7 @@ async fn receive_messages(
     sender: &FrameSender,
     from: NodeId,
     mailboxes: &PlaneMailboxes,
+    report_silence: impl Fn(bool),
 ) -> std::io::Result<std::convert::Infallible> {
     let mut keepalive = tokio::time::interval(KEEPALIVE_INTERVAL);
     keepalive.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -206,7 +250,9 @@ async fn receive_messages(
             biased;
             result = reader.fill_buffer() => {
                 result?;
-                silent_interval_count = 0;
+                if std::mem::take(&mut silent_interval_count) > SILENT_INTERVAL_COUNT {
+                    report_silence(false);
+                }
                 let is_large_batch = reader.buffered_bytes() >= READ_BATCH_BYTES;
                 while let Some(frame) = reader.take_buffered::<PeerFrame>()? {
                     if let Some((plane, message)) = frame {
@@ -219,8 +265,11 @@ async fn receive_messages(
             }
             _ = keepalive.tick() => {
                 silent_interval_count += 1;
-                if silent_interval_count > MAX_SILENT_INTERVALS {
+                if silent_interval_count > DEAD_INTERVAL_COUNT {
                     return Err(std::io::ErrorKind::TimedOut.into());
+                }
+                if silent_interval_count > SILENT_INTERVAL_COUNT {
+                    report_silence(true);
                 }
                 sender.send::<PeerFrame>(&None)?;
             }

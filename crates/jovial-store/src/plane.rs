@@ -31,6 +31,10 @@ use crate::peers::{LinkEvent, PeerLinks};
 use crate::reads::{self, Reader};
 use crate::responder::{ClientHandle, Responder};
 
+/// Responses to more clients than this are written by the `reply` thread, which costs one wake-up
+/// and frees the data plane of a system call per client.
+const MAX_DIRECT_FLUSHES: usize = 8;
+
 pub trait HostedPlane: Plane + Send + 'static {
     const KIND: PlaneKind;
 }
@@ -248,7 +252,11 @@ impl PlaneDriver {
         self.member.log_commands.extend(self.log_commands.drain(..));
         self.peers.flush();
         self.member.frontier_events.extend(self.frontier_events.drain(..));
-        for (_, client) in self.unflushed_clients.drain() {
+        let clients = self.unflushed_clients.drain().map(|(_, client)| client);
+        if self.kind == PlaneKind::Data && clients.len() > MAX_DIRECT_FLUSHES {
+            return self.member.unflushed_clients.extend(clients);
+        }
+        for client in clients {
             client.sender.flush();
         }
     }

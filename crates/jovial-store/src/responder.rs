@@ -10,6 +10,7 @@ use jovial_types::ErrorKind;
 
 use crate::counters::Counters;
 use crate::gate::{Permit, Requester};
+use crate::mailbox::Mailbox;
 
 /// While more than this is queued for a client, its requests are not read and its reads not run.
 pub const MAX_QUEUED_RESPONSE_BYTES: usize = 4 << 20;
@@ -40,6 +41,18 @@ impl ClientHandle {
         };
         counter.map(|counter| counter.fetch_add(1, Ordering::Relaxed));
         let _ = self.sender.enqueue(&ResponseFrame { id, result });
+    }
+}
+
+/// Writes the queued responses of each client in `clients`, until the process exits.
+pub fn flush_clients(clients: &Mailbox<Arc<ClientHandle>>) -> ! {
+    let mut batch = Vec::new();
+    loop {
+        clients.block_until_nonempty(None);
+        clients.take_all(&mut batch);
+        for client in batch.drain(..) {
+            client.sender.flush();
+        }
     }
 }
 

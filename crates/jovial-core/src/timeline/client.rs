@@ -168,6 +168,12 @@ impl TimelineClient {
         self.ceiling
     }
 
+    /// Returns the smoothed time that the fastest majority of the replicas takes to answer.
+    pub fn get_round_trip(&self) -> Duration {
+        let round_trips = self.replicas.iter().map(|it| std::cmp::Reverse(it.round_trip));
+        get_majority_value(round_trips, self.get_majority()).unwrap_or_default().0
+    }
+
     /// Returns whether an exchange has completed. Before that, `present` is far in the past.
     pub fn is_synchronized(&self) -> bool {
         self.completed > 0
@@ -269,9 +275,7 @@ impl TimelineClient {
             None => sent_at + PROBE_INTERVAL,
             Some(_) if exchange > self.completed => sent_at + RETRY_INTERVAL,
             Some(&started_at) => {
-                let round_trips = self.replicas.iter().map(|it| std::cmp::Reverse(it.round_trip));
-                let round_trip = get_majority_value(round_trips, self.get_majority());
-                let timeout = round_trip.unwrap_or_default().0 * 3;
+                let timeout = self.get_round_trip() * 3;
                 let hedge_at = started_at + timeout.clamp(MIN_HEDGE_TIMEOUT, RETRY_INTERVAL);
                 hedge_at.min(sent_at + PROBE_INTERVAL)
             }

@@ -1,8 +1,11 @@
 //! A limit on work in flight that no single key can exhaust.
 //!
-//! A key may have in flight at most half of what is unused, so one busy key settles at a third of
-//! the limit, and a key with nothing in flight is admitted unless the whole limit is used. There is
-//! no queue: work over the limit is refused at once.
+//! There is no queue: work is refused at once unless its key is below both of these shares.
+//!
+//! - Half of what is unused. Under general overload the busiest keys are refused first, and a key
+//!   with nothing in flight is admitted unless the whole limit is used.
+//! - What all other keys have in flight, plus a sixteenth of the limit. One busy key therefore adds
+//!   little to the others' latency. This share does not apply while no other key is active.
 //!
 //! Work counts for two epochs at most. Requests that wait for a failed partition therefore do not
 //! keep other partitions' requests out.
@@ -11,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 
-const EPOCH_DURATION: Duration = Duration::from_millis(100);
+const EPOCH_DURATION: Duration = Duration::from_secs(1);
 
 /// Admitted work, to pass to [`FairLimiter::release`].
 #[derive(Clone, Copy, Debug)]
@@ -45,11 +48,16 @@ impl FairLimiter {
         self.advance_epoch(now);
         let total: u64 = self.usage.iter().map(|usage| usage.total).sum();
         let used_by_key: u64 = self.usage.iter().filter_map(|usage| usage.by_key.get(&key)).sum();
-        if 2 * used_by_key >= self.limit.saturating_sub(total) {
+        let base_share = self.limit.div_ceil(16);
+        let has_others =
+            self.usage.iter().any(|usage| usage.by_key.keys().take(2).any(|other| *other != key));
+        if 2 * used_by_key >= self.limit.saturating_sub(total)
+            || (has_others && used_by_key >= base_share + (total - used_by_key))
+        {
             return None;
         }
-        // One large request takes its key's whole share, and no more.
-        let cost = cost.min(self.limit.div_ceil(3));
+        // One large request takes its key's base share, and no more.
+        let cost = cost.min(base_share);
         let usage = &mut self.usage[self.epoch as usize % 2];
         usage.total += cost;
         *usage.by_key.entry(key).or_default() += cost;
@@ -88,19 +96,26 @@ mod tests {
     fn leave_capacity_for_other_keys() {
         let now = Instant::now();
         let mut limiter = FairLimiter::new(900, now);
-        let tickets = fill_share(&mut limiter, now, 1);
-        assert_eq!(tickets.len(), 300);
+        assert_eq!(fill_share(&mut limiter, now, 1).len(), 300);
         assert_eq!(fill_share(&mut limiter, now, 2).len(), 200);
-        tickets.into_iter().for_each(|ticket| limiter.release(ticket));
-        assert_eq!(fill_share(&mut limiter, now, 1).len(), 234);
     }
 
     #[test]
-    fn admit_request_above_limit_alone() {
+    fn keep_busy_key_near_active_others() {
+        let now = Instant::now();
+        let mut limiter = FairLimiter::new(1600, now);
+        let bystander = limiter.try_acquire(now, 2, 10).unwrap();
+        let tickets = fill_share(&mut limiter, now, 1);
+        assert_eq!(tickets.len(), 110);
+        tickets.into_iter().chain([bystander]).for_each(|ticket| limiter.release(ticket));
+        assert_eq!(fill_share(&mut limiter, now, 1).len(), 100);
+    }
+
+    #[test]
+    fn admit_request_above_limit() {
         let now = Instant::now();
         let mut limiter = FairLimiter::new(900, now);
         assert!(limiter.try_acquire(now, 1, 5000).is_some());
-        assert!(limiter.try_acquire(now, 1, 1).is_none());
         assert!(limiter.try_acquire(now, 2, 1).is_some());
     }
 

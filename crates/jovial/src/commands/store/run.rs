@@ -52,7 +52,8 @@ pub struct StoreArgs {
     /// The interval at which a node with many active clients takes their requests [default: 3ms]
     #[arg(long, value_name = "DURATION")]
     batch_interval: Option<String>,
-    /// The most table writes in flight, beyond which busy tenants are refused [default: 4096]
+    /// The most table writes in flight, beyond which busy tenants are refused
+    /// [default: 2048 per core, at most 16384]
     #[arg(long, value_name = "COUNT")]
     admission_limit: Option<u32>,
     /// The threads that decode client requests [default: 1]
