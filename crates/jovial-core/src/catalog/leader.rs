@@ -46,6 +46,7 @@ pub(crate) struct CatalogLeader {
     /// The latest snapshot, which the nodes share when they start together.
     snapshot: Option<Arc<CatalogDelta>>,
     health: ClusterHealth,
+    leader_hints: Vec<(GroupId, NodeId)>,
     removed_collections: BTreeSet<CollectionId>,
     finished_moves: BTreeSet<(CollectionId, u32)>,
     balancer: Balancer,
@@ -63,6 +64,7 @@ impl CatalogLeader {
             pushed_version: 0,
             snapshot: None,
             health: ClusterHealth::new(rebuild_delay),
+            leader_hints: Vec::new(),
             removed_collections: BTreeSet::new(),
             finished_moves: BTreeSet::new(),
             balancer: Balancer::new(now.monotonic),
@@ -242,7 +244,7 @@ impl CatalogLeader {
             follower.resend_at += RESEND_TIMEOUT.1 * entry_count as u32;
             follower.sent_version = state.view.version();
         }
-        let leader_hints = self.health.list_leader_hints(state.view.topology());
+        let leader_hints = self.leader_hints.clone();
         context.send(
             node,
             ControlMessage::CatalogUpdate { deltas, secret: state.secret, leader_hints },
@@ -252,6 +254,7 @@ impl CatalogLeader {
     fn maintain_cluster(&mut self, context: &mut Context, state: &CatalogState) {
         let now = context.now.monotonic;
         self.health.record_group(now, context.node, context.create_group_report(GroupId::CATALOG));
+        self.leader_hints = self.health.list_leader_hints(state.view.topology());
         let maintenance = Maintenance {
             topology: self.balancer.plan_topology(now, &state.view, &self.health),
             removed_collections: std::mem::take(&mut self.removed_collections)

@@ -253,6 +253,7 @@ impl CatalogState {
         (delta.base_version, delta.version) = (self.view.version(), self.view.version() + 1);
         if let Some(topology) = &mut delta.topology {
             topology.version = delta.version;
+            self.view.retain_topology_changes(topology);
             self.last_node = topology.nodes.iter().map(|it| it.id).fold(self.last_node, Ord::max);
         }
         self.last_tenant = delta.tenants.iter().map(|it| it.id).fold(self.last_tenant, Ord::max);

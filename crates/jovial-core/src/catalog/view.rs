@@ -14,6 +14,7 @@ pub struct CatalogDelta {
     /// The version that the delta applies to. 0 marks a snapshot, which replaces any older view.
     pub base_version: u64,
     pub version: u64,
+    /// Has only the groups that changed, and no nodes unless one of them changed.
     pub topology: Option<Topology>,
     pub tenants: Vec<TenantEntry>,
     pub collections: Vec<CollectionEntry>,
@@ -28,8 +29,12 @@ impl CatalogDelta {
 
     /// Returns the number of entries, as a measure of the delta's size.
     pub fn count_entries(&self) -> usize {
-        let group_count = self.topology.as_ref().map_or(0, |topology| topology.groups.len());
-        group_count + self.tenants.len() + self.collections.len() + self.removed_collections.len()
+        let topology_count =
+            self.topology.as_ref().map_or(0, |it| 1 + it.nodes.len() + it.groups.len());
+        topology_count
+            + self.tenants.len()
+            + self.collections.len()
+            + self.removed_collections.len()
     }
 }
 
@@ -152,7 +157,7 @@ impl CatalogView {
         }
         self.version = delta.version;
         if let Some(topology) = &delta.topology {
-            self.topology = topology.clone();
+            self.update_topology(topology);
         }
         for tenant in &delta.tenants {
             self.tenant_ids.insert(tenant.name.clone(), tenant.id);
@@ -166,6 +171,27 @@ impl CatalogView {
             self.remove_collection(collection);
         }
         true
+    }
+
+    /// Removes from `topology` what this view already has, for a delta.
+    pub(super) fn retain_topology_changes(&self, topology: &mut Topology) {
+        topology.groups.retain(|it| self.topology.get_group(it.group) != Some(it));
+        if topology.nodes == self.topology.nodes {
+            topology.nodes.clear();
+        }
+    }
+
+    fn update_topology(&mut self, changes: &Topology) {
+        (self.topology.cluster_id, self.topology.version) = (changes.cluster_id, changes.version);
+        if !changes.nodes.is_empty() {
+            self.topology.nodes = changes.nodes.clone();
+        }
+        for placement in &changes.groups {
+            match self.topology.groups.get_mut(placement.group.0 as usize) {
+                Some(existing) => *existing = placement.clone(),
+                None => self.topology.groups.push(placement.clone()),
+            }
+        }
     }
 
     fn insert_collection(&mut self, entry: CollectionEntry) {

@@ -203,7 +203,7 @@ impl ControlLink {
             ControlMessage::Redirect { leader, .. } => {
                 self.catalog_upstream.record_redirect(from, leader);
             }
-            ControlMessage::Topology(topology) => self.adopt_topology(&topology, outputs),
+            ControlMessage::Topology(topology) => self.adopt_topology(*topology, outputs),
             ControlMessage::AuthorityReport(report) => self.authority_report = Some(report),
             ControlMessage::FollowAuthority { .. }
             | ControlMessage::FollowCatalog { .. }
@@ -217,6 +217,7 @@ impl ControlLink {
         let get_progress =
             |timeline: &TimelineClient| (timeline.completed_floor(), timeline.published());
         let progress = get_progress(&self.timeline);
+        self.timeline.set_node_count(self.topology.nodes.len());
         let deadline = self.timeline.poll(now, Some(&mut self.timeline_replica), outputs);
         self.follow_authority(now, outputs);
         self.follow_catalog(now, outputs);
@@ -269,17 +270,17 @@ impl ControlLink {
             changes.collections.extend(delta.collections.iter().map(|entry| entry.id));
             changes.collections.extend(&delta.removed_collections);
         }
-        if let Some(topology) = &delta.topology {
-            self.adopt_topology(topology, outputs);
+        if delta.topology.is_some() {
+            self.adopt_topology(self.catalog.topology().clone(), outputs);
         }
         outputs.push(Output::Control(ControlOutput::Catalog(delta)));
     }
 
-    fn adopt_topology(&mut self, topology: &Topology, outputs: &mut Vec<Output>) {
+    fn adopt_topology(&mut self, topology: Topology, outputs: &mut Vec<Output>) {
         if topology.version > self.topology.version {
             self.topology = topology.clone();
             outputs.push(Output::Control(ControlOutput::Topology(topology.clone())));
-            let message = ControlMessage::Topology(Box::new(topology.clone()));
+            let message = ControlMessage::Topology(Box::new(topology));
             message.send(self.node, PlaneKind::Control, outputs);
         }
     }

@@ -22,6 +22,10 @@ const ESTIMATE_TIMEOUT: Duration = Duration::from_millis(300);
 /// How often every replica is asked, to sample its clock and its round-trip time.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
+/// Each node beyond the replicas adds this to the least time between two exchanges, which bounds
+/// the requests that a replica gets at about 20,000 a second. See journal/timeline.md.
+const PACING_PER_NODE: Duration = Duration::from_micros(30);
+
 /// Names an exchange. Later exchanges have higher tickets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FloorTicket(pub u64);
@@ -92,6 +96,9 @@ pub struct TimelineClient {
     start_times: VecDeque<Monotonic>,
     /// The latest exchange that was sent to every replica, and when.
     broadcast: (u64, Monotonic),
+    /// The number of nodes that share the replicas.
+    node_count: usize,
+    next_start_at: Monotonic,
 }
 
 impl TimelineClient {
@@ -114,6 +121,8 @@ impl TimelineClient {
             completed: 0,
             start_times: VecDeque::new(),
             broadcast: (0, Monotonic::ZERO),
+            node_count: 0,
+            next_start_at: Monotonic::ZERO,
         }
     }
 
@@ -187,6 +196,10 @@ impl TimelineClient {
         self.clock.sample_count() == self.replicas.len()
     }
 
+    pub(crate) fn set_node_count(&mut self, node_count: usize) {
+        self.node_count = node_count;
+    }
+
     pub(crate) fn advance_clock(&mut self, now: Now, timestamp: Timestamp) {
         self.clock.advance_to(now.monotonic, timestamp);
     }
@@ -240,13 +253,16 @@ impl TimelineClient {
         let is_broadcast_due = now.monotonic >= self.get_broadcast_deadline();
         let is_publish_requested = self.publish_target.min(self.ceiling.previous())
             > self.publish_started.max(self.published);
-        let is_starting = (self.is_floor_requested || is_publish_requested)
-            && self.start_times.len() < MAX_IN_FLIGHT
+        let is_requested = (self.is_floor_requested || is_publish_requested)
+            && self.start_times.len() < MAX_IN_FLIGHT;
+        let is_starting = is_requested && now.monotonic >= self.next_start_at
             || is_broadcast_due && self.start_times.is_empty();
         if is_starting {
             self.is_floor_requested = false;
             self.start_times.push_back(now.monotonic);
             self.publish_started = self.create_request().value;
+            let other_count = self.node_count.saturating_sub(self.replicas.len());
+            self.next_start_at = now.monotonic + PACING_PER_NODE * other_count as u32;
         }
         if is_starting || is_broadcast_due {
             if let Some(local) = &mut local {
@@ -254,7 +270,9 @@ impl TimelineClient {
             }
             self.send_latest_exchange(now, is_broadcast_due, local.is_some(), outputs);
         }
-        self.get_broadcast_deadline()
+        let start_deadline =
+            if is_requested && !is_starting { self.next_start_at } else { Monotonic::MAX };
+        self.get_broadcast_deadline().min(start_deadline)
     }
 
     fn get_majority(&self) -> usize {

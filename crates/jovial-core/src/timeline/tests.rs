@@ -229,6 +229,24 @@ fn ask_only_a_majority_and_publish_the_floor_with_it() {
 }
 
 #[test]
+fn pace_exchanges_in_a_large_cluster() {
+    let mut network = Network::new(1, 6, 5);
+    network.nodes[5].client.set_node_count(48);
+    network.sent_count = 0;
+    for _ in 0..1000 {
+        network.nodes[5].client.request_floor();
+        network.step(STEP);
+    }
+    // The 100 ms stand for a tenth of a second of each of 48 nodes, on 5 replicas.
+    assert!(
+        (15_000..25_000).contains(&(network.sent_count * 10 * 48 / 5)),
+        "{}",
+        network.sent_count
+    );
+    assert!(network.read_floor(5).1 < Duration::from_millis(2));
+}
+
+#[test]
 fn avoid_a_paused_replica_after_one_hedge() {
     for paused in [1, 2] {
         let mut network = Network::new(1, 3, 3);

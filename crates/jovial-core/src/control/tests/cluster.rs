@@ -38,6 +38,8 @@ pub struct Cluster {
     pub nodes: BTreeMap<NodeId, Node>,
     /// Nodes that exchange no messages with others.
     pub isolated: BTreeSet<NodeId>,
+    /// The encoded bytes that each node has sent to others.
+    pub sent_bytes: BTreeMap<NodeId, usize>,
     bootstrap: Bootstrap,
     inputs: Vec<(NodeId, PlaneKind, Input)>,
     snapshots: Vec<Checkpoint>,
@@ -184,6 +186,9 @@ impl Cluster {
     fn execute_output(&mut self, id: NodeId, output: Output) {
         match output {
             Output::Send { to, plane, message } if self.is_connected(id, to) => {
+                let byte_count =
+                    if to == id { 0 } else { postcard::to_stdvec(&message).unwrap().len() };
+                *self.sent_bytes.entry(id).or_default() += byte_count;
                 self.inputs.push((to, plane, Input::Peer { from: id, message }));
             }
             Output::Reply { caller, result } => {

@@ -240,6 +240,29 @@ fn push_catalog_changes_and_repair_lost_ones() {
 }
 
 #[test]
+fn send_only_changes_in_a_large_cluster() {
+    let mut cluster = Cluster::start(100);
+    cluster.run_for(3 * SECOND);
+    let leader = cluster.find_leader(GroupId::CATALOG).unwrap();
+    let measure_second = |cluster: &mut Cluster, change: &dyn Fn(&mut Cluster)| {
+        let end = cluster.now + SECOND;
+        cluster.sent_bytes.clear();
+        change(cluster);
+        cluster.run_until(|it| it.now >= end);
+        cluster.sent_bytes[&leader] / 100
+    };
+    let idle_bytes = measure_second(&mut cluster, &|_| {});
+    let create_bytes = measure_second(&mut cluster, &|it| it.create_table("t/a"));
+    assert!(idle_bytes < 500 && create_bytes < idle_bytes + 200, "{idle_bytes}, {create_bytes}");
+
+    let drain = CatalogMutation::DrainNode { node: NodeId(50), is_draining: true };
+    let drain_bytes = measure_second(&mut cluster, &|it| drop(it.mutate_catalog(drain.clone())));
+    let topology = cluster.get_process(NodeId(7)).link.catalog().topology().clone();
+    assert!(topology.groups.iter().all(|it| !it.replicas.contains(&NodeId(50))));
+    assert!(drain_bytes < postcard::to_stdvec(&topology).unwrap().len(), "{drain_bytes}");
+}
+
+#[test]
 fn skip_what_a_lost_majority_issued() {
     let mut cluster = Cluster::start(3);
     let survivor = NodeId(3);
