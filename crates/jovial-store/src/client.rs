@@ -219,6 +219,7 @@ impl ClientConnection {
             frame_bytes,
         )?;
         let responder = Responder::new(self.client.clone(), id, Some(permit));
+        self.has_reserved |= matches!(request, DataRequest::Reserve { .. });
         self.intake.push(Event::DataRequest(responder, request));
         Ok(())
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use jovial_api as api;
 use jovial_client::{Collection, CollectionSpec, ReadTarget, ReadTime};
 use jovial_services_bench::Fleet;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 const TIMEOUT: Duration = Duration::from_secs(90);
@@ -106,4 +107,23 @@ async fn release_holds_of_silent_callers() {
         }
     };
     assert!(status.message().contains("not read for 20s"), "{status}");
+}
+
+#[tokio::test]
+async fn end_reservations_of_killed_session() {
+    let (mut fleet, table) = start_store().await;
+    let (index, session) = fleet.spawn_session(&[]).await.unwrap();
+    let targets = vec![api::Target { collection: "t/table".into(), ..Default::default() }];
+    let request = api::ReadRequest { targets, reserve: true, ..Default::default() };
+    // Their timeouts of 250 ms add up to more than `TIMEOUT`.
+    let mut reads = JoinSet::new();
+    for (mut session, request) in vec![(session, request); 800] {
+        reads.spawn(async move { session.read(request).await.is_ok() });
+    }
+    for _ in 0..4 {
+        assert!(reads.join_next().await.unwrap().unwrap());
+    }
+    fleet.cluster.services[index].kill();
+    let (lease, targets) = (fleet.lease.with_timeout(2 * TIMEOUT), [ReadTarget::all(&table)]);
+    timeout(TIMEOUT, lease.reserve(&targets)).await.unwrap().unwrap();
 }
