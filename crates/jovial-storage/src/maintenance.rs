@@ -1,8 +1,8 @@
 //! The periodic decisions: which groups need a checkpoint or a compaction, and write pressure.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use jovial_core::storage::StorageEvent;
@@ -14,6 +14,7 @@ use crate::file_store::FileId;
 use crate::file_system::DiskSpace;
 use crate::group::{Group, GroupState};
 use crate::policy::{self, GroupActivity, SpaceEstimate};
+use crate::version::{Sinces, Version};
 
 pub(crate) const COMPACTION_THREAD_COUNT: usize = 2;
 /// Only one compaction of this size runs at a time, so that small files are still merged.
@@ -22,6 +23,20 @@ const LARGE_COMPACTION_BYTES: u64 = 512 << 20;
 const MAX_FILE_COUNT: usize = 128;
 /// The interval of garbage estimates, and of retries of failed or unanswered work.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The last estimate and its inputs. An estimate visits every run, so an idle group reuses it.
+#[derive(Default)]
+struct CachedEstimate(Weak<Version>, Weak<Sinces>, SpaceEstimate);
+
+impl CachedEstimate {
+    fn get_or_compute(&mut self, version: &Arc<Version>, sinces: &Arc<Sinces>) -> SpaceEstimate {
+        let inputs = (Arc::downgrade(version), Arc::downgrade(sinces));
+        if !(self.0.ptr_eq(&inputs.0) && self.1.ptr_eq(&inputs.1)) {
+            *self = Self(inputs.0, inputs.1, SpaceEstimate::compute(version, sinces));
+        }
+        self.2
+    }
+}
 
 /// What the scheduler remembers of a group.
 struct GroupHistory {
@@ -33,6 +48,9 @@ struct GroupHistory {
     next_flush_retry: Instant,
     /// When `CheckpointDue` was last emitted, and the group's `checkpoint_count` at that time.
     checkpoint_request: Option<(Instant, u64)>,
+    /// With the sinces of the durable checkpoint, and with the latest ones.
+    durable_estimate: CachedEstimate,
+    latest_estimate: CachedEstimate,
 }
 
 /// The totals over all groups at one time.
@@ -91,6 +109,8 @@ impl Scheduler {
                 next_review: now,
                 next_flush_retry: now,
                 checkpoint_request: None,
+                durable_estimate: CachedEstimate::default(),
+                latest_estimate: CachedEstimate::default(),
             });
             let state = group.state.lock();
             if state.ingested_bytes != history.ingested_bytes {
@@ -231,13 +251,16 @@ impl GroupHistory {
         let is_eager = is_idle || shared.metrics.is_disk_nearly_full.load(Relaxed);
         let time_since_full_merge = now.duration_since(self.last_full_merge);
         let activity = GroupActivity { is_eager, time_since_full_merge };
-        let estimate = SpaceEstimate::compute(&version, &version.sinces);
+        let estimate = self.durable_estimate.get_or_compute(&version, &version.sinces);
         let is_justified = estimate.justifies_full_merge(activity);
         let needs_checkpoint = (is_idle && has_commands)
             || (is_eager && has_edits)
             || (!is_justified
                 && !is_compacting
-                && SpaceEstimate::compute(&version, &latest_sinces).justifies_full_merge(activity));
+                && self
+                    .latest_estimate
+                    .get_or_compute(&version, &latest_sinces)
+                    .justifies_full_merge(activity));
         if needs_checkpoint && !is_flushing {
             self.request_checkpoint(shared, now);
         }

@@ -21,6 +21,10 @@ use rand_distr::Zipf;
 
 use crate::engines::{Store, open_store};
 
+/// The allocator of the `jovial` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const ROW_BYTES: u64 = 160;
 const WRITES_PER_BATCH: u64 = 200;
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Barrier};
 
 use parking_lot::{Mutex, MutexGuard};
 use rand::Rng;
@@ -38,6 +38,8 @@ pub struct DiskState {
     /// The number of modifications that succeed before all further ones fail.
     pub operations_until_failure: Option<u32>,
     pub read_bytes: u64,
+    /// The next sync of the directory waits here twice, so that a test can act during a flush.
+    pub sync_barrier: Option<Arc<Barrier>>,
 }
 
 impl DiskState {
@@ -143,6 +145,11 @@ impl Directory for SimulatedDisk {
     }
 
     fn sync(&self) -> io::Result<()> {
+        let barrier = self.lock().sync_barrier.take();
+        if let Some(barrier) = barrier {
+            barrier.wait();
+            barrier.wait();
+        }
         let mut state = self.begin_modification()?;
         state.synced_names = state.names.clone();
         state.unsynced_changes.clear();

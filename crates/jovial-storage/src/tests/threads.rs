@@ -1,13 +1,16 @@
-//! The engine with its own threads on a real directory, under concurrent reads and replacements.
+//! Commands and reads that race with background work.
 
 use std::path::Path;
+use std::sync::{Arc, Barrier};
 use std::time::Duration;
 
 use crossbeam_channel::Receiver;
 use jovial_core::storage::{Checkpoint, StorageCommand, StorageEvent};
 use jovial_types::{GroupId, Row, Timestamp};
 
-use super::harness::{GROUP, TABLE, create_checkpoint, list_page_rows, query_table};
+use super::harness::{
+    GROUP, TABLE, TestEngine, create_checkpoint, get_default_tuning, list_page_rows, query_table,
+};
 use crate::{Engine, Options, PinnedRead};
 
 const WINDOW_ROW_COUNT: u64 = 50;
@@ -79,4 +82,40 @@ fn serve_exact_reads_during_flushes_compaction_and_destruction() {
     let (engine, checkpoints, _) = open_engine(directory.path());
     assert_eq!(checkpoints, [(GROUP, create_checkpoint(index))]);
     check_window(engine.pin_read(GROUP, Timestamp(2000), query_table(TABLE)));
+}
+
+/// Flushes 10 rows, and calls `interfere` in the middle of that. Returns the row count afterwards,
+/// and after a restart.
+fn count_rows_after_race(interfere: impl FnOnce(&TestEngine)) -> (usize, usize) {
+    let (node, barrier) = (TestEngine::new(), Arc::new(Barrier::new(2)));
+    node.write_keys(0..10, 1, 1);
+    node.disk.lock().sync_barrier = Some(barrier.clone());
+    std::thread::scope(|scope| {
+        scope.spawn(|| node.write_checkpoint(1));
+        barrier.wait();
+        interfere(&node);
+        barrier.wait();
+    });
+    let restarted = TestEngine::open(node.disk.restart_process(), get_default_tuning()).unwrap();
+    (node.count_rows(1), restarted.count_rows(1))
+}
+
+#[test]
+fn keep_a_checkpoint_that_arrives_during_a_flush() {
+    let row_counts = count_rows_after_race(|node| {
+        node.write_keys(10..13, 1, 1);
+        node.execute(StorageCommand::Checkpoint(create_checkpoint(1)));
+        node.write_keys(13..14, 1, 1);
+    });
+    assert_eq!(row_counts, (14, 13));
+}
+
+#[test]
+fn discard_a_flush_whose_group_is_replaced_meanwhile() {
+    let row_counts = count_rows_after_race(|node| {
+        node.execute(StorageCommand::DestroyGroup);
+        node.write_keys(20..23, 1, 1);
+        node.execute(StorageCommand::Checkpoint(create_checkpoint(2)));
+    });
+    assert_eq!(row_counts, (3, 3));
 }
