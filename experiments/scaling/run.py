@@ -4,12 +4,13 @@
     run.py resize     grows from 3 to 12 nodes, kills one for good, and shrinks to 5
     run.py hot-tenant gives one tenant a sudden share of the load on a store of fixed size
 
-Further arguments go to `jovial bench`. Prints the report's main figures, the worst seconds and the
-catalog's events.
+Further arguments go to `jovial bench`. Prints the catalog's events, each second's throughput and
+p99, and the report's main figures.
 """
 
 import argparse
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -101,13 +102,14 @@ def watch_nodes(store):
 
 
 def print_results(store, report):
+    for event in store.run("events", "--limit", 1000):
+        if event["kind"] in ("placement", "move", "timeline", "node"):
+            print(f"{event['timestamp'] / 1e6 - store.started_at:6.1f} s  {event['message'][:100]}")
+    seconds = report["timeline"]
+    print("thousands of writes:", *(round(it["table_writes_per_sec"] / 1000) for it in seconds))
+    print("p99 in ms:", *("-" if it["p99_ms"] is None else round(it["p99_ms"]) for it in seconds))
     for name in FIGURES:
         print(f"{name}: {report[name]}")
-    for second in report["timeline"]:
-        print(json.dumps(second))
-    for event in store.run("events", "--limit", 1000):
-        if event["kind"] not in ("election", "fence"):
-            print(json.dumps(event))
 
 
 def main():
@@ -131,6 +133,9 @@ def main():
             workload = Path(__file__).with_name(f"{options.scenario}.toml")
             report = directory / "report.json"
             command = store.create_command("bench", workload, "--report", report, *bench_arguments)
+            if options.first_core is not None:
+                cores = f"{options.first_core + options.nodes}-{os.cpu_count() - 1}"
+                command = ["taskset", "-c", cores, *command]
             with open(directory / "bench.log", "w") as log:
                 bench = subprocess.Popen(command, stdout=log, stderr=log)
             store.wait_for_load()

@@ -254,14 +254,19 @@ impl CatalogState {
                 ..entry.clone()
             })
         });
-        let finished: Vec<CollectionEntry> = finished.collect();
-        if !finished.is_empty() {
-            change.events.push((
-                EventKind::Move,
-                format!("finished the move of {}", format_names(&finished)),
-            ));
-            change.delta.collections.extend(finished);
+        let finished: BTreeMap<CollectionId, CollectionEntry> =
+            finished.map(|it| (it.id, it)).collect();
+        let mut destinations: BTreeSet<GroupId> =
+            finished.values().map(|it| it.partition).collect();
+        for entry in self.view.iter_moving().filter(|entry| !finished.contains_key(&entry.id)) {
+            destinations.retain(|&partition| Some(partition) != entry.moving_to);
         }
+        for partition in destinations {
+            change
+                .events
+                .push((EventKind::Move, format!("finished the moves to partition {partition}")));
+        }
+        change.delta.collections.extend(finished.into_values());
     }
 
     pub(super) fn plan_quota(&self, tenant: &str, quota: Quota) -> Change {

@@ -16,8 +16,9 @@ use crate::control::{AuthorityReport, GroupReport, NodeReport, NodeUsage};
 pub const DEFAULT_REBUILD_DELAY: Duration = Duration::from_secs(60);
 /// How long a report counts as current.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(1700);
-/// Each report contributes one part in this many to a smoothed figure.
+/// Each report contributes one part in this many to a smoothed figure, and to a long-term one.
 const SMOOTHING_DIVISOR: u64 = 4;
+const LONG_TERM_DIVISOR: u64 = 20;
 
 #[derive(Debug, Default)]
 pub(super) struct NodeObservation {
@@ -34,6 +35,7 @@ pub(super) struct GroupObservation {
     pub leader: NodeId,
     pub heard_at: Monotonic,
     pub replicas: GroupReport,
+    pub long_term_load: u64,
     pub smoothed_load: u64,
     pub latest_load: u64,
     pub stored_bytes: u64,
@@ -49,8 +51,8 @@ pub(super) struct ClusterHealth {
     pub timeline_replicas: Vec<NodeId>,
 }
 
-fn smooth(average: u64, sample: u64) -> u64 {
-    average - average.div_ceil(SMOOTHING_DIVISOR) + sample.div_ceil(SMOOTHING_DIVISOR)
+fn smooth(average: u64, sample: u64, divisor: u64) -> u64 {
+    average - average.div_ceil(divisor) + sample.div_ceil(divisor)
 }
 
 impl ClusterHealth {
@@ -80,10 +82,14 @@ impl ClusterHealth {
         let observation = self.nodes.entry(node).or_insert(known);
         observation.heard_at = Some(now);
         observation.is_stopping = report.is_stopping;
-        observation.busy_percent = smooth(observation.busy_percent, usage.busy_percent.into());
+        observation.busy_percent =
+            smooth(observation.busy_percent, usage.busy_percent.into(), SMOOTHING_DIVISOR);
         for partition in report.partitions {
             if let Some(group) = self.record_group(now, node, partition.replicas) {
-                group.smoothed_load = smooth(group.smoothed_load, partition.load_per_sec);
+                group.smoothed_load =
+                    smooth(group.smoothed_load, partition.load_per_sec, SMOOTHING_DIVISOR);
+                group.long_term_load =
+                    smooth(group.long_term_load, partition.load_per_sec, LONG_TERM_DIVISOR);
                 group.latest_load = partition.load_per_sec;
                 group.busiest_collections = partition.busiest_collections;
                 group.tenant_bytes = partition.tenant_bytes;

@@ -5,7 +5,7 @@
 //!
 //! # Why it does not oscillate
 //!
-//! A partition's *weight* is a constant plus its smoothed load, its collections and, for a replica,
+//! A partition's *weight* is a constant plus its average load, its collections and, for a replica,
 //! its size. A node has a replica cost and a leader cost, each a sum of weights.
 //! Balancing moves a follower, which changes replica costs only,
 //! or a leadership, which changes leader costs only. Each move lowers the sum of the squared costs by
@@ -96,6 +96,10 @@ impl Balancer {
         add_groups(&mut plan.topology, &plan.usable);
         if let added_count @ 1.. = plan.topology.groups.len() - group_count {
             return plan.messages.push(format!("added {added_count} partitions"));
+        }
+        // The average loads lag behind a move of collections.
+        if self.moving_at.values().any(|&moving_at| now < moving_at + GROUP_COOLDOWN) {
+            return;
         }
         plan.spread_groups(|group| {
             self.changed_at.get(&group).is_none_or(|&changed_at| now >= changed_at + GROUP_COOLDOWN)

@@ -78,7 +78,7 @@ impl<'a> Plan<'a> {
         }
         let observation = self.health.groups.get(&group);
         let (load, stored_bytes) =
-            observation.map_or((0, 0), |it| (it.smoothed_load, it.stored_bytes));
+            observation.map_or((0, 0), |it| (it.long_term_load, it.stored_bytes));
         let leader = EMPTY_WEIGHT + self.view.count_partition(group) as u64 + load;
         Weight { leader, replica: leader + stored_bytes / BYTES_PER_WEIGHT }
     }

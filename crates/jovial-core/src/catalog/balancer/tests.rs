@@ -247,6 +247,24 @@ fn stop_moving_under_a_steady_noisy_load() {
 }
 
 #[test]
+fn ignore_brief_stalls_of_single_nodes() {
+    let mut cluster = Cluster::new(&[""; 6]);
+    (0..240).for_each(|index| cluster.add_tenant(&format!("t{index}"), 10, 250));
+    cluster.run_for(60);
+    let (loads, mut change_count) = (cluster.collection_loads.clone(), 0);
+    for node in (1..=6).cycle().take(30).map(NodeId) {
+        let view = &cluster.catalog.state.view;
+        let led = view.topology().partitions().iter().filter(|it| it.preferred_leader == node);
+        let stalled = led.flat_map(|placement| view.iter_partition(placement.group));
+        cluster.collection_loads.extend(stalled.map(|entry| (entry.id, 0)));
+        change_count += cluster.run_for(2);
+        cluster.collection_loads = loads.clone();
+        change_count += cluster.run_for(3);
+    }
+    assert_eq!(change_count, 0);
+}
+
+#[test]
 fn spread_a_hot_tenant_only_when_its_node_is_busy() {
     let mut cluster = Cluster::new(&[""; 6]);
     (0..100).for_each(|index| cluster.add_tenant(&format!("t{index}"), 10, 300));

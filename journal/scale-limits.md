@@ -1,0 +1,61 @@
+# What saturates first at 1,000 machines and 1 TB
+
+The growth target is 50 store machines in a fleet of 1,000. This entry asks what the control layer
+costs there, and what would break if all 1,000 were store nodes.
+
+## Measured
+
+The production control planes and links ran in virtual time (`control/tests/cluster.rs`), in a release
+build, with no partitions behind them. Messages were counted at their encoded size, and CPU is thread
+time inside the state machines, so system calls and TLS come on top. One run each, on a shared 32-vCPU
+machine. The catalog's leader is also a timeline replica, which accounts for most of its messages.
+
+| Idle, per second | 5 nodes | 48 nodes | 1,000 nodes |
+|---|---|---|---|
+| Messages that the catalog's leader sends | 113 | 414 | 7,078 |
+| Bytes that it sends | 2.9 kB | 14 kB | 261 kB |
+| CPU of the authority's leader | 0.7 ms | 0.9 ms | 36 ms |
+| CPU of the catalog's leader | 0.7 ms | 5.9 ms | 217 ms |
+| The whole topology, encoded | 230 B | 2.1 kB | 63 kB |
+| Extra bytes to create one collection | 0.4 kB | 3.1 kB | 62 kB |
+| Extra bytes to drain one node | 7 kB | 48 kB | 13 MB |
+
+| Catalog with 150,000 collections | |
+|---|---|
+| Creating 15,000, CPU on the leader's node (catalog and one view) | 47 ms |
+| Snapshot | 5.3 MB; 26 ms to encode, 189 ms to apply |
+
+Two costs followed size instead of change, and were fixed:
+
+- Each change of placement sent the whole topology to every node: 63 MB at 1,000 nodes, computed from
+  the size above, and a drain makes several changes. Deltas now carry only the changed groups. The table
+  is from after this fix. Its 13 MB are the list of nodes, which is still sent whole when a node changes.
+- The catalog's leader recomputed the leader hints of all groups for each node's request, which is
+  quadratic. It now does so four times a second. The table is from before this fix.
+
+## The order in which things saturate
+
+These are calculations from the figures above, for 2-core machines with 44 MiB/s per connection.
+
+| | At 50 store nodes | At 1,000 store nodes |
+|---|---|---|
+| 1. The timeline's 5 replicas | Pacing adds up to 1.4 ms per exchange | Up to 30 ms per exchange, and a commit needs two |
+| 2. Catalog snapshots after a restart of the whole store | 265 MB from one node: 6 s | 5.3 GB: 2 minutes |
+| 3. A change to the list of nodes | 48 kB | 13 MB: 0.3 s |
+| 4. Reports and the balancer's rounds | Under 1% of a core | At most 22% of a core |
+| 5. Renewals | 1,350 a second for 2,700 processes, in at most 50 entries | The same: they follow clients, not nodes |
+
+The timeline is the limit. A 100 ms p99 leaves room for about 25 ms of pacing per exchange, or some 800
+nodes, and latency is noticeably worse from about 200. Beyond that, exchanges would have to be combined
+by a tree of relays, one per rack, which costs a round trip and keeps the order. That is not built.
+
+Commits go on while a node waits for its catalog snapshot only if they need nothing from it; creates,
+drops and moves wait. Saving the view on each node's disk would remove item 2.
+
+## 1 TB
+
+The control layer has no state that grows with the data. What grows is repair time. 1 TB in 192
+partitions is 5.2 GB each, and a node has 12 replicas, or 63 GB. A dead node's replicas are rebuilt from
+up to 12 leaders onto up to 12 other nodes in parallel, so the time is that of one partition: about 2
+minutes at 44 MiB/s, after the 60 s delay. On 5 nodes the same data is 600 GB per node, 4 survivors share
+the work, and it takes about an hour. So small clusters with much data are exposed for longest.
