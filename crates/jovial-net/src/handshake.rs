@@ -16,6 +16,8 @@ use crate::reader::decode_payload;
 use crate::stream::Stream;
 use crate::{Connection, Principal, Role, Security, encode_frame};
 
+/// Allows one retransmitted SYN. A fresh attempt then replaces TCP's exponential backoff.
+const TCP_CONNECT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
 /// Starts each direction, followed by the wire version as a little-endian `u32`.
 const MAGIC: [u8; 4] = *b"JOVL";
 const MAX_HANDSHAKE_FRAME_BYTES: u32 = 4096;
@@ -64,7 +66,11 @@ pub async fn connect(
     hello: &Hello,
 ) -> Result<(Connection, Welcome)> {
     let open = async {
-        let socket = TcpStream::connect(address).await.map_err(convert_io_error)?;
+        let connect = tokio::time::timeout(TCP_CONNECT_TIMEOUT, TcpStream::connect(address));
+        let socket = connect
+            .await
+            .unwrap_or_else(|elapsed| Err(elapsed.into()))
+            .map_err(convert_io_error)?;
         socket.set_nodelay(true).map_err(convert_io_error)?;
         let mut stream = match security.get_client_config() {
             None => Stream::Left(socket),

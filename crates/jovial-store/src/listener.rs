@@ -16,7 +16,8 @@ use tokio::sync::Semaphore;
 use crate::node::Node;
 use crate::{client, peers, snapshot};
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// In a storm a handshake waits behind `MAX_HANDSHAKES` others, and one that is cut short is wasted.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Further connections wait in the kernel's backlog.
 const MAX_HANDSHAKES: usize = 1024;
 const MAX_CLIENT_CONNECTIONS: u64 = 16_384;

@@ -19,8 +19,10 @@ use super::coalescing::{Coalescer, is_answered_promptly};
 use crate::ClientConfig;
 use crate::backoff::{Backoff, align_instant};
 
-/// Allows one retransmitted SYN. A fresh attempt then replaces TCP's exponential backoff.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node is suspect once a connection has taken this long.
+const SLOW_CONNECT_DURATION: Duration = Duration::from_secs(2);
+/// A busy node is given time to finish a handshake, because a new one would add to its load.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(30);
 /// Silence is counted in ticks, not elapsed time, so a pause of this process is not held against
 /// the node. The timer runs only while a response is expected.
@@ -242,7 +244,14 @@ impl Shared {
         let hello = Hello { purpose: *purpose, cluster_id: cluster_id.get().copied() };
         let address = config.address_map.translate(&self.address);
         let connect = jovial_net::connect(address, &config.security, &hello);
-        let result = tokio::time::timeout(CONNECT_TIMEOUT, connect).await;
+        let mut connect = std::pin::pin!(tokio::time::timeout(CONNECT_TIMEOUT, connect));
+        let result = match tokio::time::timeout(SLOW_CONNECT_DURATION, &mut connect).await {
+            Ok(result) => result,
+            Err(_) => {
+                self.set_failure(Some(self.describe_silence()));
+                connect.await
+            }
+        };
         Ok(result.map_err(|_| self.describe_silence())??.0)
     }
 

@@ -8,6 +8,19 @@ use jovial_types::{GroupId, NodeId};
 /// The partitions that each node leads in a balanced cluster.
 pub(super) const PARTITIONS_PER_NODE: usize = 4;
 
+/// In a cluster of this many nodes, the authority's voters get no new partitions. They serve every
+/// node's timeline exchanges and every client's heartbeats, which is a full load by then.
+const MIN_NODES_FOR_DEDICATED_VOTERS: usize = 32;
+
+/// Returns those of the `usable` nodes that may receive a replica of a partition.
+pub(super) fn list_partition_hosts(topology: &Topology, usable: &[NodeId]) -> Vec<NodeId> {
+    let authority = topology
+        .get_group(GroupId::AUTHORITY)
+        .filter(|_| usable.len() >= MIN_NODES_FOR_DEDICATED_VOTERS);
+    let is_dedicated = |node| authority.is_some_and(|placement| placement.replicas.contains(node));
+    usable.iter().filter(|node| !is_dedicated(*node)).copied().collect()
+}
+
 /// Returns the number of voters that `group` has in a cluster with `node_count` usable nodes.
 pub(super) fn get_replica_count(group: GroupId, node_count: usize) -> usize {
     if !group.is_partition() && node_count >= 5 { 5 } else { node_count.min(3) }
@@ -35,8 +48,16 @@ pub(super) fn add_groups(topology: &mut Topology, usable: &[NodeId]) {
         return;
     }
     let mut counts = ReplicaCounts::new(topology);
-    while topology.partitions().len() < usable.len() * PARTITIONS_PER_NODE {
+    loop {
         let group = GroupId(topology.groups.len() as u32);
+        let usable = if group.is_partition() {
+            list_partition_hosts(topology, usable)
+        } else {
+            usable.to_vec()
+        };
+        if topology.partitions().len() >= usable.len() * PARTITIONS_PER_NODE {
+            return;
+        }
         let replica_count = get_replica_count(group, usable.len());
         let leaders = usable.iter().copied().filter(|_| group.is_partition());
         let leader =

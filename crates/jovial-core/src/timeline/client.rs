@@ -23,8 +23,9 @@ const ESTIMATE_TIMEOUT: Duration = Duration::from_millis(300);
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Each node beyond the replicas adds this to the least time between two exchanges, which bounds
-/// the requests that a replica gets at about 20,000 a second. See journal/timeline.md.
-const PACING_PER_NODE: Duration = Duration::from_micros(30);
+/// the requests that a replica gets at about 3,000 a second, which two cores can serve.
+/// See journal/small-machines.md.
+const PACING_PER_NODE: Duration = Duration::from_micros(200);
 
 /// Names an exchange. Later exchanges have higher tickets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]

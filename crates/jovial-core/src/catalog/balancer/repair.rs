@@ -6,7 +6,7 @@ use jovial_proto::control::{GroupPlacement, Liveness, NodeState};
 use jovial_types::{GroupId, NodeId};
 
 use super::plan::Plan;
-use crate::catalog::placement::{count_in_zone, get_replica_count};
+use crate::catalog::placement::{count_in_zone, get_replica_count, list_partition_hosts};
 use crate::control::GroupReport;
 
 /// The most replicas that one node receives at a time.
@@ -52,7 +52,7 @@ impl Plan<'_> {
                 self.change_replica(group, from, None, "the cluster shrank");
             }
         } else if let Some(from) = leaving {
-            if let Some(to) = self.choose_destination(&replicas, Some(from)) {
+            if let Some(to) = self.choose_destination(group, &replicas, Some(from)) {
                 let is_dead =
                     self.topology.get_node(from).is_some_and(|it| it.state == NodeState::Active);
                 let reason = if is_dead { "the node is dead" } else { "the node is draining" };
@@ -60,7 +60,8 @@ impl Plan<'_> {
             }
         } else if replicas.len() < expected_count {
             for _ in replicas.len()..expected_count {
-                if let Some(to) = self.choose_destination(&self.get_placement(group).replicas, None)
+                if let Some(to) =
+                    self.choose_destination(group, &self.get_placement(group).replicas, None)
                 {
                     self.change_replica(group, None, Some(to), "the cluster grew");
                 }
@@ -77,7 +78,7 @@ impl Plan<'_> {
         let redundant =
             replicas.iter().copied().max_by_key(|&it| (count_peers(it), it != preferred_leader));
         if let Some(from) = redundant.filter(|&from| count_peers(from) > 1)
-            && let Some(to) = self.choose_destination(replicas, Some(from))
+            && let Some(to) = self.choose_destination(group, replicas, Some(from))
             && count_peers(to) + 1 < count_peers(from)
         {
             self.change_replica(group, Some(from), Some(to), "to spread over zones");
@@ -86,9 +87,19 @@ impl Plan<'_> {
 
     /// Returns the best node to join `replicas` in the place of `from`. If that node is receiving
     /// too much already, the move waits rather than settle for a worse one.
-    fn choose_destination(&self, replicas: &[NodeId], from: Option<NodeId>) -> Option<NodeId> {
+    fn choose_destination(
+        &self,
+        group: GroupId,
+        replicas: &[NodeId],
+        from: Option<NodeId>,
+    ) -> Option<NodeId> {
         let others: Vec<NodeId> = replicas.iter().copied().filter(|&it| Some(it) != from).collect();
-        let candidates = self.usable.iter().copied().filter(|node| !replicas.contains(node));
+        let hosts = if group.is_partition() {
+            list_partition_hosts(&self.topology, &self.usable)
+        } else {
+            self.usable.clone()
+        };
+        let candidates = hosts.into_iter().filter(|node| !replicas.contains(node));
         let best = candidates.min_by_key(|&node| {
             let cost = self.get_cost(node);
             (

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use jovial_types::{GroupId, NodeId};
 
 use super::plan::Plan;
-use crate::catalog::placement::count_in_zone;
+use crate::catalog::placement::{count_in_zone, list_partition_hosts};
 
 /// A node's cost may differ from the mean by one part in this many before anything moves.
 const TOLERANCE_DIVISOR: u64 = 5;
@@ -63,7 +63,7 @@ impl Plan<'_> {
     }
 
     fn spread_resource(&mut self, resource: Resource, movable: &mut BTreeSet<GroupId>) {
-        let mut nodes = self.usable.clone();
+        let mut nodes = list_partition_hosts(&self.topology, &self.usable);
         nodes.sort_by_key(|&node| self.get_resource_cost(resource, node));
         let total: u64 = nodes.iter().map(|&node| self.get_resource_cost(resource, node)).sum();
         let mean = total / nodes.len().max(1) as u64;
