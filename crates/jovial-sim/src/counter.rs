@@ -17,7 +17,7 @@ use rustc_hash::FxBuildHasher;
 
 use crate::node::HostedPlane;
 use crate::simulation::Simulation;
-use crate::world::{Environment, World};
+use crate::world::Environment;
 
 const GROUP_COUNT: usize = 3;
 
@@ -254,31 +254,6 @@ pub async fn run_placement(simulation: Simulation) {
             {
                 plane.set_targets(&environment.topology);
                 node.save_topology(environment, environment.topology.clone());
-            }
-        }
-    }
-}
-
-/// Acts as the operator of a cluster that has lost several disks: forces each group without a
-/// leader onto the replica with the most complete log, or vouches for every disk.
-pub fn recover_groups(world: &mut World) {
-    let statuses = world.collect_statuses();
-    let is_vouching = world.environment.random.random_bool(0.3);
-    for placement in world.environment.topology.partitions().to_vec() {
-        let replicas = statuses.iter().filter(|((group, _), _)| *group == placement.group);
-        let has_leader = replicas.clone().any(|(_, status)| status.leader.is_some());
-        let best = replicas
-            .filter(|(_, status)| !status.members.is_empty())
-            .max_by_key(|(_, status)| status.last_entry);
-        let Some(((_, best_node), _)) = best.filter(|_| !has_leader) else { continue };
-        world.environment.invariants.ledger.borrow_mut().is_loss_accepted = true;
-        for (id, node) in &mut world.nodes {
-            let host =
-                &mut node.get_data_plane::<CounterPlane>().expect("every node is running").host;
-            if is_vouching {
-                host.vouch_for_disk();
-            } else if id == best_node {
-                host.force_sole_voter(placement.group);
             }
         }
     }

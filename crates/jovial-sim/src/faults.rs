@@ -77,6 +77,8 @@ struct FaultState {
     images: BTreeMap<NodeId, Vec<Disk>>,
     /// The nodes that have lost data and have not recovered yet.
     recovering: BTreeSet<NodeId>,
+    /// The loss of a recovering node may go unnoticed, so no other may overlap it.
+    has_exclusive_loss: bool,
     /// The nodes that a fault keeps stopped.
     stopped: BTreeSet<NodeId>,
 }
@@ -139,6 +141,7 @@ impl Injector {
         if !state.recovering.is_empty() {
             let unrecovered = self.simulation.world().list_unrecovered_nodes();
             state.recovering.retain(|node| unrecovered.contains(node));
+            state.has_exclusive_loss &= !state.recovering.is_empty();
         }
         for id in self.list_nodes() {
             if self.simulation.scenario.faults.contains(&Fault::RollBackDisk)
@@ -288,7 +291,7 @@ impl Injector {
 
     async fn lose_data(&self, fault: Fault, id: NodeId, until: Duration) {
         let simulation = &self.simulation;
-        let may_overlap = simulation.scenario.has_overlapping_disk_loss;
+
         // A node that takes a group for new assumes that no other disk has forgotten it.
         let mut topology = simulation.world().environment.topology.clone();
         let is_created = topology.partitions().iter().all(|placement| !placement.is_new);
@@ -303,10 +306,14 @@ impl Injector {
             .filter(is_affected)
             .filter(|node| node.id != id)
             .count();
-        if other_count > usize::from(may_overlap && is_created) {
+        let may_overlap = simulation.scenario.has_overlapping_disk_loss
+            && is_created
+            && !self.state.borrow().has_exclusive_loss;
+        if other_count > usize::from(may_overlap) {
             return;
         }
         self.state.borrow_mut().recovering.insert(id);
+        self.state.borrow_mut().has_exclusive_loss = !may_overlap;
         let image =
             self.state.borrow().images.get(&id).and_then(|images| simulation.choose(images));
         // The seeds of a wiped node may have an old topology.

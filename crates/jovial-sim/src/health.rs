@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use jovial_core::data::DataPlane;
 use jovial_core::replica::GroupStatus;
 use jovial_types::{GroupId, NodeId};
+use rand::Rng;
 
 use crate::node::Node;
 use crate::scenario::Profile;
@@ -70,6 +71,37 @@ impl World {
             self.nodes.get(node).is_some_and(|node| node.is_intact(*group))
         };
         members.filter(|member| !is_intact(member)).map(|(_, node)| node).collect()
+    }
+
+    /// Acts as the operator where a partition cannot elect by itself: it has lost several disks, or
+    /// an initial voter before its first election. Vouches for every disk, or forces the partition
+    /// onto the replica with the most complete log.
+    pub fn recover_partitions(&mut self) {
+        let statuses = self.collect_statuses();
+        let is_vouching = self.environment.random.random_bool(0.3);
+        for placement in self.environment.topology.partitions() {
+            let has_lost_founder = placement.is_new
+                && placement.replicas.iter().any(|node| self.nodes[node].is_retired);
+            let replicas = statuses.iter().filter(|((group, _), _)| *group == placement.group);
+            let is_stuck = (has_lost_founder
+                || self.environment.scenario.has_overlapping_disk_loss)
+                && replicas.clone().all(|(_, status)| status.leader.is_none());
+            let usable = replicas.filter(|(_, status)| is_stuck && !status.members.is_empty());
+            let Some(((_, best_node), _)) = usable.max_by_key(|(_, status)| status.last_entry)
+            else {
+                continue;
+            };
+            self.environment.invariants.ledger.borrow_mut().is_loss_accepted = true;
+            for (id, host) in
+                self.nodes.iter_mut().filter_map(|(id, node)| Some((id, node.get_data_host()?)))
+            {
+                if is_vouching {
+                    host.vouch_for_disk();
+                } else if id == best_node {
+                    host.force_sole_voter(placement.group);
+                }
+            }
+        }
     }
 
     /// Checks that every group is exactly on its target nodes, caught up, with equal data and nothing undecided.

@@ -43,7 +43,7 @@ use crate::world::World;
 
 /// The time after the fault phase by which everything must work again.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
-/// How long a group that has lost several disks is without a leader before an operator acts.
+/// How long after the faults an operator looks for partitions that cannot elect.
 const OPERATOR_DELAY: Duration = Duration::from_secs(8);
 const CONVERGENCE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A memory file system, since a history is flushed after every mutation.
@@ -83,6 +83,14 @@ fn create_world(seed: u64, profile: Option<Profile>) -> World {
     world
 }
 
+async fn run_recovery(simulation: Simulation) {
+    simulation.sleep(simulation.scenario.fault_phase).await;
+    loop {
+        simulation.sleep(OPERATOR_DELAY).await;
+        simulation.world().recover_partitions();
+    }
+}
+
 async fn run_scenario(simulation: Simulation, history_directory: Box<Path>) -> Summary {
     let workload = async {
         if simulation.scenario.profile != Profile::Replica {
@@ -91,14 +99,10 @@ async fn run_scenario(simulation: Simulation, history_directory: Box<Path>) -> S
         simulation.spawn_detached(counter::run_placement(simulation.clone()));
         Duration::ZERO
     };
+    let _operator = simulation.spawn(run_recovery(simulation.clone()));
     let (fault_count, longest_commit_wait) =
         join(faults::run_faults(simulation.clone()), workload).await;
-    let mut next_recovery_at = simulation.now() + OPERATOR_DELAY;
     while simulation.world().check_convergence().is_err() {
-        if simulation.scenario.has_overlapping_disk_loss && simulation.now() >= next_recovery_at {
-            next_recovery_at += OPERATOR_DELAY;
-            counter::recover_groups(&mut simulation.world());
-        }
         simulation.sleep(CONVERGENCE_POLL_INTERVAL).await;
     }
     Summary { fault_count, longest_commit_wait, ..Summary::default() }

@@ -219,6 +219,10 @@ impl Node {
         planes.flat_map(|(plane, _)| plane.host().list_statuses()).collect()
     }
 
+    pub fn get_data_host(&mut self) -> Option<&mut ReplicaHost> {
+        Some(self.process.as_mut()?.planes.get_mut(&PlaneKind::Data)?.0.host())
+    }
+
     pub fn get_data_plane<P: HostedPlane>(&mut self) -> Option<&mut P> {
         let (plane, _) = self.process.as_mut()?.planes.get_mut(&PlaneKind::Data)?;
         (&mut **plane as &mut dyn Any).downcast_mut()

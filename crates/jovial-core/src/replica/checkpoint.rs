@@ -169,6 +169,10 @@ impl Replica {
 
     pub(super) fn handle_snapshot_sent(&mut self, to: NodeId, is_delivered: bool) {
         self.snapshot_recipients.remove(&to);
+        // No follower can take over, or this one would have transferred. One may still win an election.
+        if !is_delivered && self.damage != Damage::None && self.leadership.is_some() {
+            self.resign();
+        }
         if let Some(follower) = self.get_follower_mut(to) {
             let wait_ticks =
                 if is_delivered { SNAPSHOT_INSTALL_TICKS } else { SNAPSHOT_RETRY_TICKS };

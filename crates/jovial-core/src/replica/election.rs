@@ -21,6 +21,8 @@ pub struct Election {
     ballot: (StateRole, u64),
     /// Votes that `raft` has not seen. It would count a plain majority, so it gets them only once they are a quorum.
     grants: BTreeMap<NodeId, VoteResponse>,
+    /// The current pre-vote was given up in favor of a rival's.
+    is_deferring: bool,
     /// A random number below `FAILURE_TICKS`, drawn for each campaign.
     jitter_ticks: u32,
 }
@@ -96,6 +98,7 @@ impl Replica {
             self.membership.voters.len() == 1 && self.identity.trust == Trust::Stale;
         if is_voter && !is_stale_sole_voter {
             self.election.grants.clear();
+            self.election.is_deferring = false;
             self.election.jitter_ticks = node_state.random.random_range(0..FAILURE_TICKS);
             self.step(
                 Message { msg_type: MessageType::MsgHup, ..Message::default() },
@@ -111,7 +114,12 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_vote_request(&mut self, origin: Origin, mut request: VoteRequest) {
+    pub(super) fn handle_vote_request(
+        &mut self,
+        origin: Origin,
+        mut request: VoteRequest,
+        node_state: &NodeState,
+    ) {
         // `raft` would repeat a vote for the same node, which may have led that term and forgotten it.
         let has_voted = origin.term == self.raft.term && self.raft.vote != raft::INVALID_ID;
         if request.last < self.vote_floor || (has_voted && request.kind != VoteKind::PreVote) {
@@ -120,6 +128,14 @@ impl Replica {
         if origin.term > self.raft.term && self.get_leader() == Some(origin.node) {
             // A leader that campaigns has restarted or stepped down.
             self.raft.leader_id = raft::INVALID_ID;
+        }
+        // Two pre-votes that cross would both succeed and split the vote, so one side gives way.
+        if (self.raft.state, request.kind) == (StateRole::PreCandidate, VoteKind::PreVote)
+            && origin.term > self.raft.term
+            && node_state.is_peer_healthy(origin.node)
+            && (request.last, origin.node) > (self.log().last(), self.node)
+        {
+            self.election.is_deferring = true;
         }
         let mut trust = self.identity.trust;
         // It cannot lead, so insisting on its longer log could block every election. It votes as an empty disk would.
@@ -143,7 +159,9 @@ impl Replica {
             true => (StateRole::PreCandidate, origin.term - 1),
             false => (StateRole::Candidate, origin.term),
         };
-        if ballot != (self.raft.state, self.raft.term) {
+        if ballot != (self.raft.state, self.raft.term)
+            || (response.is_pre_vote && self.election.is_deferring)
+        {
             return;
         }
         if std::mem::replace(&mut self.election.ballot, ballot) != ballot {

@@ -45,7 +45,7 @@ pub struct WriteProgress {
     needs_reset: bool,
     /// The command with the replica's latest write.
     pub last_sequence: u64,
-    /// The command with its latest change of term or vote.
+    /// The command with its latest change of term, vote or trust.
     pub vote_sequence: u64,
 }
 
@@ -292,7 +292,7 @@ impl Replica {
             Body::AppendResponse(response) => self.handle_append_response(origin, response),
             Body::Heartbeat(heartbeat) => self.handle_heartbeat(origin, heartbeat),
             Body::HeartbeatResponse(response) => self.handle_heartbeat_response(origin, response),
-            Body::VoteRequest(request) => self.handle_vote_request(origin, request),
+            Body::VoteRequest(request) => self.handle_vote_request(origin, request, node_state),
             Body::VoteResponse(response) => self.handle_vote_response(origin, response),
             Body::TimeoutNow => self.handle_timeout_now(origin, node_state),
             Body::Resign if origin.term == self.raft.term => {
@@ -389,7 +389,10 @@ impl Replica {
         {
             return None;
         }
-        if is_reset || (state.term, state.vote) != (previous.term, previous.vote) {
+        if is_reset
+            || (state.term, state.vote, state.trust)
+                != (previous.term, previous.vote, previous.trust)
+        {
             self.written.vote_sequence = sequence;
         }
         self.written.last_sequence = sequence;

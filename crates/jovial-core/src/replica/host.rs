@@ -6,7 +6,7 @@ use bytes::Bytes;
 use jovial_types::{GroupId, NodeId};
 
 use super::checkpoint::limit_log_memory;
-use super::group::{Damage, Replica};
+use super::group::{Damage, Replica, WriteProgress};
 use super::message::{Body, GroupMessage, Origin};
 use super::node_state::NodeState;
 use super::sync_queue::SyncQueue;
@@ -301,7 +301,7 @@ impl ReplicaHost {
             replica.identity.trust != Trust::Trusted && replica.get_leader().is_none()
         };
         let vouch = |replica: &mut Replica| {
-            replica.become_trusted();
+            replica.accept_vouching();
             replica.group
         };
         self.replicas.activate_all().filter(is_stuck).map(vouch).collect()
@@ -467,14 +467,11 @@ impl ReplicaHost {
     /// Queues a replica's messages, each either for sending or behind the sync that it depends on.
     fn route_outbox(&mut self, group: GroupId) {
         let Some(replica) = self.replicas.by_group.get_mut(&group) else { return };
-        let is_leader = replica.leadership.is_some();
+        let WriteProgress { last_sequence, vote_sequence, .. } = replica.written;
         for (to, message) in replica.outbox.drain(..) {
-            let sequence = match message.body.needs_sync() {
-                true => replica.written.last_sequence,
-                // A sole voter is elected before its term is synced, and must not lead that term twice.
-                false if is_leader => replica.written.vote_sequence,
-                false => 0,
-            };
+            // Nothing precedes the sync of a term or of trust. A sole voter could otherwise lead a
+            // term twice, and a learner be promoted on trust that a crash takes back.
+            let sequence = if message.body.needs_sync() { last_sequence } else { vote_sequence };
             match self.sync_queue.get_waiting_messages(sequence) {
                 Some(waiting) => waiting.push((to, message)),
                 None => queue_message(&mut self.outgoing, to, message),

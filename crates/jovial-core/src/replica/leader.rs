@@ -349,7 +349,7 @@ impl Replica {
 
     /// Steps down, and tells the followers, which may still hear this node.
     pub(super) fn resign(&mut self) {
-        tracing::info!(group = %self.group, term = self.raft.term, "stepping down: no quorum answers, or it was removed");
+        tracing::info!(group = %self.group, term = self.raft.term, "stepping down as leader");
         for node in self
             .leadership
             .take()

@@ -80,6 +80,11 @@ impl NodeState {
         self.peers.get(&node).is_some_and(|peer| peer.is_healthy && peer.is_reachable())
     }
 
+    /// Returns whether `node` is healthy and has missed no more than one heartbeat.
+    pub fn is_peer_responsive(&self, node: NodeId) -> bool {
+        self.is_peer_healthy(node) && self.peers[&node].silent_ticks <= 2 * HEARTBEAT_TICKS
+    }
+
     pub fn is_peer_stable(&self, node: NodeId) -> bool {
         self.is_peer_healthy(node) && self.peers[&node].healthy_ticks >= STABLE_TICKS
     }

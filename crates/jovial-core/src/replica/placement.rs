@@ -19,6 +19,10 @@ use super::{Position, Trust};
 /// Added to the term in a forced recovery, so that no election of the lost voters has reached it.
 pub(crate) const FORCED_TERM_INCREMENT: u64 = 1 << 20;
 
+/// Added to the term of a vouched replica. If the operator is wrong, a forgotten term is then not
+/// used again, so replicas that diverge notice it.
+const VOUCHED_TERM_INCREMENT: u64 = 1 << 10;
+
 impl Replica {
     pub(super) fn reconcile_placement(&mut self, node_state: &mut NodeState) {
         let Some(leadership) = &mut self.leadership else { return };
@@ -38,7 +42,7 @@ impl Replica {
         if can_transfer && let Some(successor) = self.choose_successor(node_state) {
             return self.transfer_leadership(successor);
         }
-        if let Some(next) = self.plan_membership() {
+        if let Some(next) = self.plan_membership(node_state) {
             tracing::info!(group = %self.group, voters = ?next.voters, learners = ?next.learners, "changing membership");
             let entry = next.to_entry(0, 0);
             self.raft.pending_conf_index = self.append_entry(entry.kind, entry.data);
@@ -79,7 +83,7 @@ impl Replica {
     }
 
     /// Returns the next membership on the way to the target.
-    fn plan_membership(&self) -> Option<Membership> {
+    fn plan_membership(&self, node_state: &NodeState) -> Option<Membership> {
         let (current, target) = (&self.membership, &self.target.voters);
         if target.is_empty() {
             return None;
@@ -90,16 +94,18 @@ impl Replica {
         if let Some(missing) = target.iter().find(|node| !current.contains(**node)) {
             return Some(current.with_learner(*missing));
         }
+        let is_reliable = |node| {
+            node == self.node || (self.is_caught_up(node) && node_state.is_peer_responsive(node))
+        };
         let mut surplus: Vec<NodeId> =
             current.voters.iter().copied().filter(|node| !target.contains(node)).collect();
         surplus.retain(|node| *node != self.node && current.voters.len() > target.len());
-        surplus.sort_by_key(|node| self.is_caught_up(*node));
+        surplus.sort_by_key(|node| is_reliable(*node));
         let removals = surplus.iter().map(|node| current.without(*node));
-        let ready_learners = current.learners.iter().filter(|node| self.is_caught_up(**node));
+        let ready_learners = current.learners.iter().filter(|node| is_reliable(**node));
         let mut candidates = removals.chain(ready_learners.map(|node| current.with_voter(*node)));
         candidates.find(|next| {
-            next.voters.iter().filter(|node| self.is_caught_up(**node)).count()
-                > next.voters.len() / 2
+            next.voters.iter().filter(|node| is_reliable(**node)).count() > next.voters.len() / 2
         })
     }
 
@@ -174,6 +180,14 @@ impl Replica {
             tracing::info!(group = %self.group, "destroying a replica that was removed from its group");
             self.destruction = Some(applied);
         }
+    }
+
+    /// Trusts the disk on an operator's word.
+    pub(super) fn accept_vouching(&mut self) {
+        let term = self.raft.term + VOUCHED_TERM_INCREMENT;
+        self.raft.become_follower(term, raft::INVALID_ID);
+        self.become_trusted();
+        self.collect_raft_output(RequestEcho::None);
     }
 
     /// Declares the whole local log committed, and this replica the only voter. Refuses if the group has a leader.
