@@ -34,6 +34,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
 fn get_serde_attribute(field: &FieldDescriptor) -> Option<String> {
     let module = match field.kind() {
+        Kind::Bytes if field.is_list() => "text_list".to_owned(),
         Kind::Bytes if field.supports_presence() => "optional_text".to_owned(),
         Kind::Bytes => "text".to_owned(),
         Kind::Enum(enumeration) => format!("Enumeration::<{}>", enumeration.name()),

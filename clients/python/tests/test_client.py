@@ -62,6 +62,14 @@ def test_commit_nothing_if_block_raises(client: jovial.Client, table: str) -> No
     assert read_keys(client, table) == []
 
 
+def test_raise_at_end_of_block_that_caught_failed_write(client: jovial.Client, table: str) -> None:
+    with pytest.raises(jovial.InvalidError, match="aborted"), client.transaction() as transaction:
+        transaction.write(table, "key", "", diff=1 << 64)
+        with pytest.raises(ValueError):
+            write_large_rows(transaction, table)
+    assert read_keys(client, table) == []
+
+
 def test_refuse_key_that_was_reported_uncommitted(client: jovial.Client, table: str) -> None:
     assert client.get_outcome(f"{table}-key") is None
     with pytest.raises(jovial.FencedError), client.transaction(f"{table}-key") as transaction:

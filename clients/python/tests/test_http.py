@@ -67,6 +67,17 @@ def test_return_many_pages_as_one_document(
     assert response["rows"][0]["key"] == {"base64": "/zAw"}
 
 
+def test_commit_batch_only_with_equal_columns(
+    cluster: Cluster, client: jovial.Client, table: str
+) -> None:
+    for diffs, expected_status in (([1], 400), ([1, 2], 200)):
+        batch = {"table": table, "keys": ["a", "b"], "values": ["", ""], "diffs": diffs}
+        assert (
+            post(cluster, "commit", json.dumps({"batches": [batch]}).encode())[0] == expected_status
+        )
+    assert [row.row_count for row in client.read(table).rows] == [1, 2]
+
+
 def test_refuse_unknown_call_and_browser_request(cluster: Cluster) -> None:
     assert post(cluster, "unknown", b"{}")[1]["error"] == "not_found"
     assert post(cluster, "list-collections", b"{}", Origin="null")[1]["error"] == "denied"

@@ -74,6 +74,18 @@ pub mod optional_text {
     }
 }
 
+pub mod text_list {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(list: &[Bytes], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(list.iter().cloned().map(Text))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Bytes>, D::Error> {
+        Ok(Vec::<Text>::deserialize(deserializer)?.into_iter().map(|text| text.0).collect())
+    }
+}
+
 /// Converts the `i32` in which `prost` stores an enumeration `T`.
 pub struct Enumeration<T>(PhantomData<T>);
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import operator
 import os
 import time
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
@@ -248,9 +249,8 @@ def _create_read_request(
 
 
 def _decode_rows(pages: Iterable[api.ReadResponse]) -> Iterator[Row]:
-    for page in pages:
-        for row in page.rows:
-            yield Row(row.collection, row.key, row.value, row.count)
+    rows = itertools.chain.from_iterable(page.rows for page in pages)
+    return map(Row._make, map(operator.attrgetter("collection", "key", "value", "count"), rows))
 
 
 def _decode_kind(kind: api.CollectionKind) -> Kind:

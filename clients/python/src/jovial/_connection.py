@@ -34,6 +34,8 @@ CHANNEL_OPTIONS = [
     ("grpc.http2.max_pings_without_data", 0),
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
+    # Receives a response stream on the calling thread, instead of starting one for each read.
+    ("SingleThreadedUnaryStream", 1),
     # A listing of the whole catalog is one message.
     ("grpc.max_receive_message_length", 256 << 20),
 ]

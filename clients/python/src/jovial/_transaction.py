@@ -62,9 +62,12 @@ class Transaction:
         self._connection = connection
         self._request = api.CommitStreamRequest(part=api.CommitRequest(reservation=reservation))
         self._part = self._request.part
+        # The keys, values and diffs of each table that are not in `_part` yet.
+        self._columns: dict[str, tuple[list[bytes], list[bytes], list[int]]] = {}
         self._part_bytes = 0
         self._stream: _CommitStream | None = None
         self._is_finished = False
+        self._has_failed_write = False
         self._timestamp: int | None = None
 
     def __enter__(self) -> Self:
@@ -76,6 +79,8 @@ class Transaction:
         exception: BaseException | None,
         traceback: TracebackType | None,
     ) -> None:
+        if exception is None and self._has_failed_write:
+            raise InvalidError("the transaction was aborted by an earlier error in a write")
         if exception is None and not self._is_finished:
             self.commit()
         else:
@@ -92,8 +97,14 @@ class Transaction:
         """Adds `diff` copies of the row. A negative `diff` retracts it."""
         self._check_not_finished()
         key, value = encode_data(key), encode_data(value)
-        self._part.writes.add(table=table, key=key, value=value, diff=diff)
-        self._part_bytes += WRITE_OVERHEAD_BYTES + len(table) + len(key) + len(value)
+        self._part_bytes += WRITE_OVERHEAD_BYTES + len(key) + len(value)
+        if table not in self._columns:
+            self._columns[table] = ([], [], [])
+            self._part_bytes += len(table)
+        keys, values, diffs = self._columns[table]
+        keys.append(key)
+        values.append(value)
+        diffs.append(diff)
         if self._part_bytes >= PART_BYTES:
             self._send_part()
 
@@ -127,6 +138,7 @@ class Transaction:
         """
         self._check_not_finished()
         try:
+            self._complete_part()
             response = self._commit_at_once() if self._stream is None else self._commit_stream()
         finally:
             self.abort()
@@ -137,28 +149,35 @@ class Transaction:
         if self._is_finished:
             raise InvalidError("the transaction is already committed or aborted")
 
-    def _attach_key(self) -> None:
-        if self.idempotency_key is None and self._part.writes:
-            tenant = self._part.writes[0].table.partition("/")[0]
-            self.idempotency_key = f"{tenant}/{uuid.uuid4().hex}"
-        self._part.idempotency_key = self.idempotency_key or ""
+    def _complete_part(self) -> None:
+        """Moves the buffered rows into `_part`. The first part also gets the idempotency key."""
+        if self._stream is None:
+            if self.idempotency_key is None and self._columns:
+                tenant = next(iter(self._columns)).partition("/")[0]
+                self.idempotency_key = f"{tenant}/{uuid.uuid4().hex}"
+            self._part.idempotency_key = self.idempotency_key or ""
+        for table, (keys, values, diffs) in self._columns.items():
+            self._part.batches.add(table=table, keys=keys, values=values, diffs=diffs)
+        self._columns.clear()
 
     def _send_part(self) -> None:
         try:
+            self._complete_part()
             if self._stream is None:
-                self._attach_key()
                 self._stream = _CommitStream(self._connection.find_live_session())
             if not self._stream.send_part(self._request):
                 # Raises, unless the call ended early because the key is a duplicate.
                 self._stream.wait_for_response()
-        except JovialError as error:
+        except BaseException as error:
             self.abort()
-            raise assume_no_effect(error) from None
+            self._has_failed_write = True
+            if isinstance(error, JovialError):
+                raise assume_no_effect(error) from None
+            raise
         self._request = api.CommitStreamRequest()
         self._part, self._part_bytes = self._request.part, 0
 
     def _commit_at_once(self) -> api.CommitResponse:
-        self._attach_key()
         may_have_committed = False
 
         def attempt_commit(session: Session, timeout: float) -> api.CommitResponse:

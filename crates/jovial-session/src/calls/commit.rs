@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use futures::{Stream, TryStreamExt};
 use jovial_api as api;
-use jovial_client::{Error, ErrorKind, Result, Timestamp, Transaction};
+use jovial_client::{Collection, Error, ErrorKind, Result, Timestamp, Transaction};
 
 use super::{retry_stale_names, to_key_range};
 use crate::access::Caller;
@@ -100,6 +100,13 @@ impl<'a> PendingCommit<'a> {
                 transaction.write(&table, &write.key, &write.value, write.diff.unwrap_or(1));
             }
         }
+        for batch in &part.batches {
+            write_batch(
+                transaction,
+                &session.resolve_collection(caller, &batch.table).await?,
+                batch,
+            )?;
+        }
         for precondition in &part.preconditions {
             let table = session.resolve_collection(caller, &precondition.table).await?;
             let range = to_key_range(&precondition.key, &precondition.range)?;
@@ -134,6 +141,25 @@ impl<'a> PendingCommit<'a> {
             (Err(error), _) => Err(translate_fenced(error)),
         }
     }
+}
+
+fn write_batch(
+    transaction: &mut Transaction,
+    table: &Collection,
+    batch: &api::WriteBatch,
+) -> Result<()> {
+    let (key_count, value_count, diff_count) =
+        (batch.keys.len(), batch.values.len(), batch.diffs.len());
+    if key_count != value_count || key_count != diff_count {
+        return Err(Error::invalid(format!(
+            "the columns of a batch differ in length: key_count={key_count}, \
+             value_count={value_count}, diff_count={diff_count}"
+        )));
+    }
+    for ((key, value), diff) in batch.keys.iter().zip(&batch.values).zip(&batch.diffs) {
+        transaction.write(table, key, value, *diff);
+    }
+    Ok(())
 }
 
 fn get_earlier_commit(state: KeyState) -> Result<Option<api::CommitResponse>> {

@@ -33,6 +33,18 @@ class Write(_message.Message):
     diff: int
     def __init__(self, table: _Optional[str] = ..., key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., diff: _Optional[int] = ...) -> None: ...
 
+class WriteBatch(_message.Message):
+    __slots__ = ("table", "keys", "values", "diffs")
+    TABLE_FIELD_NUMBER: _ClassVar[int]
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    VALUES_FIELD_NUMBER: _ClassVar[int]
+    DIFFS_FIELD_NUMBER: _ClassVar[int]
+    table: str
+    keys: _containers.RepeatedScalarFieldContainer[bytes]
+    values: _containers.RepeatedScalarFieldContainer[bytes]
+    diffs: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, table: _Optional[str] = ..., keys: _Optional[_Iterable[bytes]] = ..., values: _Optional[_Iterable[bytes]] = ..., diffs: _Optional[_Iterable[int]] = ...) -> None: ...
+
 class KeyRange(_message.Message):
     __slots__ = ("start", "end")
     START_FIELD_NUMBER: _ClassVar[int]
@@ -82,18 +94,20 @@ class MetadataVersion(_message.Message):
     def __init__(self, collection: _Optional[str] = ..., version: _Optional[int] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ("writes", "preconditions", "metadata_versions", "idempotency_key", "reservation")
+    __slots__ = ("writes", "preconditions", "metadata_versions", "idempotency_key", "reservation", "batches")
     WRITES_FIELD_NUMBER: _ClassVar[int]
     PRECONDITIONS_FIELD_NUMBER: _ClassVar[int]
     METADATA_VERSIONS_FIELD_NUMBER: _ClassVar[int]
     IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
     RESERVATION_FIELD_NUMBER: _ClassVar[int]
+    BATCHES_FIELD_NUMBER: _ClassVar[int]
     writes: _containers.RepeatedCompositeFieldContainer[Write]
     preconditions: _containers.RepeatedCompositeFieldContainer[Precondition]
     metadata_versions: _containers.RepeatedCompositeFieldContainer[MetadataVersion]
     idempotency_key: str
     reservation: int
-    def __init__(self, writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., preconditions: _Optional[_Iterable[_Union[Precondition, _Mapping]]] = ..., metadata_versions: _Optional[_Iterable[_Union[MetadataVersion, _Mapping]]] = ..., idempotency_key: _Optional[str] = ..., reservation: _Optional[int] = ...) -> None: ...
+    batches: _containers.RepeatedCompositeFieldContainer[WriteBatch]
+    def __init__(self, writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., preconditions: _Optional[_Iterable[_Union[Precondition, _Mapping]]] = ..., metadata_versions: _Optional[_Iterable[_Union[MetadataVersion, _Mapping]]] = ..., idempotency_key: _Optional[str] = ..., reservation: _Optional[int] = ..., batches: _Optional[_Iterable[_Union[WriteBatch, _Mapping]]] = ...) -> None: ...
 
 class CommitStreamRequest(_message.Message):
     __slots__ = ("part", "is_last")

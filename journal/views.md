@@ -1,0 +1,75 @@
+# Views: how controllers and workers coordinate
+
+## Problem
+
+A controller per cluster must assign views to workers that come and go, with no RPC between them, and
+no failure may give a wrong row. The target is commit-to-view p99 under 250 ms with 1,000 views on 200
+workers, while workers are killed.
+
+## Decisions
+
+**Commands are a table.** The elected controller commits assignments under its epoch, and workers
+listen. Each reconciliation reads the table and commits the difference, so a retry or a successor has
+no state to recover. A new leader rewrites every row under its epoch, which makes a worker's state a
+function of the table: the rows with the highest epoch. The first sketch checked epochs only on
+updates, and would have let a restarted worker disagree with a running one.
+
+**Correctness does not depend on the controller.** Every worker computes the same updates for a
+timestamp, so compare-and-append alone prevents duplicates. That allows a move with no pause: the new
+worker builds its state first, then opens the write handle and skips what the old one has appended.
+Opening is read generation, confirm assignment, compare-and-set, so a paused worker cannot supersede
+its successor.
+
+**Definitions pin collection ids.** By name, a table that was dropped and created again would be
+resumed at `upper - 1` against the old table's output.
+
+**A view starts at its creation time.** Starting at "latest when the worker gets to it" would refuse a
+timestamp that a query held just after `CreateView`.
+
+**One listen and one dataflow thread per view.** Sharing inputs within a worker was not built. With 5
+views per worker few inputs coincide, and every batch costs one append per view anyway, so sharing
+could save less than half of the requests. In exchange, a stuck input or a large rebuild delays one
+view only. Progress alone never wakes the dataflow thread.
+
+**Idle progress depends on readers.** A view with several inputs cannot emit an update until its idle
+inputs pass that timestamp. Tables close on demand, but views do not. Advancing all 1,000 views every
+100 ms would be 10,000 appends a second. The controller instead gives 100 ms to views upstream of a
+view with several inputs and 500 ms to the rest: 3,600 a second in the test's layout. With no writes,
+that layout used 1.0 core in the store and 1.1 in the workers.
+
+**Batches are paced inside the listen.** Sleeping in the worker between batches was the first plan. The
+listen prefetches up to three batches, so that would have delivered stale ones and tripled the delay.
+`ListenOptions::min_poll_interval` delays the next long poll instead. 40 ms was not tuned.
+
+**A worker's lease is 3 s, not 10 s.** A SIGKILL stalls the worker's views for one lease. With one
+every 4 s among 200 workers, 10 s would stall 1.25% of the samples on average, which is p99 by itself.
+3 s stalls 0.4%, and shows at p99.9.
+
+**The worker has a hold of its own,** downgraded every 3 s. The listen's built-in hold is downgraded
+up to five times a second, which for 1,000 views would be thousands of log entries a second.
+
+## Measurements
+
+`jovial-services-bench views`, 3 store nodes, 8,000 table writes a second, one run each on an
+otherwise idle 32-core machine. No view differed from its recomputation in 12,391 checks.
+
+| Fault | Commit-to-view p50 / p99 / p99.9 | Other clusters' p99, before and after | Longest pin: faulted cluster, others |
+|---|---|---|---|
+| 20 workers replaced in 40 s | 51 / 141 / 1,558 ms | | |
+| Controller paused | 50 / 134 / 184 ms | 138, 140 ms | 15.2 s, 1.0 s |
+| Controller killed | 51 / 135 / 185 ms | 139, 140 ms | 16.0 s, 1.1 s |
+| Controller hung | 51 / 135 / 185 ms | 139, 141 ms | 21.1 s, 1.1 s |
+
+The same workload beside compilers and other benchmarks gave a p99 of 311 ms, when the commit p99
+itself was 98 ms.
+
+The median barely changes with no load (59 ms over 56 samples), while a commit takes 3 ms. The
+subscriber sees source uppers only in paced frames, up to 70 ms late, which is the likely cause. That
+was not confirmed by an experiment.
+
+## Bugs that tests found
+
+- A latest read of a view of a view timed out in 14 of 40 runs of the handover test, although the view
+  kept advancing. The leader waits 500 ms for a read's timestamp, and each resend picked a new, later
+  one, so a source that trailed by more than 500 ms was never reached. The first guess was a stalled
+  worker. A latest read of a source now fixes its timestamp first.
