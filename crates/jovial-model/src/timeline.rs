@@ -6,7 +6,7 @@
 
 use crate::explore::{Protocol, Rules, Steps, assert_rules_needed, assert_safe};
 
-const NODE_COUNT: usize = 4;
+const MAX_NODES: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rule {
@@ -80,7 +80,7 @@ struct Timeline {
     max_value: u8,
     last_generation: u8,
     config: Config,
-    replicas: [Replica; NODE_COUNT],
+    replicas: [Replica; MAX_NODES],
     publish: Exchange,
     seal: Exchange,
     published: u8,
@@ -95,7 +95,7 @@ impl Timeline {
             max_value,
             last_generation,
             config: FIRST_CONFIG,
-            replicas: [Replica::new(FIRST_CONFIG, 0); NODE_COUNT],
+            replicas: [Replica::new(FIRST_CONFIG, 0); MAX_NODES],
             publish: Exchange::default(),
             seal: Exchange::default(),
             published: 0,
