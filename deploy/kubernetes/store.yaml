@@ -57,6 +57,7 @@ spec:
           args:
             - store
             - --listen=0.0.0.0:7400
+            - --http=0.0.0.0:7480
             - --advertise=$(POD_NAME).jovial-store:7400
             - --join=$(JOVIAL_STORE)
             - --data-dir=/var/lib/jovial/node
@@ -70,6 +71,7 @@ spec:
                 fieldRef: {fieldPath: metadata.name}
           ports:
             - {name: store, containerPort: 7400}
+            - {name: http, containerPort: 7480}
           readinessProbe:
             exec:
               command: [jovial, ready, "127.0.0.1:7400", --timeout=3s]

@@ -1,6 +1,7 @@
 //! Opening and accepting connections. Neither side has a timeout of its own.
 
 use std::io;
+use std::sync::Arc;
 
 use bytes::BytesMut;
 use jovial_proto::WIRE_VERSION;
@@ -8,7 +9,7 @@ use jovial_types::{Error, ErrorKind, NodeId, Result};
 use rustls::pki_types::ServerName;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -109,13 +110,8 @@ pub async fn accept(socket: TcpStream, security: &Security) -> Result<Incoming> 
     socket.peek(&mut first_byte).await.map_err(convert_io_error)?;
     let config = security.get_server_config();
     let requires_tls = config.is_some();
-    let mut stream = match config.filter(|_| first_byte == [TLS_HANDSHAKE_BYTE]) {
-        None => Stream::Left(socket),
-        Some(config) => {
-            let tls = TlsAcceptor::from(config).accept(socket).await;
-            Stream::Right(Box::new(TlsStream::from(tls.map_err(convert_io_error)?)))
-        }
-    };
+    let mut stream =
+        accept_tls(socket, config.filter(|_| first_byte == [TLS_HANDSHAKE_BYTE])).await?;
     let identity = read_handshake(&mut stream).await.and_then(|hello| match &stream {
         Stream::Left(_) if requires_tls => {
             Err(Error::new(ErrorKind::Denied, "the node requires TLS: pass --tls-dir"))
@@ -129,6 +125,32 @@ pub async fn accept(socket: TcpStream, security: &Security) -> Result<Incoming> 
             Err(error)
         }
     }
+}
+
+/// Authenticates a socket that carries another protocol, such as HTTP, under the same rules.
+pub async fn accept_foreign_protocol(
+    socket: TcpStream,
+    security: &Security,
+    alpn_protocols: &[&str],
+) -> Result<(impl AsyncRead + AsyncWrite + Send + Unpin + use<>, Principal)> {
+    socket.set_nodelay(true).map_err(convert_io_error)?;
+    let config = security.get_server_config().map(|mut config| {
+        let protocols = alpn_protocols.iter().map(|protocol| protocol.as_bytes().to_vec());
+        Arc::make_mut(&mut config).alpn_protocols = protocols.collect();
+        config
+    });
+    let stream = accept_tls(socket, config).await?;
+    get_peer_principal(&stream).map(|principal| (stream, principal))
+}
+
+/// Leaves the socket as it is if `config` is `None`.
+async fn accept_tls(
+    socket: TcpStream,
+    config: Option<Arc<rustls::ServerConfig>>,
+) -> Result<Stream> {
+    let Some(config) = config else { return Ok(Stream::Left(socket)) };
+    let tls = TlsAcceptor::from(config).accept(socket).await.map_err(convert_io_error)?;
+    Ok(Stream::Right(Box::new(TlsStream::from(tls))))
 }
 
 impl Incoming {

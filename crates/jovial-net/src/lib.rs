@@ -26,7 +26,7 @@ mod sender;
 mod stream;
 
 pub use address_map::AddressMap;
-pub use handshake::{Hello, Incoming, Purpose, Welcome, accept, connect};
+pub use handshake::{Hello, Incoming, Purpose, Welcome, accept, accept_foreign_protocol, connect};
 pub use principal::{Principal, Role};
 pub use reader::FrameReader;
 pub use security::{Security, SecurityArgs};

@@ -67,6 +67,11 @@ pub struct NodeStatus {
     pub write_refusal: Option<String>,
     pub client_connection_count: u64,
     pub counters: NodeCounters,
+    /// Checksum failures in collection data since the process started.
+    pub corruption_count: u64,
+    /// By the name of the stage.
+    pub latencies: Vec<(String, LatencyHistogram)>,
+    pub data: DataStatus,
     /// The groups that this node leads.
     pub led_groups: Vec<GroupId>,
     pub replicas: Vec<ReplicaStatus>,
@@ -86,6 +91,33 @@ pub struct ReplicaStatus {
     pub voters: Vec<NodeId>,
     /// Without a leader: the voters that cannot be reached.
     pub waiting_for: Vec<NodeId>,
+}
+
+/// The state of the data plane, and of the partitions that the node leads.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DataStatus {
+    pub hold_count: u64,
+    pub undecided_count: u64,
+    /// The furthest that a partition's closed timestamp is behind the present.
+    pub closed_lag: Duration,
+    pub timeline_round_trip: Duration,
+}
+
+/// Durations since the process started.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LatencyHistogram {
+    pub sum: Duration,
+    /// One count for each bound, and one for longer durations. They are not cumulative.
+    pub bucket_counts: Vec<u64>,
+}
+
+impl LatencyHistogram {
+    pub const BOUND_COUNT: usize = 17;
+
+    /// Iterates over the buckets' inclusive upper bounds, which double from 125 microseconds.
+    pub fn iter_bounds() -> impl Iterator<Item = Duration> {
+        (0..Self::BOUND_COUNT).map(|index| Duration::from_micros(125 << index))
+    }
 }
 
 /// Totals since the process started.

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use jovial_core::Now;
 use jovial_core::control::ControlPlane;
 use jovial_core::data::DataPlane;
 use jovial_core::replica::{GroupStatus, ReplicaHost, Trust};
-use jovial_proto::admin::{AdminRequest, AdminResponse, NodeStatus, ReplicaStatus};
+use jovial_proto::admin::{AdminRequest, AdminResponse, DataStatus, NodeStatus, ReplicaStatus};
 use jovial_types::{Error, ErrorKind, GroupId, Result};
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
@@ -86,11 +87,13 @@ pub async fn get_node_status(node: &Arc<Node>) -> NodeStatus {
         unready_reason: Some(node.describe_absent_member().into()),
         client_connection_count: node.client_connection_count.load(Ordering::Relaxed),
         counters: node.counters.read(),
+        latencies: node.counters.read_latencies(),
         ..NodeStatus::default()
     };
     if let Some(member) = node.member.get() {
         (status.node, status.cluster_id) =
             (Some(member.dialer.node), Some(member.dialer.cluster_id));
+        status.corruption_count = member.engine.statistics().corruption_count;
         status.write_refusal =
             member.engine.write_pressure().map(|pressure| describe_pressure(pressure).message);
         status.unready_reason =
@@ -108,7 +111,11 @@ fn read_memory_field(name: &str) -> Option<u64> {
 }
 
 async fn add_replicas(member: &Member, status: &mut NodeStatus) {
-    let node = member.dialer.node;
+    let (node, clock) = (member.dialer.node, member.clock);
+    status.data = member
+        .planes
+        .inspect(move |plane: &mut DataPlane| summarize_data(plane, clock.read()))
+        .await;
     let plane_reason = member.planes.inspect(get_unready_reason).await;
     status.has_timeline_estimate =
         member.planes.inspect(|plane: &mut DataPlane| plane.link().has_timeline_estimate()).await;
@@ -142,6 +149,21 @@ fn get_unready_reason(plane: &mut DataPlane) -> Option<&'static str> {
         return Some("it has not heard from the catalog's leader");
     }
     (!plane.link().timeline().is_synchronized()).then_some("it has not reached the timeline")
+}
+
+fn summarize_data(plane: &DataPlane, now: Now) -> DataStatus {
+    let (timeline, partitions) = (plane.link().timeline(), plane.list_partition_stats());
+    let mut data =
+        DataStatus { timeline_round_trip: timeline.get_round_trip(), ..DataStatus::default() };
+    for partition in partitions.iter().filter(|partition| partition.is_leader) {
+        data.hold_count += partition.hold_count as u64;
+        data.undecided_count += partition.undecided_count as u64;
+        if partition.collection_count > 0 {
+            data.closed_lag =
+                data.closed_lag.max(timeline.present(now).duration_since(partition.closed));
+        }
+    }
+    data
 }
 
 fn convert_replica(status: GroupStatus) -> ReplicaStatus {

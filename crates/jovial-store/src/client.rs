@@ -26,7 +26,7 @@ use crate::mailbox::Mailbox;
 use crate::member::Member;
 use crate::node::Node;
 use crate::plane::Event;
-use crate::responder::{ClientHandle, MAX_QUEUED_RESPONSE_BYTES, Responder};
+use crate::responder::{ClientHandle, MAX_QUEUED_RESPONSE_BYTES, Responder, Timing};
 
 const MAX_HEARTBEAT_FRAME_BYTES: usize = 64 << 10;
 const MAX_PENDING_REQUESTS: usize = 65_536;
@@ -218,8 +218,9 @@ impl ClientConnection {
             &request,
             frame_bytes,
         )?;
-        let responder = Responder::new(self.client.clone(), id, Some(permit));
         self.has_reserved |= matches!(request, DataRequest::Reserve { .. });
+        let mut responder = Responder::new(self.client.clone(), id, Some(permit));
+        responder.timing = Timing::start(&request);
         self.intake.push(Event::DataRequest(responder, request));
         Ok(())
     }

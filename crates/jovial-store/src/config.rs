@@ -18,6 +18,8 @@ pub struct StoreConfig {
     pub listen: String,
     /// The `HOST:PORT` at which others reach this node, and which identifies it. Defaults to `listen`.
     pub advertise: Option<String>,
+    /// The `HOST:PORT` of metrics, probes and the web console, which the caller serves.
+    pub http: Option<String>,
     /// Nodes to ask for the cluster while this one is blank.
     pub join: Vec<String>,
     pub data_dir: Option<PathBuf>,
@@ -49,6 +51,7 @@ impl Default for StoreConfig {
         Self {
             listen: "127.0.0.1:7400".into(),
             advertise: None,
+            http: None,
             join: Vec::new(),
             data_dir: None,
             zone: String::new(),

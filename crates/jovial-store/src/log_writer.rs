@@ -1,9 +1,12 @@
 //! The thread that writes the log. All commands that arrive during one sync share the next.
 
+use std::time::Instant;
+
 use jovial_core::replica::LogCommand;
 use jovial_core::{Input, PlaneKind};
 use jovial_log::{Log, LogError};
 
+use crate::counters::Histogram;
 use crate::mailbox::Mailbox;
 use crate::plane::PlaneMailboxes;
 
@@ -12,6 +15,7 @@ pub fn run_log_writer(
     mut log: Log,
     commands: &Mailbox<LogCommand>,
     planes: &PlaneMailboxes,
+    sync_latency: &Histogram,
 ) -> LogError {
     let mut batch = Vec::new();
     loop {
@@ -20,9 +24,11 @@ pub fn run_log_writer(
         if batch.is_empty() {
             continue;
         }
+        let started_at = Instant::now();
         if let Err(error) = log.write(&batch) {
             return error;
         }
+        sync_latency.record(started_at.elapsed());
         for plane in [PlaneKind::Data, PlaneKind::Control] {
             if let Some(command) = batch.iter().rfind(|command| command.plane == plane) {
                 planes.send_input(plane, Input::Log(command.to_event()));

@@ -88,8 +88,14 @@ impl Member {
         })?;
         member.spawn_thread("reply", |member| flush_clients(&member.unflushed_clients))?;
         let (report_failure, log_failure) = oneshot::channel();
+        let counters = node.counters.clone();
         member.spawn_thread("log", move |member| {
-            let _ = report_failure.send(run_log_writer(log, &member.log_commands, &member.planes));
+            let _ = report_failure.send(run_log_writer(
+                log,
+                &member.log_commands,
+                &member.planes,
+                &counters.log_sync_latency,
+            ));
         })?;
         tokio::spawn(measure_load(member.clone(), node.pace.clone(), node.runtimes.data.metrics()));
         node.member.get_or_init(|| member);

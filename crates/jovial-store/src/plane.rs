@@ -159,7 +159,10 @@ impl PlaneDriver {
     ) {
         let input = match event {
             Event::Input(input) => input,
-            Event::DataRequest(responder, request) => {
+            Event::DataRequest(mut responder, request) => {
+                if let Some(timing) = &mut responder.timing {
+                    timing.started_at = self.member.clock.to_instant(now.monotonic);
+                }
                 Input::DataRequest { caller: self.register_caller(responder), request }
             }
             Event::ControlRequest(responder, request) => {

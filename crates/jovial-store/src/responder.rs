@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Instant;
 
 use jovial_net::FrameSender;
-use jovial_proto::data::{DataResponse, Outcome};
+use jovial_proto::data::{DataRequest, DataResponse, Outcome};
 use jovial_proto::{Rejection, Response, ResponseFrame};
 use jovial_types::ErrorKind;
 
@@ -56,9 +57,39 @@ pub fn flush_clients(clients: &Mailbox<Arc<ClientHandle>>) -> ! {
     }
 }
 
+/// When a commit or a read reached each stage.
+pub struct Timing {
+    decoded_at: Instant,
+    /// When the data plane took it.
+    pub started_at: Instant,
+}
+
+impl Timing {
+    /// Returns `None` for a request whose latency is not recorded.
+    pub fn start(request: &DataRequest) -> Option<Self> {
+        let is_recorded = match request {
+            DataRequest::Read(read) => read.query.updates_after.is_none(),
+            _ => matches!(request, DataRequest::Commit { .. }),
+        };
+        is_recorded.then(Instant::now).map(|now| Self { decoded_at: now, started_at: now })
+    }
+
+    fn record(&self, response: &Response, counters: &Counters) {
+        let total = self.decoded_at.elapsed();
+        if matches!(response, Response::Data(DataResponse::Page(_))) {
+            return counters.read_latency.record(total);
+        }
+        let queued = self.started_at - self.decoded_at;
+        counters.commit_latency.record(total);
+        counters.commit_queue_latency.record(queued);
+        counters.commit_replication_latency.record(total.saturating_sub(queued));
+    }
+}
+
 /// An admitted request that awaits its response.
 pub struct Responder {
     pub client: Arc<ClientHandle>,
+    pub timing: Option<Timing>,
     request_id: u64,
     _permit: Option<Permit>,
 }
@@ -66,11 +97,14 @@ pub struct Responder {
 impl Responder {
     pub fn new(client: Arc<ClientHandle>, request_id: u64, permit: Option<Permit>) -> Self {
         client.pending_request_count.fetch_add(1, Ordering::Relaxed);
-        Self { client, request_id, _permit: permit }
+        Self { client, timing: None, request_id, _permit: permit }
     }
 
     /// Queues the response. The caller flushes the returned client's sender.
     pub fn respond(self, result: Result<Response, Rejection>) -> Arc<ClientHandle> {
+        if let (Some(timing), Ok(response)) = (&self.timing, &result) {
+            timing.record(response, &self.client.counters);
+        }
         self.client.enqueue_response(self.request_id, result);
         self.client.clone()
     }

@@ -14,11 +14,9 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
-use jovial_net::{Principal, Security};
-use tokio::io::{AsyncRead, AsyncWrite};
+use jovial_net::Security;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
-use tokio_rustls::TlsAcceptor;
 use tower::{BoxError, ServiceExt};
 
 use crate::access::Caller;
@@ -90,29 +88,8 @@ async fn serve_socket(
     router: Router,
     watcher: Watcher,
 ) -> Result<(), BoxError> {
-    socket.set_nodelay(true)?;
-    let Some(config) = security.get_server_config() else {
-        return serve_requests(Box::new(socket), Principal::local(), router, watcher).await;
-    };
-    let mut config = Arc::unwrap_or_clone(config);
-    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-    let handshake = TlsAcceptor::from(Arc::new(config)).accept(socket);
-    let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-    let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    let principal = Principal::from_certificate(certificate.ok_or("no client certificate")?)?;
-    serve_requests(Box::new(stream), principal, router, watcher).await
-}
-
-trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
-
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
-
-async fn serve_requests(
-    stream: Box<dyn ByteStream>,
-    principal: Principal,
-    router: Router,
-    watcher: Watcher,
-) -> Result<(), BoxError> {
+    let handshake = jovial_net::accept_foreign_protocol(socket, &security, &["h2", "http/1.1"]);
+    let (stream, principal) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
     let service = router.map_request(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(Caller(principal.clone()));
         request

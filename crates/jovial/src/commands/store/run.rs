@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Args;
+use jovial_cluster::AdminClient;
 use jovial_net::SecurityArgs;
 use jovial_store::StoreConfig;
 use serde::Serialize;
@@ -28,6 +29,9 @@ pub struct StoreArgs {
     /// The address at which others reach the node, and which identifies it [default: --listen]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
+    /// The address of metrics, probes and the web console [default: none]
+    #[arg(long, value_name = "HOST:PORT")]
+    http: Option<String>,
     /// Nodes to ask for the cluster when the data directory is empty
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     join: Option<Vec<String>>,
@@ -72,6 +76,11 @@ pub fn run_node(arguments: StoreArgs, options: &GlobalOptions) -> Result<()> {
     let security = SecurityArgs { tls_dir: options.security.tls_dir.clone().or(tls_dir) }.load()?;
     settings.extend(toml::Table::try_from(&arguments)?);
     let config: StoreConfig = settings.try_into().context("invalid configuration")?;
+    if let Some(address) = &config.http {
+        let (security, address_map) = (security.clone(), options.address_map.clone());
+        let admin = AdminClient { security, address_map, timeout: options.timeout };
+        jovial_console::start_console(address, config.get_node_address().address, admin)?;
+    }
     runtime::block_on(async {
         let stop = runtime::catch_stop_signals()?;
         jovial_store::run_store(config, security, options.address_map.clone(), stop).await

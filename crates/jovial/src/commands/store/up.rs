@@ -41,12 +41,17 @@ pub struct UpArgs {
     /// Use mutual TLS, with credentials in DIR/tls
     #[arg(long)]
     tls: bool,
+    /// Serve the web console and metrics from the first node, on this port
+    #[arg(long, value_name = "PORT")]
+    http_port: Option<u16>,
     /// Further options for every `jovial store`
     #[arg(last = true, value_name = "STORE_OPTIONS")]
     store_arguments: Vec<String>,
 }
 
 pub fn run_cluster(arguments: UpArgs, options: &GlobalOptions) -> Result<()> {
+    let scheme = if arguments.tls { "https" } else { "http" };
+    let console_url = arguments.http_port.map(|port| format!("{scheme}://127.0.0.1:{port}/"));
     let _lock = lock_directory(&arguments.data_dir)?;
     runtime::block_on(async {
         let mut stop = std::pin::pin!(runtime::catch_stop_signals()?);
@@ -55,7 +60,7 @@ pub fn run_cluster(arguments: UpArgs, options: &GlobalOptions) -> Result<()> {
             cluster = tokio::task::spawn_blocking(|| start_cluster(arguments)) => cluster??,
             () = &mut stop => return Ok(()),
         };
-        print_summary(&cluster, options)?;
+        print_summary(&cluster, console_url, options)?;
         tokio::select! {
             () = report_exits(&mut cluster) => {}
             () = stop => {}
@@ -93,7 +98,9 @@ fn start_cluster(arguments: UpArgs) -> Result<LocalCluster> {
     if cluster.get_manifest_path().exists() {
         std::fs::remove_file(cluster.get_manifest_path())?;
     }
-    cluster.start_nodes(|_| Vec::new())?;
+    let http_argument = arguments.http_port.map(|port| format!("--http=127.0.0.1:{port}"));
+    cluster
+        .start_nodes(|index| http_argument.clone().filter(|_| index == 0).into_iter().collect())?;
     start_services(&mut cluster, &arguments)?;
     cluster.write_manifest()?;
     Ok(cluster)
@@ -149,7 +156,11 @@ fn start_services(cluster: &mut LocalCluster, arguments: &UpArgs) -> Result<()> 
     cluster.services.iter_mut().try_for_each(|service| service.ensure_running())
 }
 
-fn print_summary(cluster: &LocalCluster, options: &GlobalOptions) -> Result<()> {
+fn print_summary(
+    cluster: &LocalCluster,
+    console_url: Option<String>,
+    options: &GlobalOptions,
+) -> Result<()> {
     let (manifest, tls_directory) =
         (cluster.get_manifest_path(), cluster.admin().security.directory());
     let sessions: Vec<_> =
@@ -160,6 +171,7 @@ fn print_summary(cluster: &LocalCluster, options: &GlobalOptions) -> Result<()> 
         format!("  logs       {}", cluster.directory().join("logs").display()),
     ];
     lines.extend((!sessions.is_empty()).then(|| format!("  sessions   {}", sessions.join(" "))));
+    lines.extend(console_url.map(|url| format!("  console    {url}")));
     lines.push(format!("To use it:\n  export JOVIAL_STORE={}", cluster.addresses().join(",")));
     lines.extend(
         tls_directory.map(|directory| format!("  export JOVIAL_TLS_DIR={}", directory.display())),

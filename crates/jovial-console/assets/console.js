@@ -1,0 +1,178 @@
+// Polls the node's reports and renders them. Values enter the page as text nodes, never as markup.
+
+const POLL_INTERVAL_MS = 1000;
+const CHART_PERIOD_MS = 120_000;
+const CHART = { width: 400, height: 150, left: 44, top: 8, bottom: 18 };
+
+const points = [];
+let previousSamples = new Map();
+
+function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+function createSvgElement(tag, attributes, ...children) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
+  element.append(...children);
+  return element;
+}
+
+const setContent = (id, ...children) => document.getElementById(id).replaceChildren(...children);
+const setNote = (id, text) => setContent(id, createElement("span", "note", text));
+const formatNumber = (value) => value.toLocaleString("en", { maximumSignificantDigits: 3 });
+const formatBytes = (count) => (count < 2 ** 30 ? `${formatNumber(count / 2 ** 20)} MiB` : `${formatNumber(count / 2 ** 30)} GiB`);
+const formatProcess = (lease) => `${lease.name} (pid ${lease.pid} on ${lease.host})`;
+
+function formatSeconds(seconds) {
+  const [divisor, unit] = [[86400, "d"], [3600, "h"], [60, "min"]].find(([size]) => seconds >= 2 * size) ?? [1, "s"];
+  return `${(seconds / divisor).toFixed(1)} ${unit}`;
+}
+
+// `columns` maps each heading to the function that gives a row's cell.
+function renderTable(id, rows, columns) {
+  if (!rows?.length) return setNote(id, rows ? "None." : "Unknown: the authority does not answer.");
+  const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
+  const body = rows.map((row) => createRow("td", Object.values(columns).map((getCell) => getCell(row) ?? "")));
+  setContent(id, createElement("table", "", createRow("th", Object.keys(columns)), ...body));
+}
+
+// `series` maps each label to a field of the points.
+function renderChart(id, series) {
+  const { width, height, left, top, bottom } = CHART;
+  const highest = Math.max(1, ...points.flatMap((point) => Object.values(series).map((field) => point[field] ?? 0)));
+  const magnitude = 10 ** Math.floor(Math.log10(highest));
+  const maximum = magnitude * [1, 2, 4, 6, 8, 10].find((step) => step * magnitude >= highest);
+  const getX = (time) => width - 2 - ((Date.now() - time) / CHART_PERIOD_MS) * (width - left - 2);
+  const getY = (value) => height - bottom - (value / maximum) * (height - bottom - top);
+  const axes = [0, maximum / 2, maximum].flatMap((value) => [
+    createSvgElement("line", { x1: left, x2: width, y1: getY(value), y2: getY(value) }),
+    createSvgElement("text", { x: left - 6, y: getY(value) + 4, "text-anchor": "end" }, formatNumber(value)),
+  ]);
+  axes.push(createSvgElement("text", { x: left, y: height - 3 }, "2 min ago"));
+  axes.push(createSvgElement("text", { x: width, y: height - 3, "text-anchor": "end" }, "now"));
+  const lines = Object.values(series).map((field, index) => {
+    const getStep = (point, position) =>
+      point[field] == null ? "" : `${points[position - 1]?.[field] == null ? "M" : "L"}${getX(point.time)} ${getY(point[field])}h0`;
+    return createSvgElement("path", { class: `series-${index}`, d: points.map(getStep).join("") });
+  });
+  const legend = Object.entries(series).map(([label, field], index) => {
+    const value = points.at(-1)?.[field];
+    return createElement("span", `legend series-${index}`, `${label} ${value == null ? "–" : formatNumber(value)}`);
+  });
+  setContent(id, ...legend, createSvgElement("svg", { viewBox: `0 0 ${width} ${height}`, role: "img" }, ...axes, ...lines));
+}
+
+// Interpolates within the bucket. Returns milliseconds, or null without samples.
+function computeQuantile(counts, bounds, quantile) {
+  let rank = quantile * counts.reduce((sum, count) => sum + count, 0);
+  for (const [index, count] of counts.entries()) {
+    if (count > 0 && rank <= count) {
+      const lower = bounds[index - 1] ?? 0;
+      return 1000 * (lower + ((bounds[index] ?? lower) - lower) * (rank / count));
+    }
+    rank -= count;
+  }
+  return null;
+}
+
+// Adds the rates since the previous overview, over the nodes that did not restart in between.
+function recordPoint({ samples, latency_bounds_secs: bounds }) {
+  const pairs = samples
+    .map((sample) => [previousSamples.get(sample.node), sample])
+    .filter(([before, after]) => before?.uptime_secs < after.uptime_secs);
+  previousSamples = new Map(samples.map((sample) => [sample.node, sample]));
+  if (!pairs.length) return;
+  const sumOverNodes = (getValue) => pairs.reduce((sum, pair) => sum + getValue(...pair), 0);
+  const computeRate = (name) =>
+    sumOverNodes((before, after) => (after.counters[name] - before.counters[name]) / (after.uptime_secs - before.uptime_secs));
+  const counts = pairs[0][1].latencies.commit.map((_, index) =>
+    sumOverNodes((before, after) => after.latencies.commit[index] - before.latencies.commit[index]));
+  points.push({
+    time: Date.now(),
+    commits: computeRate("commits"),
+    reads: computeRate("reads"),
+    refusals: computeRate("overloaded_requests"),
+    p50: computeQuantile(counts, bounds, 0.5),
+    p99: computeQuantile(counts, bounds, 0.99),
+    lag: 1000 * Math.max(...samples.map((sample) => sample.table_lag_secs)),
+  });
+  while (points[0].time < Date.now() - CHART_PERIOD_MS) points.shift();
+}
+
+function renderHealth(health, summary, attention) {
+  Object.assign(document.getElementById("health"), { textContent: health, className: `badge ${health}` });
+  setContent("summary", summary);
+  setContent("attention", ...attention.map((text) => createElement("li", "", text)));
+}
+
+function renderOverview(overview) {
+  const { status, leases } = overview;
+  const facts = Object.entries({
+    "Further node failures survivable": status.failures_survivable,
+    Tenants: status.tenant_count,
+    Collections: status.collection_count,
+  });
+  const summary = facts.map(([name, value]) => `${name}: ${value?.toLocaleString("en") ?? "unknown"}`).join(" · ");
+  renderHealth(status.health, summary, [...status.attention, ...status.unknown.map((text) => `Unknown: ${text}`)]);
+  recordPoint(overview);
+  renderChart("throughput", { commits: "commits", reads: "reads", refused: "refusals" });
+  renderChart("latency", { p50: "p50", p99: "p99" });
+  renderChart("lag", { "worst partition": "lag" });
+  const ifAnswering = (getCell) => (node) => (previousSamples.has(node.id) ? getCell(node) : "–");
+  renderTable("nodes", status.nodes, {
+    Node: (node) => node.id,
+    Address: (node) => node.address,
+    Zone: (node) => node.zone,
+    State: (node) => createElement("span", previousSamples.has(node.id) ? "" : "unavailable", node.state),
+    Uptime: ifAnswering((node) => formatSeconds(node.uptime_secs)),
+    Replicas: ifAnswering((node) => node.replica_count),
+    Leaders: ifAnswering((node) => node.leader_count),
+    Memory: ifAnswering((node) => formatBytes(node.rss_bytes)),
+    Disk: ifAnswering((node) => formatBytes(node.disk_used_bytes)),
+  });
+  renderTable("roles", leases && status.roles, {
+    Role: (role) => role.role,
+    Epoch: (role) => role.epoch,
+    Leader: (role) => formatProcess(role.leader),
+  });
+  renderTable("workers", leases?.filter((lease) => lease.kind === "worker" && lease.state !== "ended"), {
+    Cluster: (lease) => lease.cluster,
+    Worker: formatProcess,
+    Silent: (lease) => formatSeconds(lease.silence_secs),
+  });
+}
+
+function renderFrontiers({ holds, lagging }) {
+  renderTable("holds", holds, {
+    Owner: (hold) => (hold.owner ? formatProcess(hold.owner) : `lease ${hold.lease}`),
+    Lease: (hold) => hold.lease,
+    Holds: (hold) => hold.hold_count.toLocaleString("en"),
+    "Oldest on": (hold) => hold.collection,
+    "Behind by": (hold) => formatSeconds(hold.lag_secs),
+    "Held for": (hold) => formatSeconds(hold.age_secs),
+  });
+  renderTable("lagging", lagging, {
+    Collection: (row) => row.collection,
+    "Behind by": (row) => (row.lag_secs == null ? "never written" : formatSeconds(row.lag_secs)),
+  });
+}
+
+async function pollReport(path, renderReport, renderError) {
+  try {
+    const response = await fetch(path, { signal: AbortSignal.timeout(30_000) });
+    if (!response.ok) throw new Error(await response.text());
+    renderReport(await response.json());
+  } catch (error) {
+    renderError(error.message);
+  }
+  setTimeout(pollReport, POLL_INTERVAL_MS, path, renderReport, renderError);
+}
+
+pollReport("api/overview", renderOverview, (message) =>
+  renderHealth("unknown", "This node does not answer, so the figures below are out of date.", [message]));
+pollReport("api/frontiers", renderFrontiers, (message) =>
+  ["holds", "lagging"].forEach((id) => setNote(id, `Unknown: ${message}`)));

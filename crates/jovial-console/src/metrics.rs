@@ -1,0 +1,153 @@
+//! A node's status in the OpenMetrics format. No label has more than a few values.
+
+use std::fmt;
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use jovial_proto::admin::{LatencyHistogram, NodeStatus};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+
+use crate::Console;
+
+const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub async fn get_metrics(State(console): State<Arc<Console>>) -> Response {
+    let status = match console.admin.get_node_status(&console.node_address).await {
+        Ok(status) => status,
+        Err(error) => return (StatusCode::SERVICE_UNAVAILABLE, error.to_string()).into_response(),
+    };
+    let (mut registry, mut text) = (Registry::with_prefix("jovial"), String::new());
+    registry.register_collector(Box::new(StatusCollector(status)));
+    prometheus_client::encoding::text::encode(&mut text, &registry)
+        .expect("a String accepts every write");
+    ([(header::CONTENT_TYPE, CONTENT_TYPE)], text).into_response()
+}
+
+#[derive(Debug)]
+struct StatusCollector(NodeStatus);
+
+/// A name, its description and its value.
+type Sample = (&'static str, &'static str, f64);
+
+impl StatusCollector {
+    fn list_counters(&self) -> Vec<Sample> {
+        let NodeStatus { counters, cpu_time, .. } = &self.0;
+        vec![
+            (
+                "commits",
+                "Transactions that the node coordinated and acknowledged",
+                counters.commits as f64,
+            ),
+            ("reads", "Pages read", counters.reads as f64),
+            ("heartbeats", "Requests on heartbeat connections", counters.heartbeats as f64),
+            ("frontier_messages", "Frontier frames sent", counters.frontier_messages as f64),
+            ("frontier_bytes", "Bytes of frontier frames sent", counters.frontier_bytes as f64),
+            (
+                "overloaded_requests",
+                "Requests refused as overloaded",
+                counters.overloaded_requests as f64,
+            ),
+            ("denied_requests", "Requests refused as denied", counters.denied_requests as f64),
+            ("corruptions", "Checksum failures in collection data", self.0.corruption_count as f64),
+            ("cpu_seconds", "User and system time", cpu_time.as_secs_f64()),
+        ]
+    }
+
+    fn list_gauges(&self) -> Vec<Sample> {
+        let status = &self.0;
+        let leaderless_count =
+            status.replicas.iter().filter(|replica| replica.leader.is_none()).count();
+        let recovering_count =
+            status.replicas.iter().filter(|replica| replica.is_recovering).count();
+        vec![
+            (
+                "ready",
+                "1 if the node has caught up and its groups have leaders",
+                status.unready_reason.is_none().into(),
+            ),
+            (
+                "writes_refused",
+                "1 if the node refuses new rows for lack of disk space or speed",
+                status.write_refusal.is_some().into(),
+            ),
+            ("uptime_seconds", "Time since the process started", status.uptime.as_secs_f64()),
+            ("resident_bytes", "Resident memory", status.rss_bytes as f64),
+            ("disk_used_bytes", "Size of the data directory", status.disk_used_bytes as f64),
+            (
+                "disk_available_bytes",
+                "Space left on its file system",
+                status.disk_available_bytes as f64,
+            ),
+            (
+                "client_connections",
+                "Open client connections",
+                status.client_connection_count as f64,
+            ),
+            ("replicas", "Replicas on the node", status.replicas.len() as f64),
+            ("leaderships", "Groups that the node leads", status.led_groups.len() as f64),
+            ("leaderless_replicas", "Replicas that know no leader", leaderless_count as f64),
+            (
+                "recovering_replicas",
+                "Replicas that wait to prove their disk",
+                recovering_count as f64,
+            ),
+            ("holds", "Holds in the partitions that the node leads", status.data.hold_count as f64),
+            (
+                "undecided_transactions",
+                "Undecided transactions in the partitions that it leads",
+                status.data.undecided_count as f64,
+            ),
+            (
+                "table_upper_lag_seconds",
+                "The furthest that a partition it leads has closed behind the present",
+                status.data.closed_lag.as_secs_f64(),
+            ),
+            (
+                "timeline_round_trip_seconds",
+                "Smoothed time of an exchange with the timeline",
+                status.data.timeline_round_trip.as_secs_f64(),
+            ),
+        ]
+    }
+}
+
+impl Collector for StatusCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        for (name, help, value) in self.list_counters() {
+            ConstCounter::new(value).encode(encoder.encode_descriptor(
+                name,
+                help,
+                None,
+                MetricType::Counter,
+            )?)?;
+        }
+        for (name, help, value) in self.list_gauges() {
+            ConstGauge::new(value).encode(encoder.encode_descriptor(
+                name,
+                help,
+                None,
+                MetricType::Gauge,
+            )?)?;
+        }
+        let help = "Time inside the node, by stage";
+        let mut family =
+            encoder.encode_descriptor("latency_seconds", help, None, MetricType::Histogram)?;
+        for (stage, histogram) in &self.0.latencies {
+            let bounds =
+                LatencyHistogram::iter_bounds().map(|bound| bound.as_secs_f64()).chain([f64::MAX]);
+            let buckets: Vec<_> = bounds.zip(histogram.bucket_counts.iter().copied()).collect();
+            let (sum, count) = (histogram.sum.as_secs_f64(), histogram.bucket_counts.iter().sum());
+            family
+                .encode_family(&[("stage", stage.as_str())])?
+                .encode_histogram::<NoLabelSet>(sum, count, &buckets, None)?;
+        }
+        Ok(())
+    }
+}

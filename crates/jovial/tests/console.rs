@@ -1,0 +1,144 @@
+//! A node's HTTP port: probes, metrics and the web console.
+
+mod common;
+
+use std::time::Duration;
+
+use common::{TIMEOUT, TestCluster};
+use jovial_net::Security;
+use serde_json::Value;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+const MARKUP_NAME: &str = "acme/<img src=x>";
+
+/// Returns a cluster with a commit, and the HTTP address of its first node.
+fn start_cluster(node_count: usize, is_tls_enabled: bool) -> (TestCluster, String) {
+    let mut cluster =
+        TestCluster::prepare(node_count, |options| options.is_tls_enabled = is_tls_enabled);
+    let address = cluster.allocate_address().unwrap();
+    cluster
+        .start_nodes(|index| Vec::from_iter((index == 0).then(|| format!("--http={address}"))))
+        .unwrap();
+    cluster.run(&["collection", "create", MARKUP_NAME]);
+    cluster.commit_row(MARKUP_NAME, "a", "1");
+    (cluster, address)
+}
+
+/// Returns the status code and the body.
+async fn get_path(security: &Security, address: &str, host: &str, path: &str) -> (u16, String) {
+    async fn exchange(mut stream: impl AsyncRead + AsyncWrite + Unpin, request: String) -> String {
+        let mut response = String::new();
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream.read_to_string(&mut response).await.unwrap();
+        response
+    }
+    let request = format!("GET {path} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n\r\n");
+    let socket = TcpStream::connect(address).await.unwrap();
+    let response = match security.get_client_config() {
+        None => exchange(socket, request).await,
+        Some(config) => {
+            let connector = tokio_rustls::TlsConnector::from(config);
+            exchange(
+                connector.connect("localhost".try_into().unwrap(), socket).await.unwrap(),
+                request,
+            )
+            .await
+        }
+    };
+    (response[9..12].parse().unwrap(), response.split_once("\r\n\r\n").unwrap().1.into())
+}
+
+#[tokio::test]
+async fn export_every_metric_that_alerts_use() {
+    let (_cluster, address) = start_cluster(1, false);
+    let (code, metrics) = get_path(&Security::plaintext(), &address, &address, "/metrics").await;
+    assert_eq!(code, 200);
+    assert!(metrics.contains("jovial_commits_total 1"), "{metrics}");
+    assert!(metrics.contains(r#"jovial_latency_seconds_count{stage="commit"} 1"#), "{metrics}");
+
+    let (rules, runbook) = (
+        include_str!("../../../deploy/prometheus/alerts.yaml"),
+        include_str!("../../../docs/runbook.md"),
+    );
+    let words = rules.split(|character: char| !character.is_alphanumeric() && character != '_');
+    for name in words.filter(|word| word.starts_with("jovial_")) {
+        assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "{name}");
+    }
+    for alert in rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
+        assert!(runbook.contains(&format!("## {alert}\n")), "{alert}");
+    }
+}
+
+#[tokio::test]
+async fn report_lost_quorum() {
+    let (mut cluster, address) = start_cluster(3, false);
+    let get = async |path| get_path(&Security::plaintext(), &address, &address, path).await;
+    assert_eq!(get("/readyz").await.0, 200);
+    cluster.nodes[1..].iter_mut().for_each(|node| node.kill());
+    let wait_until_unavailable = async {
+        let get_health =
+            |body: &str| serde_json::from_str::<Value>(body).unwrap()["status"]["health"].clone();
+        while get("/readyz").await.0 != 503
+            || get_health(&get("/api/overview").await.1) != "unavailable"
+        {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, wait_until_unavailable).await.unwrap();
+    assert_eq!(get("/healthz").await.0, 200);
+    assert!(get("/metrics").await.1.contains("jovial_ready 0"));
+}
+
+#[tokio::test]
+async fn show_state_to_operators_only() {
+    let (cluster, address) = start_cluster(1, true);
+    for (role, expected) in [("operator", 200), ("tenant:acme", 403), ("session", 403)] {
+        let directory =
+            cluster.issue_credential("viewer", &role.parse().unwrap()).unwrap().unwrap();
+        let security = Security::from_directory(&directory).unwrap();
+        for path in ["/", "/metrics", "/api/overview", "/api/frontiers"] {
+            assert_eq!(
+                get_path(&security, &address, &address, path).await.0,
+                expected,
+                "{role} {path}"
+            );
+        }
+        assert_eq!(get_path(&security, &address, &address, "/readyz").await.0, 200);
+    }
+}
+
+#[tokio::test]
+async fn refuse_foreign_host_without_tls() {
+    let (_cluster, address) = start_cluster(1, false);
+    for (host, expected) in [("localhost:1", 200), ("[::1]:1", 200), ("example.com", 403)] {
+        assert_eq!(
+            get_path(&Security::plaintext(), &address, host, "/api/overview").await.0,
+            expected,
+            "{host}"
+        );
+    }
+}
+
+#[test]
+#[ignore = "needs chromium on the PATH"]
+fn render_names_as_text_in_browser() {
+    let (cluster, address) = start_cluster(1, false);
+    let hold = cluster.spawn(&["hold", "acquire", MARKUP_NAME]);
+    hold.read_line();
+    let mut browser = std::process::Command::new("chromium");
+    browser.args([
+        "--headless",
+        "--disable-gpu",
+        "--no-first-run",
+        "--disable-background-networking",
+    ]);
+    browser.args(["--disable-quic", "--disable-component-update", "--disable-sync"]);
+    browser.args(nix::unistd::geteuid().is_root().then_some("--no-sandbox"));
+    browser.arg(format!("--user-data-dir={}", cluster.directory().join("browser").display()));
+    browser.args(["--virtual-time-budget=3000", "--dump-dom", &format!("http://{address}/")]);
+    let page = String::from_utf8(browser.output().unwrap().stdout).unwrap();
+    assert!(page.contains(">healthy<") && page.contains(&cluster.addresses()[0]), "{page}");
+    assert_eq!(page.matches("acme/&lt;img src=x&gt;").count(), 2, "{page}");
+    assert!(!page.contains("<img"), "{page}");
+}

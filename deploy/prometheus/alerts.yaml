@@ -1,0 +1,80 @@
+# Alert rules for a scrape job named jovial. Each has a section of the same name in docs/runbook.md.
+groups:
+  - name: jovial
+    rules:
+      - alert: JovialNodeDown
+        expr: up{job="jovial"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The node does not answer scrapes
+          runbook: docs/runbook.md#jovialnodedown
+      - alert: JovialGroupWithoutLeader
+        expr: jovial_leaderless_replicas > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: A group has no leader, so its collections are unavailable
+          runbook: docs/runbook.md#jovialgroupwithoutleader
+      - alert: JovialReplicaRecovering
+        expr: jovial_recovering_replicas > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Replicas have not caught up after a reboot or a lost disk
+          runbook: docs/runbook.md#jovialreplicarecovering
+      - alert: JovialCommitsSlow
+        expr: histogram_quantile(0.99, rate(jovial_latency_seconds_bucket{stage="commit"}[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Commit p99 inside the node is over 100 ms
+          runbook: docs/runbook.md#jovialcommitsslow
+      - alert: JovialDiskSlow
+        expr: histogram_quantile(0.99, rate(jovial_latency_seconds_bucket{stage="log_sync"}[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 of log syncs is over 50 ms
+          runbook: docs/runbook.md#jovialdiskslow
+      - alert: JovialDiskFilling
+        expr: jovial_disk_available_bytes < 0.25 * jovial_disk_used_bytes
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Little disk space is left
+          runbook: docs/runbook.md#jovialdiskfilling
+      - alert: JovialWritesRefused
+        expr: jovial_writes_refused == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The node refuses new rows
+          runbook: docs/runbook.md#jovialwritesrefused
+      - alert: JovialOverloaded
+        expr: rate(jovial_overloaded_requests_total[5m]) > 10
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The node refuses requests as overloaded
+          runbook: docs/runbook.md#jovialoverloaded
+      - alert: JovialUppersBehind
+        expr: jovial_table_upper_lag_seconds > 5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Table uppers have stopped advancing
+          runbook: docs/runbook.md#jovialuppersbehind
+      - alert: JovialCorruption
+        expr: increase(jovial_corruptions_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Stored data failed a checksum
+          runbook: docs/runbook.md#jovialcorruption
+      - alert: JovialRequestsDenied
+        expr: rate(jovial_denied_requests_total[5m]) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A client keeps sending requests that its role does not allow
+          runbook: docs/runbook.md#jovialrequestsdenied
