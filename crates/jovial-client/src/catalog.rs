@@ -9,6 +9,7 @@ use jovial_proto::control::{
 };
 use jovial_proto::data::{CollectionDescription, DataRequest, DataResponse};
 use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, Result};
+use rand::seq::IndexedRandom;
 use tokio::time::Instant;
 
 use crate::backoff::retry_transient;
@@ -20,6 +21,7 @@ use crate::{Client, Collection};
 
 /// The most collections in one request. With the longest names, it still fits in a frame.
 const BATCH_SIZE: usize = 16_000;
+const PRELOAD_BATCH_SIZE: usize = 1000;
 const _: () = assert!(BATCH_SIZE <= MAX_CATALOG_BATCH);
 
 /// A collection to create.
@@ -187,6 +189,9 @@ impl Client {
         &self,
         names: &[impl AsRef<str> + Sync],
     ) -> Result<Vec<Collection>> {
+        if names.len() >= PRELOAD_BATCH_SIZE {
+            self.preload_names(names).await;
+        }
         let mut resolved: Vec<_> =
             names.iter().map(|name| self.shared.names.get(name.as_ref())).collect();
         let missing: Vec<_> = (0..names.len()).filter(|index| resolved[*index].is_none()).collect();
@@ -256,6 +261,34 @@ impl Client {
             );
         }
         Ok(entries)
+    }
+
+    /// Fills the name cache from the copies of the catalog on all nodes, so that a fleet that starts
+    /// together does not queue at the catalog's leader. What this misses is left to that leader.
+    async fn preload_names(&self, names: &[impl AsRef<str> + Sync]) {
+        let missing =
+            names.iter().map(AsRef::as_ref).filter(|name| self.shared.names.get(name).is_none());
+        let missing: Vec<_> = missing.collect();
+        for batch in missing.chunks(PRELOAD_BATCH_SIZE) {
+            let Some(group) = self
+                .router()
+                .get_topology()
+                .partitions()
+                .choose(&mut rand::rng())
+                .map(|placement| placement.group)
+            else {
+                return;
+            };
+            let request =
+                DataRequest::ResolveNames(batch.iter().map(|name| (*name).to_owned()).collect());
+            let call = Call::new(group, Effect::Query, self.get_deadline());
+            let Ok(DataResponse::Entries(entries)) = self.call_data(call, request).await else {
+                return;
+            };
+            for entry in entries.iter().flatten() {
+                self.shared.names.adopt(entry);
+            }
+        }
     }
 
     async fn query_entries(

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use jovial_types::{CollectionId, GroupId, KeyRange, LeaseId, Rows, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::control::CollectionEntry;
 use crate::read::{ReadPage, ReadRequest};
 use crate::{Certificate, CollectionTimes};
 
@@ -33,6 +34,9 @@ pub enum DataRequest {
         reservation: u64,
         ranges: Vec<(CollectionId, KeyRange)>,
     },
+    /// Returns `Entries` from the node's copy of the catalog, which may be behind. Any node serves
+    /// it, so that many clients can load many names without the catalog's leader.
+    ResolveNames(Vec<String>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +48,8 @@ pub enum DataResponse {
     Descriptions(Vec<Option<CollectionDescription>>),
     Holds(Vec<HoldDescription>),
     Reserved,
+    /// In the order requested.
+    Entries(Vec<Option<CollectionEntry>>),
 }
 
 /// Identifies an attempt, so that it takes effect once however often it is sent.

@@ -20,7 +20,7 @@ const BACKLOG_RETRY_AFTER: Duration = Duration::from_millis(50);
 /// Returns the partition whose leader must receive `request`.
 fn get_partition(request: &DataRequest) -> Option<GroupId> {
     match request {
-        DataRequest::GetTimestamp => None,
+        DataRequest::GetTimestamp | DataRequest::ResolveNames(_) => None,
         DataRequest::Commit { parts, .. } => Some(parts[0].partition),
         DataRequest::Read(read) => Some(read.partition),
         DataRequest::Mutate { partition, .. }
@@ -36,7 +36,8 @@ fn needs_floor(request: &DataRequest) -> bool {
         DataRequest::Read(read) => read.time == ReadTime::Latest,
         DataRequest::Describe { .. }
         | DataRequest::ListHolds { .. }
-        | DataRequest::Reserve { .. } => false,
+        | DataRequest::Reserve { .. }
+        | DataRequest::ResolveNames(_) => false,
     }
 }
 
@@ -95,6 +96,12 @@ impl DataPlane {
             DataRequest::GetTimestamp => {
                 let reply = Outgoing::Reply(caller, Ok(DataResponse::Timestamp(floor)));
                 self.outbox.send_when_published(now.monotonic, floor, reply);
+            }
+            DataRequest::ResolveNames(names) => {
+                let entries =
+                    names.iter().map(|name| self.link.catalog().find_collection(name).cloned());
+                self.outbox
+                    .send(Outgoing::Reply(caller, Ok(DataResponse::Entries(entries.collect()))));
             }
             DataRequest::Commit { attempt, parts } => {
                 self.start_commit(now, caller, attempt, parts)?

@@ -15,6 +15,9 @@ pub fn validate_request(request: &DataRequest) -> Result<()> {
     match request {
         DataRequest::Commit { parts, .. } => validate_transaction(parts),
         DataRequest::Mutate { mutation, .. } => validate_mutation(mutation),
+        DataRequest::ResolveNames(names) => {
+            check_limit("name_count", names.len(), MAX_TRANSACTION_COLLECTIONS)
+        }
         DataRequest::Read(read) => validate_read(read),
         DataRequest::Reserve { ranges, .. } => {
             check_limit("range_count", ranges.len(), MAX_PRECONDITIONS)?;

@@ -81,7 +81,7 @@ impl Partition {
                         format!("stage {} is being committed", stage.stage),
                     ));
                 }
-                self.stages.add_chunk(stage, *collection, rows, effects)?;
+                self.stages.add_chunk(stage, *collection, rows, stamp, effects)?;
             }
             Mutation::DropStage { stage } => {
                 self.stages.drop_stages(effects, |id, _| id == StageId { lease, stage: *stage });

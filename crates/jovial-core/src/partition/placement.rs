@@ -21,6 +21,9 @@ use serde::{Deserialize, Serialize};
 use super::{Collection, Effect, Export, Partition};
 use crate::storage::StorageCommand;
 
+/// A move does not wait for a stage that has been idle for longer. Its commit then fails.
+const MAX_STAGE_IDLE_TIME: Duration = Duration::from_secs(10);
+
 /// What the catalog says about a collection that concerns this partition.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
@@ -181,9 +184,10 @@ impl Partition {
         self.frozen.contains(&collection)
     }
 
-    /// A staged write cannot follow its collection, so the freeze waits for it.
+    /// A staged write cannot follow its collection, so the freeze waits while one is active.
     pub fn can_freeze(&self, collection: CollectionId) -> bool {
-        !self.is_frozen(collection) && !self.stages.has_stage_on(collection)
+        !self.is_frozen(collection)
+            && !self.stages.has_stage_after(collection, self.closed - MAX_STAGE_IDLE_TIME)
     }
 
     pub(super) fn freeze_collection(

@@ -16,6 +16,8 @@ struct Stage {
     collection: CollectionId,
     chunk_count: u32,
     byte_count: u64,
+    /// The stamp of the latest chunk.
+    changed_at: Timestamp,
 }
 
 /// The stages that no transaction has claimed. A yes vote takes its stages out of this table, so
@@ -31,10 +33,15 @@ impl StageTable {
         id: StageId,
         collection: CollectionId,
         rows: &Rows,
+        stamp: Timestamp,
         effects: &mut Vec<Effect>,
     ) -> Result<(), Refusal> {
-        let stage =
-            self.stages.entry(id).or_insert(Stage { collection, chunk_count: 0, byte_count: 0 });
+        let stage = self.stages.entry(id).or_insert(Stage {
+            collection,
+            chunk_count: 0,
+            byte_count: 0,
+            changed_at: stamp,
+        });
         if stage.collection != collection {
             let message = format!(
                 "stage {} belongs to collection {}, not {collection}",
@@ -49,7 +56,7 @@ impl StageTable {
             );
             return Err(refuse(ErrorKind::Invalid, message));
         }
-        stage.byte_count = staged_bytes;
+        (stage.byte_count, stage.changed_at) = (staged_bytes, stamp);
         stage.chunk_count += 1;
         effects.push(Effect::Storage(StorageCommand::Stage { stage: id, rows: rows.clone() }));
         Ok(())
@@ -82,9 +89,19 @@ impl StageTable {
     }
 
     /// Returns the stage of an aborted transaction, so that a new attempt can commit it.
-    pub fn restore_stage(&mut self, lease: LeaseId, collection: CollectionId, staged: StagedRows) {
-        let stage =
-            Stage { collection, chunk_count: staged.chunk_count, byte_count: MAX_STAGED_BYTES };
+    pub fn restore_stage(
+        &mut self,
+        lease: LeaseId,
+        collection: CollectionId,
+        staged: StagedRows,
+        changed_at: Timestamp,
+    ) {
+        let stage = Stage {
+            collection,
+            chunk_count: staged.chunk_count,
+            byte_count: MAX_STAGED_BYTES,
+            changed_at,
+        };
         self.stages.insert(StageId { lease, stage: staged.stage }, stage);
     }
 
@@ -99,8 +116,10 @@ impl StageTable {
         }
     }
 
-    pub fn has_stage_on(&self, collection: CollectionId) -> bool {
-        self.stages.values().any(|stage| stage.collection == collection)
+    pub fn has_stage_after(&self, collection: CollectionId, timestamp: Timestamp) -> bool {
+        self.stages
+            .values()
+            .any(|stage| stage.collection == collection && stage.changed_at >= timestamp)
     }
 
     pub fn iter_owners(&self) -> impl Iterator<Item = LeaseId> {

@@ -13,6 +13,10 @@ use crate::{Caller, ConnectionId, Monotonic};
 /// How long a stuck owner can delay other writers of its ranges.
 const TURN_TIMEOUT: Duration = Duration::from_millis(250);
 
+/// After a turn ran out while blind writes waited, its ranges have none for this long. Owners that
+/// are too slow to finish a turn can then stop those writes for at most a quarter of the time.
+const COOLDOWN: Duration = Duration::from_millis(750);
+
 #[derive(Debug)]
 pub struct Reservation {
     pub id: (LeaseId, u64),
@@ -21,6 +25,11 @@ pub struct Reservation {
 }
 
 impl Reservation {
+    /// Returns whether `part` writes any of the ranges.
+    pub fn is_written_by(&self, part: &TransactionPart) -> bool {
+        self.ranges.iter().any(|(table, range)| is_range_written(part, *table, range))
+    }
+
     fn overlaps(&self, other: &Self) -> bool {
         let overlaps_other = |(table, range): &(CollectionId, KeyRange)| {
             other.ranges.iter().any(|(other_table, other_range)| {
@@ -35,6 +44,9 @@ impl Reservation {
 pub struct ReservationQueue {
     /// With the time at which each ends, in that order.
     active: Vec<(Reservation, Monotonic)>,
+    /// Turns that ran out while blind writes waited, with the time until which they keep others
+    /// from starting, in that order.
+    expired: Vec<(Reservation, Monotonic)>,
     waiting: VecDeque<(Reservation, Caller)>,
     has_changed: bool,
 }
@@ -54,13 +66,25 @@ impl ReservationQueue {
         removed.into_iter().map(|(_, caller)| caller).collect()
     }
 
+    /// Ends the turns that have run out. Returns whether there was one.
+    pub fn expire_turns(
+        &mut self,
+        now: Monotonic,
+        has_delayed_writes: impl Fn(&Reservation) -> bool,
+    ) -> bool {
+        let ended: Vec<_> = self.active.extract_if(.., |(_, ends_at)| now >= *ends_at).collect();
+        let has_ended = !ended.is_empty();
+        let has_cooled = self.expired.extract_if(.., |(_, ends_at)| now >= *ends_at).count() > 0;
+        let delaying = ended.into_iter().filter(|(reservation, _)| has_delayed_writes(reservation));
+        self.expired.extend(delaying.map(|(reservation, _)| (reservation, now + COOLDOWN)));
+        self.has_changed |= has_ended || has_cooled;
+        has_ended
+    }
+
     /// Returns whether a turn ended.
-    pub fn end_turns(&mut self, should_end: impl Fn(&Reservation, Monotonic) -> bool) -> bool {
-        let has_ended = self
-            .active
-            .extract_if(.., |(reservation, ends_at)| should_end(reservation, *ends_at))
-            .count()
-            > 0;
+    pub fn end_turns(&mut self, should_end: impl Fn(&Reservation) -> bool) -> bool {
+        let has_ended =
+            self.active.extract_if(.., |(reservation, _)| should_end(reservation)).count() > 0;
         self.has_changed |= has_ended;
         has_ended
     }
@@ -73,6 +97,7 @@ impl ReservationQueue {
                 let mut earlier = self
                     .active
                     .iter()
+                    .chain(&self.expired)
                     .map(|(other, _)| other)
                     .chain(self.waiting.iter().map(|(other, _)| other));
                 if earlier.any(|other| other.overlaps(&reservation)) {
@@ -90,14 +115,18 @@ impl ReservationQueue {
     /// Returns whether `part` writes a range on which it is someone else's turn.
     pub fn is_reserved_against(&self, lease: LeaseId, part: &TransactionPart) -> bool {
         let own_id = part.reservation.map(|reservation| (lease, reservation));
-        let others = self.active.iter().filter(|(reservation, _)| Some(reservation.id) != own_id);
-        others
-            .flat_map(|(reservation, _)| &reservation.ranges)
-            .any(|(table, range)| is_range_written(part, *table, range))
+        let mut others =
+            self.active.iter().filter(|(reservation, _)| Some(reservation.id) != own_id);
+        others.any(|(reservation, _)| reservation.is_written_by(part))
     }
 
     pub fn get_deadline(&self) -> Option<Monotonic> {
-        self.active.first().map(|(_, ends_at)| *ends_at)
+        self.active
+            .first()
+            .into_iter()
+            .chain(self.expired.first())
+            .map(|(_, ends_at)| *ends_at)
+            .min()
     }
 
     pub fn into_waiting_callers(self) -> impl Iterator<Item = Caller> {
@@ -122,7 +151,7 @@ mod tests {
         }
         assert_eq!(queue.grant_turns(Monotonic::default()), [callers[0]]);
         assert_eq!(queue.remove_waiting(callers[1].connection), [callers[1]]);
-        queue.end_turns(|_, _| true);
+        queue.end_turns(|_| true);
         assert_eq!(queue.grant_turns(Monotonic::default()), [callers[2]]);
     }
 }

@@ -105,6 +105,7 @@ impl Admission {
             DataRequest::GetTimestamp | DataRequest::Reserve { .. } => None,
             // An entry of these takes a few bytes, and far more work than a byte of a row.
             DataRequest::Mutate { .. }
+            | DataRequest::ResolveNames(_)
             | DataRequest::Describe { .. }
             | DataRequest::ListHolds { .. } => {
                 Some(Charge { class: Class::Holds, key: connection.0, cost: 1 + 4 * byte_cost })

@@ -123,6 +123,12 @@ pub fn authorize_collection(
     }
 }
 
+fn authorize_names(principal: &Principal, names: &[String]) -> Verdict {
+    names
+        .iter()
+        .try_for_each(|name| authorize_name(principal, Access::Read, name, CollectionKind::Table))
+}
+
 pub fn authorize_data(
     principal: &Principal,
     footprint: &Footprint<'_>,
@@ -130,6 +136,9 @@ pub fn authorize_data(
 ) -> Verdict {
     if is_unrestricted(&principal.role) {
         return Ok(());
+    }
+    if let DataRequest::ResolveNames(names) = footprint.0 {
+        return authorize_names(principal, names);
     }
     if let DataRequest::ListHolds { collections, .. } = footprint.0 {
         let is_allowed = can_read_all(&principal.role) || !collections.is_empty();
@@ -236,9 +245,7 @@ fn authorize_catalog(
         } => collections
             .iter()
             .try_for_each(|id| authorize_collection(principal, Access::Alter, *id, tenants)),
-        CatalogRequest::ResolveNames(names) => names.iter().try_for_each(|name| {
-            authorize_name(principal, Access::Read, name, CollectionKind::Table)
-        }),
+        CatalogRequest::ResolveNames(names) => authorize_names(principal, names),
         // See `redact_response`.
         CatalogRequest::ResolveIds(_) => Ok(()),
         CatalogRequest::ListCollections { tenant, .. }

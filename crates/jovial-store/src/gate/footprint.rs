@@ -25,6 +25,7 @@ impl Footprint<'_> {
             }
             DataRequest::Reserve { certificate, .. } => Some(certificate),
             DataRequest::GetTimestamp
+            | DataRequest::ResolveNames(_)
             | DataRequest::Read(_)
             | DataRequest::Describe { .. }
             | DataRequest::ListHolds { .. } => None,
@@ -36,7 +37,7 @@ impl Footprint<'_> {
         let mut touch =
             |collection, access, row_bytes| visit(Touch { collection, access, row_bytes });
         match self.0 {
-            DataRequest::GetTimestamp => Ok(()),
+            DataRequest::GetTimestamp | DataRequest::ResolveNames(_) => Ok(()),
             DataRequest::Commit { parts, .. } => parts.iter().try_for_each(|part| {
                 part.writes
                     .iter()

@@ -176,7 +176,7 @@ impl Proposals {
     /// Ends the turns of a closed connection, so that others do not wait for their timeouts.
     /// Returns its callers that were still waiting.
     pub fn cancel_turns(&mut self, connection: ConnectionId) -> Vec<Caller> {
-        self.end_turns(|active, _| active.connection == connection);
+        self.end_turns(|active| active.connection == connection);
         self.reservations.remove_waiting(connection)
     }
 
@@ -188,7 +188,18 @@ impl Proposals {
         self.queue.extend(self.awaiting_decision.drain(..));
     }
 
-    fn end_turns(&mut self, should_end: impl Fn(&Reservation, Monotonic) -> bool) {
+    fn expire_turns(&mut self, now: Monotonic) {
+        let has_delayed_writes = |reservation: &Reservation| {
+            self.awaiting_turn.iter().any(|proposal| {
+matches!(&proposal.command, Command::Transaction(blind) if reservation.is_written_by(&blind.part))
+})
+        };
+        if self.reservations.expire_turns(now, has_delayed_writes) {
+            self.queue.extend(self.awaiting_turn.drain(..));
+        }
+    }
+
+    fn end_turns(&mut self, should_end: impl Fn(&Reservation) -> bool) {
         if self.reservations.end_turns(should_end) {
             self.queue.extend(self.awaiting_turn.drain(..));
         }
@@ -267,7 +278,7 @@ impl Proposals {
                     continue;
                 }
                 if let Some(reservation) = transaction.part.reservation {
-                    self.end_turns(|active, _| active.id == (lease, reservation));
+                    self.end_turns(|active| active.id == (lease, reservation));
                 }
             }
             byte_count += estimate_bytes(&proposal.command);
@@ -285,7 +296,7 @@ impl Proposals {
         partition: &Partition,
         mut propose: impl FnMut(&Entry) -> Option<u64>,
     ) -> Timestamp {
-        self.end_turns(|_, ends_at| context.now >= ends_at);
+        self.expire_turns(context.now);
         while self.in_flight.len() < MAX_IN_FLIGHT_ENTRIES
             && self.in_flight.iter().map(|in_flight| in_flight.byte_count).sum::<usize>()
                 < MAX_IN_FLIGHT_BYTES
