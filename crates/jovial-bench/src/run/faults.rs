@@ -59,8 +59,27 @@ impl Launcher {
         Ok(())
     }
 
+    /// Returns the victim of the previous disk fault if it has not caught up.
+    async fn find_recovering_node(&self) -> Option<Target> {
+        let target = {
+            let faults = &self.record.borrow().faults;
+            *faults.iter().rfind(|it| it.fault.action.is_disk_action())?.targets.first()?
+        };
+        let statuses = self.store.query_nodes(|node| Target::Store(node) == target).await;
+        statuses.iter().all(|(_, status)| status.unready_reason.is_some()).then_some(target)
+    }
+
     async fn start_fault(&self, index: usize, fault: &Fault) -> Result<FaultRecord> {
-        let (targets, led_partitions) = self.select_targets(index, fault).await;
+        // Random faults come one at a time, and a lost disk stays a fault until its node has caught
+        // up. Losing another one meanwhile would take two of a group's three replicas.
+        let (targets, led_partitions) = if fault.action.is_disk_action()
+            && self.workload().random_faults.is_some()
+            && let Some(target) = self.find_recovering_node().await
+        {
+            (vec![target], Vec::new())
+        } else {
+            self.select_targets(index, fault).await
+        };
         self.faulted_targets.borrow_mut().extend(&targets);
         self.update_outage(false);
         let mut record = FaultRecord {
