@@ -39,14 +39,14 @@ These are calculations from the figures above, for 2-core machines with 44 MiB/s
 
 | | At 50 store nodes | At 1,000 store nodes |
 |---|---|---|
-| 1. The timeline's 5 replicas | Pacing adds up to 1.4 ms per exchange | Up to 30 ms per exchange, and a commit needs two |
+| 1. The timeline's 5 replicas | Pacing adds up to 9 ms per exchange, and a commit needs two | Up to 199 ms per exchange |
 | 2. Catalog snapshots after a restart of the whole store | 265 MB from one node: 6 s | 5.3 GB: 2 minutes |
 | 3. A change to the list of nodes | 48 kB | 13 MB: 0.3 s |
 | 4. Reports and the balancer's rounds | Under 1% of a core | At most 22% of a core |
 | 5. Renewals | 1,350 a second for 2,700 processes, in at most 50 entries | The same: they follow clients, not nodes |
 
-The timeline is the limit. A 100 ms p99 leaves room for about 25 ms of pacing per exchange, or some 800
-nodes, and latency is noticeably worse from about 200. Beyond that, exchanges would have to be combined
+The timeline is the limit. A 100 ms p99 leaves room for about 25 ms of pacing per exchange, or some 130
+nodes. Beyond that, exchanges would have to be combined
 by a tree of relays, one per rack, which costs a round trip and keeps the order. That is not built.
 
 Commits go on while a node waits for its catalog snapshot only if they need nothing from it; creates,

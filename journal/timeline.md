@@ -50,10 +50,11 @@ replica's data thread, on a 2-core machine. This is a calculation, not a measure
 | At most two exchanges in flight | Adds up to half a round trip to every commit, also in a small cluster |
 | Dedicated timeline nodes | A second kind of node to operate |
 | More replicas | A majority grows with them, so each one's share never falls below a half |
-| An interval of 30 µs per node beyond the replicas (chosen) | Costs nothing at 5 nodes, and 1.3 ms at 48 |
+| An interval that grows with each node beyond the replicas (chosen) | Costs nothing at 5 nodes, and latency in large clusters |
 
-A replica then gets about 20,000 requests a second at any size. [scale-limits.md](scale-limits.md) has
-what this means at 1,000 nodes.
+A replica then gets the same number of requests at any size. **Wrong guess:** the first interval, 30 µs
+per node, assumed that a replica can serve 20,000 a second. On 48 real 2-core machines it served about
+3,000, so the interval is 200 µs. [scale-limits.md](scale-limits.md) has what this means at 1,000 nodes.
 
 ## Restarts
 

@@ -95,16 +95,11 @@ def resize(store):
     store.log_nodes("removed")
 
 
-def watch_nodes(store):
-    for _ in range(10):
-        store.log_nodes("")
-        time.sleep(5)
-
-
 def print_results(store, report):
     for event in store.run("events", "--limit", 1000):
         if event["kind"] in ("placement", "move", "timeline", "node"):
-            print(f"{event['timestamp'] / 1e6 - store.started_at:6.1f} s  {event['message'][:100]}")
+            message = event["message"].split(' of "')[0]
+            print(f"{event['timestamp'] / 1e6 - store.started_at:6.1f} s  {message}")
     seconds = report["timeline"]
     print("thousands of writes:", *(round(it["table_writes_per_sec"] / 1000) for it in seconds))
     print("p99 in ms:", *("-" if it["p99_ms"] is None else round(it["p99_ms"]) for it in seconds))
@@ -138,10 +133,11 @@ def main():
                 command = ["taskset", "-c", cores, *command]
             with open(directory / "bench.log", "w") as log:
                 bench = subprocess.Popen(command, stdout=log, stderr=log)
-            store.wait_for_load()
-            {"resize": resize, "hot-tenant": watch_nodes}[options.scenario](store)
-            if bench.poll() is not None:
-                store.log("the benchmark ended before the scenario did")
+            if options.scenario == "resize":
+                store.wait_for_load()
+                resize(store)
+                if bench.poll() is not None:
+                    store.log("the benchmark ended before the scenario did")
             if bench.wait() != 0:
                 print((directory / "bench.log").read_text()[-4000:])
             print_results(store, json.loads(report.read_text()))

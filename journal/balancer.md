@@ -1,0 +1,97 @@
+# The balancer
+
+## Problem
+
+Nodes come and go and tenants grow, and no person may have to place anything. A balancer that acts on
+noise is worse than none, because each move of a leader stalls a partition briefly and each move of a
+replica copies it.
+
+## Where it runs
+
+A separate elected role would need its own lease, its own copy of the catalog, and a check of its epoch
+on every change. The catalog's leader has all three already: its plan is a log entry, so its term is the
+fence. The plan also names the topology version that it was made from, so an operator's concurrent
+change wins. The catalog holds only targets. Each group's leader finds the safe steps toward its target,
+so a new catalog leader has no half-finished operation to resume.
+
+## Cost model
+
+| Option | Result |
+|---|---|
+| One cost per node, with a leader weighing twice a follower | Rejected on paper: it accepts a node with 2 leaders and 12 followers beside one with 6 and 4, though only leaders serve reads |
+| Separate leader and replica costs (chosen) | A move changes only one of them and lowers its sum of squares, so the moves end |
+
+**Wrong guess: load plus a constant is enough.** With a constant of 1,000, a store grew from 3 to 12 real
+nodes under 4,500 operations a second. The 36 new partitions were empty but weighed almost as much as the
+12 full ones, so the cluster looked balanced, and all the load stayed on the first three nodes. A large
+idle data set would never have spread at all. The constant is now 500, and collections and stored bytes
+count. Under the operator's full load, nine of the twelve nodes then led traffic after 35 s.
+
+## Noise
+
+`balancer/tests.rs` runs the production balancer against reports with ±20% noise, for 300 skewed tenants
+on busy nodes. The table has the changes in the first 5 minutes, and in the next 10.
+
+| Margin that a move must gain | 3 nodes | 5 | 12 | 24 |
+|---|---|---|---|---|
+| A quarter of the moved partition's weight | 0, 2 | 2, 0 | 85, 0 | 192, 1 |
+| That, or a tenth of the mean cost if it is more (chosen) | 0, 1 | 2, 0 | 86, 0 | 182, 1 |
+
+The gain is small. The reasoning is that noise in a node's cost comes from all its partitions, so a
+margin tied to one small partition is no margin. Each moved collection counts as one change.
+The busiest node ended within 8 to 14% of the mean.
+
+**Wrong guess: a 2 s average is smooth enough.** On a real machine that was starved of CPU, a node that
+stalled reported less load, was given more leaders, and then looked overloaded. The test
+`ignore_brief_stalls_of_single_nodes` repeats this with 30 stalls of 2 s:
+
+| Average for moving leaders and replicas | Moves |
+|---|---|
+| 2 s | 60 |
+| 10 s (chosen) | 0 |
+
+Splitting a tenant still uses the 2 s average, because it must be quick. The 10 s average is wrong for a
+while after collections move, so leaders and replicas rest for 10 s then.
+
+## Hot tenants
+
+Splitting turns one-partition transactions into distributed ones, so imbalance alone is not a reason: on
+48 idle nodes the largest tenant always exceeds a node's mean. An absolute threshold would be wrong on
+other hardware. The trigger is imbalance together with a busy data thread.
+
+The busiest collections move first, and one destination fills before the next is used, so few
+collections move and transactions span few partitions. The source sheds down to 60% of a node's mean and
+no destination passes that, well below the trigger of 90%, so a collection does not bounce.
+
+## On real processes
+
+`experiments/scaling/run.py` drives `jovial bench --store` on one shared 32-vCPU machine.
+
+Other work kept its load average at 50 to 90, so the latencies are upper bounds. Every history was
+checked, with no violation.
+
+**Resize:** `run.py resize`, with the operator's 8,000 table writes a second and 8 sessions, 8
+controllers and 20 workers. The store grew from 3 to 12 nodes, lost one to SIGKILL, and shrank to 5.
+
+| Failed operations | Longest stall | Commit-to-visible p99 | Rebuilding the dead node | Removing 7 nodes |
+|---|---|---|---|---|
+| 0 | 256 ms | 27 ms | Within 10 s of the delay | 6 s |
+
+The first attempt hung for good when the dead node was rebuilt. `perf` showed one data thread spinning in
+`DataPlane::poll`, which retried a proposal that a leadership transfer had refused. The simulator had
+found the same bug minutes earlier.
+
+**Hot tenant:** `run.py hot-tenant --nodes 6`. One tenant suddenly adds as much as all the others write.
+
+| Table writes per second | Moves end after | Other tenants' worst 5 s p99 | Longest stall | Failed |
+|---|---|---|---|---|
+| 40,000 + 40,000 | 11 s | 108 ms | 1,174 ms | 0 |
+| 40,000 + 40,000 | 9 s | 51 ms | 356 ms | 0 |
+| 100,000 + 100,000 | 12 s, and more 20 s later | 2,945 ms | | 41,026 |
+
+At 80,000 the tenant ended on 7 or 8 partitions and the nodes within 14% of their mean load. The worst
+seconds were those of the first moves, which copy the busiest tables through the destinations' logs while
+the source is at its busiest. The last row is a miss: the store acknowledged about 150,000 a second after
+the split, and the shared machine had no CPU to spare for more. At 40,000 one partition was over half
+busy but still kept up, so no run shows a partition beyond its capacity on a machine that could carry the
+whole load.
