@@ -30,13 +30,8 @@ impl Cursor {
         start: Option<Update<'_>>,
     ) -> Option<Self> {
         let index = segment.get_index(view);
-        let position = start.map_or(0, |start| {
-            index.partition_point(|entry| {
-                let update = segment.decode_entry(*entry).resolve(segment.buffer());
-                view.order().compare(&update, &start).is_lt()
-            })
-        });
-        let span = segment.decode_entry(*index.get(position)?);
+        let position = start.map_or(0, |start| segment.seek(index, &start));
+        let span = segment.decode_entry(*index.entries.get(position)?);
         let input = Input::Segment { segment, view, position };
         Some(Self { input, span, timestamp: None })
     }
@@ -76,7 +71,9 @@ impl Cursor {
         match &mut self.input {
             Input::Segment { segment, view, position } => {
                 *position += 1;
-                let Some(next) = segment.get_index(*view).get(*position) else { return Ok(false) };
+                let Some(next) = segment.get_index(*view).entries.get(*position) else {
+                    return Ok(false);
+                };
                 self.span = segment.decode_entry(*next);
             }
             Input::Blocks { block, reader } => {

@@ -10,9 +10,11 @@ use jovial_types::Timestamp;
 use crate::cursor::Cursor;
 use crate::error::Result;
 use crate::source::Source;
-use crate::update::{Order, Update, View};
+use crate::update::{Abbreviation, Order, Update, View};
 
 struct Input {
+    /// Of the cursor's update.
+    abbreviation: Abbreviation,
     cursor: Cursor,
     order: Order,
     /// In time order, it sorts between the timestamp and the key.
@@ -29,12 +31,10 @@ impl Input {
 
 impl Ord for Input {
     fn cmp(&self, other: &Self) -> Ordering {
-        let (left, right) = (self.cursor.update(), other.cursor.update());
-        if self.target_index == other.target_index {
-            self.order.compare(&left, &right)
-        } else {
-            (left.timestamp, self.target_index).cmp(&(right.timestamp, other.target_index))
-        }
+        (self.abbreviation.time, self.target_index)
+            .cmp(&(other.abbreviation.time, other.target_index))
+            .then_with(|| self.abbreviation.cmp(&other.abbreviation))
+            .then_with(|| self.order.compare(&self.cursor.update(), &other.cursor.update()))
     }
 }
 
@@ -95,7 +95,10 @@ impl Merge {
 
     /// Adds an input, whose updates must all be above the current one.
     pub fn add_input(&mut self, cursor: Option<Cursor>, target_index: u32, end_key: Option<Bytes>) {
-        let input = cursor.map(|cursor| Input { cursor, order: self.order, target_index, end_key });
+        let input = cursor.map(|cursor| {
+            let abbreviation = self.order.abbreviate(&cursor.update());
+            Input { abbreviation, cursor, order: self.order, target_index, end_key }
+        });
         self.inputs.extend(input.filter(Input::is_before_end).map(Box::new).map(Reverse));
     }
 
@@ -136,7 +139,9 @@ impl Merge {
         self.diff = self.diff.wrapping_add(update.diff);
         self.scanned_bytes += update.byte_count();
         let result = first.0.cursor.advance();
-        if !matches!(result, Ok(true)) || !first.0.is_before_end() {
+        if matches!(result, Ok(true)) && first.0.is_before_end() {
+            first.0.abbreviation = self.order.abbreviate(&first.0.cursor.update());
+        } else {
             PeekMut::pop(first);
         }
         result.map(drop)

@@ -48,7 +48,7 @@ impl From<&Options> for Tuning {
         Self {
             memtable_limit_bytes: memory_bytes / 8 * 7,
             flush_total_bytes: memory_bytes / 2,
-            flush_group_bytes: (memory_bytes / 8).min(64 << 20),
+            flush_group_bytes: (memory_bytes / 8).min(24 << 20),
             cache_bytes: memory_bytes / 8,
             segment_bytes: 32 << 10,
             block_bytes: 8 << 10,

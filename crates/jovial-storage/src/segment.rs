@@ -7,7 +7,9 @@ use std::sync::{Arc, OnceLock};
 
 use jovial_types::Timestamp;
 
-use crate::update::{TimeBounds, Update, UpdateSpan, View};
+use crate::update::{Abbreviation, Order, TimeBounds, Update, UpdateSpan, View};
+
+const SAMPLE_INTERVAL: usize = 8;
 
 /// A row's location in a segment, with the sum of the diffs of all rows equal to it.
 #[derive(Clone, Copy)]
@@ -15,6 +17,14 @@ pub(crate) struct IndexEntry {
     write_index: u32,
     offset: u32,
     diff: i64,
+}
+
+/// The rows of a segment in one order.
+pub(crate) struct Index {
+    order: Order,
+    pub entries: Vec<IndexEntry>,
+    /// Of one entry in every `SAMPLE_INTERVAL`, so that a seek misses the CPU cache on few rows.
+    samples: Vec<Abbreviation>,
 }
 
 #[derive(Clone, Copy)]
@@ -32,7 +42,7 @@ pub(crate) struct Segment {
     writes: Vec<Write>,
     pub bounds: TimeBounds,
     /// One index for each `View`.
-    indexes: OnceLock<Box<[OnceLock<Vec<IndexEntry>>; 3]>>,
+    indexes: OnceLock<Box<[OnceLock<Index>; 3]>>,
 }
 
 impl Clone for Segment {
@@ -99,32 +109,59 @@ impl Segment {
     }
 
     /// Returns the rows in the order of `view`, consolidated. The first call sorts them.
-    pub fn get_index(&self, view: View) -> &[IndexEntry] {
+    pub fn get_index(&self, view: View) -> &Index {
         let view = if self.bounds.is_single() { View::Key } else { view };
         self.indexes.get_or_init(Box::default)[view as usize].get_or_init(|| self.build_index(view))
     }
 
-    fn build_index(&self, view: View) -> Vec<IndexEntry> {
-        let mut rows: Vec<(Update<'_>, u32, u32)> = Vec::with_capacity(self.writes.len() * 3);
+    fn build_index(&self, view: View) -> Index {
+        let order = view.order();
+        let mut rows = Vec::with_capacity(self.writes.len() * 3);
         for (write_index, write) in (0..).zip(&self.writes) {
-            let timestamp = if view == View::Net { Timestamp::MIN } else { write.timestamp };
             let (buffer, mut offset) = (&self.buffer[..write.end as usize], write.start as usize);
-            while let Some(span) = UpdateSpan::decode_row(buffer, offset, timestamp) {
-                rows.push((span.resolve(buffer), write_index, offset as u32));
+            while let Some(span) = UpdateSpan::decode_row(buffer, offset, write.timestamp) {
+                let entry = IndexEntry { write_index, offset: offset as u32, diff: span.diff };
+                rows.push((order.abbreviate(&span.resolve(buffer)), entry));
                 offset = span.end;
             }
         }
-        let order = view.order();
-        rows.sort_unstable_by(|left, right| order.compare(&left.0, &right.0));
-        let mut index = Vec::with_capacity(rows.len());
-        for equal_rows in rows.chunk_by(|left, right| order.compare(&left.0, &right.0).is_eq()) {
-            let (_, write_index, offset) = equal_rows[0];
-            let diff = equal_rows.iter().fold(0, |sum, row| row.0.diff.wrapping_add(sum));
+        let get_update = |entry| {
+            let update = self.decode_entry(entry).resolve(&self.buffer);
+            if view == View::Net { Update { timestamp: Timestamp::MIN, ..update } } else { update }
+        };
+        let compare_rows = |left: &(Abbreviation, IndexEntry),
+                            right: &(Abbreviation, IndexEntry)| {
+            left.0
+                .cmp(&right.0)
+                .then_with(|| order.compare(&get_update(left.1), &get_update(right.1)))
+        };
+        rows.sort_unstable_by(compare_rows);
+        let mut index =
+            Index { order, entries: Vec::with_capacity(rows.len()), samples: Vec::new() };
+        for equal_rows in rows.chunk_by(|left, right| compare_rows(left, right).is_eq()) {
+            let (abbreviation, entry) = equal_rows[0];
+            let diff = equal_rows.iter().fold(0, |sum, row| row.1.diff.wrapping_add(sum));
             if diff != 0 {
-                index.push(IndexEntry { write_index, offset, diff });
+                if index.entries.len().is_multiple_of(SAMPLE_INTERVAL) {
+                    index.samples.push(abbreviation);
+                }
+                index.entries.push(IndexEntry { diff, ..entry });
             }
         }
+        index.entries.shrink_to_fit();
         index
+    }
+
+    /// Returns the position in `index` of the first update that is not below `start`.
+    pub fn seek(&self, index: &Index, start: &Update<'_>) -> usize {
+        let Index { order, entries, samples } = index;
+        let target = order.abbreviate(start);
+        let low = samples.partition_point(|sample| *sample < target).saturating_sub(1);
+        let high = samples.partition_point(|sample| *sample <= target);
+        let (low, high) = (low * SAMPLE_INTERVAL, (high * SAMPLE_INTERVAL).min(entries.len()));
+        low + entries[low..high].partition_point(|entry| {
+            order.compare(&self.decode_entry(*entry).resolve(&self.buffer), start).is_lt()
+        })
     }
 
     /// Returns the update of `entry`, as a span of `buffer`.

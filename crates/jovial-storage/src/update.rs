@@ -31,6 +31,25 @@ impl Update<'_> {
     }
 }
 
+/// Returns the first `N` bytes, padded with zeros. Prefixes are ordered like their bytes, with ties.
+pub(crate) fn get_prefix<const N: usize>(bytes: &[u8]) -> [u8; N] {
+    bytes.first_chunk().copied().unwrap_or_else(|| {
+        let mut prefix = [0; N];
+        prefix[..bytes.len()].copy_from_slice(bytes);
+        prefix
+    })
+}
+
+/// Integers that order most updates without a look at their bytes. If the abbreviations of two
+/// updates differ, they are in the order of the updates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Abbreviation {
+    /// The timestamp in time order, and 0 in key order.
+    pub time: u64,
+    /// 15 bytes of the key, its length up to 16 and, if that is the whole key, 8 bytes of the value.
+    row: [u64; 3],
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Order {
     /// By (key, value, timestamp).
@@ -40,6 +59,16 @@ pub(crate) enum Order {
 }
 
 impl Order {
+    pub fn abbreviate(self, update: &Update<'_>) -> Abbreviation {
+        let key = u128::from_be_bytes(get_prefix(update.key));
+        let key_length = update.key.len().min(16) as u64;
+        let value = if key_length < 16 { u64::from_be_bytes(get_prefix(update.value)) } else { 0 };
+        Abbreviation {
+            time: if self == Self::Time { update.timestamp.0 } else { 0 },
+            row: [(key >> 64) as u64, (key as u64 & !0xff) | key_length, value],
+        }
+    }
+
     pub fn compare(self, left: &Update<'_>, right: &Update<'_>) -> Ordering {
         let compare_rows = || left.key.cmp(right.key).then_with(|| left.value.cmp(right.value));
         match self {

@@ -14,18 +14,10 @@ use serde::{Deserialize, Serialize};
 use crate::error::Result;
 use crate::file_store::{FileWriter, StoredFile};
 use crate::frame::FrameHandle;
-use crate::update::{Order, Update, UpdateSpan};
+use crate::update::{Order, Update, UpdateSpan, get_prefix};
 
 const KEY_PREFIX_BYTES: usize = 28;
 const INDEX_ENTRY_BYTES: usize = KEY_PREFIX_BYTES + 20;
-
-/// Returns the start of `key`, padded with zeros. Prefixes are ordered like keys, with ties.
-fn get_key_prefix(key: &[u8]) -> [u8; KEY_PREFIX_BYTES] {
-    let mut prefix = [0; KEY_PREFIX_BYTES];
-    let length = key.len().min(KEY_PREFIX_BYTES);
-    prefix[..length].copy_from_slice(&key[..length]);
-    prefix
-}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Section {
@@ -52,7 +44,7 @@ impl IndexEntry {
 
     fn decode(mut entry: &[u8]) -> Self {
         let timestamp = Timestamp(entry.get_u64_le());
-        let key_prefix = get_key_prefix(entry);
+        let key_prefix = get_prefix(entry);
         entry.advance(KEY_PREFIX_BYTES);
         let block = FrameHandle { offset: entry.get_u64_le(), length: entry.get_u32_le() };
         Self { timestamp, key_prefix, block }
@@ -79,7 +71,7 @@ impl SectionWriter {
     fn write_block(&mut self, output: &mut FileWriter) -> Result<()> {
         let block = output.append_frame(&self.block)?;
         let first = UpdateSpan::decode_update(&self.block, 0).expect("the block was just encoded");
-        let key_prefix = get_key_prefix(first.resolve(&self.block).key);
+        let key_prefix = get_prefix(first.resolve(&self.block).key);
         self.index.push(IndexEntry { timestamp: first.timestamp, key_prefix, block });
         self.byte_count += u64::from(block.length);
         self.block.clear();
@@ -154,7 +146,7 @@ impl SectionReader {
             Order::Key => Ordering::Equal,
             Order::Time => entry.timestamp.cmp(&target.timestamp),
         };
-        let by_prefix = by_time.then_with(|| entry.key_prefix.cmp(&get_key_prefix(target.key)));
+        let by_prefix = by_time.then_with(|| entry.key_prefix.cmp(&get_prefix(target.key)));
         if by_prefix.is_ne() {
             return Ok(by_prefix);
         }

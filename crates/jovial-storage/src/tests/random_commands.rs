@@ -68,7 +68,7 @@ impl Simulation {
 
     /// Returns short strings that are often equal, prefixes of each other, or tied in the index.
     fn generate_bytes(&mut self, max_length: usize) -> Vec<u8> {
-        let mut bytes = vec![1; if self.random.random_ratio(1, 3) { 27 } else { 0 }];
+        let mut bytes = vec![1; *[0, 0, 0, 0, 7, 14, 27].choose(&mut self.random).unwrap()];
         let length = self.random.random_range(0..=max_length);
         bytes.extend((0..length).map(|_| *[0, 1, 255].choose(&mut self.random).unwrap()));
         bytes
