@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::channel::oneshot;
+use futures::future::{Either, join_all, select};
 use jovial_core::replica::Trust;
 use jovial_core::storage::StorageEvent;
 use jovial_core::{Input, PlaneKind};
@@ -15,12 +16,13 @@ use crate::network::Cut;
 use crate::node::{Disk, Node};
 use crate::scenario::Profile;
 use crate::simulation::Simulation;
-use crate::world::{Environment, Event};
+use crate::world::{Environment, Event, Trigger};
 
 const PLANES: [PlaneKind; 2] = [PlaneKind::Control, PlaneKind::Data];
 const HOUR_MICROS: i64 = 3_600_000_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A kind of fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Fault {
     /// The process ends, and loses what it has not synced.
     Crash,
@@ -48,10 +50,18 @@ pub enum Fault {
     RollBackDisk,
     /// A checksum fails in the storage engine.
     CorruptData,
+    /// A node crashes right after it sends a message of the commit protocol.
+    CrashInCommit,
+    /// A leader crashes while it logs a downgrade of holds.
+    CrashInDowngrade,
+    /// A voter crashes right after it writes its vote, and restarts at once.
+    CrashInElection,
+    /// All nodes lose power during a sync, and crash again soon after their restart.
+    PowerLossInSync,
 }
 
 impl Fault {
-    pub const ALL: &[Self] = &[
+    pub(crate) const ALL: &[Self] = &[
         Self::Crash,
         Self::Reboot,
         Self::Shutdown,
@@ -67,9 +77,13 @@ impl Fault {
         Self::LossyNetwork,
         Self::Disconnect,
         Self::CorruptData,
+        Self::CrashInCommit,
+        Self::CrashInDowngrade,
+        Self::CrashInElection,
+        Self::PowerLossInSync,
     ];
     /// The faults that must cause no outage when they come one at a time.
-    pub const OF_ONE_NODE: &[Self] = Self::ALL.split_at(9).0;
+    pub(crate) const OF_ONE_NODE: &[Self] = Self::ALL.split_at(9).0;
 }
 
 #[derive(Default)]
@@ -185,17 +199,22 @@ impl Injector {
                 simulation.sleep_about(Duration::from_millis(100)).await;
                 self.restart_node(id, until, |_| {}).await;
             }
-            Fault::CrashAll => {
-                let is_reboot = simulation.draw_bool(0.5);
-                let restart = |id| {
-                    let until = until + simulation.draw_delay(duration / 4);
-                    self.restart_node(id, until, move |node| {
-                        if is_reboot {
-                            lose_marker(node)
-                        }
-                    })
-                };
-                join_all(self.list_nodes().into_iter().map(restart)).await;
+            Fault::CrashAll => self.restart_all(duration, simulation.draw_bool(0.5)).await,
+            Fault::CrashInCommit => {
+                self.crash_at(Trigger::CommitMessage, Duration::ZERO, duration).await
+            }
+            Fault::CrashInDowngrade => {
+                self.crash_at(Trigger::Downgrade, 2 * simulation.scenario.sync_latency, duration)
+                    .await
+            }
+            Fault::CrashInElection => {
+                self.crash_at(Trigger::Vote, Duration::ZERO, Duration::ZERO).await
+            }
+            Fault::PowerLossInSync => {
+                self.wait_for_trigger(Trigger::LogSync).await;
+                self.restart_all(duration, true).await;
+                simulation.sleep_about(Duration::from_millis(100)).await;
+                self.restart_all(Duration::ZERO, false).await;
             }
             Fault::Pause => {
                 self.with_node(id, |node, _| node.paused_until = until.max(node.paused_until))
@@ -244,6 +263,35 @@ impl Injector {
             }
         }
         simulation.sleep_until(until).await;
+    }
+
+    /// Returns the node that reaches `trigger` next, or a little later, unless none does within a second.
+    async fn wait_for_trigger(&self, trigger: Trigger) -> Option<NodeId> {
+        let (sender, receiver) = oneshot::channel();
+        self.simulation.world().environment.triggers.push((trigger, sender));
+        match select(receiver, self.simulation.sleep(Duration::from_secs(1))).await {
+            Either::Left((node, _)) => node.ok(),
+            Either::Right(_) => None,
+        }
+    }
+
+    async fn crash_at(&self, trigger: Trigger, mean_delay: Duration, downtime: Duration) {
+        if let Some(id) = self.wait_for_trigger(trigger).await {
+            self.simulation.sleep_about(mean_delay).await;
+            self.restart_node(id, self.simulation.now() + downtime, |_| {}).await;
+        }
+    }
+
+    async fn restart_all(&self, downtime: Duration, is_reboot: bool) {
+        let restart = |id| {
+            let until = self.simulation.now() + downtime + self.simulation.draw_delay(downtime / 4);
+            self.restart_node(id, until, move |node| {
+                if is_reboot {
+                    lose_marker(node)
+                }
+            })
+        };
+        join_all(self.list_nodes().into_iter().map(restart)).await;
     }
 
     fn report_disconnect(&self, node: NodeId) {

@@ -6,11 +6,6 @@
 //!
 //! A run fails if an assertion of the product or of the simulator fails, if `jovial-check` finds a
 //! broken promise in the clients' histories, or if the cluster does not converge after the faults.
-//!
-//! ```
-//! let summary = jovial_sim::run_seed(7, None);
-//! assert_eq!(summary.trace_digest, jovial_sim::run_seed(7, None).trace_digest);
-//! ```
 
 mod client;
 mod counter;
@@ -36,8 +31,9 @@ use jovial_proto::control::{Bootstrap, NodeAddress};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-pub use crate::scenario::Profile;
+pub use crate::faults::Fault;
 use crate::scenario::Scenario;
+pub use crate::scenario::{Profile, Selection};
 use crate::simulation::Simulation;
 use crate::world::World;
 
@@ -63,9 +59,9 @@ pub struct Summary {
     pub coverage: Coverage,
 }
 
-fn create_world(seed: u64, profile: Option<Profile>) -> World {
+fn create_world(seed: u64, selection: Selection) -> World {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
-    let scenario = Scenario::draw(&mut random, profile);
+    let scenario = Scenario::draw(&mut random, selection);
     tracing::info!(seed, ?scenario);
     let create_address =
         |index| NodeAddress { address: format!("founder-{index}:1"), zone: String::new() };
@@ -108,16 +104,16 @@ async fn run_scenario(simulation: Simulation, history_directory: Box<Path>) -> S
     Summary { fault_count, longest_commit_wait, ..Summary::default() }
 }
 
-/// Runs the simulation of `seed`, with `profile` or else the one that the seed selects.
+/// Runs the simulation of `seed`.
 ///
 /// # Panics
 ///
 /// If the run finds a bug. The message describes it.
-pub fn run_seed(seed: u64, profile: Option<Profile>) -> Summary {
+pub fn run_seed(seed: u64, selection: Selection) -> Summary {
     let directory = tempfile::TempDir::with_prefix_in("jovial-sim-", HISTORY_DIRECTORY)
         .expect("the history directory is writable");
     let mut executor = LocalPool::new();
-    let simulation = Simulation::new(create_world(seed, profile), executor.spawner());
+    let simulation = Simulation::new(create_world(seed, selection), executor.spawner());
     let mut task = simulation.spawn(run_scenario(simulation.clone(), directory.path().into()));
     let summary = loop {
         executor.run_until_stalled();

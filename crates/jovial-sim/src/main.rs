@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use jovial_sim::{Profile, Summary, run_seed};
+use jovial_sim::{Selection, Summary, run_seed};
 use tracing_subscriber::EnvFilter;
 
 /// Simulates the store under faults. Set RUST_LOG to info, debug or trace to follow one seed.
@@ -20,9 +20,8 @@ struct Options {
     /// The number of consecutive seeds.
     #[arg(long, default_value_t = 1)]
     count: u64,
-    /// Use this profile, instead of the one that each seed selects.
-    #[arg(long)]
-    profile: Option<Profile>,
+    #[command(flatten)]
+    selection: Selection,
     /// The number of threads.
     #[arg(long, default_value_t = std::thread::available_parallelism().map_or(1, usize::from))]
     threads: usize,
@@ -78,7 +77,7 @@ fn run_seeds(options: &Options, next_offset: &AtomicU64, totals: &Mutex<Totals>)
         }
         let seed = options.seed.wrapping_add(offset);
         CURRENT_SEED.set(seed);
-        match std::panic::catch_unwind(|| run_seed(seed, options.profile)) {
+        match std::panic::catch_unwind(|| run_seed(seed, options.selection)) {
             Ok(summary) => lock_totals().add_summary(seed, &summary),
             Err(_) => lock_totals().failed_count += 1,
         }

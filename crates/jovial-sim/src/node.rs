@@ -8,12 +8,12 @@ use bytes::Bytes;
 use jovial_core::control::{ControlOutput, ControlPlane};
 use jovial_core::data::{DataPlane, Publisher, validate_request};
 use jovial_core::replica::{
-    GroupLog, GroupStatus, LogCommand, NodeConfig, ReplicaHost, RestoredState, Trust,
+    GroupLog, GroupStatus, GroupWrite, LogCommand, NodeConfig, ReplicaHost, RestoredState, Trust,
 };
 use jovial_core::storage::{StorageCommand, StorageEvent};
-use jovial_core::{Caller, ConnectionId, Input, Now, Output, Plane, PlaneKind};
+use jovial_core::{Caller, ConnectionId, Input, Now, Output, PeerMessage, Plane, PlaneKind};
 use jovial_proto::control::Topology;
-use jovial_proto::data::DataResponse;
+use jovial_proto::data::{DataRequest, DataResponse, Mutation};
 use jovial_proto::frontier::FrontierRequest;
 use jovial_proto::{Rejection, Request, Response};
 use jovial_types::{GroupId, NodeId, Timestamp};
@@ -22,7 +22,7 @@ use rand::Rng;
 use crate::counter::CounterPlane;
 use crate::scenario::Profile;
 use crate::storage::{Engine, Snapshot};
-use crate::world::{Environment, Event, ProcessId, Reply};
+use crate::world::{Environment, Event, ProcessId, Reply, Trigger};
 
 /// The wall clock at the start of a simulation.
 const START_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
@@ -286,6 +286,11 @@ impl Node {
         let caller = Caller { connection: ConnectionId(request_id), request_id };
         match request {
             Request::Data(request) => {
+                if let DataRequest::Mutate { mutation: Mutation::DowngradeHolds { .. }, .. } =
+                    request
+                {
+                    environment.fire_trigger(Trigger::Downgrade, self.id);
+                }
                 validate_request(&request).expect("the simulated clients send valid requests");
                 self.push_input(
                     environment,
@@ -351,6 +356,11 @@ impl Node {
         let deadline = plane.poll(now, &mut outputs);
         for output in outputs {
             tracing::trace!(?output);
+            if let Some(trigger) =
+                self.find_trigger(&output).filter(|_| !environment.triggers.is_empty())
+            {
+                environment.fire_trigger(trigger, self.id);
+            }
             self.execute_output(environment, output);
         }
         if self.disk.topology.get_node(self.id).is_none() {
@@ -358,6 +368,20 @@ impl Node {
             self.crash(environment);
         }
         deadline
+    }
+
+    fn find_trigger(&self, output: &Output) -> Option<Trigger> {
+        let is_new_vote = |write: &GroupWrite| {
+            let stored =
+                self.disk.logs.get(&write.group).map(|log| (log.state.term, log.state.vote));
+            write.state.vote.is_some() && stored != Some((write.state.term, write.state.vote))
+        };
+        match output {
+            Output::Send { message: PeerMessage::Data(_), .. } => Some(Trigger::CommitMessage),
+            Output::Log(command) if command.writes.iter().any(is_new_vote) => Some(Trigger::Vote),
+            Output::Log(_) => Some(Trigger::LogSync),
+            _ => None,
+        }
     }
 
     /// Frames arrive in order and are never lost, as on a connection.

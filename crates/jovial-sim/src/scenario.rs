@@ -20,6 +20,17 @@ pub enum Profile {
     Replica,
 }
 
+/// Overrides what a seed would select.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct Selection {
+    /// Use this profile.
+    #[arg(long)]
+    pub profile: Option<Profile>,
+    /// Inject this fault alone.
+    #[arg(long)]
+    pub fault: Option<Fault>,
+}
+
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub profile: Profile,
@@ -51,14 +62,13 @@ fn choose_millis(random: &mut ChaCha8Rng, options: &[u64]) -> Duration {
 }
 
 impl Scenario {
-    /// Draws a scenario, of `profile` if one is given.
-    pub fn draw(random: &mut ChaCha8Rng, profile: Option<Profile>) -> Self {
+    pub fn draw(random: &mut ChaCha8Rng, selection: Selection) -> Self {
         let drawn_profile = match random.random_range(0..20) {
             0 => Profile::SingleFault,
             1..8 => Profile::Replica,
             _ => Profile::Store,
         };
-        let profile = profile.unwrap_or(drawn_profile);
+        let profile = selection.profile.unwrap_or(drawn_profile);
         let is_single_fault = profile == Profile::SingleFault;
         let candidates = if is_single_fault { Fault::OF_ONE_NODE } else { Fault::ALL };
         let mut faults: Vec<Fault> =
@@ -76,7 +86,7 @@ impl Scenario {
                 random,
                 if profile == Profile::Replica { &[3, 4, 5, 6] } else { &[3, 3, 3, 4, 5] },
             ),
-            faults,
+            faults: selection.fault.map_or(faults, |fault| vec![fault]),
             fault_phase: Duration::from_secs(fault_phase),
             fault_interval: choose_millis(random, fault_intervals),
             has_overlapping_disk_loss: profile == Profile::Replica && random.random_ratio(1, 8),

@@ -60,6 +60,15 @@ pub enum Event {
     Timer(oneshot::Sender<()>),
 }
 
+/// A step of a protocol that a fault can wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trigger {
+    CommitMessage,
+    Downgrade,
+    Vote,
+    LogSync,
+}
+
 struct Scheduled {
     time: Duration,
     sequence: u64,
@@ -96,6 +105,9 @@ pub struct Environment {
     pub bootstrap: Bootstrap,
     /// The newest topology that any node has seen.
     pub topology: Topology,
+    /// The faults that wait for a step, each to learn the node that takes it.
+    pub triggers: Vec<(Trigger, oneshot::Sender<NodeId>)>,
+    has_fired_trigger: bool,
     queue: BinaryHeap<Scheduled>,
     scheduled_count: u64,
 }
@@ -108,6 +120,17 @@ impl Environment {
             sequence: self.scheduled_count,
             event: Box::new(event),
         });
+    }
+
+    /// Reports that `node` has reached `trigger`. A waiting fault takes one in three, so that every step gets its turn.
+    pub fn fire_trigger(&mut self, trigger: Trigger, node: NodeId) {
+        let random = &mut self.random;
+        for (_, sender) in self
+            .triggers
+            .extract_if(.., |(awaited, _)| *awaited == trigger && random.random_ratio(1, 3))
+        {
+            self.has_fired_trigger |= sender.send(node).is_ok();
+        }
     }
 
     /// Returns a duration between zero and twice `mean`.
@@ -147,6 +170,8 @@ impl World {
             invariants: Invariants::default(),
             bootstrap,
             topology,
+            triggers: Vec::new(),
+            has_fired_trigger: false,
             queue: BinaryHeap::new(),
             scheduled_count: 0,
         };
@@ -190,7 +215,7 @@ impl World {
                 .is_some_and(|sender| sender.unbounded_send(reply).is_ok()),
             event => {
                 self.run_node_event(event);
-                false
+                std::mem::take(&mut self.environment.has_fired_trigger)
             }
         }
     }

@@ -425,7 +425,8 @@ impl Replica {
             events.push(ReplicaEvent::LeaderReady { group: self.group, term: self.raft.term });
         }
         self.complete_reads(events);
-        if can_apply && self.checkpoints.take_due() && self.applied() > 0 {
+        // A checkpoint of the first entry could be durable before the replica itself, which would then look wiped.
+        if can_apply && self.checkpoints.take_due() && self.applied() > 1 {
             events.push(ReplicaEvent::CheckpointDue { group: self.group, index: self.applied() });
         }
     }

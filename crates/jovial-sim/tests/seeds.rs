@@ -1,0 +1,73 @@
+//! Fixed seeds. A failure names its seed; `docs/simulation.md` shows how to replay it.
+
+use jovial_sim::{Fault, Profile, Selection, Summary, run_seed};
+
+fn run_seeds(profile: Profile, fault: Option<Fault>, seed_count: u64) -> Vec<Summary> {
+    let run = |seed| {
+        println!("seed={seed}, profile={profile:?}, fault={fault:?}");
+        run_seed(seed, Selection { profile: Some(profile), fault })
+    };
+    (0..seed_count).map(run).collect()
+}
+
+fn sum_counts(summaries: &[Summary], get_count: impl Fn(&Summary) -> u64) -> u64 {
+    summaries.iter().map(get_count).sum()
+}
+
+fn assert_commits_survive(fault: Fault) {
+    let summaries = run_seeds(Profile::Store, Some(fault), 8);
+    assert!(sum_counts(&summaries, |summary| summary.coverage.acknowledged_commits) > 100);
+}
+
+#[test]
+fn replay_seed_exactly() {
+    for profile in [Profile::Store, Profile::Replica] {
+        let list_digests =
+            || Vec::from_iter(run_seeds(profile, None, 4).iter().map(|it| it.trace_digest));
+        let digests = list_digests();
+        assert_eq!(digests, list_digests());
+        assert_ne!(digests[0], digests[1]);
+    }
+}
+
+#[test]
+fn keep_promises_under_overlapping_faults() {
+    let summaries = run_seeds(Profile::Store, None, 40);
+    assert!(sum_counts(&summaries, |summary| summary.coverage.indeterminate_writes) > 0);
+    assert!(sum_counts(&summaries, |summary| summary.coverage.live_hold_intervals) > 0);
+    assert!(sum_counts(&summaries, |summary| summary.coverage.calls_after_fence) > 0);
+}
+
+#[test]
+fn release_holds_and_keep_healthy_leases_under_single_faults() {
+    for summary in run_seeds(Profile::SingleFault, None, 4) {
+        assert_eq!(summary.coverage.released_owners, 1);
+    }
+}
+
+#[test]
+fn keep_replicas_identical() {
+    assert!(
+        sum_counts(&run_seeds(Profile::Replica, None, 150), |summary| summary.snapshot_count) > 0
+    );
+}
+
+#[test]
+fn keep_revealed_since_after_crash_in_downgrade() {
+    assert_commits_survive(Fault::CrashInDowngrade);
+}
+
+#[test]
+fn ignore_delayed_packets() {
+    assert_commits_survive(Fault::LossyNetwork);
+}
+
+#[test]
+fn decide_transaction_after_crash_at_any_step() {
+    assert_commits_survive(Fault::CrashInCommit);
+}
+
+#[test]
+fn keep_commits_after_power_loss_in_sync_and_two_restarts() {
+    assert_commits_survive(Fault::PowerLossInSync);
+}
