@@ -85,11 +85,11 @@ found the same bug minutes earlier.
 
 | Table writes per second | Moves end after | Other tenants' worst 5 s p99 | Longest stall | Failed |
 |---|---|---|---|---|
-| 40,000 + 40,000 | 11 s | 108 ms | 1,174 ms | 0 |
+| 40,000 + 40,000 | 11 s, and one more 35 s later | 108 ms | 1,174 ms | 0 |
 | 40,000 + 40,000 | 9 s | 51 ms | 356 ms | 0 |
 | 100,000 + 100,000 | 12 s, and more 20 s later | 2,945 ms | | 41,026 |
 
-At 80,000 the tenant ended on 7 or 8 partitions and the nodes within 14% of their mean load. The worst
+At 80,000 the tenant ended on 7 or 8 partitions. In the first run, the busiest node ended 13% above the mean load. The worst
 seconds were those of the first moves, which copy the busiest tables through the destinations' logs while
 the source is at its busiest. The last row is a miss: the store acknowledged about 150,000 a second after
 the split, and the shared machine had no CPU to spare for more. At 40,000 one partition was over half

@@ -55,17 +55,35 @@ class Store:
 
     def log_nodes(self, text):
         nodes = self.run("node", "list")
-        cells = [f"{it['id']}:{it['replicas']}/{it['leaders']}/{it['load_per_sec']}" for it in nodes]
+        cells = [
+            f"{it['id']}:{it['replicas']}/{it['leaders']}/{it['load_per_sec']}"
+            for it in nodes
+        ]
         self.log(f"{text} (node:replicas/leaders/load) {' '.join(cells)}")
 
     def add_nodes(self, node_count):
         for index in range(len(self.processes), len(self.processes) + node_count):
             seeds = ",".join(map(self.get_address, range(3)))
-            command = [self.options.jovial, "store", "--listen", self.get_address(index)]
-            command += ["--join", seeds, "--data-dir", self.directory / f"store-{index}"]
+            command = [
+                self.options.jovial,
+                "store",
+                "--listen",
+                self.get_address(index),
+            ]
+            command += [
+                "--join",
+                seeds,
+                "--data-dir",
+                self.directory / f"store-{index}",
+            ]
             command += ["--marker-dir", self.directory, "--rebuild-delay", "10s"]
             if self.options.first_core is not None:
-                command = ["taskset", "-c", str(self.options.first_core + index), *command]
+                command = [
+                    "taskset",
+                    "-c",
+                    str(self.options.first_core + index),
+                    *command,
+                ]
             with open(self.directory / f"store-{index}.log", "w") as log:
                 self.processes.append(subprocess.Popen(command, stderr=log))
 
@@ -101,8 +119,14 @@ def print_results(store, report):
             message = event["message"].split(' of "')[0]
             print(f"{event['timestamp'] / 1e6 - store.started_at:6.1f} s  {message}")
     seconds = report["timeline"]
-    print("thousands of writes:", *(round(it["table_writes_per_sec"] / 1000) for it in seconds))
-    print("p99 in ms:", *("-" if it["p99_ms"] is None else round(it["p99_ms"]) for it in seconds))
+    print(
+        "thousands of writes:",
+        *(round(it["table_writes_per_sec"] / 1000) for it in seconds),
+    )
+    print(
+        "p99 in ms:",
+        *("-" if it["p99_ms"] is None else round(it["p99_ms"]) for it in seconds),
+    )
     for name in FIGURES:
         print(f"{name}: {report[name]}")
 
@@ -112,9 +136,15 @@ def main():
     parser.add_argument("scenario", choices=["resize", "hot-tenant"])
     parser.add_argument("--jovial", default=ROOT / "target/release/jovial")
     parser.add_argument("--port", type=int, default=9000, help="the first node's port")
-    parser.add_argument("--nodes", type=int, default=3, help="the initial number of nodes")
-    parser.add_argument("--first-core", type=int, help="pin each node to one core, from this one")
-    parser.add_argument("--keep", type=Path, help="keep the logs and data in this new directory")
+    parser.add_argument(
+        "--nodes", type=int, default=3, help="the initial number of nodes"
+    )
+    parser.add_argument(
+        "--first-core", type=int, help="pin each node to one core, from this one"
+    )
+    parser.add_argument(
+        "--keep", type=Path, help="keep the logs and data in this new directory"
+    )
     options, bench_arguments = parser.parse_known_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     with tempfile.TemporaryDirectory() as temporary:
@@ -127,7 +157,9 @@ def main():
             store.run("init")
             workload = Path(__file__).with_name(f"{options.scenario}.toml")
             report = directory / "report.json"
-            command = store.create_command("bench", workload, "--report", report, *bench_arguments)
+            command = store.create_command(
+                "bench", workload, "--report", report, *bench_arguments
+            )
             if options.first_core is not None:
                 cores = f"{options.first_core + options.nodes}-{os.cpu_count() - 1}"
                 command = ["taskset", "-c", cores, *command]

@@ -234,7 +234,7 @@ impl StatusReport {
         (self.tenant_count, self.collection_count) =
             (Some(status.tenant_count), Some(status.collection_count));
         self.add_problems(tenants.iter().filter(|tenant| tenant.entry.is_over_storage_quota).map(|tenant| {
-            let (name, stored_bytes) = (&tenant.entry.name, tenant.stored_bytes);
+            let (name, stored_bytes) = (&tenant.entry.name, tenant.stored_bytes.unwrap_or(0));
             format!("tenant {name} is over its storage quota, so its writes are refused: stored_bytes={stored_bytes}")
         }));
     }

@@ -336,7 +336,10 @@ fn answer_query(
             let tenants = view.iter_tenants().map(|entry| TenantDescription {
                 entry: entry.clone(),
                 collection_count: view.iter_names(Some(&entry.name), None).count() as u64,
-                stored_bytes: stored_bytes.get(&entry.id).copied().unwrap_or(0),
+                stored_bytes: entry
+                    .quota
+                    .storage_bytes
+                    .map(|_| stored_bytes.get(&entry.id).copied().unwrap_or(0)),
             });
             ControlResponse::Tenants(tenants.collect())
         }

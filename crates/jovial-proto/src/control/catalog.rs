@@ -119,8 +119,9 @@ pub struct Quota {
 pub struct TenantDescription {
     pub entry: TenantEntry,
     pub collection_count: u64,
-    /// The size of one replica of the tenant's data, as last reported.
-    pub stored_bytes: u64,
+    /// The size of one replica of the tenant's data, as last reported. It is measured only for a
+    /// tenant with a storage quota.
+    pub stored_bytes: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -89,7 +89,7 @@ fn parse_limit(text: &str) -> Result<Limit, String> {
 struct TenantRecord {
     name: String,
     collection_count: u64,
-    stored_bytes: u64,
+    stored_bytes: Option<u64>,
     quota: Quota,
     is_over_storage_quota: bool,
 }
@@ -133,7 +133,7 @@ impl TenantCommand {
             [
                 tenant.name.clone(),
                 tenant.collection_count.to_string(),
-                format_bytes(tenant.stored_bytes),
+                format_optional(tenant.stored_bytes.map(format_bytes)),
                 format_optional(tenant.quota.storage_bytes.map(format_bytes)),
                 format_optional(
                     tenant.quota.write_bytes_per_sec.map(|rate| format_bytes(rate) + "/s"),
