@@ -122,7 +122,11 @@ async fn keep_real_time_order_when_leadership_returns_and_clocks_jump() {
     let mut store = Store::start().await;
     let load = Load::start(&store).await;
     let partition = load.tables()[0].partition();
-    let original = store.find_leader(partition, &[]).await;
+    // Leadership returns only to the preferred leader, which need not win the first election.
+    let topology = store.client.get_topology().await.unwrap();
+    let original = topology.get_group(partition).unwrap().preferred_leader.0 as usize - 1;
+    let others = [(original + 1) % 3, (original + 2) % 3];
+    store.find_leader(partition, &others).await;
     for offset_secs in [3600, -3600] {
         store.cluster.nodes[original].send_signal(jovial_cluster::Signal::SIGSTOP);
         store.set_fault_on_all(Fault::ClockOffsetSecs, offset_secs);
@@ -130,7 +134,7 @@ async fn keep_real_time_order_when_leadership_returns_and_clocks_jump() {
         store.find_leader(partition, &[original]).await;
         load.wait_for_progress().await;
         store.cluster.nodes[original].send_signal(jovial_cluster::Signal::SIGCONT);
-        store.find_leader(partition, &[(original + 1) % 3, (original + 2) % 3]).await;
+        store.find_leader(partition, &others).await;
         load.wait_for_progress().await;
     }
     load.finish().await;

@@ -1,0 +1,99 @@
+# Fault tests
+
+The checker, the models and the failure tests were written from the promises and from reading the
+code, by someone who wrote none of the store. The simulator's findings are in its own entry.
+
+## Bugs found
+
+| # | Bug | Found by | Fix |
+|---|---|---|---|
+| 1 | A latest read of sources only was served at a floor that was not published. A later read could return an earlier timestamp, and a later commit a lower one | Review, then the `ordering` model (`PublishBeforeRead`) | Every latest read waits for its publish |
+| 2 | A coordinator repeats `Prepare` by itself. If the first vote was lost, recovery committed and settled, and the lease was released, the repeat got `Forgotten`. The client, whose only send this answered, reported a committed transaction as failed | Review, then the `commit` model (`TrackRepeatedPrepares`, 13 steps) | A coordinator that has repeated a `Prepare` answers `Unknown` |
+| 3 | An aborted task that still waited for a vote absorbed that participant's recovery, and held its tables for up to 3 s | Review | Fixed with bug 2 |
+| 4 | During a leadership transfer a failed proposal marked the replica active, so the data plane's poll loop never ended. The node answered pings and nothing else | 3 of 37 failure tests hung on their first run, and `gdb` showed the loop. The simulator found it in the same minutes | Only a successful proposal activates a replica |
+| 5 | A client that used one sequence number for two transactions made a participant log a commit below its proposal. The assertion stopped every replica, again on each replay | The request fuzzer, once in its first run | Such a decision aborts. Regression test: `survive_client_that_reuses_a_sequence_number` |
+| 6 | Congestion collapse on three 2-core machines, described below | A power loss under the full load | See below |
+
+The fuzzer passed its second run with the same seed, because the bug needs two requests to meet.
+The cause came from the backtrace and from reading the assertions on that path.
+
+The disk recovery model found no hole, but a claim that was too strong: one wiped voter and one
+unnoticed rollback together can lose a committed entry. A test keeps that counterexample. The rule
+that a replica syncs its rejoin entry before it is trusted was not needed for safety in the model.
+
+## Tests that were wrong
+
+- The random schedule wiped a second node 4 s after the first came back empty. That takes two of
+  three replicas, so groups waited for an operator from minute 18 on, as designed, and never gave a
+  wrong answer. A random disk fault now hits the recovering node again. The seed and times are unchanged.
+- The A, B, A test waited for leadership to return to the first leader that it saw. Leadership
+  returns to the preferred leader, which need not win the first election. It now starts from that one:
+  2 of 8 runs had failed, and 0 of 12 afterwards.
+
+## The checker
+
+| Problem | Options | Choice |
+|---|---|---|
+| A killed process must not hide a write | Buffer everything (unsound); `mmap` (needs `unsafe`); one `write` per mutation | One `write`. Replies and observations are buffered, since losing one only removes evidence |
+| Reads are too large to record | Rows; one hash of the sorted result; a sum of row hashes | The sum. It is linear, so a Fenwick tree gives the expected value of any range in `O(log n)` |
+| Which indeterminate writes does a read contain? | A final dump of all rows; subset sum on the digest | Subset sum, meeting in the middle up to 32 terms. The recorder cuts a scan into slices of about 64 rows, so few writes overlap one |
+| A billion hold downgrades | Sample them; stream them | A second pass per file, in constant memory, at about 5 bytes each |
+| When is a hold surely live? | Until its lease is seen to end (unsound if nobody sees it); by the clock | Until the last successful mutation of its lease began |
+| `porcupine-rs` is exponential in concurrency, and a stall makes thousands of calls concurrent | A timeout; a subset | A subset with at most 6 concurrent calls. The direct check covers all |
+
+A 70 s run at the full load is 383 MB, and takes 1.7 s to check. A 30-minute run is 15 GB, with 37
+million operations and 822 million hold intervals, and takes 34 s and 6.9 GB (32 cores, load average 65).
+In the worst history, 21,469 writes were indeterminate, 3,757 of them had taken effect, and 20 of
+389,140 key ranges got no verdict. `porcupine-rs` 0.3 depends on `criterion`, which lengthens the build.
+
+## The models
+
+| Model | States | Rules, each with a counterexample |
+|---|---|---|
+| `timeline` | 383,464 | 10 |
+| `ordering` | 395,138 | 6 |
+| `fencing` | 17,166 | 6 |
+| `commit` | 391,084 | 8 |
+| `conditional` | 45,772 | 7 |
+| `disk_recovery`, 3 and 5 voters | 480,342 and 1,402,597 | 6 |
+
+The first timeline model changed the ceiling and the generation in one scenario. It was safe, in 26
+million states and over a minute, so it is an ignored test and the suite checks the two separately.
+
+## Runs under the full load
+
+One 32-core machine with nothing else running, 5 store nodes, plaintext, one run each. No run had
+a violation or a false expiry. Pairs are the busiest node and the authority's leader.
+
+| Workload | Longest stall | Stall at the return | Untouched p99 | Other |
+|---|---|---|---|---|
+| `store-kill` | 69, 123 ms | 27, 68 ms | 11.3 ms | |
+| `store-pause` | 536, 540 ms | 18, 57 ms | 9.7 ms | |
+| `store-partition` | 514, 531 ms | 29, 71 ms | 12.1 ms | |
+| `store-one-way` (in, out) | 542, 568 ms | 34, 33 ms | 12.2 ms | |
+| `store-disks` (wipe, rollback) | 117, 66 ms | 29, 122 ms | 16.0 ms | |
+| `store-restart` | | | | Frontiers current 0.56 s after the restart. 3,871 calls refused as `overloaded` |
+| `controller-pause` | 13 ms | | 10.0 ms | Holds released after 20.2 s |
+| `controllers-kill` | 14 ms | | | 600,000 holds released after 21.0 s |
+| `authority-churn` | 720 ms | | 36.7 ms | Holds released after 20.4 s |
+| `clients-cut-5s` | | | | Current after 0.44 s |
+| `clients-cut-40s` | | | | New leases and all holds after 3.0 s |
+
+In these runs a woken controller's library already knows that it is fenced, and sends nothing. The
+store's own refusal is tested with raw requests, in the failure tests.
+
+## Separate machines
+
+Three 2-core store machines and four client machines, with TLS. Traffic went through tunnels that
+use the machines' cores. A power loss dropped unsynced writes and the sync marker.
+
+At 2,000 table writes a second with 56 clients, the longest commit was 0.6 s at a power loss of one
+machine, 4.2 s at one of all three (2 s of it without power), 0.5 s at a partition or a one-way
+partition, and 0.23 s under 2% loss. Clocks stepped by an hour caused no stall. There was no
+violation and no false expiry.
+
+At the full load the machines were 90% busy before any fault. When one lost power, goodput fell to
+zero within 4 s and stayed there for 18 to 20 s, in both of two runs. In the second, 97 healthy
+leases ended. The backlog never drained. The survivors handled 35,000 packets a second each, their
+data threads were 20% busy, and their link to each other timed out. Each waiting call was retried
+on its own, so the packet rate grew with the backlog. The history still had no violation.
