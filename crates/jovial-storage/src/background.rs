@@ -3,12 +3,14 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, TryRecvError, select_biased};
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, select_biased};
 
 use crate::compaction::Compaction;
+use crate::consolidation::PROGRESS_INTERVAL_BYTES;
 use crate::engine::Shared;
 use crate::error::Result;
 use crate::file_store::{FileName, FileStore};
@@ -21,8 +23,8 @@ const FLUSH_THREAD_COUNT: usize = 2;
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// A file system frees a file's blocks in one journal transaction, which a sync of the write-ahead
 /// log may have to wait for. So a large file is truncated in steps of this size, with pauses.
-const TRUNCATION_STEP_BYTES: u64 = 16 << 20;
-const TRUNCATION_PAUSE: Duration = Duration::from_millis(5);
+const TRUNCATION_STEP_BYTES: u64 = 8 << 20;
+const TRUNCATION_PAUSE: Duration = Duration::from_millis(10);
 /// The scrubber verifies 4 MiB a second, and pauses after each pass over all files.
 const SCRUB_STEP_BYTES: u64 = 256 << 10;
 const SCRUB_STEP_PAUSE: Duration = Duration::from_micros(62_500);
@@ -33,10 +35,6 @@ const SCRUB_PASS_PAUSE: Duration = Duration::from_secs(30);
 struct StopSignal(Receiver<Infallible>);
 
 impl StopSignal {
-    fn is_raised(&self) -> bool {
-        self.0.try_recv() == Err(TryRecvError::Disconnected)
-    }
-
     /// Returns false, early, if the engine is dropped.
     fn sleep(&self, duration: Duration) -> bool {
         self.0.recv_timeout(duration) == Err(RecvTimeoutError::Timeout)
@@ -123,7 +121,16 @@ fn run_flushes(shared: &Arc<Shared>, stop: &StopSignal) {
 fn run_compactions(shared: &Shared, stop: &StopSignal, queue: &Receiver<Compaction>) {
     lower_thread_priority(10);
     while let Some(compaction) = stop.receive(queue) {
-        if let Err(error) = compaction.run(shared, || stop.is_raised()) {
+        let mut step_start = Instant::now();
+        let pause = || {
+            let bytes_per_sec = shared.metrics.compaction_bytes_per_sec.load(Relaxed).max(1);
+            let step =
+                Duration::from_secs_f64(PROGRESS_INTERVAL_BYTES as f64 / bytes_per_sec as f64);
+            let is_running = stop.sleep(step.saturating_sub(step_start.elapsed()));
+            step_start = Instant::now();
+            is_running
+        };
+        if let Err(error) = compaction.run(shared, pause) {
             tracing::warn!(%error, "a compaction was abandoned");
         }
     }
@@ -159,6 +166,10 @@ pub(crate) fn delete_file(store: &FileStore, name: FileName, pause: impl Fn()) -
         while size > TRUNCATION_STEP_BYTES {
             size -= TRUNCATION_STEP_BYTES;
             file.truncate(size)?;
+            pause();
+        }
+        drop(file);
+        if size > TRUNCATION_STEP_BYTES / 8 {
             pause();
         }
         Ok(())

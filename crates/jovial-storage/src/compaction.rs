@@ -80,9 +80,10 @@ impl Compaction {
         Self { group, generation, input_ids, inputs, is_full, written_bytes }
     }
 
-    /// Writes the output and hands it to the flush threads. Ends early if `is_stopping` is true.
-    pub fn run(self, shared: &Shared, is_stopping: impl Fn() -> bool) -> Result<()> {
-        let result = self.write_output(shared, is_stopping);
+    /// Writes the output and hands it to the flush threads. Calls `pause` after each
+    /// `PROGRESS_INTERVAL_BYTES` of input, and ends early if it returns false.
+    pub fn run(self, shared: &Shared, pause: impl FnMut() -> bool) -> Result<()> {
+        let result = self.write_output(shared, pause);
         if let Err(error) = &result {
             shared.report_corruption(&self.group, self.generation, error);
         }
@@ -106,11 +107,11 @@ impl Compaction {
     fn write_output(
         &self,
         shared: &Shared,
-        is_stopping: impl Fn() -> bool,
+        mut pause: impl FnMut() -> bool,
     ) -> Result<Option<Arc<BatchFile>>> {
         let on_progress = |written_bytes| {
             self.written_bytes.store(written_bytes, Relaxed);
-            if is_stopping() || self.group.state.lock().generation != self.generation {
+            if !pause() || self.group.state.lock().generation != self.generation {
                 return Err(StorageError::Aborted("the compaction is no longer needed".into()));
             }
             policy::check_space_for_bulk_write(&shared.store)

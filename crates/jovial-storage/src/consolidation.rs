@@ -13,7 +13,7 @@ use crate::source::Source;
 use crate::update::{TimeBounds, Update, View};
 
 /// The input consumed between calls of the progress callback.
-const PROGRESS_INTERVAL_BYTES: usize = 1 << 20;
+pub(crate) const PROGRESS_INTERVAL_BYTES: usize = 512 << 10;
 
 #[derive(Default)]
 struct RunWriter {

@@ -52,6 +52,8 @@ pub(crate) struct Metrics {
     pub is_disk_nearly_full: AtomicBool,
     pub has_backlog: AtomicBool,
     pub free_disk_bytes: AtomicU64,
+    /// The input that each running compaction may consume.
+    pub compaction_bytes_per_sec: AtomicU64,
     pub flushed_bytes: AtomicU64,
     pub compacted_bytes: AtomicU64,
     pub corruption_count: AtomicU64,

@@ -57,6 +57,7 @@ struct GroupHistory {
 #[derive(Default)]
 struct Usage {
     memtable_bytes: u64,
+    ingested_bytes: u64,
     /// The mutable memtables for which no checkpoint was requested.
     unrequested: Vec<(u64, GroupId)>,
     max_group_bytes: u64,
@@ -71,11 +72,13 @@ struct Usage {
 pub(crate) struct Scheduler {
     shared: Arc<Shared>,
     groups: BTreeMap<GroupId, GroupHistory>,
+    /// When the rate of compaction was last set, and the bytes ingested until then.
+    last_rate_update: Option<(Instant, u64)>,
 }
 
 impl Scheduler {
     pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, groups: BTreeMap::new() }
+        Self { shared, groups: BTreeMap::new(), last_rate_update: None }
     }
 
     /// Updates the write pressure and requests checkpoints. Returns the compactions to run, which
@@ -87,6 +90,7 @@ impl Scheduler {
             DiskSpace { capacity_bytes: u64::MAX, free_bytes: 0 }
         });
         self.update_pressure(&usage, space);
+        self.update_compaction_rate(now, &usage);
         self.relieve_memory(now, std::mem::take(&mut usage.unrequested));
 
         let mut due: Vec<_> =
@@ -147,6 +151,24 @@ impl Scheduler {
         }
     }
 
+    fn update_compaction_rate(&mut self, now: Instant, usage: &Usage) {
+        let ingested_bytes_per_sec = match self.last_rate_update {
+            None => 0,
+            Some((time, _)) if now < time + REVIEW_INTERVAL => return,
+            Some((time, ingested_bytes)) => {
+                ((usage.ingested_bytes - ingested_bytes) as f64 / (now - time).as_secs_f64()) as u64
+            }
+        };
+        self.last_rate_update = Some((now, usage.ingested_bytes));
+        let metrics = &self.shared.metrics;
+        let is_full = metrics.is_disk_nearly_full.load(Relaxed);
+        let rate =
+            policy::compute_compaction_rate(ingested_bytes_per_sec, usage.max_file_count, is_full);
+        metrics
+            .compaction_bytes_per_sec
+            .store(rate / usage.compaction_count.max(1) as u64, Relaxed);
+    }
+
     /// Requests checkpoints of the largest memtables, which also staggers the flushes.
     fn relieve_memory(&mut self, now: Instant, mut memtables: Vec<(u64, GroupId)>) {
         let tuning = &self.shared.store.tuning;
@@ -165,6 +187,7 @@ impl Scheduler {
 impl Usage {
     fn add_group(&mut self, state: &GroupState) {
         self.memtable_bytes += state.memtable_bytes();
+        self.ingested_bytes += state.ingested_bytes;
         self.max_group_bytes = self.max_group_bytes.max(state.version.disk_bytes());
         self.max_file_count = self.max_file_count.max(state.version.batches.len());
         for record in &state.compactions {

@@ -16,6 +16,25 @@ const MIN_GROWTH_FACTOR: u64 = 5;
 const LEISURELY_BYTES_PER_SEC: u64 = 1 << 20;
 const MIN_LEISURELY_INTERVAL: Duration = Duration::from_secs(60);
 
+/// The rate of compaction on a node without writes, which leaves most of a slow disk free.
+const MIN_COMPACTION_BYTES_PER_SEC: u64 = 24 << 20;
+/// The input that compaction must consume for each ingested byte, with some slack.
+const COMPACTION_BYTES_PER_INGESTED_BYTE: u64 = 3;
+/// The number of files in a group that tiered merges keep to when they are not behind.
+const NORMAL_FILE_COUNT: usize = 24;
+
+/// Returns the input per second for all compactions together. It follows the writes, so that the
+/// work left by a burst does not saturate the disk under the lighter load that comes after it.
+pub(crate) fn compute_compaction_rate(
+    ingested_bytes_per_sec: u64,
+    max_file_count: usize,
+    is_disk_nearly_full: bool,
+) -> u64 {
+    let urgency = (max_file_count / NORMAL_FILE_COUNT).max(if is_disk_nearly_full { 4 } else { 1 });
+    (MIN_COMPACTION_BYTES_PER_SEC + COMPACTION_BYTES_PER_INGESTED_BYTE * ingested_bytes_per_sec)
+        * urgency as u64
+}
+
 /// Returns the most files, smallest first, that make a tiered merge.
 pub(crate) fn select_tiered_inputs(mut files: Vec<(u64, FileId)>) -> Option<Vec<(u64, FileId)>> {
     files.sort_unstable_by_key(|(size, _)| *size);

@@ -113,7 +113,7 @@ impl TestEngine {
     }
 
     pub fn compact_all(&self) -> Result<()> {
-        let result = self.begin_compaction(|| true).unwrap().run(&self.engine.shared, || false);
+        let result = self.begin_compaction(|| true).unwrap().run(&self.engine.shared, || true);
         self.run_flushes();
         result
     }
@@ -124,7 +124,7 @@ impl TestEngine {
             self.now += Duration::from_secs(1);
             for compaction in self.scheduler.tick(self.now) {
                 // A compaction may be abandoned for lack of space.
-                let _ = compaction.run(&self.engine.shared, || false);
+                let _ = compaction.run(&self.engine.shared, || true);
             }
             for event in self.events.try_iter().collect::<Vec<_>>() {
                 if let StorageEvent::CheckpointDue { group } = event {

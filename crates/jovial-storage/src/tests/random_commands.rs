@@ -193,7 +193,7 @@ impl Simulation {
     fn run_compaction(&mut self) {
         if !self.compactions.is_empty() {
             let index = self.random.random_range(0..self.compactions.len());
-            let result = self.compactions.remove(index).run(&self.node.engine.shared, || false);
+            let result = self.compactions.remove(index).run(&self.node.engine.shared, || true);
             let has_fault = self.node.disk.lock().operations_until_failure == Some(0);
             assert!(has_fault || result.is_ok(), "{result:?}");
         }
