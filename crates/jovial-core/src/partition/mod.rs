@@ -16,6 +16,7 @@ mod stages;
 #[cfg(test)]
 mod tests;
 mod transactions;
+mod undecided;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,8 +34,9 @@ pub use self::command::{
 use self::holds::HoldTable;
 pub use self::placement::{Import, ImportPage, ImportProgress, Placement, PlacementRole};
 use self::stages::StageTable;
+use self::transactions::Unsettled;
 pub use self::transactions::is_range_written;
-use self::transactions::{Undecided, Unsettled};
+use self::undecided::UndecidedTable;
 use crate::storage::StorageCommand;
 
 /// The version of the encoding of entries and checkpoints.
@@ -80,7 +82,7 @@ pub struct Partition {
     holds: HoldTable,
     attempts: AttemptTable,
     stages: StageTable,
-    undecided: BTreeMap<TransactionId, Undecided>,
+    undecided: UndecidedTable,
     unsettled: BTreeMap<TransactionId, Unsettled>,
 }
 

@@ -2,22 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use jovial_proto::data::{Outcome, TransactionPart};
+use jovial_proto::data::{Outcome, Precondition, TransactionPart};
 use jovial_proto::{Refusal, Rejection};
 use jovial_types::{CollectionId, CollectionKind, ErrorKind, GroupId, KeyRange, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::attempts::AttemptResult;
+use super::undecided::{Undecided, iter_written};
 use super::{Applied, Decision, Effect, Partition, Transaction, TransactionId, Vote, refuse};
 use crate::storage::StageId;
-
-/// A transaction that this partition voted yes on. Its tables' uppers stay at or below `proposal`,
-/// and its preconditions guard their ranges.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Undecided {
-    pub proposal: Timestamp,
-    pub transaction: Transaction,
-}
 
 /// A commit that some participant may not have logged. It is kept whatever the client does,
 /// because that participant would take a missing vote for a no.
@@ -25,11 +18,6 @@ pub struct Undecided {
 pub struct Unsettled {
     pub timestamp: Timestamp,
     pub participants: Vec<GroupId>,
-}
-
-fn iter_written(part: &TransactionPart) -> impl Iterator<Item = CollectionId> {
-    let staged = part.staged_writes.iter().map(|(collection, _)| *collection);
-    part.writes.iter().map(|(collection, _)| *collection).chain(staged)
 }
 
 /// Returns whether `part` may write a key in `range` of `collection`.
@@ -65,7 +53,7 @@ fn convert_to_vote(result: AttemptResult) -> Vote {
 impl Partition {
     fn find_vote(&self, id: TransactionId) -> Option<Vote> {
         let yes =
-            self.undecided.get(&id).map(|undecided| Vote::Yes { proposal: undecided.proposal });
+            self.undecided().get(&id).map(|undecided| Vote::Yes { proposal: undecided.proposal });
         yes.or_else(|| {
             self.unsettled.get(&id).map(|unsettled| Vote::Committed(unsettled.timestamp))
         })
@@ -91,9 +79,7 @@ impl Partition {
         if let Some(result) = self.attempts.begin_attempt(&transaction.attempt) {
             return convert(result);
         }
-        let is_guarded =
-            |guard: &Undecided| find_overlap(&guard.transaction.part, &transaction.part).is_some();
-        if !transaction.is_conditional && self.undecided.values().any(is_guarded) {
+        if !transaction.is_conditional && self.find_guarded_table(&transaction.part).is_some() {
             return Applied::Blocked;
         }
         let stamp = self
@@ -104,7 +90,7 @@ impl Partition {
                 for (_, staged) in &transaction.part.staged_writes {
                     self.stages.claim_stage(StageId { lease: id.lease, stage: staged.stage });
                 }
-                self.undecided.insert(id, Undecided { proposal, transaction: transaction.clone() });
+                self.undecided.insert(Undecided { proposal, transaction: transaction.clone() });
                 return Applied::Vote(Vote::Yes { proposal });
             }
             Ok(timestamp) => {
@@ -114,6 +100,11 @@ impl Partition {
             Err(refusal) => Err(refusal),
         };
         convert(self.attempts.record_result(id, result))
+    }
+
+    /// Returns a table in which `part` writes what an undecided transaction requires to be unchanged.
+    fn find_guarded_table(&self, part: &TransactionPart) -> Option<CollectionId> {
+        self.undecided.iter_guards().find_map(|guard| find_overlap(guard, part))
     }
 
     fn check_transaction(
@@ -142,10 +133,15 @@ impl Partition {
             );
             return Err(refuse(ErrorKind::Invalid, message));
         }
-        let mut others = self.undecided.values().map(|undecided| &undecided.transaction.part);
-        if let Some(table) =
-            others.find_map(|other| find_overlap(part, other).or_else(|| find_overlap(other, part)))
-        {
+        let is_overwritten = |read: &&Precondition| {
+            let mut writers = self.undecided.iter_writers(read.collection);
+            writers.any(|other| {
+                is_range_written(&other.transaction.part, read.collection, &read.range)
+            })
+        };
+        let overwritten =
+            part.preconditions.iter().find(is_overwritten).map(|read| read.collection);
+        if let Some(table) = overwritten.or_else(|| self.find_guarded_table(part)) {
             return Err(refuse(
                 ErrorKind::Conflict,
                 format!("an undecided transaction uses the same keys of table {table}"),
@@ -185,7 +181,7 @@ impl Partition {
         decision: Decision,
         effects: &mut Vec<Effect>,
     ) {
-        let Some(Undecided { proposal, transaction }) = self.undecided.remove(&id) else { return };
+        let Some(Undecided { proposal, transaction }) = self.undecided.remove(id) else { return };
         let result = match decision {
             Decision::Commit(timestamp) if timestamp >= proposal => {
                 self.raise_closed(timestamp);
@@ -208,7 +204,7 @@ impl Partition {
     }
 
     pub fn undecided(&self) -> &BTreeMap<TransactionId, Undecided> {
-        &self.undecided
+        self.undecided.transactions()
     }
 
     pub fn unsettled(&self) -> &BTreeMap<TransactionId, Unsettled> {
@@ -216,27 +212,21 @@ impl Partition {
     }
 
     pub(super) fn find_lowest_undecided(&self, table: CollectionId) -> Option<&Undecided> {
-        let writers = self
-            .undecided
-            .values()
-            .filter(|undecided| iter_written(&undecided.transaction.part).any(|id| id == table));
-        writers.min_by_key(|undecided| undecided.proposal)
+        self.undecided.iter_writers(table).next()
     }
 
     /// Returns the upper of each table that is dropped or that an undecided transaction writes.
     pub fn list_held_tables(&self) -> BTreeMap<CollectionId, Timestamp> {
         let mut held_tables = self.dropped_tables.clone();
-        for Undecided { proposal, transaction } in self.undecided.values() {
-            for table in iter_written(&transaction.part) {
-                let upper = held_tables.entry(table).or_insert(*proposal);
-                *upper = (*upper).min(*proposal);
-            }
+        for (table, proposal) in self.undecided.iter_lowest_proposals() {
+            let upper = held_tables.entry(table).or_insert(proposal);
+            *upper = (*upper).min(proposal);
         }
         held_tables
     }
 
     fn iter_undecided_parts(&self) -> impl Iterator<Item = &TransactionPart> {
-        self.undecided.values().map(|undecided| &undecided.transaction.part)
+        self.undecided().values().map(|undecided| &undecided.transaction.part)
     }
 
     pub(super) fn is_metadata_guarded(&self, collection: CollectionId) -> bool {
@@ -246,7 +236,7 @@ impl Partition {
     }
 
     pub(super) fn is_stage_claimed(&self, stage: StageId) -> bool {
-        let of_lease = self.undecided.iter().filter(|(id, _)| id.lease == stage.lease);
+        let of_lease = self.undecided().iter().filter(|(id, _)| id.lease == stage.lease);
         of_lease
             .flat_map(|(_, undecided)| &undecided.transaction.part.staged_writes)
             .any(|(_, staged)| staged.stage == stage.stage)

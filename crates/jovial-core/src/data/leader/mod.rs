@@ -151,7 +151,7 @@ impl Leader {
         version: u64,
         link: &ControlLink,
     ) -> Monotonic {
-        let required_closed = self.reads.serve_reads(context, self.id, partition);
+        let required_closed = self.reads.serve_reads(context, self.id, partition, version);
         self.proposals.require_stamp(required_closed);
         self.frontiers.announce_frontiers(context, self.id, partition, version);
         if context.now >= self.next_maintenance_at {

@@ -157,8 +157,12 @@ impl WaitingRead {
 #[derive(Debug, Default)]
 pub struct Reads {
     next_id: u64,
-    /// Reads that are checked on every poll.
+    /// Reads that are checked on the next poll.
     active: Vec<WaitingRead>,
+    /// Reads that are checked when `progress` changes, or at `next_check_at`.
+    awaiting_closed: Vec<WaitingRead>,
+    /// The applied log index and the published timestamp at the latest poll.
+    progress: (u64, Timestamp),
     /// Reads that are checked only after a write to one of their targets, or at their deadline.
     parked: BTreeMap<u64, WaitingRead>,
     parked_by_collection: BTreeSet<(CollectionId, u64)>,
@@ -228,6 +232,7 @@ impl Reads {
         context: &mut Context<'_>,
         group: GroupId,
         partition: &Partition,
+        version: u64,
     ) -> Timestamp {
         while let Some(&(_, id)) =
             self.parked_by_deadline.first().filter(|(deadline, _)| context.now >= *deadline)
@@ -235,7 +240,13 @@ impl Reads {
             self.unpark_read(id);
         }
         let mut required_closed = Timestamp::MIN;
-        self.next_check_at = None;
+        let progress = (version, context.published.min(partition.closed()));
+        if std::mem::replace(&mut self.progress, progress) != progress
+            || self.next_check_at.is_some_and(|check_at| context.now >= check_at)
+        {
+            self.active.append(&mut self.awaiting_closed);
+            self.next_check_at = None;
+        }
         for read in std::mem::take(&mut self.active) {
             let is_expired = context.now >= read.deadline;
             let step = read.choose_step(partition, context.published, is_expired);
@@ -272,7 +283,7 @@ impl Reads {
                     }
                     self.next_check_at =
                         Some(self.next_check_at.map_or(check_at, |earlier| earlier.min(check_at)));
-                    self.active.push(read);
+                    self.awaiting_closed.push(read);
                 }
             }
         }
@@ -280,6 +291,10 @@ impl Reads {
     }
 
     pub fn into_callers(self) -> impl Iterator<Item = Caller> {
-        self.active.into_iter().chain(self.parked.into_values()).map(|read| read.caller)
+        self.active
+            .into_iter()
+            .chain(self.awaiting_closed)
+            .chain(self.parked.into_values())
+            .map(|read| read.caller)
     }
 }
