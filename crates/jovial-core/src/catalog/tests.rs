@@ -70,13 +70,18 @@ fn spread_initial_leaders_and_replicas_evenly() {
         let catalog = TestCatalog::with_zones(&vec![""; node_count]);
         let topology = catalog.state.view.topology();
         let counts = ReplicaCounts::new(topology);
+        let voters = &topology.get_group(GroupId::AUTHORITY).unwrap().replicas;
         for node in &topology.nodes {
+            if node_count >= 32 && voters.contains(&node.id) {
+                assert_eq!(counts.get(node.id).replicas, 0);
+                continue;
+            }
             let expected = PARTITIONS_PER_NODE * node_count.min(3);
             assert_eq!(counts.get(node.id).leaders, PARTITIONS_PER_NODE);
             assert!(counts.get(node.id).replicas.abs_diff(expected) <= 1, "{counts:?}");
         }
         let expected = if node_count >= 5 { 5 } else { node_count.min(3) };
-        assert_eq!(topology.get_group(GroupId::AUTHORITY).unwrap().replicas.len(), expected);
+        assert_eq!(voters.len(), expected);
     }
 }
 

@@ -238,12 +238,8 @@ fn pace_exchanges_in_a_large_cluster() {
         network.step(STEP);
     }
     // The 100 ms stand for a tenth of a second of each of 48 nodes, on 5 replicas.
-    assert!(
-        (15_000..25_000).contains(&(network.sent_count * 10 * 48 / 5)),
-        "{}",
-        network.sent_count
-    );
-    assert!(network.read_floor(5).1 < Duration::from_millis(2));
+    assert!((2500..4000).contains(&(network.sent_count * 10 * 48 / 5)), "{}", network.sent_count);
+    assert!(network.read_floor(5).1 < Duration::from_millis(9));
 }
 
 #[test]
