@@ -1,0 +1,100 @@
+# The store's driver: threads, wake-ups and admission
+
+## Problem
+
+The target is half of etcd's commit-to-visible p99 (14 to 23 ms) on half of its CPU (5 cores), and ten
+times its peak. The first driver ran `brief.toml` on 3 nodes at 4.0 cores.
+
+Per thread, summed over the nodes:
+
+| Thread | User | System | Context switches/s |
+|---|---|---|---|
+| `data` | 0.78 | 0.96 | 12,200 |
+| `frontier` | 0.27 | 0.75 | 3,300 |
+| `log` | 0.17 | 0.56 | 17,100 |
+| `client` | 0.17 | 0.20 | 8,300 |
+
+Over 60% is system time. In `perf`, the largest symbol is the unlock at the end of waking another
+thread, which in a virtual machine is an interrupt between virtual CPUs. One frontier frame costs about
+19 µs of system time. So the cost follows the number of rounds and of sends, not the number of bytes.
+
+Unless noted, figures are from an otherwise idle 32-core virtual machine (AMD EPYC), with
+`jovial bench workloads/brief.toml --set topology.store_nodes=3`, 8 s per run, three runs each, alternated.
+
+## Structure, chosen before measuring
+
+- A plane is a task on a single-threaded runtime that also owns its peer links. A peer's message is
+  read, handled and answered on one thread.
+- Any thread may write to a socket directly. A writer task takes over only when the socket is full.
+- A link carries both directions, so TCP's acknowledgements ride on replies.
+
+None of these was measured against its alternative.
+
+## What each change gained
+
+| Change | Store cores | Commit p99, ms | Commit-to-visible p99, ms | Kept |
+|---|---|---|---|---|
+| First driver | 4.01, 4.14, 4.20 | 4.3, 4.3, 4.7 | 7.8, 7.9, 8.2 | |
+| Hold empty appends and downgrades for the next commit | 4.00, 4.01, 4.17 | 4.1, 4.4, 4.5 | 7.6, 8.2, 8.2 | No |
+| That, with clients on the data thread | 3.73, 3.81, 3.93 | 3.9, 4.1, 4.2 | 7.7, 7.7, 7.7 | No |
+| That, with half the frontier budget instead | 3.65, 3.76, 3.80 | 4.0, 4.6, 4.7 | 9.9, 10.5, 10.8 | No |
+| That, with mimalloc instead | 3.79, 3.86, 3.89 | 3.3, 3.6, 3.8 | 6.7, 7.0, 7.3 | mimalloc |
+
+- **Holding back empty appends was a wrong guess.** They are over half of the requests, so most rounds
+  should have gone. But the data plane already deferred them, and commits and reads alone kept each log
+  syncing back to back. The system batches only as much as it must, so it spends what it saves on more
+  and smaller rounds. Only a limit on the rate of rounds lowers the CPU.
+- **mimalloc** raised the largest node's memory from 203 to 335 MiB.
+- **Clients on the data thread** saved one hop, but pacing saves more, and needs a thread that can sleep.
+
+### Pacing
+
+The client thread sleeps between ticks, which are aligned on the wall clock so that the nodes' rounds
+coincide. With mimalloc:
+
+| `--batch-interval` | Store cores | Commit p50 | Commit p99 | Commit-to-visible p99 |
+|---|---|---|---|---|
+| 0 | 3.93, 3.97, 4.10 | 1.7 | 3.7, 3.7, 3.9 | 7.0, 7.2, 7.5 |
+| 2 ms | 3.03, 3.08, 3.18 | 3.1 | 5.6, 5.9, 11.8 | 8.8, 9.0, 13.6 |
+| 3 ms | 2.67, 2.74, 2.75 | 3.8 | 7.1, 7.2, 7.2 | 9.8, 9.9, 9.9 |
+| 4 ms | 2.49, 2.54, 2.54 | 4.5 | 8.5, 8.6, 8.8 | 10.7, 10.9, 11.2 |
+| 2 ms, 10,000 frames/s | 2.74, 2.93, 2.95 | 3.1 | 5.8, 6.0, 6.2 | 10.2, 10.4, 10.5 |
+
+The default is 3 ms. Lowering the frontier budget is a worse trade than a longer tick. The gain of
+aligning the ticks was not measured by itself.
+
+A node paces only while 12 or more connections are active. A client that sends one request at a time
+would otherwise be held to one per tick.
+
+Frontier frames are now the largest single cost, 0.9 cores, because each subscriber hears from every
+node. One relay node per subscriber would cut that to a third. It was not built: a frozen relay would
+hide every partition's progress from its subscribers, and not only its own.
+
+## Congestion on small machines
+
+On three 2-core machines, cutting one's power took goodput to 0 for 18 s. The survivors were saturated
+by packets, and the driver made it worse: it closed a peer link after 1.6 s of silence, and gave a new
+one 1 s to connect. Now a silent link stays in use while others are dialled, and the tick grows with the
+round trip between nodes, so that replies share packets. The client's retries changed at the same time,
+so the gain of each part is not known.
+
+## Admission
+
+A queue per tenant with round-robin service was the first idea. A limit on work in flight needs no queue,
+refuses at once, and is one comparison. Its versions:
+
+1. A tenant may have half of what is unused of 4,096 table writes, and a request counts for 100 to
+   200 ms. A 700 ms failover at the ordinary load made the busiest tenant's commits fail. At 240,000
+   writes a second it refused work before the data thread was saturated.
+2. A wider limit alone lets one tenant queue a third of it in front of everyone. With a wider limit, the
+   short counting period also fails: once latency passes it, the limit no longer bounds the queue.
+3. So the limit is 16,384, a request counts for 1 to 2 s, and a tenant may also have no more than all
+   others together plus a sixteenth of the limit.
+
+## Bugs found
+
+- The sync marker was named after the log's path. Running a node from a copy of its directory, and then
+  from the original again, found the original's marker and trusted a stale disk. Found by review. It is
+  now named after the cluster and the node.
+- A tenant's client could list collections under the tenant name `acme/`, because the check split the
+  name at the slash. It returned only the tenant's own collections, but the check is now an equality.
