@@ -73,7 +73,10 @@ async fn complete_handshake(
     let connection = incoming.welcome(welcome).await?;
 
     let runtimes = &node.runtimes;
-    let (client_runtime, intake) = runtimes.clients[id.0 as usize % runtimes.clients.len()].clone();
+    let thread_index = runtimes
+        .next_client_index
+        .fetch_add((purpose == Purpose::Client).into(), Ordering::Relaxed);
+    let (client_runtime, intake) = runtimes.clients[thread_index % runtimes.clients.len()].clone();
     let runtime = match purpose {
         Purpose::Client => &client_runtime,
         Purpose::Heartbeat | Purpose::ControlPeer { .. } => &runtimes.control,

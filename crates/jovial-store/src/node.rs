@@ -1,6 +1,6 @@
 //! The life of a store process: listen, get an identity, serve, hand over.
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -48,6 +48,8 @@ pub struct Runtimes {
     pub data: Handle,
     /// Each with the mailbox through which its connections reach the data plane.
     pub clients: Vec<(Handle, Mailbox<Event>)>,
+    /// Spreads client connections over `clients`.
+    pub next_client_index: AtomicUsize,
 }
 
 impl Runtimes {
@@ -59,6 +61,7 @@ impl Runtimes {
         };
         Ok(Self {
             main: Handle::current(),
+            next_client_index: AtomicUsize::new(0),
             control: start_runtime("control")?,
             data: start_runtime("data")?,
             clients: (0..config.client_threads).map(start_client_thread).collect::<Result<_>>()?,

@@ -19,6 +19,8 @@ use super::tenants::TenantIndex;
 
 /// The unit of cost is one table write, or this many bytes of a request.
 const BYTES_PER_COST_UNIT: usize = 1024;
+/// The vote, the decision and the messages of each participant of a transaction that has several.
+const PARTICIPANT_COST: usize = 4;
 /// The memory that a request in flight takes beyond its frame.
 const REQUEST_OVERHEAD_BYTES: usize = 512;
 const BUSY_RETRY_AFTER: Duration = Duration::from_millis(20);
@@ -94,7 +96,11 @@ impl Admission {
         };
         let charge = match footprint.0 {
             DataRequest::Commit { parts, .. } => {
-                charge_tenant(Class::Writes, parts.iter().map(|part| part.writes.len()).sum())
+                let part_cost = if parts.len() > 1 { PARTICIPANT_COST } else { 0 };
+                charge_tenant(
+                    Class::Writes,
+                    parts.iter().map(|part| part.writes.len() + part_cost).sum(),
+                )
             }
             DataRequest::Mutate {
                 mutation: Mutation::Append(_) | Mutation::Stage { .. }, ..

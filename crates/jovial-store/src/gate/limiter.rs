@@ -4,7 +4,7 @@
 //!
 //! - Half of what is unused. Under general overload the busiest keys are refused first, and a key
 //!   with nothing in flight is admitted unless the whole limit is used.
-//! - What all other keys have in flight, plus a sixteenth of the limit. One busy key therefore adds
+//! - What all other keys have in flight, plus 1/32 of the limit. One busy key therefore adds
 //!   little to the others' latency. This share does not apply while no other key is active.
 //!
 //! Work counts for two epochs at most. Requests that wait for a failed partition therefore do not
@@ -48,7 +48,7 @@ impl FairLimiter {
         self.advance_epoch(now);
         let total: u64 = self.usage.iter().map(|usage| usage.total).sum();
         let used_by_key: u64 = self.usage.iter().filter_map(|usage| usage.by_key.get(&key)).sum();
-        let base_share = self.limit.div_ceil(16);
+        let base_share = self.limit.div_ceil(32);
         let has_others =
             self.usage.iter().any(|usage| usage.by_key.keys().take(2).any(|other| *other != key));
         if 2 * used_by_key >= self.limit.saturating_sub(total)
@@ -103,7 +103,7 @@ mod tests {
     #[test]
     fn keep_busy_key_near_active_others() {
         let now = Instant::now();
-        let mut limiter = FairLimiter::new(1600, now);
+        let mut limiter = FairLimiter::new(3200, now);
         let bystander = limiter.try_acquire(now, 2, 10).unwrap();
         let tickets = fill_share(&mut limiter, now, 1);
         assert_eq!(tickets.len(), 110);
