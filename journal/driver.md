@@ -90,6 +90,34 @@ refuses at once, and is one comparison. Its versions:
    short counting period also fails: once latency passes it, the limit no longer bounds the queue.
 3. So the limit is 16,384, a request counts for 1 to 2 s, and a tenant may also have no more than all
    others together plus a sixteenth of the limit.
+4. Once the balancer had spread a hot tenant, most of its transactions had several participants. At
+   14,000 of those a second all three data threads were 90% busy, and replication took 45 ms. So each
+   participant now costs 4, and the share is 1/32.
+
+With one tenant offering 600,000 table writes a second for 6 s (`workloads/speed/hot-tenant.toml`):
+
+| Version | Bystander p99, ms | Table writes/s during the burst |
+|---|---|---|
+| 3 | 265 (one run) | 21,000 to 59,000 |
+| 3, with 4 client threads | 143 (one run) | 38,000 to 84,000 |
+| 3, with a limit of 4,096 | 57 (one run) | 22,000 to 25,000 |
+| 4 | 44, 45, 58 | 33,000 to 44,000 |
+| 4, with 3 client threads | 58, 69, 458 | 21,000 to 76,000 |
+
+The target of 25 ms is missed. The hot node's client thread spends most of a core on decoding and refusing
+150,000 transactions a second, on the same connections as the bystanders' requests, and the load
+generators take 17 of the 32 cores. More client threads did not help. The next thing to try is for the
+client library to refuse a tenant's requests itself until the retry-after has passed.
+
+Freezing the busiest node for 4 s at 140,000 table writes a second gave a commit p99 of 452 ms under
+version 3 and 343 ms with no limit, with no failure and full goodput in both (one run each). So admission
+is not what delays a failover.
+
+## Other changes
+
+Responses to more than 8 clients in one batch are written by another thread. At 240,000 table writes a
+second, system time was 0.6 of the data threads' 2.7 cores. At the ordinary load the change moves 0.14
+cores off those threads and leaves the latency as it was. Its effect on the peak was not measured by itself.
 
 ## Bugs found
 
