@@ -134,7 +134,7 @@ impl ReadHold {
     }
 
     /// Raises the hold on `collection` to `since`. Ignores a lower `since` and a collection that is
-    /// not held. Downgrades are coalesced, and sent in the background within 250 ms.
+    /// not held. Downgrades are coalesced, and sent in the background after about 200 ms.
     pub fn downgrade(&self, collection: &Collection, since: Timestamp) {
         let mut state = self.0.state.lock();
         if let Some(hold) = state.holds.get_mut(&collection.id()).filter(|hold| hold.since < since)

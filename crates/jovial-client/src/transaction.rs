@@ -168,7 +168,7 @@ impl Transaction {
     }
 
     /// Sends the rows written so far to the store, invisibly, if they exceed one request. Calling
-    /// it between writes keeps a transaction of any size within about 10 MiB of memory. Cancelling
+    /// it between writes keeps only about 10 MiB of a transaction's rows in memory. Cancelling
     /// the call loses nothing.
     pub async fn stage(&mut self) -> Result<()> {
         self.rows.stage().await

@@ -8,10 +8,10 @@ use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use comfy_table::Table;
 use jovial_types::{Error, ErrorKind};
 use serde::Serialize;
 use serde_json::json;
+use tabwriter::TabWriter;
 
 /// Writes to standard output. Every call flushes.
 #[derive(Clone, Copy, Debug)]
@@ -122,13 +122,13 @@ pub fn format_table<const N: usize>(
     header: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> String {
-    let mut table = Table::new();
-    table.load_preset(comfy_table::presets::NOTHING).set_header(header);
-    table.add_rows(rows.into_iter().map(|row| row.map(|cell| escape_control_characters(&cell))));
-    for column in table.column_iter_mut() {
-        column.set_padding((0, 2));
+    let mut table = TabWriter::new(Vec::new()).minwidth(0).padding(2);
+    for row in std::iter::once(header.map(String::from)).chain(rows) {
+        let line = row.map(|cell| escape_control_characters(&cell)).join("\t");
+        writeln!(table, "{line}").expect("a Vec accepts every write");
     }
-    table.trim_fmt()
+    let aligned = table.into_inner().expect("a Vec accepts every write");
+    String::from_utf8_lossy(&aligned).lines().map(str::trim_end).collect::<Vec<_>>().join("\n")
 }
 
 /// Replaces control characters with escapes, so that stored text cannot drive the terminal.
@@ -142,4 +142,15 @@ pub fn escape_control_characters(text: &str) -> String {
         }
     }
     escaped
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn align_wide_characters_and_escape_separators() {
+        let rows = [["值值值", ""], ["a\tb\n", "x"]].map(|row| row.map(String::from));
+        assert_eq!(format_table(["KEY", "VALUE"], rows), "KEY     VALUE\n值值值\na\\tb\\n  x");
+    }
 }

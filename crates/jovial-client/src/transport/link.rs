@@ -51,7 +51,6 @@ pub(crate) struct Dialer {
 
 pub(crate) struct Link {
     shared: Arc<Shared>,
-
     _task: AbortOnDropHandle<()>,
 }
 
