@@ -1,4 +1,5 @@
 //! A model of the storage engine. It refuses reads below a since, and never consolidates.
+#![allow(clippy::mutable_key_type, reason = "the order of `Bytes` never changes")]
 
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;

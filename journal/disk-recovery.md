@@ -1,0 +1,46 @@
+# Disks that come back old or empty
+
+## Problem
+
+Raft assumes that a disk never forgets. With an entry on A and B, B wiped and A down, `raft` elects C
+and loses the entry. With A up, it panics on B.
+
+## One quorum rule
+
+The starting design had two procedures: a rejoin entry under a leader, and a leaderless recovery with
+3 of 3. Both became one rule. A set is a quorum if its trusted members are a majority, or if it still
+meets every majority after discounting its stale members, and at least one. Leaderless recovery is
+then an ordinary election.
+
+`raft` cannot be given a quorum rule. The host holds granted votes back until they are a quorum, and
+lowers the commit index after each step. Its group-commit feature was considered, but expresses only
+"two different groups".
+
+## What was simplified
+
+- **Incarnations are not replicated or stored.** The leader only needs to know that the rejoin entry
+  was appended after the old process died, and that follows from having heard the new one.
+- **The rejoin entry is empty.** An entry that named the incarnation could be hidden by a snapshot. The
+  leader reports the fact in a heartbeat instead.
+- **A new learner is a stale replica.** The node never has to know whether it had the group before.
+- **A new group starts unverified.** An outdated "this group is new" on a wiped node is then outvoted.
+  The price is that the first election needs 3 of 3.
+
+## Holes found by reasoning, before the first run
+
+- **A winner trusted at once.** With 5 voters, it may have forgotten a vote in a later term, and cast
+  another. It stays recovering until its first entry is committed.
+- **A pending membership.** With {A,B,C,D} changing to {B,C,D}, an entry committed on C and D, and C
+  wiped, {A,B,C} is 3 of 4 and loses it. The rule must hold in both memberships.
+- **A removed replica is a wiped one.** With one rolled-back disk, an old membership could elect again.
+  A destroyed replica keeps a committed position, and refuses shorter logs.
+- **`raft` repeats a vote for the same node.** A node that forgot leading a term could lead it again.
+- **A heartbeat's commit index** is true only of the incarnation whose log was matched.
+
+## Stricter than the starting design
+
+With two of three disks known to be empty, "3 of 3, the most complete log wins" would resume and
+could silently lose what only those two had. The group waits for an operator instead.
+
+The first statement of the guarantee was too strong, as the model check showed: one wiped disk and one
+unnoticed rollback in the same group lose data, because the wiped one uses up the discount.

@@ -1,0 +1,48 @@
+# The write-ahead log
+
+## Problem
+
+Every commit waits for one sync on two nodes, so the log's tail latency is the commit's. The log must
+also tell a torn tail from corruption, since the first is harmless and the second makes a voter stale.
+
+## Measurement
+
+`experiments/log-engines`, ext4 on a virtual disk, 32 cores at a load average of 26. Microseconds per
+synced batch, as the range over three alternating runs.
+
+| Batch | Method | p50 | p99 | CPU |
+|---|---|---|---|---|
+| 2 entries of 800 bytes | `raft-engine` | 224-300 | 874-4,645 | 90-109 |
+| | `raft-engine`, prefilled | 146-211 | 411-1,021 | 63-72 |
+| | Zeroed file, `fdatasync` | 147-200 | 404-4,411 | 56-67 |
+| | Zeroed file, `O_DIRECT` and `O_DSYNC` | 190-208 | 529-975 | 52-54 |
+| 160 entries of 800 bytes | `raft-engine` | 426-572 | 1,197-1,431 | 205-269 |
+| | `raft-engine`, prefilled | 224-241 | 4,458-7,293 | 129-146 |
+| | Zeroed file, `fdatasync` | 242-313 | 455-620 | 122-162 |
+| | Zeroed file, `O_DIRECT` and `O_DSYNC` | 210-331 | 529-960 | 110-130 |
+
+Prefilled, `raft-engine` is as fast as a bare file at the median. With large batches its p99 was 7 to
+16 times higher in all three runs. The likely cause is rotation, where it truncates the file, renames
+another, and syncs three times on the writer's thread. Small batches were too noisy to separate.
+
+Its source gave two more reasons. Recovery truncates the last file at the first bad record, even with
+valid ones after it, so corruption passes for a torn tail. And a full disk makes it rotate, which
+needs space.
+
+`O_DIRECT` was no clear gain, and does not work on every file system.
+
+## Design
+
+The log is never read while the node runs, so it needs no index, and is about 900 lines.
+
+- Files are ordered by their first record and not by name, so rotation is just a write to another file.
+- A random salt for each use of a file keeps its old records, and users' bytes, from passing for new ones.
+- Zeros are synced in 256 KiB pieces, so that a commit never waits behind a whole segment.
+- An idle group would keep the oldest segment in use forever. When the log is more than half garbage,
+  each write copies some live entries forward. A checkpoint of the idle group would also work, but
+  would make the log depend on the storage engine to free its own space.
+
+## Wrong guess
+
+The sync marker was first named after the log's path. Copying a data directory from A to B, running
+on B and going back to A then passed as trusted. It is now named after the cluster and the node.
