@@ -12,7 +12,7 @@ code, by someone who wrote none of the store. The simulator's findings are in it
 | 3 | An aborted task that still waited for a vote absorbed that participant's recovery, and held its tables for up to 3 s | Review | Fixed with bug 2 |
 | 4 | During a leadership transfer a failed proposal marked the replica active, so the data plane's poll loop never ended. The node answered pings and nothing else | 3 of 37 failure tests hung on their first run, and `gdb` showed the loop. The simulator found it in the same minutes | Only a successful proposal activates a replica |
 | 5 | A client that used one sequence number for two transactions made a participant log a commit below its proposal. The assertion stopped every replica, again on each replay | The request fuzzer, once in its first run | Such a decision aborts. Regression test: `survive_client_that_reuses_a_sequence_number` |
-| 6 | Congestion collapse on three 2-core machines, described below | A power loss under the full load | See below |
+| 6 | Congestion collapse on three 2-core machines, described below | A power loss under the full load | Clients share packets among the requests and retries of a slow link, and nodes keep a slow peer link |
 
 The fuzzer passed its second run with the same seed, because the bug needs two requests to meet.
 The cause came from the backtrace and from reading the assertions on that path.
@@ -82,6 +82,10 @@ a violation or a false expiry. Pairs are the busiest node and the authority's le
 In these runs a woken controller's library already knows that it is fenced, and sends nothing. The
 store's own refusal is tested with raw requests, in the failure tests.
 
+`storm.toml` ran with two seeds: 27,000 preconditions and 2,400 indeterminate writes, no violation.
+Moves have no model, so the same load also ran twice against `jovial up` while a script requested
+about 930 moves and killed or froze a node 26 times in 75 s: no violation.
+
 ## Separate machines
 
 Three 2-core store machines and four client machines, with TLS. Traffic went through tunnels that
@@ -97,3 +101,7 @@ zero within 4 s and stayed there for 18 to 20 s, in both of two runs. In the sec
 leases ended. The backlog never drained. The survivors handled 35,000 packets a second each, their
 data threads were 20% busy, and their link to each other timed out. Each waiting call was retried
 on its own, so the packet rate grew with the backlog. The history still had no violation.
+
+After the fix of bug 6, one repeat of that power loss dipped to between 2,100 and 5,200 table writes
+a second for 4 s and drained its backlog in 7 s. It had 2,783 `overloaded` refusals, no false expiry
+and no violation. The run with all the faults was not repeated at the full load.
