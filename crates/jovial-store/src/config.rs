@@ -59,7 +59,7 @@ impl Default for StoreConfig {
             memory_limit: ByteSize::mib(512),
             snapshot_rate: ByteSize::mib(64),
             rebuild_delay: jovial_core::catalog::DEFAULT_REBUILD_DELAY,
-            frontier_rate: 2500 * core_count.min(6) as u32,
+            frontier_rate: 1000 * core_count.min(15) as u32,
             batch_interval: Duration::from_millis(3),
             admission_limit: 2048 * core_count.min(8) as u64,
             client_threads: 1,

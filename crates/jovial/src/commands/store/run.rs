@@ -50,7 +50,7 @@ pub struct StoreArgs {
     /// How long a node may be silent before its replicas are rebuilt on others [default: 60s]
     #[arg(long, value_name = "DURATION")]
     rebuild_delay: Option<String>,
-    /// The most frontier frames per second [default: 2500 per core, at most 15000]
+    /// The most frontier frames per second [default: 1000 per core, at most 15000]
     #[arg(long, value_name = "COUNT")]
     frontier_rate: Option<u32>,
     /// The interval at which a node with many active clients takes their requests [default: 3ms]
