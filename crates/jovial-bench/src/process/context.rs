@@ -1,5 +1,7 @@
 //! What the tasks of one client process share.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use anyhow::Result;
 use jovial_client::{Client, Collection, Error, Lease};
 use parking_lot::Mutex;
@@ -28,6 +30,8 @@ pub struct Context {
     pub history: History,
     /// The latest lease of the process, which may have ended.
     pub lease: watch::Sender<Option<Lease>>,
+    /// Whether the process has begun to close its lease.
+    pub is_leaving: AtomicBool,
     stage: watch::Receiver<Stage>,
     notices: mpsc::Sender<Notice>,
     output: Mutex<Output>,
@@ -65,6 +69,7 @@ impl Context {
             layout: Layout::new(&settings.workload),
             history: History::create(&settings, &name)?,
             lease: watch::Sender::new(None),
+            is_leaving: AtomicBool::new(false),
             output: Mutex::new(output),
             settings,
             slot,
@@ -132,13 +137,16 @@ impl Context {
         }
     }
 
-    /// Measures an operation that completes now.
+    /// Measures an operation that completes now, unless the process's deregistration cut it short.
     pub fn measure_operation<T>(
         &self,
         kind: OperationKind,
         scheduled_time: Micros,
         result: &Result<T, Error>,
     ) {
+        if result.is_err() && self.is_leaving.load(Ordering::Relaxed) {
+            return;
+        }
         let latency = self.now().saturating_sub(scheduled_time);
         let error = result.as_ref().err().inspect(|error| self.log_failure(&kind, error));
         let error = error.map(|error| error.kind);

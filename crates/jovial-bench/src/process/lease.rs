@@ -1,5 +1,7 @@
 //! Keeps one live lease for the process.
 
+use std::sync::atomic::Ordering;
+
 use anyhow::Result;
 use jovial_check::history::{Call, Observation, Reply};
 use jovial_client::{Error, ErrorKind, Lease, LeaseOptions, LeaseState, OwnerKind};
@@ -57,6 +59,7 @@ pub async fn call_with_lease<T, F: Future<Output = Result<T, Error>>>(
 
 /// Deregisters the process. If that fails, the lease expires.
 pub async fn close_lease(context: &Context) {
+    context.is_leaving.store(true, Ordering::Relaxed);
     let lease = context.lease.borrow().clone();
     if let Some(lease) = lease {
         let call = Call::EndLease { lease: lease.id().0 };
