@@ -185,6 +185,11 @@ impl DataPlane {
                 }
                 Outgoing::Message(to, message) => (to, message),
                 Outgoing::Request(partition, request) => {
+                    // No coordinator times a pull, so only this notices that the origin's leader is gone.
+                    if matches!(request, PartitionRequest::Pull(_)) {
+                        self.probe_partition(now.monotonic, partition);
+                        has_local_work = true;
+                    }
                     // With no leader to send to, this node's own refusal starts a probe.
                     let to = self.find_leader_node(partition).unwrap_or(self.node);
                     (to, DataMessage::Request { partition, request })

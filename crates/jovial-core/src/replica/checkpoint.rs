@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::group::{Damage, Replica};
 use super::membership::Membership;
 use super::message::{AppendResponse, Body, Origin, RequestEcho};
-use super::timing::{SNAPSHOT_INSTALL_TICKS, SNAPSHOT_RETRY_TICKS};
+use super::timing::{SNAPSHOT_INSTALL_TICKS, SNAPSHOT_RETRY_TICKS, STABLE_TICKS};
 use super::{GroupLog, Position, ReplicaState};
 use crate::storage::{Checkpoint, SnapshotId, StorageCommand};
 
@@ -169,8 +169,10 @@ impl Replica {
 
     pub(super) fn handle_snapshot_sent(&mut self, to: NodeId, is_delivered: bool) {
         self.snapshot_recipients.remove(&to);
-        // No follower can take over, or this one would have transferred. One may still win an election.
-        if !is_delivered && self.damage != Damage::None && self.leadership.is_some() {
+        // No follower has become able to take over by a transfer. One may still win an election.
+        let has_waited =
+            self.leadership.as_ref().is_some_and(|it| it.transfer_ticks >= STABLE_TICKS);
+        if !is_delivered && self.damage != Damage::None && has_waited {
             self.resign();
         }
         if let Some(follower) = self.get_follower_mut(to) {

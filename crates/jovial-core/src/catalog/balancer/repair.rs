@@ -143,7 +143,10 @@ impl Plan<'_> {
             !timeline_replicas.is_empty()
                 && !timeline_replicas.contains(node)
                 && self.topology.groups.iter().filter(is_awaited).all(|placement| {
-                    let report = self.get_report(placement.group);
+                    // A leader that is still following an earlier placement may yet promote the node.
+                    let report = self
+                        .get_report(placement.group)
+                        .filter(|it| is_dead || it.voters == placement.replicas);
                     !placement.replicas.contains(node)
                         && report.is_some_and(|it| !it.voters.contains(node))
                 })
