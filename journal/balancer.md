@@ -76,6 +76,9 @@ controllers and 20 workers. The store grew from 3 to 12 nodes, lost one to SIGKI
 | Failed operations | Longest stall | Commit-to-visible p99 | Rebuilding the dead node | Removing 7 nodes |
 |---|---|---|---|---|
 | 0 | 256 ms | 27 ms | Within 10 s of the delay | 6 s |
+| 0 | 616 ms | 41 ms | Within 10 s of the delay | 5 s |
+
+The second row is a later commit, with the timeline paced at 200 µs per node.
 
 The first attempt hung for good when the dead node was rebuilt. `perf` showed one data thread spinning in
 `DataPlane::poll`, which retried a proposal that a leadership transfer had refused. The simulator had
