@@ -60,8 +60,14 @@ otherwise idle 32-core machine. No view differed from its recomputation in 12,39
 | Controller killed | 51 / 135 / 185 ms | 139, 140 ms | 16.0 s, 1.1 s |
 | Controller hung | 51 / 135 / 185 ms | 139, 141 ms | 21.1 s, 1.1 s |
 
-The same workload beside compilers and other benchmarks gave a p99 of 311 ms, when the commit p99
-itself was 98 ms.
+The target is missed when the 273 processes lack CPU. Those runs had no wrong answer either:
+
+| Run | Commit p99 | Commit-to-view p99 |
+|---|---|---|
+| Beside compilers and other benchmarks | 98 ms | 311 ms |
+| Commit 08e8869, workers replaced; the host withheld 15 vCPU-seconds | 21 ms | 156 ms |
+| The same, 233 vCPU-seconds withheld | 191 ms | 520 ms |
+| Commit 08e8869, controller paused; 424 vCPU-seconds withheld | 241 ms | 715 ms |
 
 The median barely changes with no load (59 ms over 56 samples), while a commit takes 3 ms. The
 subscriber sees source uppers only in paced frames, up to 70 ms late, which is the likely cause. That

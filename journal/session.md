@@ -1,0 +1,68 @@
+# Sessions: idempotency keys, hot keys and thin clients
+
+## Idempotency keys
+
+A retry through another session must commit once, and a query for the outcome must be final.
+
+| Option | Verdict |
+|---|---|
+| The store's own exactly-once attempts | They belong to the session's lease, and end with it |
+| One system table for all keys | Every keyed commit would span two partitions, one of them shared by all tenants |
+| A table per tenant, written by the transaction under a precondition | Chosen. It normally shares the transaction's partition |
+
+Reading a key as absent is not final, because a commit may be in flight. So the query writes an abort
+record under the same precondition, and one of the two wins. The row cannot hold its own commit
+timestamp. The table keeps twice as much history as keys, and the timestamp is read from the update.
+
+## Transfers on hot keys
+
+30 sessions, 5 accounts, read-then-write with a reservation after the first conflict.
+
+| Version | Machine | No kills | A session killed every 250 ms |
+|---|---|---|---|
+| A reservation ends by commit or after 250 ms | Shared, load average 20 to 70 | 129 a second | 30 |
+| It also ends when its connection closes | 32 cores, not shared | 164 | 170 |
+
+Nearly every session is in the queue at any moment, so each kill left a turn that nobody used, and
+four kills a second at 250 ms each took all the time. The first measurement after the fix showed no
+gain. The guesses were cold caches in the restarted session and resent requests. A trace showed the
+same 250 ms gaps, and the cause was a merge that had lost one line. A test now covers it.
+
+The last run had 323 to 364 transfers per session in 60 s, and the slowest took 798 ms. An earlier
+commit reached 388 a second without kills on the same kind of machine. A turn is a chain of dependent
+requests, so the pacing of client requests that came in between (`driver.md`) is the likely cause. That
+was not confirmed by an experiment.
+
+## Interfaces
+
+Each call is written once, on the generated messages. `serde` on the same types gives the JSON. The
+standard protobuf JSON mapping was rejected, because it writes keys in base64 and timestamps as
+strings, unlike `jovial commit`.
+
+`tonic` reports a cancelled request stream as a normal end. A streamed commit would then commit a
+prefix, so it needs an explicit `is_last`.
+
+MiB a second, on 3 store nodes and one 32-core machine, one run each:
+
+| Interface | Write, 1 KiB rows | Read | Write, 64-byte rows | Read | Small commit | Small read |
+|---|---|---|---|---|---|---|
+| Library | 182 | 259 | 120 | 202 | 1.1 ms | 0.4 ms |
+| gRPC | 212 | 277 | 88 | 168 | 1.1 ms | 0.6 ms |
+| HTTP | 206 | 299 | 80 | 147 | 1.0 ms | 0.6 ms |
+| Python | 190 | 286 | 56 | 63 | 1.7 ms | 0.8 ms |
+
+With large rows the interfaces are alike. The worst gaps were Python's, measured on a shared machine:
+
+| Change | Result |
+|---|---|
+| Set a row's fields instead of passing keyword arguments | 1.6 to 0.9 µs in isolation, but only 2.6 to 2.3 µs of CPU per row end to end. Dropped |
+| Send rows as columns (`WriteBatch`) | 1.6 to 0.3 µs in isolation. Small-row writes went from 36% to 63% of the gRPC rate in Rust |
+| Receive a stream on the calling thread | A small read went from 2.3-2.7 ms to 0.5-0.9 ms of CPU |
+| Decode rows with `map` and `attrgetter` | 1.5 to 1.3 µs per row. Python's reads of small rows remain the worst gap |
+
+## Bugs that tests found
+
+- After another session dropped and created a table, a session's cached name still led to the old one
+  while it was held. `AcquireHold` held the wrong table, `DescribeCollection` described it, and `Listen`
+  failed. These calls now ask the partition whether the collection is dropped.
+- The session took its own hold for a long read, although the library already takes one.
