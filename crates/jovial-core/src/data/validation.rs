@@ -77,6 +77,10 @@ fn validate_transaction(parts: &[TransactionPart]) -> Result<()> {
     let precondition_count = sum_over_parts(|part| part.preconditions.len());
     check_limit("precondition_count", precondition_count, MAX_PRECONDITIONS)?;
     for part in parts {
+        // No vote would ever come from another group, so the other parts would stay undecided.
+        if !part.partition.is_partition() {
+            return Err(Error::invalid(format!("group {} is not a partition", part.partition)));
+        }
         check_distinct("stage", part.staged_writes.iter().map(|(_, staged)| staged.stage))?;
         part.preconditions
             .iter()
