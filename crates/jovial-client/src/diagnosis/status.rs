@@ -1,7 +1,7 @@
 //! The health of the store. Availability comes from asking every node directly, so that it is
 //! known without a quorum. The rest needs a quorum, and is listed as unknown without one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use jovial_proto::admin::{NodeStatus, ReplicaStatus};
@@ -15,7 +15,7 @@ use super::{
     HoldReport, LeaseReport, QUERY_TIMEOUT, format_duration, format_variant, join_values,
     serialize_seconds,
 };
-use crate::{Client, name_group};
+use crate::{Client, OwnerKind, name_group};
 
 /// A hold that is further behind the present needs attention.
 const STUCK_HOLD_LAG: Duration = Duration::from_secs(60);
@@ -247,6 +247,18 @@ impl StatusReport {
         for process in processes.clone() {
             *counts.entry(format_variant(&process.kind)).or_default() += 1;
         }
+        let list_clusters = |kind| -> BTreeSet<_> {
+            processes
+                .clone()
+                .filter(|lease| lease.kind == kind)
+                .filter_map(|lease| lease.cluster.as_ref())
+                .collect()
+        };
+        let (with_controller, with_workers) =
+            (list_clusters(OwnerKind::Controller), list_clusters(OwnerKind::Worker));
+        self.add_problems(with_controller.difference(&with_workers).map(|cluster| {
+            format!("cluster {cluster} has no live worker, so its views do not advance")
+        }));
         self.add_problems(processes.filter(|lease| lease.silence > SILENT_LEASE_DURATION).map(
             |lease| {
                 format!("{lease} has not renewed its lease for {}", format_duration(lease.silence))
@@ -262,10 +274,12 @@ impl StatusReport {
     fn add_holds(&mut self, mut holds: Vec<HoldReport>) {
         self.hold_count = Some(holds.iter().map(|hold| hold.hold_count).sum());
         self.add_problems(holds.iter().filter(|hold| hold.lag > STUCK_HOLD_LAG).map(|hold| {
-            format!(
-                "compaction is blocked: {hold}. To release it: jovial lease revoke {}",
-                hold.lease
-            )
+            let is_for_view = hold.owner.as_ref().is_some_and(|owner| matches!(owner.kind, OwnerKind::Controller | OwnerKind::Worker));
+if is_for_view {
+format!("compaction is blocked: {hold}. A view of it is probably stale: see jovial view list and jovial explain VIEW")
+} else {
+format!("compaction is blocked: {hold}. To release it: jovial lease revoke {}", hold.lease)
+}
         }));
         holds.truncate(MAX_LISTED_ITEMS);
         self.lowest_holds = holds;
