@@ -13,8 +13,10 @@ code, by someone who wrote none of the store. The simulator's findings are in it
 | 4 | During a leadership transfer a failed proposal marked the replica active, so the data plane's poll loop never ended. The node answered pings and nothing else | 3 of 37 failure tests hung on their first run, and `gdb` showed the loop. The simulator found it in the same minutes | Only a successful proposal activates a replica |
 | 5 | A client that used one sequence number for two transactions made a participant log a commit below its proposal. The assertion stopped every replica, again on each replay | The request fuzzer, once in its first run | Such a decision aborts. Regression test: `survive_client_that_reuses_a_sequence_number` |
 | 6 | Congestion collapse on three 2-core machines, described below | A power loss under the full load | Clients share packets among the requests and retries of a slow link, and nodes keep a slow peer link |
+| 7 | A commit that named the authority or the catalog as a participant stayed undecided on its other participant, and blocked that table for good | The request fuzzer, in a later run | Validation refuses it. Regression test: `refuse_commit_that_names_a_control_group_as_participant` |
 
-The fuzzer passed its second run with the same seed, because the bug needs two requests to meet.
+The fuzzer is seeded, but the lease ids, timestamps and leaders that it meets are not, so each run
+differs. It passed its second run with bug 5 still there, which needs two requests to meet.
 The cause came from the backtrace and from reading the assertions on that path.
 
 The disk recovery model found no hole, but a claim that was too strong: one wiped voter and one

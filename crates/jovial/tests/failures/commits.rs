@@ -203,3 +203,24 @@ async fn survive_client_that_reuses_a_sequence_number() {
     );
     store.wait_until_ready();
 }
+
+/// Such a participant never votes, so a yes from the other would stay undecided for good.
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_commit_that_names_a_control_group_as_participant() {
+    let store = Store::start().await;
+    let tables = store.create_table_pair("t").await;
+    let certificate = store.open_raw_lease(1).await;
+    let leader = &store.cluster.addresses()[store.find_leader(tables[0].partition(), &[]).await];
+    for (sequence, group) in (1..).zip([GroupId::AUTHORITY, GroupId::CATALOG, GroupId(9999)]) {
+        let mut commit = build_commit(Attempt { certificate, sequence, watermark: 0 }, &tables, 1);
+        if let DataRequest::Commit { parts, .. } = &mut commit {
+            parts[1].partition = group;
+        }
+        let request = jovial_proto::Request::Data(commit);
+        let answer = store.cluster.admin().send_request(leader, request).await.unwrap();
+        assert!(answer.is_err(), "group={group}: {answer:?}");
+        let description = store.client.describe_collection(&tables[0]).await.unwrap();
+        assert_eq!(description.undecided, None, "group={group}");
+    }
+    store.assert_keys(&tables, &[]).await;
+}
