@@ -23,8 +23,8 @@ Real processes reach those rarely, and never twice in the same way.
 snapshots and 1.1 million calls after a fence. No promise was broken. Eight seeds stalled, for the
 last three reasons below.
 
-After those fixes, 16,000 fresh seeds passed at commit `a063e52`. At the earlier rate that many would
-have had about one stall, so this is weak evidence for the fixes. The longest wait for a commit under
+After those fixes, 16,000 fresh seeds passed at commit `a063e52`, and then 100,000 more, from seed
+1,000,000. At the earlier rate they would have had about eight stalls. The longest wait for a commit under
 a single fault was 2.00 s in the first run and 1.95 s in the second. That includes moves, and the
 simulated client's own timeouts of 100 to 400 ms and random choice of a replica.
 

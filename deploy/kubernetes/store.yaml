@@ -37,7 +37,7 @@ spec:
   serviceName: jovial-store
   replicas: 3
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  minReadySeconds: 15
   selector:
     matchLabels: {app: jovial-store}
   template:
