@@ -150,13 +150,7 @@ async fn attempt_cut(lease: &Lease, tenant: Option<&str>) -> jovial_client::Resu
 
 /// Returns the views whose outputs are in `cut`, except those that have lost an input.
 async fn list_view_records(client: &Client, cut: &Cut) -> Result<Vec<ViewRecord>> {
-    let mut views = match list_views(client).await {
-        Err(error) if error.kind == ErrorKind::Denied => {
-            tracing::warn!("this credential cannot read view definitions, so the backup has none");
-            Vec::new()
-        }
-        result => result?,
-    };
+    let mut views = list_views(client).await?;
     let outputs: HashSet<_> =
         cut.collections.iter().map(|(collection, _)| collection.id()).collect();
     views.retain(|view| outputs.contains(&view.output.id));
