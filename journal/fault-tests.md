@@ -88,6 +88,20 @@ store's own refusal is tested with raw requests, in the failure tests.
 Moves have no model, so the same load also ran twice against `jovial up` while a script requested
 about 930 moves and killed or froze a node 26 times in 75 s: no violation.
 
+## Thirty minutes of random faults
+
+`random.toml` with TLS, on a 32-core machine that other builds kept at a load average of 70 to 110:
+96 faults, 16 of them lost disks. It had 45 million operations, no violation, no false expiry and
+18 `overloaded` refusals, and sustained 7,981 table writes a second. Holds went within 21.1 s.
+
+- The largest node's peak memory in each 5 minutes was 561, 649, 687, 706, 712 and 659 MiB, while
+  the data grew from 3.8 to 16.4 GiB. It rose by a quarter and then levelled off.
+- Of 39 store faults, the median stall was 0.4 s, and 36 stalled no commit for more than 1.5 s. The
+  other three stopped a node while another was still rebuilding a wiped disk, so some partitions had
+  no quorum until it returned. The longest commits took 5.2 s and 22.6 s, and in one case some failed.
+- The report's commit-to-visible figures were infinite, the median too, while the commit p99 was
+  258 ms. The cause was not found.
+
 ## Separate machines
 
 Three 2-core store machines and four client machines, with TLS. Traffic went through tunnels that
