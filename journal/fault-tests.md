@@ -23,6 +23,10 @@ The disk recovery model found no hole, but a claim that was too strong: one wipe
 unnoticed rollback together can lose a committed entry. A test keeps that counterexample. The rule
 that a replica syncs its rejoin entry before it is trusted was not needed for safety in the model.
 
+One failure is unexplained. In one run of the whole suite,
+`recompute_after_silence_and_refuse_skipped_timestamps` timed out: a controller and a worker logged
+nothing after SIGCONT, and their view never advanced. Ten further runs passed. No answer was wrong.
+
 ## Tests that were wrong
 
 - The random schedule wiped a second node 4 s after the first came back empty. That takes two of
