@@ -56,6 +56,9 @@ Only the last was built. Real packet loss is left to the runs on separate machin
   library gave up on `overloaded` after 100 ms, and 15 commits failed; a restart of the whole store
   failed 5,233 calls. An application would retry, and retries count as latency, so the benchmark now
   does. `retry_overloaded = false` keeps the refusals visible for the overload workloads.
+- **Commit-to-visible was infinite after any controller was killed.** The dead process was excused
+  only until 5 s after its fault's end, and then counted as never seeing a commit. The 30-minute run of
+  random faults showed it, with an infinite median. A killed process is now excused for good.
 - **Compaction lag read 4,295 s,** because a new collection's since is 0. See `baseline.md`.
 - **Wrong guess: full scans caused the collapse under `wide/skewed-bursts.toml`.** With 48,000 table
   writes a second on steep skews, commit p99 was 17 s. Without full scans the goodput was the same
@@ -72,3 +75,13 @@ Only the last was built. Real packet loss is left to the runs on separate machin
   of the whole run would leave nothing to report after 30 minutes of random faults.
 - After a stall, one append serves all the intervals that a source missed, but each missed interval has
   its own latency sample.
+
+## Measurements that misled or were lost
+
+- **A 10 s run overstates the peak.** 200,000 table writes a second had p99 57 ms for 10 s in plaintext,
+  and 402 ms for 60 s with TLS on a later commit. The cause was not isolated: the tables grow, so reads
+  and merges cost more, and TLS was added at the same time. etcd does the same: 24,000 a second had p99
+  49 ms for 6 s, and 1,201 ms for 60 s.
+- **The alternated comparison with `baseline` has no figures.** Its three runs passed the checker, but
+  the script that summarized them failed on a report field that `baseline` lacks, and the reports were
+  gone with the machine. The figures in `baseline.md` come from a loaded machine and do not compare.

@@ -124,6 +124,14 @@ fn replace_and_fence_silent_clients() {
 }
 
 #[test]
+fn exclude_killed_controller_from_later_visibility() {
+    let fault = format!("faults=[{}]", format_fault(1, 1, "kill", "controller"));
+    let report = run_workload(&["duration_secs=10", &fault]);
+    assert!(report["timeline"][9]["p99_ms"].is_number());
+    assert_eq!(report["hold_releases"], 1);
+}
+
+#[test]
 fn merge_parts_from_network_and_from_directories() {
     let (cluster, directory) = (TestCluster::start(3), tempfile::tempdir().unwrap());
     let format_path = |name: &str| directory.path().join(name).display().to_string();

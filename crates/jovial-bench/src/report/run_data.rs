@@ -12,6 +12,7 @@ use crate::clock::{Micros, SECOND};
 use crate::generator::Layout;
 use crate::measurement::{FILE_EXTENSION, Measurement, OperationKind, read_measurements};
 use crate::record::{FaultRecord, Release, RunRecord, Schedule, Slot};
+use crate::workload::Action;
 
 /// How long after a fault the calls of its target are still left out.
 const RECOVERY_TIME: Micros = 5 * SECOND;
@@ -92,8 +93,7 @@ impl RunData {
         for (part, directory) in &parts {
             for (name, slot) in &part.processes {
                 let faults = part.faults.iter().filter(|fault| fault.processes.contains(name));
-                let excluded_periods =
-                    faults.map(|f| (f.start_time, f.end_time + RECOVERY_TIME)).collect();
+                let excluded_periods = faults.map(compute_excluded_period).collect();
                 let path = directory.join(format!("{name}.{FILE_EXTENSION}"));
                 infos.push(ProcessInfo { slot: *slot, path, excluded_periods });
             }
@@ -142,6 +142,13 @@ impl RunData {
     pub fn find_release(&self, lease: u64) -> Option<&Release> {
         self.record.releases.iter().find(|release| release.lease == lease)
     }
+}
+
+/// Returns the period in which `fault` excuses its processes. A killed one never comes back, and
+/// its replacement is another process.
+fn compute_excluded_period(fault: &FaultRecord) -> (Micros, Micros) {
+    let is_killed = fault.fault.action == Action::Kill;
+    (fault.start_time, if is_killed { Micros::MAX } else { fault.end_time + RECOVERY_TIME })
 }
 
 /// Checks that `parts`, which are sorted, are all the parts of one run.
