@@ -25,7 +25,7 @@ that a replica syncs its rejoin entry before it is trusted was not needed for sa
 
 One failure is unexplained. In one run of the whole suite,
 `recompute_after_silence_and_refuse_skipped_timestamps` timed out: a controller and a worker logged
-nothing after SIGCONT, and their view never advanced. Ten further runs passed. No answer was wrong.
+nothing after SIGCONT, and their view never advanced. Fifty further runs passed, 40 of them at once. No answer was wrong.
 
 ## Tests that were wrong
 
@@ -104,7 +104,7 @@ about 930 moves and killed or froze a node 26 times in 75 s: no violation.
   other three stopped a node while another was still rebuilding a wiped disk, so some partitions had
   no quorum until it returned. The longest commits took 5.2 s and 22.6 s, and in one case some failed.
 - The report's commit-to-visible figures were infinite, the median too, while the commit p99 was
-  258 ms. The cause was not found.
+  258 ms. That was the report's error: a killed controller counted as never seeing later commits.
 
 ## Separate machines
 
@@ -124,4 +124,8 @@ on its own, so the packet rate grew with the backlog. The history still had no v
 
 After the fix of bug 6, one repeat of that power loss dipped to between 2,100 and 5,200 table writes
 a second for 4 s and drained its backlog in 7 s. It had 2,783 `overloaded` refusals, no false expiry
-and no violation. The run with all the faults was not repeated at the full load.
+and no violation. The run with all the faults was then repeated at the full load, at commit `5faa7fa`: 2.6 million
+operations, no violation and no false expiry. Throughput was back within 2 s of a power loss of one machine
+and of a partition, with a commit-to-visible p99 of at most 1.3 s in any second, also under loss and clock
+steps. After a power loss of all three for 2 s, commits took about 10 s to resume. The machines had no slack to
+drain the backlog, so latency was still 6 s when the run ended 30 s later, and 10,539 calls failed.

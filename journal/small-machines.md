@@ -26,6 +26,10 @@ they were under 3,000 packets a second, since a slow node batches them by itself
 At 16,000 table writes a second the p99 was 150 and 166 ms. At 40,000 the nodes acknowledged 27,000 and
 refused the rest.
 
+With all of these, three runs alternated with etcd had a p99 of 180, 164 and 143 ms. That was another set of
+machines. etcd did not sustain the rate on them: it committed 370, 5,122 and 5,580 of 8,000 table writes a second.
+That is far worse than its p99 of 225 to 724 ms in an earlier measurement, and the cause was not investigated.
+
 ## Congestion collapse
 
 Cutting one node's power took goodput to 0 for 18 s, and the backlog never drained. Each of 270 clients probed
