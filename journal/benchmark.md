@@ -82,6 +82,7 @@ Only the last was built. Real packet loss is left to the runs on separate machin
   and 402 ms for 60 s with TLS on a later commit. The cause was not isolated: the tables grow, so reads
   and merges cost more, and TLS was added at the same time. etcd does the same: 24,000 a second had p99
   49 ms for 6 s, and 1,201 ms for 60 s.
-- **The alternated comparison with `baseline` has no figures.** Its three runs passed the checker, but
+- **The first alternated comparison with `baseline` was lost.** Its three runs passed the checker, but
   the script that summarized them failed on a report field that `baseline` lacks, and the reports were
   gone with the machine. The figures in `baseline.md` come from a loaded machine and do not compare.
+  A second one is in `docs/performance.md`: the later commit uses a quarter less CPU, and is 2 ms slower.

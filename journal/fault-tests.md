@@ -106,6 +106,13 @@ about 930 moves and killed or froze a node 26 times in 75 s: no violation.
 - The report's commit-to-visible figures were infinite, the median too, while the commit p99 was
   258 ms. That was the report's error: a killed controller counted as never seeing later commits.
 
+## The check after the last fixes
+
+Nine of the fault workloads ran once more with TLS, at commit `5faa7fa`: 11.3 million operations, and no
+violation, failed call or false expiry. The evidence was 1.0 million commits, 33,902 preconditions, 2.4 million
+key ranges, 33 million frontier changes, 4,948 calls after a fence and 41 released owners. A build shared the
+machine, and two targets were missed: a stall of 1.58 s at a lost disk, and 2.6 s to catch up after a cut of 5 s.
+
 ## Separate machines
 
 Three 2-core store machines and four client machines, with TLS. Traffic went through tunnels that
