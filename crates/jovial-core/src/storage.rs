@@ -109,3 +109,16 @@ pub enum StorageEvent {
         group: GroupId,
     },
 }
+
+impl StorageEvent {
+    pub fn group(&self) -> GroupId {
+        let (Self::CheckpointDue { group }
+        | Self::CheckpointDurable { group, .. }
+        | Self::SnapshotSent { group, .. }
+        | Self::SnapshotReceived { group, .. }
+        | Self::SnapshotInstalled { group, .. }
+        | Self::GroupDestroyed { group }
+        | Self::Corrupt { group }) = *self;
+        group
+    }
+}

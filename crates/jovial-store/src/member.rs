@@ -212,14 +212,7 @@ fn open_disk(
     let mut options = jovial_storage::Options::default();
     options.memory_limit_bytes = node.config.get_memory_share(2) as u64;
     let send_event = move |event: StorageEvent| {
-        let (StorageEvent::CheckpointDue { group }
-        | StorageEvent::CheckpointDurable { group, .. }
-        | StorageEvent::SnapshotSent { group, .. }
-        | StorageEvent::SnapshotReceived { group, .. }
-        | StorageEvent::SnapshotInstalled { group, .. }
-        | StorageEvent::GroupDestroyed { group }
-        | StorageEvent::Corrupt { group }) = event;
-        planes.send_input(PlaneKind::for_group(group), Input::Storage(event));
+        planes.send_input(PlaneKind::for_group(event.group()), Input::Storage(event));
     };
     let (engine, checkpoints) =
         Engine::open(&node.directory.get_engine_path(), options, send_event)

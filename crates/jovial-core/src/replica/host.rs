@@ -227,13 +227,7 @@ impl ReplicaHost {
 
     /// Handles an event for a group of this plane.
     pub fn handle_storage_event(&mut self, event: StorageEvent) {
-        let (StorageEvent::CheckpointDue { group }
-        | StorageEvent::CheckpointDurable { group, .. }
-        | StorageEvent::SnapshotSent { group, .. }
-        | StorageEvent::SnapshotReceived { group, .. }
-        | StorageEvent::SnapshotInstalled { group, .. }
-        | StorageEvent::GroupDestroyed { group }
-        | StorageEvent::Corrupt { group }) = event;
+        let group = event.group();
         let Some(replica) = self.replicas.activate(group) else {
             return self.handle_event_without_replica(group, event);
         };
