@@ -23,9 +23,21 @@ The disk recovery model found no hole, but a claim that was too strong: one wipe
 unnoticed rollback together can lose a committed entry. A test keeps that counterexample. The rule
 that a replica syncs its rejoin entry before it is trusted was not needed for safety in the model.
 
-One failure is unexplained. In one run of the whole suite,
-`recompute_after_silence_and_refuse_skipped_timestamps` timed out: a controller and a worker logged
-nothing after SIGCONT, and their view never advanced. Fifty further runs passed, 40 of them at once. No answer was wrong.
+## A view test that failed once in 50 runs
+
+`recompute_after_silence_and_refuse_skipped_timestamps` timed out once: a controller and a worker
+logged nothing after SIGCONT. The guess was a liveness bug in a process that resumes after its lease.
+Reading those paths showed that a running worker must log something within 10 s, whatever its
+heartbeat does, and two processes were silent, so they were probably not running.
+
+Sixteen loops of the test on 2 cores, started in the background, gave 6 failures in their first 16 runs
+and none in the next 92. The paused processes were gone. They had been stopped at the moment when the
+shell that started the loops exited, and got SIGHUP as stopped members of its process group. A script
+that pauses `sleep` showed the same. The harness hid it, because it signals a dead child without an error.
+
+Children now have their own process groups, a failing test prints each child's exit status, and servers
+ignore SIGHUP. The search also found a second way to die without a log line: `tracing-subscriber`
+reports a failed write with `eprintln!`, which panics, so a full log disk stopped any server.
 
 ## Tests that were wrong
 

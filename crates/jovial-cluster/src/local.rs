@@ -224,6 +224,14 @@ impl LocalCluster {
         self.options.directory.join("cluster.json")
     }
 
+    /// Prints whether each process runs, and the end of its log, to standard error.
+    pub fn print_log_tails(&mut self) {
+        for process in self.nodes.iter_mut().chain(&mut self.services) {
+            let state = process.get_exit_status().map_or("running".into(), |it| it.to_string());
+            eprintln!("--- {} ({state}) ---\n{}", process.spec.name, process.read_log_tail());
+        }
+    }
+
     /// Stops the services and then the nodes with SIGTERM, and kills those that do not exit.
     pub fn stop(&mut self) {
         for processes in [&mut self.services, &mut self.nodes] {

@@ -125,6 +125,9 @@ fn spawn_child(spec: &ProcessSpec) -> Result<Child> {
     let log = log.with_context(|| format!("cannot open {}", spec.log.display()))?;
     let mut command = Command::new(&spec.argv[0]);
     command.args(&spec.argv[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+    // When a launching shell exits, the stopped members of its process group can get SIGHUP. A
+    // group of its own, whose parent is alive, keeps that from ending a paused child.
+    command.process_group(0);
     // SAFETY: the closure makes one system call, and neither allocates nor locks.
     unsafe { command.pre_exec(|| Ok(nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?)) };
     let (reply, child) = mpsc::channel();

@@ -109,9 +109,7 @@ impl Fleet {
 impl Drop for Fleet {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            for process in self.cluster.nodes.iter().chain(&self.cluster.services) {
-                eprintln!("--- {} ---\n{}", process.spec.name, process.read_log_tail());
-            }
+            self.cluster.print_log_tails();
         }
     }
 }

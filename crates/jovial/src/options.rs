@@ -67,6 +67,8 @@ impl GlobalOptions {
         let subscriber = tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::new(&self.log))
             .with_ansi(std::io::stderr().is_terminal())
+            // The report of a failed write, as on a full disk, would itself fail, and panic.
+            .log_internal_errors(false)
             .with_writer(std::io::stderr);
         match self.log_format {
             LogFormat::Text => subscriber.init(),

@@ -24,3 +24,14 @@ pub fn catch_stop_signals() -> io::Result<impl Future<Output = ()>> {
         }
     })
 }
+
+/// Like [`catch_stop_signals`], and ignores SIGHUP, which operators send to servers for a reload.
+pub fn catch_server_signals() -> io::Result<impl Future<Output = ()>> {
+    let mut hangup = signal(SignalKind::hangup())?;
+    tokio::spawn(async move {
+        while hangup.recv().await.is_some() {
+            tracing::info!("ignoring SIGHUP: credentials reload by themselves");
+        }
+    });
+    catch_stop_signals()
+}

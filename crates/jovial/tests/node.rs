@@ -52,6 +52,20 @@ fn serve_only_after_initialization() {
 }
 
 #[test]
+fn keep_serving_after_hangup_and_failed_log_writes() {
+    let (directory, port) = (tempfile::tempdir().unwrap(), ReservedPort::new().unwrap());
+    let address = port.get_address();
+    let mut command = create_store_command(directory.path(), &address, &[]);
+    command.stderr(std::fs::File::create("/dev/full").unwrap());
+    let mut node = Running::spawn(command);
+    wait_until("the node to listen", || TcpStream::connect(&address).is_ok());
+    node.send_signal(Signal::SIGHUP);
+    run_command(create_command(&["init", "--store", &address]), "").expect_success();
+    node.send_signal(Signal::SIGTERM);
+    assert!(node.wait_for_exit().success());
+}
+
+#[test]
 fn refuse_bad_settings() {
     let (directory, port) = (tempfile::tempdir().unwrap(), ReservedPort::new().unwrap());
     let config = directory.path().join("jovial.toml");

@@ -126,7 +126,7 @@ async fn run_service(
     options: &GlobalOptions,
     serve: impl AsyncFnOnce(&Client, &CancellationToken) -> jovial_client::Result<()>,
 ) -> anyhow::Result<()> {
-    let (signal, shutdown) = (runtime::catch_stop_signals()?, CancellationToken::new());
+    let (signal, shutdown) = (runtime::catch_server_signals()?, CancellationToken::new());
     let guard = shutdown.clone().drop_guard();
     tokio::spawn(async move {
         signal.await;

@@ -106,9 +106,7 @@ impl DerefMut for TestCluster {
 impl Drop for TestCluster {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            for process in self.nodes.iter().chain(&self.services) {
-                eprintln!("--- {} ---\n{}", process.spec.name, process.read_log_tail());
-            }
+            self.print_log_tails();
         }
     }
 }

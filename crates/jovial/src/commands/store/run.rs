@@ -82,7 +82,7 @@ pub fn run_node(arguments: StoreArgs, options: &GlobalOptions) -> Result<()> {
         jovial_console::start_console(address, config.get_node_address().address, admin)?;
     }
     runtime::block_on(async {
-        let stop = runtime::catch_stop_signals()?;
+        let stop = runtime::catch_server_signals()?;
         jovial_store::run_store(config, security, options.address_map.clone(), stop).await
     })
 }
