@@ -6,6 +6,7 @@
 //! leader's plans are never applied. Nothing here is on the commit path.
 
 mod balancer;
+mod cells;
 mod collections;
 mod health;
 mod leader;

@@ -1,10 +1,13 @@
 //! Chooses the nodes of new groups.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jovial_proto::control::{Bootstrap, GroupPlacement, NodeEntry, NodeState, Topology};
 use jovial_types::{GroupId, NodeId};
 
+use super::cells::Cells;
+
+pub(super) const PARTITION_REPLICA_COUNT: usize = 3;
 /// The partitions that each node leads in a balanced cluster.
 pub(super) const PARTITIONS_PER_NODE: usize = 4;
 
@@ -23,7 +26,11 @@ pub(super) fn list_partition_hosts(topology: &Topology, usable: &[NodeId]) -> Ve
 
 /// Returns the number of voters that `group` has in a cluster with `node_count` usable nodes.
 pub(super) fn get_replica_count(group: GroupId, node_count: usize) -> usize {
-    if !group.is_partition() && node_count >= 5 { 5 } else { node_count.min(3) }
+    if !group.is_partition() && node_count >= 5 {
+        5
+    } else {
+        node_count.min(PARTITION_REPLICA_COUNT)
+    }
 }
 
 /// Returns the first topology of a cluster. Every node computes the same one.
@@ -38,47 +45,67 @@ pub fn create_initial_topology(bootstrap: &Bootstrap) -> Topology {
     let usable: Vec<NodeId> = nodes.iter().map(|node| node.id).collect();
     let mut topology =
         Topology { cluster_id: bootstrap.cluster_id, version: 1, nodes, groups: Vec::new() };
-    add_groups(&mut topology, &usable);
+    add_control_groups(&mut topology, &usable);
+    let (hosts, mut cells) = (list_partition_hosts(&topology, &usable), Cells::default());
+    cells.update(&topology, hosts.clone());
+    add_partitions(&mut topology, &hosts, &cells);
     topology
 }
 
-/// Adds groups on the `usable` nodes, until there are `PARTITIONS_PER_NODE` partitions for each.
-pub(super) fn add_groups(topology: &mut Topology, usable: &[NodeId]) {
-    if usable.is_empty() {
-        return;
+/// Adds the authority and the catalog, on the same nodes.
+fn add_control_groups(topology: &mut Topology, nodes: &[NodeId]) {
+    for group in [GroupId::AUTHORITY, GroupId::CATALOG].into_iter().filter(|_| !nodes.is_empty()) {
+        let replica_count = get_replica_count(group, nodes.len());
+        let replicas = choose_replicas(topology, Vec::new(), nodes, replica_count, |_| ());
+        let preferred_leader = replicas[group.0 as usize % replicas.len()];
+        let placement =
+            GroupPlacement { group, replicas, preferred_leader, is_new: true, leader_hint: None };
+        topology.groups.push(placement);
     }
+}
+
+/// Adds partitions until there are `PARTITIONS_PER_NODE` for each of `hosts`, which `cells` divides.
+pub(super) fn add_partitions(topology: &mut Topology, hosts: &[NodeId], cells: &Cells) {
     let mut counts = ReplicaCounts::new(topology);
-    loop {
+    while topology.partitions().len() < hosts.len() * PARTITIONS_PER_NODE {
         let group = GroupId(topology.groups.len() as u32);
-        let usable = if group.is_partition() {
-            list_partition_hosts(topology, usable)
-        } else {
-            usable.to_vec()
+        let get_counts = |&node: &NodeId| (counts.get(node).leaders, counts.get(node).replicas);
+        let preferred_leader = hosts.iter().copied().min_by_key(get_counts).expect("a host exists");
+        let members = cells.find_members(preferred_leader);
+        // Counting from the group's id varies the peers of each node in a large cell.
+        let get_order = |node: NodeId| {
+            (counts.get(node).replicas, (node.0 as usize + group.0 as usize / 2) % members.len())
         };
-        if topology.partitions().len() >= usable.len() * PARTITIONS_PER_NODE {
-            return;
-        }
-        let replica_count = get_replica_count(group, usable.len());
-        let leaders = usable.iter().copied().filter(|_| group.is_partition());
-        let leader =
-            leaders.min_by_key(|&node| (counts.get(node).leaders, counts.get(node).replicas));
-        let mut replicas = Vec::from_iter(leader);
-        while replicas.len() < replica_count {
-            let candidates = usable.iter().copied().filter(|node| !replicas.contains(node));
-            // Counting from the group's id varies the peers of each node.
-            let rotate = |node: NodeId| (node.0 as usize + group.0 as usize / 2) % usable.len();
-            let best = candidates.min_by_key(|&node| {
-                (count_in_zone(topology, &replicas, node), counts.get(node).replicas, rotate(node))
-            });
-            replicas.push(best.expect("replica_count is at most the number of usable nodes"));
-        }
-        replicas.sort_unstable();
-        let preferred_leader = leader.unwrap_or(replicas[group.0 as usize % replicas.len()]);
+        let replica_count = get_replica_count(group, hosts.len());
+        let replicas =
+            choose_replicas(topology, vec![preferred_leader], members, replica_count, get_order);
         let placement =
             GroupPlacement { group, replicas, preferred_leader, is_new: true, leader_hint: None };
         counts.add(&placement);
         topology.groups.push(placement);
     }
+}
+
+/// Extends `replicas` to `replica_count` with `candidates`, by zone and then by `get_order`.
+fn choose_replicas<K: Ord>(
+    topology: &Topology,
+    mut replicas: Vec<NodeId>,
+    candidates: &[NodeId],
+    replica_count: usize,
+    get_order: impl Fn(NodeId) -> K,
+) -> Vec<NodeId> {
+    while replicas.len() < replica_count {
+        let unused = candidates.iter().copied().filter(|node| !replicas.contains(node));
+        let best = unused.min_by_key(|&it| (count_in_zone(topology, &replicas, it), get_order(it)));
+        replicas.push(best.expect("replica_count is at most the number of candidates"));
+    }
+    replicas.sort_unstable();
+    replicas
+}
+
+pub(super) fn count_zones(topology: &Topology, nodes: &[NodeId]) -> usize {
+    let zones = nodes.iter().filter_map(|&node| Some(&topology.get_node(node)?.zone));
+    zones.collect::<BTreeSet<_>>().len()
 }
 
 /// Returns how many of `replicas` share the zone of `node`.

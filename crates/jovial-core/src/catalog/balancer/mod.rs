@@ -7,12 +7,14 @@
 //!
 //! A partition's *weight* is a constant plus its average load, its collections and, for a replica,
 //! its size. A node has a replica cost and a leader cost, each a sum of weights.
-//! Balancing moves a follower, which changes replica costs only,
-//! or a leadership, which changes leader costs only. Each move lowers the sum of the squared costs by
+//! Balancing assigns a partition to another cell, which evens out the cells. Within a cell, it moves
+//! a follower, which changes replica costs only, or a leadership, which changes leader costs only.
+//! Each move lowers the sum of the squared costs by
 //! a margin, so under a steady load the moves end. A tolerance around the mean, and a cooldown per
 //! group, absorb noise. Collections move only off a partition that is overloaded, and only to one
 //! that stays well below that limit.
 
+mod cell_moves;
 mod hot_partitions;
 mod plan;
 mod repair;
@@ -28,8 +30,9 @@ use jovial_types::{GroupId, NodeId};
 
 use self::plan::Plan;
 use super::CatalogView;
+use super::cells::Cells;
 use super::health::ClusterHealth;
-use super::placement::add_groups;
+use super::placement::{add_partitions, list_partition_hosts};
 use crate::Monotonic;
 
 /// How long the usable nodes must stay the same before partitions are added or balanced.
@@ -43,6 +46,7 @@ pub(super) struct Balancer {
     /// The nodes that are active and live, and since when.
     usable: (Vec<NodeId>, Monotonic),
     balanced_at: Monotonic,
+    cells: Cells,
     /// When each group's placement last changed.
     changed_at: BTreeMap<GroupId, Monotonic>,
     /// When each partition last had a collection moving in or out.
@@ -51,8 +55,8 @@ pub(super) struct Balancer {
 
 impl Balancer {
     pub fn new(now: Monotonic) -> Self {
-        let (changed_at, moving_at) = Default::default();
-        Self { usable: (Vec::new(), now), balanced_at: now, changed_at, moving_at }
+        let (cells, changed_at, moving_at) = Default::default();
+        Self { usable: (Vec::new(), now), balanced_at: now, cells, changed_at, moving_at }
     }
 
     fn is_stable(&self, now: Monotonic) -> bool {
@@ -66,7 +70,8 @@ impl Balancer {
         view: &CatalogView,
         health: &ClusterHealth,
     ) -> Option<(Topology, Vec<String>)> {
-        let (topology, mut plan) = (view.topology(), Plan::new(now, view, health));
+        let mut cells = std::mem::take(&mut self.cells);
+        let (topology, mut plan) = (view.topology(), Plan::new(now, view, health, &mut cells));
         if plan.usable != self.usable.0 {
             self.usable = (plan.usable.clone(), now);
         }
@@ -81,19 +86,25 @@ impl Balancer {
             self.balanced_at = now;
             self.balance(now, &mut plan);
         }
-        for (before, after) in topology.groups.iter().zip(&plan.topology.groups) {
+        if is_healthy {
+            plan.move_replicas_into_cells();
+        }
+        let Plan { topology: planned, messages, .. } = plan;
+        self.cells = cells;
+        for (before, after) in topology.groups.iter().zip(&planned.groups) {
             if (&before.replicas, before.preferred_leader)
                 != (&after.replicas, after.preferred_leader)
             {
                 self.changed_at.insert(after.group, now);
             }
         }
-        (plan.topology != *topology).then_some((plan.topology, plan.messages))
+        (planned != *topology || !messages.is_empty()).then_some((planned, messages))
     }
 
     fn balance(&self, now: Monotonic, plan: &mut Plan) {
         let group_count = plan.topology.groups.len();
-        add_groups(&mut plan.topology, &plan.usable);
+        let hosts = list_partition_hosts(&plan.topology, &plan.usable);
+        add_partitions(&mut plan.topology, &hosts, plan.cells);
         if let added_count @ 1.. = plan.topology.groups.len() - group_count {
             return plan.messages.push(format!("added {added_count} partitions"));
         }
@@ -101,8 +112,10 @@ impl Balancer {
         if self.moving_at.values().any(|&moving_at| now < moving_at + GROUP_COOLDOWN) {
             return;
         }
-        plan.spread_groups(|group| {
+        let may_change = |group| {
             self.changed_at.get(&group).is_none_or(|&changed_at| now >= changed_at + GROUP_COOLDOWN)
-        });
+        };
+        plan.spread_cells(may_change);
+        plan.spread_groups(may_change);
     }
 }

@@ -7,7 +7,9 @@ use jovial_types::{GroupId, NodeId};
 
 use crate::Monotonic;
 use crate::catalog::CatalogView;
+use crate::catalog::cells::{CellIndex, Cells};
 use crate::catalog::health::ClusterHealth;
+use crate::catalog::placement::list_partition_hosts;
 use crate::control::GroupReport;
 
 /// The weight of an empty partition, in operations per second. Under a light load it makes the
@@ -38,12 +40,19 @@ pub(super) struct Plan<'a> {
     pub messages: Vec<String>,
     /// The nodes that are active and live, in order of id.
     pub usable: Vec<NodeId>,
+    /// Divides the nodes that stay, so a brief failure changes no cell.
+    pub cells: &'a mut Cells,
     view: &'a CatalogView,
     costs: BTreeMap<NodeId, NodeCost>,
 }
 
 impl<'a> Plan<'a> {
-    pub fn new(now: Monotonic, view: &'a CatalogView, health: &'a ClusterHealth) -> Self {
+    pub fn new(
+        now: Monotonic,
+        view: &'a CatalogView,
+        health: &'a ClusterHealth,
+        cells: &'a mut Cells,
+    ) -> Self {
         let topology = view.topology();
         let active = topology.nodes.iter().filter(|node| node.state == NodeState::Active);
         let usable =
@@ -54,9 +63,13 @@ impl<'a> Plan<'a> {
             topology: topology.clone(),
             messages: Vec::new(),
             usable: usable.collect(),
+            cells,
             view,
             costs: BTreeMap::new(),
         };
+        let nodes = topology.nodes.iter().map(|node| node.id);
+        let staying: Vec<NodeId> = nodes.filter(|&node| !plan.is_leaving(node)).collect();
+        plan.cells.update(topology, list_partition_hosts(topology, &staying));
         for placement in &topology.groups {
             let (weight, report) =
                 (plan.get_weight(placement.group), plan.get_report(placement.group));
@@ -89,6 +102,10 @@ impl<'a> Plan<'a> {
 
     pub fn get_placement(&self, group: GroupId) -> &GroupPlacement {
         &self.topology.groups[group.0 as usize]
+    }
+
+    pub fn list_partitions(&self) -> Vec<GroupId> {
+        self.topology.partitions().iter().map(|placement| placement.group).collect()
     }
 
     pub fn get_report(&self, group: GroupId) -> Option<&'a GroupReport> {
@@ -152,6 +169,15 @@ impl<'a> Plan<'a> {
             (None, None) => unreachable!("a change has a source or a destination"),
         };
         self.messages.push(format!("{}: {action} ({reason})", format_group(group)));
+    }
+
+    /// Assigns `group` to `cell`. Its replicas follow one at a time.
+    pub fn change_cell(&mut self, group: GroupId, cell: CellIndex) {
+        self.cells.assign_partition(group, cell);
+        let members = self.cells.members()[cell].iter().map(NodeId::to_string);
+        let (group, members) = (format_group(group), members.collect::<Vec<_>>().join(", "));
+        self.messages
+            .push(format!("{group}: moving to the cell of nodes {members} (to balance load)"));
     }
 
     pub fn change_leader(&mut self, group: GroupId, to: NodeId, reason: &str) {

@@ -1,12 +1,12 @@
 //! Gives each group the right number of replicas, on nodes that stay, in different zones.
 
-use std::collections::BTreeSet;
-
 use jovial_proto::control::{GroupPlacement, Liveness, NodeState};
 use jovial_types::{GroupId, NodeId};
 
 use super::plan::Plan;
-use crate::catalog::placement::{count_in_zone, get_replica_count, list_partition_hosts};
+use crate::catalog::placement::{
+    count_in_zone, count_zones, get_replica_count, list_partition_hosts,
+};
 use crate::control::GroupReport;
 
 /// The most replicas that one node receives at a time.
@@ -16,9 +16,7 @@ impl Plan<'_> {
     pub fn repair_groups(&mut self) {
         let active = self.topology.nodes.iter().filter(|node| node.state == NodeState::Active);
         let active_count = active.count();
-        let zones =
-            self.usable.iter().filter_map(|&it| self.topology.get_node(it)).map(|it| &it.zone);
-        let zone_count = zones.collect::<BTreeSet<_>>().len();
+        let zone_count = count_zones(&self.topology, &self.usable);
         for group in (0..self.topology.groups.len() as u32).map(GroupId) {
             let Some(report) = self.get_report(group) else { continue };
             self.repair_replicas(report, get_replica_count(group, active_count), zone_count);
@@ -104,6 +102,7 @@ impl Plan<'_> {
             let cost = self.get_cost(node);
             (
                 count_in_zone(&self.topology, &others, node),
+                !self.cells.get_assigned_nodes(group).contains(&node),
                 cost.incoming_count >= MAX_INCOMING,
                 cost.replicas,
             )
@@ -111,7 +110,7 @@ impl Plan<'_> {
         best.filter(|&node| self.get_cost(node).incoming_count < MAX_INCOMING)
     }
 
-    fn repair_leader(&mut self, report: &GroupReport) {
+    pub fn repair_leader(&mut self, report: &GroupReport) {
         let placement = self.get_placement(report.group);
         let is_member = placement.replicas.contains(&placement.preferred_leader);
         if is_member && !self.is_leaving(placement.preferred_leader) {

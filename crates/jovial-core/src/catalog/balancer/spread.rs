@@ -1,4 +1,4 @@
-//! Evens out the nodes' leader costs and replica costs.
+//! Evens out the nodes' leader costs and replica costs, within each cell.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,10 +9,8 @@ use crate::catalog::placement::{count_in_zone, list_partition_hosts};
 
 /// A node's cost may differ from the mean by one part in this many before anything moves.
 const TOLERANCE_DIVISOR: u64 = 5;
-/// The number of the least loaded nodes that a replica may move to.
-const DESTINATION_COUNT: usize = 8;
 /// The most replicas that balancing sends to one node at a time.
-const MAX_INCOMING: usize = 2;
+pub(super) const MAX_INCOMING: usize = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Resource {
@@ -30,9 +28,10 @@ struct Move {
 impl Plan<'_> {
     /// Moves at most one leader and one replica off each node. `may_change` selects the groups.
     pub fn spread_groups(&mut self, may_change: impl Fn(GroupId) -> bool) {
-        let partitions = self.topology.partitions().iter().map(|placement| placement.group);
-        let mut movable: BTreeSet<GroupId> =
-            partitions.filter(|&it| may_change(it) && self.is_settled(it)).collect();
+        let partitions = self.list_partitions().into_iter();
+        let mut movable: BTreeSet<GroupId> = partitions
+            .filter(|&it| may_change(it) && self.is_settled(it) && self.is_in_cell(it))
+            .collect();
         for resource in [Resource::Leader, Resource::Replica] {
             self.spread_resource(resource, &mut movable);
         }
@@ -71,8 +70,7 @@ impl Plan<'_> {
         for &from in nodes.iter().rev() {
             let groups = index.get(&from).into_iter().flatten().filter(|it| movable.contains(it));
             let moves = groups.flat_map(|&group| {
-                let destinations =
-                    self.list_destinations(resource, group, from, &nodes).into_iter();
+                let destinations = self.list_destinations(resource, group, from).into_iter();
                 let plan = &*self;
                 destinations
                     .filter_map(move |to| plan.evaluate_move(resource, group, (from, to), mean))
@@ -88,26 +86,19 @@ impl Plan<'_> {
         }
     }
 
-    /// `nodes` is in increasing order of cost.
-    fn list_destinations(
-        &self,
-        resource: Resource,
-        group: GroupId,
-        from: NodeId,
-        nodes: &[NodeId],
-    ) -> Vec<NodeId> {
+    fn list_destinations(&self, resource: Resource, group: GroupId, from: NodeId) -> Vec<NodeId> {
         let replicas = &self.get_placement(group).replicas;
         let others: Vec<NodeId> = replicas.iter().copied().filter(|&node| node != from).collect();
         if resource == Resource::Leader {
             return others.into_iter().filter(|&node| self.is_usable(node)).collect();
         }
         let count_peers = |node| count_in_zone(&self.topology, &others, node);
-        let destinations = nodes.iter().copied().filter(|&node| {
+        let destinations = self.cells.get_assigned_nodes(group).iter().copied().filter(|&node| {
             !replicas.contains(&node)
                 && self.get_cost(node).incoming_count < MAX_INCOMING
                 && count_peers(node) <= count_peers(from)
         });
-        destinations.take(DESTINATION_COUNT).collect()
+        destinations.collect()
     }
 
     fn evaluate_move(
@@ -123,14 +114,22 @@ impl Plan<'_> {
             Resource::Leader => self.get_weight(group).leader,
             Resource::Replica => self.get_weight(group).replica,
         };
-        let tolerance = mean / TOLERANCE_DIVISOR;
-        // The noise in a gap grows with the nodes' whole costs, so the margin must too.
-        let gap = from_cost.checked_sub(to_cost)?;
-        let is_unbalanced = from_cost > mean + tolerance || to_cost < mean - tolerance;
-        (is_unbalanced && gap > weight + (weight / 4).max(tolerance / 2)).then(|| Move {
-            group,
-            to,
-            gain: u128::from(weight) * u128::from(gap - weight),
-        })
+        Some(Move { group, to, gain: evaluate_transfer(weight, from_cost, to_cost, mean)? })
     }
+}
+
+/// Returns the gain of moving `weight` between two costs, unless they are near `mean` or the gain is
+/// within the noise.
+pub(super) fn evaluate_transfer(
+    weight: u64,
+    from_cost: u64,
+    to_cost: u64,
+    mean: u64,
+) -> Option<u128> {
+    let tolerance = mean / TOLERANCE_DIVISOR;
+    // The noise in a gap grows with the whole costs, so the margin must too.
+    let gap = from_cost.checked_sub(to_cost)?;
+    let is_unbalanced = from_cost > mean + tolerance || to_cost < mean - tolerance;
+    (is_unbalanced && gap > weight + (weight / 4).max(tolerance / 2))
+        .then(|| u128::from(weight) * u128::from(gap - weight))
 }

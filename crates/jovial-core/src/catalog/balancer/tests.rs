@@ -163,6 +163,25 @@ impl Cluster {
         }
     }
 
+    /// Returns the most nodes that any node shares a partition with.
+    fn count_peers(&self) -> usize {
+        let count_node_peers = |node: NodeId| {
+            let replica_sets = self.topology().partitions().iter().map(|it| &it.replicas);
+            let shared = replica_sets.filter(|replicas| replicas.contains(&node)).flatten();
+            shared.filter(|peer| **peer != node).collect::<BTreeSet<_>>().len()
+        };
+        self.topology().nodes.iter().map(|node| count_node_peers(node.id)).max().unwrap()
+    }
+
+    /// Returns the number of replicas that are on a node where `previous` did not have them.
+    fn count_copied_replicas(&self, previous: &Topology) -> usize {
+        let pairs = previous.partitions().iter().zip(self.topology().partitions());
+        let copied = pairs.flat_map(|(before, after)| {
+            after.replicas.iter().filter(|node| !before.replicas.contains(node))
+        });
+        copied.count()
+    }
+
     fn add_skewed_tenants(&mut self, tenant_count: u64, top_load: u64) {
         for rank in 1..=tenant_count {
             self.add_tenant(&format!("t{rank}"), 2 + 200 / rank, top_load / rank);
@@ -205,6 +224,58 @@ fn grow_lose_a_node_and_shrink() {
     cluster.run_for(60);
     assert_eq!(cluster.topology().nodes.len(), 4);
     cluster.assert_replicated(3);
+}
+
+#[test]
+fn give_each_node_few_peers_at_any_size() {
+    for (node_count, expected_count) in [(3, 2), (5, 4), (6, 2), (7, 3), (12, 2), (24, 2), (48, 3)]
+    {
+        let cluster = Cluster::new(&vec![""; node_count]);
+        assert_eq!(cluster.count_peers(), expected_count, "node_count={node_count}");
+    }
+}
+
+#[test]
+fn copy_few_replicas_when_one_node_joins_or_dies() {
+    let mut cluster = Cluster::new(&["a", "b", "c"].repeat(4));
+    (0..240).for_each(|index| cluster.add_tenant(&format!("t{index}"), 10, 250));
+    cluster.run_for(60);
+    let changes = [Ok("a"), Ok("b"), Ok("c"), Err(NodeId(7)), Err(NodeId(14)), Ok("a"), Ok("b")];
+    for change in changes {
+        let previous = cluster.topology().clone();
+        match change {
+            Ok(zone) => cluster.add_node(zone),
+            Err(node) => drop(cluster.stopped.insert(node)),
+        }
+        cluster.run_for(180);
+        cluster.assert_replicated(5);
+        let (peer_count, copied_count) =
+            (cluster.count_peers(), cluster.count_copied_replicas(&previous));
+        assert!(peer_count <= 4, "change={change:?}, peer_count={peer_count}");
+        // A new cell receives 36 replicas, and up to two of its nodes give up their 12.
+        assert!(copied_count <= 60, "change={change:?}, copied_count={copied_count}");
+        cluster.balancer = Balancer::new(cluster.now);
+        assert!(cluster.run_for(60) <= 2, "a new leader derives other cells: change={change:?}");
+    }
+}
+
+#[test]
+fn gather_scattered_replicas_into_cells() {
+    let mut cluster = Cluster::new(&[""; 12]);
+    let mut topology = cluster.topology().clone();
+    for placement in topology.groups.iter_mut().filter(|it| it.group.is_partition()) {
+        let (first, stride) = (placement.group.0, 1 + placement.group.0 / 12);
+        placement.replicas = (0..3).map(|it| NodeId(1 + (first + it * stride) % 12)).collect();
+        placement.preferred_leader = placement.replicas[0];
+        placement.replicas.sort_unstable();
+    }
+    let maintenance = Maintenance { topology: Some((topology, Vec::new())), ..Default::default() };
+    cluster.catalog.apply(Action::Maintain(maintenance)).unwrap();
+    assert!(cluster.count_peers() >= 8);
+    cluster.run_for(120);
+    cluster.assert_replicated(5);
+    assert_eq!(cluster.count_peers(), 2);
+    assert_eq!(cluster.run_for(60), 0);
 }
 
 #[test]
