@@ -9,13 +9,18 @@ spec:
   template:
     spec:
       restartPolicy: Never
-      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      automountServiceAccountToken: false
+      securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       containers:
         - name: init
           image: jovial:0.1.0
           args: [init, --timeout=5m]
           envFrom:
             - configMapRef: {name: jovial}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: tls, mountPath: /etc/jovial/tls, readOnly: true}
       volumes:

@@ -21,17 +21,27 @@ spec:
     metadata:
       labels: {app: jovial-session}
     spec:
-      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      automountServiceAccountToken: false
+      securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       containers:
         - name: session
           image: jovial:0.1.0
-          args: [session, "--listen=0.0.0.0:7500"]
+          args: [session, "--listen=0.0.0.0:7500", "--http=0.0.0.0:7481"]
           envFrom:
             - configMapRef: {name: jovial}
+          ports:
+            - {name: http, containerPort: 7481}
+          readinessProbe:
+            exec:
+              command: [jovial, ready, --service, "127.0.0.1:7481", --timeout=3s]
+            periodSeconds: 5
+            timeoutSeconds: 5
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: tls, mountPath: /etc/jovial/tls, readOnly: true}
-          readinessProbe:
-            tcpSocket: {port: 7500}
       volumes:
         - name: tls
           secret: {secretName: jovial-session-tls, defaultMode: 0440}
@@ -48,13 +58,25 @@ spec:
     metadata:
       labels: {app: jovial-controller-c1}
     spec:
-      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      automountServiceAccountToken: false
+      securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       containers:
         - name: controller-c1
           image: jovial:0.1.0
-          args: [controller, --cluster=c1]
+          args: [controller, --cluster=c1, "--http=0.0.0.0:7481"]
           envFrom:
             - configMapRef: {name: jovial}
+          ports:
+            - {name: http, containerPort: 7481}
+          readinessProbe:
+            exec:
+              command: [jovial, ready, --service, "127.0.0.1:7481", --timeout=3s]
+            periodSeconds: 5
+            timeoutSeconds: 5
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: tls, mountPath: /etc/jovial/tls, readOnly: true}
       volumes:
@@ -73,13 +95,25 @@ spec:
     metadata:
       labels: {app: jovial-worker-c1}
     spec:
-      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      automountServiceAccountToken: false
+      securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       containers:
         - name: worker-c1
           image: jovial:0.1.0
-          args: [worker, --cluster=c1]
+          args: [worker, --cluster=c1, "--http=0.0.0.0:7481"]
           envFrom:
             - configMapRef: {name: jovial}
+          ports:
+            - {name: http, containerPort: 7481}
+          readinessProbe:
+            exec:
+              command: [jovial, ready, --service, "127.0.0.1:7481", --timeout=3s]
+            periodSeconds: 5
+            timeoutSeconds: 5
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: tls, mountPath: /etc/jovial/tls, readOnly: true}
       volumes:

@@ -1,4 +1,5 @@
-# Alert rules for a scrape job named jovial. Each has a section of the same name in docs/runbook.md.
+# Alert rules for the scrape jobs jovial and jovial-services.
+# Each has a section of the same name in docs/runbook.md.
 groups:
   - name: jovial
     rules:
@@ -38,7 +39,7 @@ groups:
           summary: The p99 of log syncs is over 50 ms
           runbook: docs/runbook.md#jovialdiskslow
       - alert: JovialDiskFilling
-        expr: jovial_disk_available_bytes < 0.25 * jovial_disk_used_bytes
+        expr: jovial_disk_available_bytes < clamp_min(0.25 * jovial_disk_used_bytes, 2 * 1024^3)
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -78,3 +79,42 @@ groups:
         annotations:
           summary: A client keeps sending requests that its role does not allow
           runbook: docs/runbook.md#jovialrequestsdenied
+  - name: jovial-services
+    rules:
+      - alert: JovialServiceDown
+        expr: up{job="jovial-services"} == 0 or jovial_ready{job="jovial-services"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A session, a controller or a worker is down or has no lease
+          runbook: docs/runbook.md#jovialservicedown
+      - alert: JovialLeasesLost
+        expr: increase(jovial_fenced_leases_total[30m]) > 2
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A process keeps losing its lease
+          runbook: docs/runbook.md#jovialleaseslost
+      - alert: JovialViewStale
+        expr: jovial_controller_view_lag_seconds > 60 and jovial_controller_elected == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: A view is more than a minute behind
+          runbook: docs/runbook.md#jovialviewstale
+      - alert: JovialViewFailing
+        expr: rate(jovial_worker_view_failures_total[5m]) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A view keeps failing on its worker
+          runbook: docs/runbook.md#jovialviewfailing
+      - alert: JovialSessionFailing
+        expr: >-
+          sum without (call, outcome) (rate(jovial_session_calls_total{outcome=~"unavailable|indeterminate"}[5m]))
+          > 0.05 * sum without (call, outcome) (rate(jovial_session_calls_total[5m]))
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Over 5% of the calls to a session fail
+          runbook: docs/runbook.md#jovialsessionfailing

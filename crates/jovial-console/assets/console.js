@@ -115,6 +115,7 @@ function renderOverview(overview) {
     "Further node failures survivable": status.failures_survivable,
     Tenants: status.tenant_count,
     Collections: status.collection_count,
+    Views: status.view_count,
   });
   const summary = facts.map(([name, value]) => `${name}: ${value?.toLocaleString("en") ?? "unknown"}`).join(" · ");
   renderHealth(status.health, summary, [...status.attention, ...status.unknown.map((text) => `Unknown: ${text}`)]);

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::{StatusCode, header};
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use jovial_proto::admin::{LatencyHistogram, NodeStatus};
 use prometheus_client::collector::Collector;
@@ -12,22 +12,18 @@ use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
-use prometheus_client::registry::Registry;
 
 use crate::Console;
-
-const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+use crate::exposition::respond_with_metrics;
 
 pub async fn get_metrics(State(console): State<Arc<Console>>) -> Response {
     let status = match console.admin.get_node_status(&console.node_address).await {
         Ok(status) => status,
         Err(error) => return (StatusCode::SERVICE_UNAVAILABLE, error.to_string()).into_response(),
     };
-    let (mut registry, mut text) = (Registry::with_prefix("jovial"), String::new());
-    registry.register_collector(Box::new(StatusCollector(status)));
-    prometheus_client::encoding::text::encode(&mut text, &registry)
-        .expect("a String accepts every write");
-    ([(header::CONTENT_TYPE, CONTENT_TYPE)], text).into_response()
+    respond_with_metrics(status.unready_reason.is_none(), |registry| {
+        registry.register_collector(Box::new(StatusCollector(status)));
+    })
 }
 
 #[derive(Debug)]
@@ -38,7 +34,7 @@ type Sample = (&'static str, &'static str, f64);
 
 impl StatusCollector {
     fn list_counters(&self) -> Vec<Sample> {
-        let NodeStatus { counters, cpu_time, .. } = &self.0;
+        let counters = &self.0.counters;
         vec![
             (
                 "commits",
@@ -56,7 +52,6 @@ impl StatusCollector {
             ),
             ("denied_requests", "Requests refused as denied", counters.denied_requests as f64),
             ("corruptions", "Checksum failures in collection data", self.0.corruption_count as f64),
-            ("cpu_seconds", "User and system time", cpu_time.as_secs_f64()),
         ]
     }
 
@@ -68,17 +63,10 @@ impl StatusCollector {
             status.replicas.iter().filter(|replica| replica.is_recovering).count();
         vec![
             (
-                "ready",
-                "1 if the node has caught up and its groups have leaders",
-                status.unready_reason.is_none().into(),
-            ),
-            (
                 "writes_refused",
                 "1 if the node refuses new rows for lack of disk space or speed",
                 status.write_refusal.is_some().into(),
             ),
-            ("uptime_seconds", "Time since the process started", status.uptime.as_secs_f64()),
-            ("resident_bytes", "Resident memory", status.rss_bytes as f64),
             ("disk_used_bytes", "Size of the data directory", status.disk_used_bytes as f64),
             (
                 "disk_available_bytes",

@@ -83,8 +83,11 @@ pub async fn get_frontiers(State(console): State<Arc<Console>>) -> Response {
 
 async fn build_overview(client: Client) -> Result<Value> {
     let lookup = client.with_timeout(Duration::from_secs(2));
-    let (status, nodes, leases) =
-        tokio::join!(client.report_status(), client.get_node_statuses(), lookup.list_leases(&[]));
+    let (status, nodes, leases) = tokio::join!(
+        jovial_reconciler::report_status(&client),
+        client.get_node_statuses(),
+        lookup.list_leases(&[])
+    );
     let samples = nodes?.into_iter().filter_map(|(entry, status)| {
         let status = status.ok()?;
         let latencies: serde_json::Map<_, _> = status

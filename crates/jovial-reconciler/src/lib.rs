@@ -16,8 +16,10 @@
 mod catalog;
 mod controller;
 mod definition;
+pub mod metrics;
 mod mirror;
 mod retry;
+mod status;
 mod worker;
 mod workload;
 
@@ -27,6 +29,7 @@ pub use catalog::{
 pub use controller::run_controller;
 pub use definition::{Assignment, CollectionReference, SYSTEM_TENANT, ViewDefinition};
 pub use retry::{retry_transient, serve_under_leases};
+pub use status::report_status;
 pub use tokio_util::sync::CancellationToken;
 pub use worker::run_worker;
 pub use workload::{Dataflow, ProcessOptions, Workload};

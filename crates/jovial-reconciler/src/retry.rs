@@ -5,6 +5,7 @@ use std::time::Duration;
 use jovial_client::{Client, ErrorKind, Lease, LeaseOptions, Result};
 use tokio_util::sync::CancellationToken;
 
+use crate::metrics::{LeaseRegistration, METRICS};
 use crate::workload::reset_watchdog_until_ended;
 
 /// The client already backs off within each call's deadline, so a constant delay suffices.
@@ -48,6 +49,7 @@ pub async fn serve_under_leases<F: Future<Output = Result<()>>>(
             return Ok(());
         };
         tracing::info!(lease = %lease.id(), "registered");
+        let _registration = LeaseRegistration::new(&lease);
         let result = tokio::select! {
             result = serve(lease.clone()) => Some(result),
             () = reset_watchdog_until_ended(&lease) => None,
@@ -59,7 +61,10 @@ pub async fn serve_under_leases<F: Future<Output = Result<()>>>(
                 }
                 return result;
             }
-            _ => tracing::warn!(lease = %lease.id(), "lease is fenced"),
+            _ => {
+                tracing::warn!(lease = %lease.id(), "lease is fenced");
+                METRICS.fenced_leases.inc();
+            }
         }
     }
 }

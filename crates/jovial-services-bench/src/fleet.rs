@@ -17,6 +17,11 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 /// A gRPC client of one session. It reconnects after the session restarts.
 pub type SessionStub = SessionClient<Channel>;
 
+/// Returns a client of the plaintext session at `address`, which connects at its first call.
+pub fn connect_session(address: &str) -> Result<SessionStub> {
+    Ok(SessionClient::new(Endpoint::from_shared(format!("http://{address}"))?.connect_lazy()))
+}
+
 /// A temporary store, the services that are started on it, and a client of it.
 pub struct Fleet {
     pub cluster: LocalCluster,
@@ -49,8 +54,7 @@ impl Fleet {
     /// Starts a session and waits until it answers. Returns its index in `cluster.services`.
     pub async fn spawn_session(&mut self, more_arguments: &[&str]) -> Result<(usize, SessionStub)> {
         let address = self.cluster.allocate_address()?;
-        let endpoint = Endpoint::from_shared(format!("http://{address}"))?;
-        let mut stub = SessionClient::new(endpoint.connect_lazy());
+        let mut stub = connect_session(&address)?;
         let arguments = [&["session", "--listen", &address], more_arguments].concat();
         let index = self.spawn_service(&Role::Session, Some(address.clone()), &arguments)?;
         let wait = async {

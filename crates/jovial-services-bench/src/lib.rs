@@ -9,5 +9,5 @@ mod latency;
 pub mod transfers;
 pub mod views;
 
-pub use fleet::{Fleet, SessionStub};
+pub use fleet::{Fleet, SessionStub, connect_session};
 pub use latency::Latency;

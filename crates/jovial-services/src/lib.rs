@@ -3,7 +3,7 @@
 use jovial_client::{Error, Result, Rows, Timestamp};
 use jovial_dataflow::{Operator, OperatorDataflow};
 pub use jovial_reconciler::*;
-pub use jovial_session::{SessionOptions, run_session};
+pub use jovial_session::{SessionOptions, register_session_metrics, run_session};
 
 /// The workload whose plans are `count`, `sum`, `union` and `join`.
 pub struct OperatorWorkload;

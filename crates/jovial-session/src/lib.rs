@@ -10,6 +10,7 @@ mod budget;
 mod calls;
 mod idempotency;
 mod limits;
+mod metrics;
 mod registry;
 mod session;
 mod transport;
@@ -23,6 +24,7 @@ use jovial_reconciler::{Workload, serve_under_leases};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
+pub use crate::metrics::register_session_metrics;
 use crate::session::Session;
 
 /// The settings of a session.

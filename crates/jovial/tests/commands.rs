@@ -194,6 +194,29 @@ fn explain_stale_view() {
 }
 
 #[test]
+fn list_views_and_their_problems() {
+    let cluster = TestCluster::start(1);
+    cluster.run(&["collection", "create", "a/input"]);
+    cluster.run(&["view", "create", "a/view", "--cluster=c2", "--op=count", "--input=a/input"]);
+    let collections = run_without_json(&cluster, &["collection", "list", "--tenant", "a"]);
+    let kinds: Vec<_> = collections.lines().filter_map(|it| it.split_whitespace().nth(1)).collect();
+    assert_eq!(kinds, ["KIND", "table", "view"]);
+    assert_eq!(cluster.run(&["collection", "show", "a/view"])[0]["is_view"], true);
+
+    let wait_for_problem = |expected: &str| {
+        wait_until(expected, || {
+            cluster.run(&["status"])[0]["attention"].to_string().contains(expected)
+        });
+    };
+    wait_for_problem("cluster c2, with view a/view, has no controller and no live worker");
+    let _controller = cluster.spawn(&["controller", "--cluster", "c2"]);
+    wait_for_problem("cluster c2, with view a/view, has no live worker");
+    let _worker = cluster.spawn(&["worker", "--cluster", "c2"]);
+    cluster.run(&["collection", "drop", "a/input"]);
+    wait_for_problem("view a/view has stopped, because a/input was dropped");
+}
+
+#[test]
 fn read_dropped_collection_until_hold_is_released() {
     let cluster = TestCluster::start(3);
     cluster.run(&["collection", "create", "a/t"]);

@@ -1,11 +1,12 @@
-//! A node's HTTP port: probes, metrics and the web console.
+//! The HTTP port of nodes and services: probes, metrics and the web console.
 
 mod common;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use common::{TIMEOUT, TestCluster};
+use common::{TIMEOUT, TestCluster, wait_until};
 use jovial_net::Security;
+use jovial_services_bench::connect_session;
 use serde_json::Value;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -49,13 +50,87 @@ async fn get_path(security: &Security, address: &str, host: &str, path: &str) ->
     (response[9..12].parse().unwrap(), response.split_once("\r\n\r\n").unwrap().1.into())
 }
 
+/// Starts `jovial ARGUMENTS` with a credential of `role`, and returns its HTTP address.
+fn start_service(cluster: &mut TestCluster, role: &str, arguments: &[&str]) -> String {
+    let address = cluster.allocate_address().unwrap();
+    let options = ["--http", &address];
+    let command_line = arguments.iter().chain(&options).map(ToString::to_string).collect();
+    cluster.spawn_service(arguments[0], &role.parse().unwrap(), None, command_line).unwrap();
+    wait_until("the HTTP port", || std::net::TcpStream::connect(&address).is_ok());
+    address
+}
+
+/// Returns the body of `path`, once it contains `expected`.
+async fn wait_for_body(address: &str, path: &str, expected: &str) -> String {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        let (_, body) = get_path(&Security::plaintext(), address, address, path).await;
+        if body.contains(expected) {
+            return body;
+        }
+        assert!(Instant::now() < deadline, "expected {expected:?} in {body}");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Runs a controller, a worker and a session, and returns their metrics.
+async fn collect_service_metrics(cluster: &mut TestCluster) -> String {
+    cluster.run(&[
+        "view",
+        "create",
+        "acme/v",
+        "--cluster=c1",
+        "--op=count",
+        "--input",
+        MARKUP_NAME,
+    ]);
+    let controller = start_service(cluster, "controller:c1", &["controller", "--cluster", "c1"]);
+    let worker = start_service(cluster, "worker", &["worker", "--cluster", "c1"]);
+    let api_address = cluster.allocate_address().unwrap();
+    let session = start_service(cluster, "session", &["session", "--listen", &api_address]);
+    wait_for_body(&session, "/metrics", "jovial_ready 1").await;
+    let mut stub = connect_session(&api_address).unwrap();
+    stub.list_views(jovial_api::ListViewsRequest::default()).await.unwrap();
+    stub.drop_view(jovial_api::DropViewRequest { name: "acme/missing".into() }).await.unwrap_err();
+    get_path(&Security::plaintext(), &api_address, &api_address, "/v1/commit-stream").await;
+
+    let mut metrics = String::new();
+    for (address, expected) in [
+        (&controller, "jovial_controller_elected 1"),
+        (&controller, "jovial_controller_views 1"),
+        (&controller, "jovial_controller_workers 1"),
+        (&worker, "jovial_worker_views 1"),
+        (&session, r#"calls_total{call="list_views",outcome="ok"} 1"#),
+        (&session, r#"calls_total{call="drop_view",outcome="not_found"} 1"#),
+        (&session, r#"calls_total{call="commit_stream",outcome="not_found"} 1"#),
+    ] {
+        metrics += &wait_for_body(address, "/metrics", expected).await;
+    }
+    metrics
+}
+
+#[tokio::test]
+async fn report_service_as_ready_only_while_lease_is_renewed() {
+    let (mut cluster, _) = start_cluster(1, false);
+    let worker = start_service(&mut cluster, "worker", &["worker", "--cluster", "c1"]);
+    wait_for_body(&worker, "/metrics", "jovial_ready 1").await;
+    cluster.nodes[0].kill();
+    wait_for_body(&worker, "/readyz", "not ready: its lease has not been renewed").await;
+    wait_for_body(&worker, "/healthz", "ok").await;
+    cluster.nodes[0].restart().unwrap();
+    wait_for_body(&worker, "/metrics", "jovial_ready 1").await;
+}
+
 #[tokio::test]
 async fn export_every_metric_that_alerts_use() {
-    let (_cluster, address) = start_cluster(1, false);
-    let (code, metrics) = get_path(&Security::plaintext(), &address, &address, "/metrics").await;
+    let (mut cluster, address) = start_cluster(1, false);
+    let (code, mut metrics) =
+        get_path(&Security::plaintext(), &address, &address, "/metrics").await;
     assert_eq!(code, 200);
     assert!(metrics.contains("jovial_commits_total 1"), "{metrics}");
     assert!(metrics.contains(r#"jovial_latency_seconds_count{stage="commit"} 1"#), "{metrics}");
+
+    metrics += &collect_service_metrics(&mut cluster).await;
 
     let (rules, runbook) = (
         include_str!("../../../deploy/prometheus/alerts.yaml"),

@@ -15,7 +15,7 @@ pub use self::holds::HoldReport;
 pub use self::status::{Availability, GroupReport, NodeReport, RoleReport, StatusReport};
 
 /// How long a report waits for a query that needs a quorum.
-const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+pub const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A lease and its owner.
 #[derive(Clone, Debug, Serialize)]

@@ -1,7 +1,7 @@
 //! The health of the store. Availability comes from asking every node directly, so that it is
 //! known without a quorum. The rest needs a quorum, and is listed as unknown without one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jovial_proto::admin::{NodeStatus, ReplicaStatus};
@@ -59,6 +59,8 @@ pub struct StatusReport {
     pub tenant_count: Option<u64>,
     /// The number of collections.
     pub collection_count: Option<u64>,
+    /// The number of views. [`Client::report_status`] does not know views, and leaves it `None`.
+    pub view_count: Option<usize>,
     /// The number of live processes of each kind.
     pub process_counts: Option<BTreeMap<String, usize>>,
     /// The roles that have a leader.
@@ -192,6 +194,7 @@ impl StatusReport {
             groups,
             tenant_count: None,
             collection_count: None,
+            view_count: None,
             process_counts: None,
             roles: Vec::new(),
             hold_count: None,
@@ -217,11 +220,13 @@ impl StatusReport {
         }
     }
 
-    fn note_unknown<T>(&mut self, subject: &str, result: Result<T>) -> Option<T> {
+    /// Returns the value of `result`, or lists `subject` as unknown.
+    pub fn note_unknown<T>(&mut self, subject: &str, result: Result<T>) -> Option<T> {
         result.inspect_err(|error| self.unknown.push(format!("{subject}: {}", error.message))).ok()
     }
 
-    fn add_problems(&mut self, problems: impl Iterator<Item = String>) {
+    /// Asks for attention to the first few of `problems`, and counts the others.
+    pub fn add_problems(&mut self, problems: impl Iterator<Item = String>) {
         let mut problems = problems.fuse();
         self.attention.extend(problems.by_ref().take(MAX_LISTED_ITEMS));
         match problems.count() {
@@ -247,18 +252,6 @@ impl StatusReport {
         for process in processes.clone() {
             *counts.entry(format_variant(&process.kind)).or_default() += 1;
         }
-        let list_clusters = |kind| -> BTreeSet<_> {
-            processes
-                .clone()
-                .filter(|lease| lease.kind == kind)
-                .filter_map(|lease| lease.cluster.as_ref())
-                .collect()
-        };
-        let (with_controller, with_workers) =
-            (list_clusters(OwnerKind::Controller), list_clusters(OwnerKind::Worker));
-        self.add_problems(with_controller.difference(&with_workers).map(|cluster| {
-            format!("cluster {cluster} has no live worker, so its views do not advance")
-        }));
         self.add_problems(processes.filter(|lease| lease.silence > SILENT_LEASE_DURATION).map(
             |lease| {
                 format!("{lease} has not renewed its lease for {}", format_duration(lease.silence))
@@ -273,14 +266,8 @@ impl StatusReport {
 
     fn add_holds(&mut self, mut holds: Vec<HoldReport>) {
         self.hold_count = Some(holds.iter().map(|hold| hold.hold_count).sum());
-        self.add_problems(holds.iter().filter(|hold| hold.lag > STUCK_HOLD_LAG).map(|hold| {
-            let is_for_view = hold.owner.as_ref().is_some_and(|owner| matches!(owner.kind, OwnerKind::Controller | OwnerKind::Worker));
-if is_for_view {
-format!("compaction is blocked: {hold}. A view of it is probably stale: see jovial view list and jovial explain VIEW")
-} else {
-format!("compaction is blocked: {hold}. To release it: jovial lease revoke {}", hold.lease)
-}
-        }));
+        let stuck_holds = holds.iter().filter(|hold| hold.lag > STUCK_HOLD_LAG);
+        self.add_problems(stuck_holds.map(describe_stuck_hold));
         holds.truncate(MAX_LISTED_ITEMS);
         self.lowest_holds = holds;
     }
@@ -376,6 +363,16 @@ impl GroupReport {
             Some(_) => return None,
         })
     }
+}
+
+fn describe_stuck_hold(hold: &HoldReport) -> String {
+    let remedy = match hold.owner.as_ref().map(|owner| owner.kind) {
+        Some(OwnerKind::Controller | OwnerKind::Worker) => {
+            "A view of it is stale: see jovial explain VIEW".into()
+        }
+        _ => format!("To release it: jovial lease revoke {}", hold.lease),
+    };
+    format!("compaction is blocked: {hold}. {remedy}")
 }
 
 /// Lists the groups that have the same problem together, the unavailable ones first.

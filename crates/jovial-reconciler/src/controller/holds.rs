@@ -29,6 +29,7 @@ struct HeldView {
     output: Collection,
     inputs: Vec<Collection>,
     upper: Timestamp,
+    discovered_at: Instant,
     /// When `upper` last advanced, or the collections were last found to exist.
     checked_at: Instant,
 }
@@ -63,6 +64,16 @@ impl InputHolds {
         tolerate_failure(self.update_hold(sinces).await).map(|_| ())
     }
 
+    /// Returns how far the slowest view is behind. An upper of 0 counts from the view's discovery.
+    pub fn get_view_lag(&self) -> Duration {
+        let present = self.lease.client().estimate_timestamp();
+        let lags = self.views.values().flatten().map(|view| match view.upper {
+            Timestamp::MIN => view.discovered_at.elapsed(),
+            upper => present.duration_since(upper),
+        });
+        lags.max().unwrap_or_default()
+    }
+
     async fn track_views(&mut self, definitions: &[&ViewDefinition]) -> Result<()> {
         let outputs: BTreeSet<_> = definitions.iter().map(|view| view.output.id).collect();
         let removed = self.views.extract_if(.., |output, _| !outputs.contains(output));
@@ -81,7 +92,8 @@ impl InputHolds {
             let Some(collections) = tolerate_failure(result)? else { continue };
             let view = collections.map(|(output, inputs)| {
                 added.push(output.clone());
-                HeldView { output, inputs, upper: Timestamp::MIN, checked_at: Instant::now() }
+                let (upper, now) = (Timestamp::MIN, Instant::now());
+                HeldView { output, inputs, upper, discovered_at: now, checked_at: now }
             });
             self.views.insert(id, view);
         }

@@ -26,6 +26,7 @@ use crate::catalog::ensure_table;
 use crate::definition::{
     decode_records, encode_record, get_assignments_table_spec, get_views_table_spec,
 };
+use crate::metrics::{GaugeShare, METRICS};
 use crate::mirror::follow_table;
 use crate::retry::{RETRY_DELAY, serve_under_leases};
 use crate::{ProcessOptions, ViewDefinition, Workload, retry_transient};
@@ -88,9 +89,12 @@ impl Controller<'_> {
 
     async fn follow_members(&self) -> Result<Infallible> {
         let mut membership = self.lease.client().watch_membership(Some(self.cluster));
+        let mut worker_count = GaugeShare::new(&METRICS.cluster_workers, 0);
         loop {
             let mut members = membership.next_membership().await?.members;
             members.retain(|member| !member.is_leaving);
+            worker_count
+                .set_value(members.iter().filter(|it| it.kind == OwnerKind::Worker).count());
             self.members.send_replace(Some(members));
         }
     }
@@ -98,10 +102,13 @@ impl Controller<'_> {
     async fn maintain_holds(&self) -> Result<Infallible> {
         let mut holds = InputHolds::new(&self.lease);
         let mut changes = self.views.subscribe();
+        let mut view_count = GaugeShare::new(&METRICS.cluster_views, 0);
         loop {
             let views = changes.borrow_and_update().clone().unwrap_or_default();
             let views: Vec<_> = views.iter().filter(|view| view.cluster == self.cluster).collect();
             holds.reconcile(&views).await?;
+            view_count.set_value(views.len());
+            METRICS.view_lag_seconds.set(holds.get_view_lag().as_secs_f64());
             let _ = tokio::time::timeout(holds::DOWNGRADE_INTERVAL, changes.changed()).await;
         }
     }
@@ -112,6 +119,7 @@ impl Controller<'_> {
             let leadership = result?;
             let epoch = leadership.epoch();
             tracing::info!(cluster = self.cluster, %epoch, "elected");
+            let _elected = GaugeShare::new(&METRICS.elected, 1);
             tokio::select! {
                 Err(error) = self.maintain_assignments(&leadership) => {
                     if error.kind != ErrorKind::Fenced {

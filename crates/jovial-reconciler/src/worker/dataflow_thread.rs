@@ -6,6 +6,7 @@ use std::sync::Arc;
 use jovial_client::{Error, ErrorKind, ListenBatch, Result, Rows, Timestamp};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::metrics::METRICS;
 use crate::{ViewDefinition, Workload};
 
 pub(super) type Updates = Vec<(Timestamp, Rows)>;
@@ -31,6 +32,7 @@ impl DataflowThread {
             while let Some((batch, reply)) = receiver.blocking_recv() {
                 for chunk in &batch.updates {
                     dataflow.insert_rows(chunk.target_index as usize, chunk.timestamp, &chunk.rows);
+                    METRICS.input_bytes.inc_by(chunk.rows.byte_count() as u64);
                 }
                 let has_advanced = batch.upper > upper;
                 upper = batch.upper;

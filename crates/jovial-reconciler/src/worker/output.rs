@@ -10,6 +10,7 @@ use jovial_client::{
 
 use super::dataflow_thread::Updates;
 use crate::list_assignments;
+use crate::metrics::METRICS;
 use crate::retry::{RETRY_DELAY, is_transient};
 
 pub(super) struct ViewOutput {
@@ -54,7 +55,10 @@ impl ViewOutput {
                 batch.compare_and_append(self.upper, new_upper).await
             };
             match append.await {
-                Ok(()) => self.upper = new_upper,
+                Ok(()) => {
+                    self.upper = new_upper;
+                    METRICS.appends.inc();
+                }
                 // An earlier attempt with an unknown outcome took effect.
                 Err(AppendError::UpperMismatch { current_upper }) => self.upper = current_upper,
                 Err(AppendError::Other(error)) if is_transient(error.kind) => {

@@ -18,6 +18,7 @@ use tracing::Instrument;
 use super::dataflow_thread::DataflowThread;
 use super::inputs::ViewInputs;
 use super::output::ViewOutput;
+use crate::metrics::{GaugeShare, METRICS};
 use crate::{Assignment, Workload};
 
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(10);
@@ -54,7 +55,10 @@ impl ViewTask {
             let Err(error) = self.run_dataflow().await;
             match error.kind {
                 ErrorKind::Fenced => tracing::info!(%error, "superseded"),
-                _ => tracing::warn!(%error, "view stopped"),
+                _ => {
+                    tracing::warn!(%error, "view stopped");
+                    METRICS.view_failures.inc();
+                }
             }
             if error.kind == ErrorKind::Compacted {
                 self.unresumable_upper = self.initial_upper;
@@ -68,6 +72,7 @@ impl ViewTask {
     }
 
     async fn run_dataflow(&mut self) -> Result<Infallible> {
+        let _running = GaugeShare::new(&METRICS.running_views, 1);
         let view = self.assignment.borrow().view.clone();
         let client = self.lease.client();
         let (source, collections) = view.resolve_collections(client).await?;

@@ -68,14 +68,21 @@ pub fn to_status(mut error: Error) -> Status {
         ErrorKind::Indeterminate => Code::Unknown,
     };
     error.message.truncate(error.message.floor_char_boundary(MAX_STATUS_MESSAGE_BYTES));
-    let mut status = Status::new(code, error.message);
+    let mut status = Status::new(code, &error.message);
     status
         .metadata_mut()
         .insert(ERROR_KIND_TRAILER, MetadataValue::from_static(error.kind.as_str()));
     if let Some(retry_after) = error.retry_after {
         status.metadata_mut().insert(RETRY_AFTER_TRAILER, (retry_after.as_millis() as u64).into());
     }
+    status.set_source(Arc::new(error));
     status
+}
+
+/// Returns the kind that [`to_status`] recorded. The library's own refusals are `invalid`.
+pub fn get_error_kind(status: &Status) -> ErrorKind {
+    let error = std::error::Error::source(status).and_then(|source| source.downcast_ref::<Error>());
+    error.map_or(ErrorKind::Invalid, |error| error.kind)
 }
 
 struct GrpcService(Arc<Session>);

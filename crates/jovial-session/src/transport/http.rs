@@ -82,7 +82,8 @@ pub fn to_error_response(error: &Error) -> Response {
     };
     let seconds = error.retry_after.map(|duration| duration.as_secs_f64().ceil().to_string());
     let retry_after = seconds.map(|seconds| [(header::RETRY_AFTER, seconds)]);
-    (status, retry_after, to_response(JSON, encode_error(error))).into_response()
+    (status, retry_after, Extension(error.kind), to_response(JSON, encode_error(error)))
+        .into_response()
 }
 
 fn encode_error(error: &Error) -> Vec<u8> {

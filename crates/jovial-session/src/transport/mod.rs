@@ -1,5 +1,6 @@
 //! Connections. One port serves HTTP/1.1 and HTTP/2, and the path selects gRPC or JSON.
 
+mod accounting;
 mod admission;
 mod grpc;
 mod http;
@@ -15,12 +16,14 @@ use hyper_util::server::conn::auto;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
 use jovial_net::Security;
+use jovial_reconciler::metrics::GaugeShare;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tower::{BoxError, ServiceExt};
 
 use crate::access::Caller;
 use crate::limits::MAX_CONNECTIONS;
+use crate::metrics::METRICS;
 use crate::session::Session;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -55,6 +58,7 @@ use for_unary_calls;
 pub async fn serve_connections(listener: TcpListener, session: Arc<Session>) {
     let (grpc_router, report_health) = grpc::create_router(&session);
     let router = admission::limit_requests(grpc_router.merge(http::create_router(&session)));
+    let router = router.layer(axum::middleware::from_fn(accounting::record_call));
     let connections = GracefulShutdown::new();
     let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     let accept = async {
@@ -90,6 +94,7 @@ async fn serve_socket(
 ) -> Result<(), BoxError> {
     let handshake = jovial_net::accept_foreign_protocol(socket, &security, &["h2", "http/1.1"]);
     let (stream, principal) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+    let _connection_count = GaugeShare::new(&METRICS.connections, 1);
     let service = router.map_request(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(Caller(principal.clone()));
         request

@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use clap::{Args, Subcommand};
 use jovial_client::{Client, Error, Lease, LeaseOptions, OwnerKind};
+use jovial_console::{Registry, start_service_monitoring};
+use jovial_services::metrics::{register_controller_metrics, register_worker_metrics};
 use jovial_services::{
     CancellationToken, OperatorWorkload, ProcessOptions, SessionOptions, ViewSpec, create_views,
-    drop_view, list_views, retry_transient, run_controller, run_session, run_worker,
+    drop_view, list_views, register_session_metrics, retry_transient, run_controller, run_session,
+    run_worker,
 };
 use serde_json::json;
 
@@ -51,6 +54,26 @@ pub struct ProcessArguments {
     /// The name that lists of leases and holds show [default: ROLE-CLUSTER]
     #[arg(long)]
     name: Option<String>,
+    #[command(flatten)]
+    monitoring: MonitoringArguments,
+}
+
+#[derive(Debug, Args)]
+pub struct MonitoringArguments {
+    /// The address of metrics and probes [default: none]
+    #[arg(long, env = "JOVIAL_HTTP", value_name = "HOST:PORT")]
+    http: Option<String>,
+}
+
+impl MonitoringArguments {
+    fn start_server(
+        &self,
+        options: &GlobalOptions,
+        register_metrics: fn(&mut Registry),
+    ) -> anyhow::Result<()> {
+        let Some(address) = &self.http else { return Ok(()) };
+        Ok(start_service_monitoring(address, options.security.load()?, register_metrics)?)
+    }
 }
 
 #[derive(Debug, Args)]
@@ -64,6 +87,8 @@ pub struct SessionArguments {
     /// How long an idempotency key is kept; give every session the same value
     #[arg(long, value_name = "DURATION", default_value = "1h")]
     idempotency_retention: humantime::Duration,
+    #[command(flatten)]
+    monitoring: MonitoringArguments,
 }
 
 #[derive(Debug, Subcommand)]
@@ -100,18 +125,21 @@ impl Command {
         let workload = Arc::new(OperatorWorkload);
         match self {
             Self::Controller { process, lease } => {
+                process.monitoring.start_server(options, register_controller_metrics)?;
                 let process = process.into_options("controller", *lease);
                 runtime::block_on(run_service(options, async |client, shutdown| {
                     run_controller(client, &process, workload, shutdown).await
                 }))
             }
             Self::Worker { process, lease } => {
+                process.monitoring.start_server(options, register_worker_metrics)?;
                 let process = process.into_options("worker", *lease);
                 runtime::block_on(run_service(options, async |client, shutdown| {
                     run_worker(client, &process, workload, shutdown).await
                 }))
             }
             Self::Session(arguments) => {
+                arguments.monitoring.start_server(options, register_session_metrics)?;
                 let mut builder = tokio::runtime::Builder::new_multi_thread();
                 let runtime = builder.worker_threads(SESSION_THREAD_COUNT).enable_all().build()?;
                 runtime.block_on(arguments.run(options))

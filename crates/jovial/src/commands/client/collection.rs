@@ -1,14 +1,16 @@
 //! The `collection` command.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use clap::{Subcommand, ValueEnum};
-use jovial_client::diagnosis::{format_duration, format_variant, serialize_seconds};
+use jovial_client::diagnosis::{QUERY_TIMEOUT, format_duration, format_variant, serialize_seconds};
 use jovial_client::{
     Client, Collection, CollectionDescription, CollectionId, CollectionKind, CollectionSpec,
-    GroupId, Timestamp,
+    ErrorKind, GroupId, Timestamp,
 };
+use jovial_services::list_views;
 use serde::Serialize;
 use serde_json::json;
 
@@ -79,18 +81,25 @@ pub enum Kind {
 struct Summary<'a> {
     name: &'a str,
     kind: CollectionKind,
+    /// A view is a source too. `false` also if the credential may not read the views.
+    is_view: bool,
     id: CollectionId,
     partition: GroupId,
 }
 
-impl<'a> From<&'a Collection> for Summary<'a> {
-    fn from(collection: &'a Collection) -> Self {
+impl<'a> Summary<'a> {
+    fn new(collection: &'a Collection, view_ids: &HashSet<CollectionId>) -> Self {
         Self {
             name: collection.name(),
             kind: collection.kind(),
+            is_view: view_ids.contains(&collection.id()),
             id: collection.id(),
             partition: collection.partition(),
         }
+    }
+
+    fn format_kind(&self) -> String {
+        if self.is_view { "view".into() } else { format_variant(&self.kind) }
     }
 }
 
@@ -124,10 +133,11 @@ impl Command {
                 } else {
                     client.create_collections(&specs).await?
                 };
-                print_summaries(&collections, output)?;
+                print_summaries(&collections, &HashSet::new(), output)?;
             }
             Self::List { tenant } => {
-                print_summaries(&client.list_collections(tenant.as_deref()).await?, output)?
+                let collections = client.list_collections(tenant.as_deref()).await?;
+                print_summaries(&collections, &list_view_ids(client, &collections).await, output)?
             }
             Self::Show { names } => show_collections(client, &names, output).await?,
             Self::Drop { names } => {
@@ -161,22 +171,39 @@ impl Command {
     }
 }
 
-fn print_summaries(collections: &[Collection], output: Output) -> std::io::Result<()> {
-    let summaries: Vec<_> = collections.iter().map(Summary::from).collect();
+/// Returns the ids of all views, or none if `collections` has no source or they cannot be read.
+async fn list_view_ids(client: &Client, collections: &[Collection]) -> HashSet<CollectionId> {
+    if collections.iter().all(|collection| collection.kind() != CollectionKind::Source) {
+        return HashSet::new();
+    }
+    let views = list_views(&client.with_timeout(client.timeout().min(QUERY_TIMEOUT))).await;
+    if let Some(error) = views.as_ref().err().filter(|error| error.kind != ErrorKind::Denied) {
+        tracing::warn!(%error, "cannot tell which sources are views");
+    }
+    views.iter().flatten().map(|view| view.output.id).collect()
+}
+
+fn print_summaries(
+    collections: &[Collection],
+    view_ids: &HashSet<CollectionId>,
+    output: Output,
+) -> std::io::Result<()> {
+    let summaries: Vec<_> = collections.iter().map(|it| Summary::new(it, view_ids)).collect();
     output.print_table(&summaries, ["NAME", "KIND", "PARTITION"], |summary| {
-        [summary.name.into(), format_variant(&summary.kind), summary.partition.to_string()]
+        [summary.name.into(), summary.format_kind(), summary.partition.to_string()]
     })
 }
 
 async fn show_collections(client: &Client, names: &[String], output: Output) -> anyhow::Result<()> {
     let collections = client.resolve_collections(names).await?;
     let descriptions = client.describe_collections(&collections).await?;
+    let view_ids = list_view_ids(client, &collections).await;
     let mut records = Vec::new();
     for (collection, description) in collections.iter().zip(descriptions) {
         let CollectionDescription { since, upper, retention, metadata_version, metadata, .. } =
             description;
         records.push(Details {
-            summary: collection.into(),
+            summary: Summary::new(collection, &view_ids),
             since,
             upper,
             retention,
@@ -197,7 +224,7 @@ async fn show_collections(client: &Client, names: &[String], output: Output) -> 
     Ok(output.print_table(&records, header, |details| {
         [
             details.summary.name.into(),
-            format_variant(&details.summary.kind),
+            details.summary.format_kind(),
             details.summary.partition.to_string(),
             details.since.to_string(),
             details.upper.to_string(),

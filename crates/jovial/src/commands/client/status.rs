@@ -20,7 +20,7 @@ pub struct StatusArguments {
 
 impl StatusArguments {
     pub async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
-        let report = client.report_status().await?;
+        let report = jovial_services::report_status(client).await?;
         let mut sections = vec![format_health(&report)];
         sections.extend(format_list("Needs attention", &report.attention));
         sections.extend(format_list("Cannot be determined", &report.unknown));
@@ -84,6 +84,7 @@ fn format_totals(report: &StatusReport) -> Option<String> {
         lines.push(format!("Collections: {collections}"));
         lines.push(format!("Tenants:     {tenants}"));
     }
+    lines.extend(report.view_count.map(|count| format!("Views:       {count}")));
     if let Some(counts) = report.process_counts.as_ref().filter(|counts| !counts.is_empty()) {
         let counts = join_values(counts.iter().map(|(kind, count)| format!("{kind} {count}")));
         lines.push(format!("Processes:   {counts}"));

@@ -1,0 +1,23 @@
+//! The port of a session, a controller or a worker.
+
+use axum::Router;
+use axum::routing::get;
+use jovial_net::Security;
+use jovial_reconciler::metrics::get_unready_reason;
+use jovial_types::Result;
+use prometheus_client::registry::Registry;
+
+use crate::exposition::respond_with_metrics;
+use crate::server::{format_readiness, start_server};
+
+/// Serves the probes, and the metrics of `register_metrics`, at `address` until the process exits.
+pub fn start_service_monitoring(
+    address: &str,
+    security: Security,
+    register_metrics: fn(&mut Registry),
+) -> Result<()> {
+    let metrics =
+        async move || respond_with_metrics(get_unready_reason().is_none(), register_metrics);
+    let readiness = async || format_readiness(get_unready_reason());
+    start_server(address, security, Router::new().route("/metrics", get(metrics)), get(readiness))
+}

@@ -1,0 +1,46 @@
+//! The Prometheus metrics of the sessions in this process. No label has a caller's text.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use jovial_client::ErrorKind;
+use jovial_reconciler::metrics::register_lease_metrics;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+pub(crate) static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
+    connections: Gauge::default(),
+    calls: Family::default(),
+    call_seconds: Family::new_with_constructor(|| {
+        Histogram::new(exponential_buckets(0.000_25, 2.0, 17))
+    }),
+});
+
+type Label = (&'static str, &'static str);
+
+pub(crate) struct Metrics {
+    pub connections: Gauge,
+    calls: Family<[Label; 2], Counter>,
+    call_seconds: Family<[Label; 1], Histogram>,
+}
+
+impl Metrics {
+    pub fn record_call(&self, call: &'static str, failure: Option<ErrorKind>, latency: Duration) {
+        let outcome = failure.map_or("ok", ErrorKind::as_str);
+        self.calls.get_or_create(&[("call", call), ("outcome", outcome)]).inc();
+        self.call_seconds.get_or_create(&[("call", call)]).observe(latency.as_secs_f64());
+    }
+}
+
+/// Registers the metrics of [`run_session`](crate::run_session).
+pub fn register_session_metrics(registry: &mut Registry) {
+    register_lease_metrics(registry);
+    let registry = registry.sub_registry_with_prefix("session");
+    registry.register("connections", "Open connections of callers", METRICS.connections.clone());
+    registry.register("calls", "Calls answered, by outcome", METRICS.calls.clone());
+    let help = "Time until the response to a call begins";
+    registry.register("call_seconds", help, METRICS.call_seconds.clone());
+}
