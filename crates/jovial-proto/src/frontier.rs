@@ -21,6 +21,9 @@ pub struct PartitionSubscription {
     pub version: u64,
     /// The tables and sources to report.
     pub collections: Vec<CollectionId>,
+    /// Lets a follower push commits in the leader's stead. It selects the replica, so pass the same
+    /// random number for every partition, and subscribe on every replica.
+    pub seed: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +39,9 @@ pub struct PartitionFrontier {
     pub partition: GroupId,
     /// The partition's applied log index, which is comparable across nodes.
     pub version: u64,
+    /// Set by a follower, which reports table uppers only. Ignore them unless a leader's frontier
+    /// has reached this version, and do not present their `version` in a subscription.
+    pub required_version: Option<u64>,
     /// The upper of every subscribed table that is in neither `held_tables` nor `departed`.
     pub table_upper: Timestamp,
     /// All subscribed tables whose upper is below `table_upper`.

@@ -200,7 +200,8 @@ impl Node {
         let mut control =
             ControlPlane::new(&config, now, restored_control, topology.clone(), bootstrap);
         control.set_rebuild_delay(environment.scenario.rebuild_delay);
-        let data = DataPlane::new(&config, now, restored, topology);
+        let mut data = DataPlane::new(&config, now, restored, topology);
+        data.set_sharing_pushes(true);
         vec![(PlaneKind::Control, Box::new(control)), (PlaneKind::Data, Box::new(data))]
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use jovial_core::data::{FrontierUpdate, Publisher};
+use jovial_core::data::{DataPlane, FrontierUpdate, Publisher};
 use jovial_core::{Caller, ConnectionId};
 use jovial_net::FrameSender;
 use jovial_proto::frontier::FrontierRequest;
@@ -14,10 +14,14 @@ use rustc_hash::FxHashMap;
 use crate::clock::Clock;
 use crate::counters::Counters;
 use crate::mailbox::Mailbox;
+use crate::plane::PlaneMailboxes;
 
 /// A connection gets no frames while more than this is queued for it.
 const MAX_QUEUED_BYTES: usize = 64 << 10;
 const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// With fewer subscribers, the frames that followers save cost less than the announcements to them.
+const MIN_SUBSCRIBERS_TO_SHARE_PUSHES: usize = 16;
 
 pub enum FrontierEvent {
     Update(FrontierUpdate),
@@ -30,20 +34,36 @@ pub struct FrontierDriver {
     counters: Arc<Counters>,
     senders: FxHashMap<ConnectionId, FrameSender>,
     congested: Vec<ConnectionId>,
+    is_sharing_pushes: bool,
 }
 
 impl FrontierDriver {
     pub fn new(max_frames_per_sec: u32, counters: Arc<Counters>) -> Self {
         let publisher = Publisher::new(max_frames_per_sec);
-        Self { publisher, counters, senders: FxHashMap::default(), congested: Vec::new() }
+        Self {
+            publisher,
+            counters,
+            senders: FxHashMap::default(),
+            congested: Vec::new(),
+            is_sharing_pushes: false,
+        }
     }
 
     /// Parks the thread between rounds, because a runtime's timers round up to a millisecond.
-    pub fn run(mut self, clock: Clock, mailbox: &Mailbox<FrontierEvent>) -> ! {
+    pub fn run(
+        mut self,
+        clock: Clock,
+        mailbox: &Mailbox<FrontierEvent>,
+        planes: &PlaneMailboxes,
+    ) -> ! {
         let (mut events, mut frames) = (Vec::new(), Vec::new());
         loop {
             mailbox.take_all(&mut events);
             events.drain(..).for_each(|event| self.handle_event(event));
+            let should_share = self.publisher.subscriber_count() >= MIN_SUBSCRIBERS_TO_SHARE_PUSHES;
+            if std::mem::replace(&mut self.is_sharing_pushes, should_share) != should_share {
+                planes.update(move |plane: &mut DataPlane| plane.set_sharing_pushes(should_share));
+            }
             self.resume_drained_connections();
             let deadline = self.publisher.poll(clock.read_monotonic(), &mut frames);
             for (caller, frame) in frames.drain(..) {

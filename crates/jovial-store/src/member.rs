@@ -84,7 +84,7 @@ impl Member {
 
         let frontier = FrontierDriver::new(node.config.frontier_rate, node.counters.clone());
         member.spawn_thread("frontier", move |member| {
-            frontier.run(member.clock, &member.frontier_events)
+            frontier.run(member.clock, &member.frontier_events, &member.planes)
         })?;
         member.spawn_thread("reply", |member| flush_clients(&member.unflushed_clients))?;
         let (report_failure, log_failure) = oneshot::channel();

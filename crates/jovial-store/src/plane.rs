@@ -77,15 +77,20 @@ impl PlaneMailboxes {
         self.get(plane).push(Event::Input(input));
     }
 
-    /// Runs `inspect` on the plane's thread, between two batches.
+    /// Runs `update` on the plane's thread, between two batches.
+    pub fn update<P: HostedPlane>(&self, update: impl FnOnce(&mut P) + Send + 'static) {
+        self.get(P::KIND).push(Event::Inspect(Box::new(move |plane| {
+            update(plane.downcast_mut().expect("the mailbox belongs to P"))
+        })));
+    }
+
+    /// Like [`Self::update`], and returns the result.
     pub async fn inspect<P: HostedPlane, T: Send + 'static>(
         &self,
         inspect: impl FnOnce(&mut P) -> T + Send + 'static,
     ) -> T {
         let (sender, receiver) = oneshot::channel();
-        self.get(P::KIND).push(Event::Inspect(Box::new(move |plane| {
-            let _ = sender.send(inspect(plane.downcast_mut().expect("the mailbox belongs to P")));
-        })));
+        self.update(move |plane| drop(sender.send(inspect(plane))));
         receiver.await.expect("a plane runs until the process exits")
     }
 }

@@ -168,11 +168,17 @@ impl FrontierCache {
         &self,
         group: GroupId,
         generation: u64,
+        seed: Option<u64>,
     ) -> Option<PartitionSubscription> {
         let partition =
             self.partitions.get(&group).filter(|partition| partition.generation == generation)?;
         let collections = partition.members.iter().copied().collect();
-        Some(PartitionSubscription { partition: group, version: partition.version, collections })
+        Some(PartitionSubscription {
+            partition: group,
+            version: partition.version,
+            collections,
+            seed,
+        })
     }
 
     /// Applies a frame of the subscription that was built for `generation`.
@@ -188,7 +194,12 @@ impl FrontierCache {
             }
         }
         let Some(partition) = self.partitions.get_mut(&group) else { return };
-        partition.version = partition.version.max(frontier.version);
+        match frontier.required_version {
+            None => partition.version = partition.version.max(frontier.version),
+            // A follower does not know which of the subscribed tables have departed.
+            Some(required) if (required..=frontier.version).contains(&partition.version) => {}
+            Some(_) => return,
+        }
         partition.received_at = Some(now);
         // A frame with a lower shared upper is from a deposed leader.
         if frontier.table_upper >= partition.table_upper {
@@ -339,6 +350,26 @@ mod tests {
         cache.resolve_departure(moved.id(), true);
         let arrival = PartitionFrontier { partition: GroupId(3), ..build_frontier(25, &[]) };
         assert_eq!(apply(&mut cache, &arrival), [30, 25]);
+    }
+
+    #[test]
+    fn ignore_follower_until_leader_has_reported_departures() {
+        let (mut cache, moved) = build_cache();
+        let from_follower =
+            PartitionFrontier { version: 9, required_version: Some(7), ..build_frontier(30, &[]) };
+        assert_eq!(apply(&mut cache, &from_follower), [0, 0]);
+        apply(&mut cache, &PartitionFrontier { version: 6, ..build_frontier(10, &[]) });
+        assert_eq!(apply(&mut cache, &from_follower), [10, 10]);
+        apply(
+            &mut cache,
+            &PartitionFrontier {
+                version: 7,
+                departed: vec![moved.id()],
+                ..build_frontier(20, &[])
+            },
+        );
+        assert_eq!(apply(&mut cache, &from_follower), [30, 10]);
+        assert_eq!(cache.partitions[&GROUP].version, 7);
     }
 
     #[test]

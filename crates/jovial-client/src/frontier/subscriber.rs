@@ -1,7 +1,7 @@
 //! The task that keeps a watch subscribed.
 //!
-//! It subscribes to a partition on every replica, and only the leader sends frames. So a new
-//! leader's first frame needs no request, and no failure has to be detected first.
+//! It subscribes to a partition on every replica, so a new leader's first frame needs no request, and
+//! no failure has to be detected first. The leader sends the state, and any replica may push commits.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,8 +28,13 @@ const MIN_LOOKUP_DELAY: Duration = Duration::from_millis(10);
 type Generations = Vec<(GroupId, u64)>;
 
 pub(super) async fn run(client: Client, shared: Arc<Shared>, options: FrontierOptions) {
-    let mut subscriber =
-        Subscriber { client: &client, shared: &shared, options, subscriptions: BTreeMap::new() };
+    let mut subscriber = Subscriber {
+        client: &client,
+        shared: &shared,
+        options,
+        seed: rand::random(),
+        subscriptions: BTreeMap::new(),
+    };
     let subscribe = async {
         loop {
             let route_changed = client.router().wait_for_change();
@@ -51,6 +56,7 @@ struct Subscriber<'a> {
     client: &'a Client,
     shared: &'a Arc<Shared>,
     options: FrontierOptions,
+    seed: u64,
     subscriptions: BTreeMap<NodeId, (Generations, Subscription)>,
 }
 
@@ -84,9 +90,9 @@ impl Subscriber<'_> {
     fn subscribe(&self, link: &Link, generations: Generations) -> Option<Subscription> {
         let partitions = {
             let cache = self.shared.cache.lock();
-            let partitions = generations
-                .iter()
-                .map(|(group, generation)| cache.build_subscription(*group, *generation));
+            let partitions = generations.iter().map(|(group, generation)| {
+                cache.build_subscription(*group, *generation, Some(self.seed))
+            });
             partitions.collect::<Option<_>>()?
         };
         let request =

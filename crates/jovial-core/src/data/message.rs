@@ -3,6 +3,7 @@
 use jovial_types::{CollectionId, GroupId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::Announcement;
 use crate::partition::{Decision, ImportPage, ImportProgress, Transaction, TransactionId, Vote};
 
 /// A message to or from the leader of `partition`.
@@ -10,6 +11,7 @@ use crate::partition::{Decision, ImportPage, ImportProgress, Transaction, Transa
 pub enum DataMessage {
     Request { partition: GroupId, request: PartitionRequest },
     Response { partition: GroupId, response: PartitionResponse },
+    Announce(Announcement),
 }
 
 /// Every request is idempotent, and its sender repeats it until it is answered.

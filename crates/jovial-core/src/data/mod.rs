@@ -29,6 +29,7 @@ use jovial_proto::control::Topology;
 use jovial_types::{GroupId, NodeId, TenantId, Timestamp};
 
 use self::floor_queue::FloorQueue;
+pub use self::leader::Announcement;
 use self::leader::{Context, Exports, Leader};
 pub use self::message::{DataMessage, PartitionRequest, PartitionResponse, Pull};
 use self::outbox::Outbox;
@@ -79,6 +80,7 @@ pub struct DataPlane {
     exports: Exports,
     tenant_bytes: BTreeMap<GroupId, Vec<(TenantId, u64)>>,
     is_stopping: bool,
+    is_sharing_pushes: bool,
     next_check_at: Monotonic,
     next_report_at: Monotonic,
 }
@@ -118,6 +120,7 @@ impl DataPlane {
             exports: Exports::default(),
             tenant_bytes: BTreeMap::new(),
             is_stopping: false,
+            is_sharing_pushes: false,
             next_check_at: now.monotonic,
             next_report_at: now.monotonic,
         }
@@ -152,6 +155,11 @@ impl DataPlane {
     /// Sets the driver's measurements, for the reports to the catalog.
     pub fn set_usage(&mut self, usage: NodeUsage) {
         self.link.set_usage(usage);
+    }
+
+    /// Sets whether followers push commits too, which pays once this node has many subscribers.
+    pub fn set_sharing_pushes(&mut self, is_sharing_pushes: bool) {
+        self.is_sharing_pushes = is_sharing_pushes;
     }
 
     /// Sets the stored bytes of the tenants with a storage quota, for the reports to the catalog.
@@ -376,7 +384,9 @@ impl Plane for DataPlane {
                 }
             }
             while self.flush_outbox(now, outputs) {}
+            let output_count = outputs.len();
             let leader_deadline = self.poll_leaders(now, outputs);
+            self.announce_commits(now, outputs, output_count);
             let mut has_work = self.flush_outbox(now, outputs);
             if now.monotonic >= self.next_report_at {
                 self.update_report(now.monotonic);

@@ -6,7 +6,9 @@ use jovial_types::{GroupId, NodeId};
 
 use super::leader::Responder;
 use super::outbox::Outgoing;
-use super::{DataMessage, DataPlane, PartitionRequest, PartitionResponse, create_context};
+use super::{
+    DataMessage, DataPlane, FrontierUpdate, PartitionRequest, PartitionResponse, create_context,
+};
 use crate::partition::Command;
 use crate::transaction::CoordinatorAction;
 use crate::{Monotonic, Now, Output, PeerMessage, PlaneKind};
@@ -26,6 +28,8 @@ impl DataPlane {
             DataMessage::Response { partition, response } => {
                 self.handle_partition_response(now.monotonic, from, partition, response)
             }
+            DataMessage::Announce(announcement) => outputs
+                .push(Output::Frontier(FrontierUpdate::Announce { node: self.node, announcement })),
         }
     }
 
@@ -157,6 +161,36 @@ impl DataPlane {
                     &mut self.coordinator_actions,
                 );
             }
+        }
+    }
+
+    /// Adds the announcements of the frontier updates in `outputs[start..]`.
+    pub(super) fn announce_commits(&mut self, now: Now, outputs: &mut Vec<Output>, start: usize) {
+        for index in start..outputs.len() {
+            let Output::Frontier(update @ FrontierUpdate::Advance { partition, .. }) =
+                &outputs[index]
+            else {
+                continue;
+            };
+            let leader =
+                self.partitions.get_mut(partition).and_then(|replica| replica.leader.as_mut());
+            let get_status =
+                || self.is_sharing_pushes.then(|| self.replicas.get_status(*partition))?;
+            let announcement = leader.and_then(|leader| {
+                leader.announcements.build_announcement(
+                    now.monotonic,
+                    self.node,
+                    update,
+                    get_status,
+                )
+            });
+            let Some(announcement) = announcement else { continue };
+            for to in announcement.announcers[1..].iter().copied() {
+                let message = PeerMessage::Data(DataMessage::Announce(announcement.clone()));
+                outputs.push(Output::Send { to, plane: PlaneKind::Data, message });
+            }
+            outputs
+                .push(Output::Frontier(FrontierUpdate::Announce { node: self.node, announcement }));
         }
     }
 

@@ -23,8 +23,12 @@ pub async fn watch_frontiers(client: Rc<Client>) {
         let partition = client.get_partition(client.choose_collection(None));
         let mut collections = client.list_collections(None);
         collections.retain(|collection| client.get_partition(*collection) == partition);
-        let partitions =
-            vec![PartitionSubscription { partition, version: 0, collections: collections.clone() }];
+        let partitions = vec![PartitionSubscription {
+            partition,
+            version: 0,
+            collections: collections.clone(),
+            seed: None,
+        }];
         let (node, end) = (client.choose_node(partition), simulation.now() + SUBSCRIPTION_DURATION);
         let request =
             Request::Frontier(FrontierRequest::Subscribe { partitions, include_sinces: true });

@@ -1,5 +1,6 @@
 //! The volatile state of a partition's leader. It is dropped with the leadership.
 
+mod announcements;
 mod catalog_sync;
 mod frontiers;
 mod moves;
@@ -13,6 +14,8 @@ use jovial_proto::Rejection;
 use jovial_types::{CollectionId, GroupId, NodeId, Timestamp};
 use rustc_hash::FxHashMap;
 
+pub use self::announcements::Announcement;
+use self::announcements::Announcements;
 use self::catalog_sync::CatalogSync;
 use self::frontiers::Frontiers;
 pub use self::moves::Exports;
@@ -55,6 +58,7 @@ pub struct Leader {
     pub catalog_sync: CatalogSync,
     pub imports: Imports,
     frontiers: Frontiers,
+    pub announcements: Announcements,
     pub recovery: RecoveryTimer,
     next_maintenance_at: Monotonic,
     /// The operations on each collection since `load_counted_from`.
@@ -75,6 +79,7 @@ impl Leader {
             catalog_sync: CatalogSync::default(),
             imports: Imports::default(),
             frontiers: Frontiers::new(partition),
+            announcements: Announcements::default(),
             recovery: RecoveryTimer::new(now, partition),
             // Spreads the partitions' maintenance over the interval.
             next_maintenance_at: now + MAINTENANCE_INTERVAL * (id.0 * 7 % 16) / 16,

@@ -3,15 +3,23 @@
 //! A subscriber has a cursor into each partition's recent changes and no queue, so a congested one
 //! costs nothing and gets the newest state when it drains. A commit on a subscribed table is pushed
 //! at once, within a node-wide budget of frames per second. Everything else is paced.
+//!
+//! The node also pushes the commits that other leaders announce to it, to its share of the subscribers.
 
-use std::collections::{BTreeMap, VecDeque};
+mod partition;
+mod subscriber;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_proto::CollectionTimes;
-use jovial_proto::frontier::{FrontierFrame, PartitionFrontier, PartitionSubscription};
-use jovial_types::{CollectionId, GroupId, Timestamp};
-use rustc_hash::FxHashMap;
+use jovial_proto::frontier::{FrontierFrame, PartitionSubscription};
+use jovial_types::{CollectionId, GroupId, NodeId, Timestamp};
 
+use self::partition::{Partitions, PublishedPartition};
+use self::subscriber::{PartitionCursor, Subscriber};
+use super::Announcement;
 use crate::{Caller, ConnectionId, Monotonic};
 
 /// The shortest interval between frames that announce no commit.
@@ -20,8 +28,8 @@ const MIN_PACED_INTERVAL: Duration = Duration::from_millis(50);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
 /// Paced frames use at most this fraction of the budget.
 const PACED_BUDGET_DIVISOR: u32 = 8;
-/// The changes kept per partition. A subscriber that is further behind gets a snapshot.
-const MAX_RECENT_CHANGES: usize = 16_384;
+/// How long a push waits for the other announcers' commits of the same round, to share its frames.
+const GATHER_TIMEOUT: Duration = Duration::from_micros(300);
 
 /// What happened to one collection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,174 +58,15 @@ pub enum FrontierUpdate {
         partition: GroupId,
         sinces: CollectionTimes,
     },
+    /// Follows the `Advance` with the same commits if this `node` is the leader.
+    Announce {
+        node: NodeId,
+        announcement: Announcement,
+    },
     /// The node no longer leads `partition`.
     Resign {
         partition: GroupId,
     },
-}
-
-#[derive(Debug, Default)]
-struct PublishedPartition {
-    /// Changes with every update and is never reused, even across leaderships.
-    revision: u64,
-    version: u64,
-    table_upper: Timestamp,
-    held_tables: Vec<(CollectionId, Timestamp)>,
-    /// The served collections. A source has its upper and the version that set it.
-    collections: FxHashMap<CollectionId, Option<(Timestamp, u64)>>,
-    /// Changes other than commits, with the revision of each.
-    changes: RecentChanges,
-    commits: RecentChanges,
-    sinces: CollectionTimes,
-    sinces_revision: u64,
-}
-
-#[derive(Debug, Default)]
-struct RecentChanges {
-    entries: VecDeque<(u64, CollectionId)>,
-    /// Every change above this revision is in `entries`.
-    complete_after: u64,
-}
-
-impl RecentChanges {
-    fn push(&mut self, revision: u64, collection: CollectionId) {
-        if self.entries.len() == MAX_RECENT_CHANGES
-            && let Some((evicted, _)) = self.entries.pop_front()
-        {
-            self.complete_after = evicted;
-        }
-        self.entries.push_back((revision, collection));
-    }
-
-    /// Returns the changes above `revision`, or `None` if some were evicted.
-    fn iter_after(&self, revision: u64) -> Option<impl Iterator<Item = CollectionId>> {
-        let newer = self.entries.iter().rev().take_while(move |(changed, _)| *changed > revision);
-        (revision >= self.complete_after).then(|| newer.map(|(_, collection)| *collection))
-    }
-}
-
-/// One subscriber's position in one partition.
-#[derive(Debug)]
-struct PartitionCursor {
-    /// Sorted. A collection leaves it when it is reported as departed.
-    collections: Vec<CollectionId>,
-    version: u64,
-    sent_revision: u64,
-    /// No commit at or below this revision is still to be announced.
-    checked_revision: u64,
-    is_reported_not_led: bool,
-}
-
-impl PartitionCursor {
-    fn contains(&self, collection: CollectionId) -> bool {
-        self.collections.binary_search(&collection).is_ok()
-    }
-
-    fn has_new_commit(&mut self, partition: &PublishedPartition) -> bool {
-        let commits = partition.commits.iter_after(self.checked_revision);
-        let has_commit = commits.is_none_or(|mut tables| tables.any(|table| self.contains(table)));
-        if !has_commit {
-            self.checked_revision = partition.revision;
-        }
-        has_commit
-    }
-
-    fn build_frontier(
-        &mut self,
-        id: GroupId,
-        partition: &PublishedPartition,
-        include_sinces: bool,
-    ) -> PartitionFrontier {
-        let changed = match partition.changes.iter_after(self.sent_revision) {
-            Some(changed) => changed.filter(|collection| self.contains(*collection)).collect(),
-            None => self.collections.clone(),
-        };
-        let (mut source_uppers, mut departed) = (Vec::new(), Vec::new());
-        for collection in changed {
-            match partition.collections.get(&collection) {
-                Some(Some((upper, version))) if *version > self.version => {
-                    source_uppers.push((collection, *upper))
-                }
-                Some(_) => {}
-                None => departed.push(collection),
-            }
-        }
-        if !departed.is_empty() {
-            departed.sort_unstable();
-            departed.dedup();
-            self.collections.retain(|collection| departed.binary_search(collection).is_err());
-        }
-        let select = |times: &[(CollectionId, Timestamp)]| -> Vec<_> {
-            times.iter().copied().filter(|(collection, _)| self.contains(*collection)).collect()
-        };
-        let has_new_sinces = include_sinces && partition.sinces_revision > self.sent_revision;
-        let frontier = PartitionFrontier {
-            partition: id,
-            version: partition.version,
-            table_upper: partition.table_upper,
-            held_tables: select(&partition.held_tables),
-            source_uppers: CollectionTimes::new(source_uppers),
-            departed,
-            sinces: CollectionTimes::new(if has_new_sinces {
-                select(&partition.sinces)
-            } else {
-                Vec::new()
-            }),
-        };
-        self.version = self.version.max(partition.version);
-        (self.sent_revision, self.checked_revision) = (partition.revision, partition.revision);
-        self.is_reported_not_led = false;
-        frontier
-    }
-}
-
-#[derive(Debug)]
-struct Subscriber {
-    cursors: BTreeMap<GroupId, PartitionCursor>,
-    include_sinces: bool,
-    is_congested: bool,
-    /// `None` until the first frame, and after a change of leadership.
-    last_frame_at: Option<Monotonic>,
-}
-
-impl Subscriber {
-    fn is_due(
-        &mut self,
-        now: Monotonic,
-        paced_interval: Duration,
-        partitions: &BTreeMap<GroupId, PublishedPartition>,
-    ) -> bool {
-        let silence =
-            self.last_frame_at.map_or(Duration::MAX, |sent_at| now.saturating_sub(sent_at));
-        silence >= KEEPALIVE_INTERVAL
-            || partitions.iter().any(|(id, partition)| {
-                self.cursors.get_mut(id).is_some_and(|cursor| {
-                    cursor.sent_revision < partition.revision
-                        && (silence >= paced_interval || cursor.has_new_commit(partition))
-                })
-            })
-    }
-
-    fn build_frame(&mut self, partitions: &BTreeMap<GroupId, PublishedPartition>) -> FrontierFrame {
-        let mut frame = FrontierFrame::default();
-        for (id, partition) in partitions {
-            if let Some(cursor) = self.cursors.get_mut(id)
-                && cursor.sent_revision < partition.revision
-            {
-                frame.partitions.push(cursor.build_frontier(*id, partition, self.include_sinces));
-            }
-        }
-        if self.last_frame_at.is_none() {
-            for (id, cursor) in &mut self.cursors {
-                if !partitions.contains_key(id)
-                    && !std::mem::replace(&mut cursor.is_reported_not_led, true)
-                {
-                    frame.not_led.push(*id);
-                }
-            }
-        }
-        frame
-    }
 }
 
 /// The frontier publisher of one node.
@@ -226,9 +75,13 @@ pub struct Publisher {
     /// The share of the budget that one frame uses.
     frame_cost: Duration,
     revision: u64,
-    partitions: BTreeMap<GroupId, PublishedPartition>,
+    partitions: Partitions,
     subscribers: BTreeMap<Caller, Subscriber>,
     has_urgent_change: bool,
+    /// The announcers that have announced no commit since the latest push. `None` if none has.
+    awaited_announcers: Option<Vec<NodeId>>,
+    gather_deadline: Option<Monotonic>,
+    round_count: usize,
     budget_available_at: Monotonic,
     next_paced_round_at: Monotonic,
 }
@@ -239,9 +92,12 @@ impl Publisher {
         Self {
             frame_cost: Duration::from_secs(1) / max_frames_per_sec.max(1),
             revision: 0,
-            partitions: BTreeMap::new(),
+            partitions: Partitions::default(),
             subscribers: BTreeMap::new(),
             has_urgent_change: false,
+            awaited_announcers: None,
+            gather_deadline: None,
+            round_count: 0,
             budget_available_at: Monotonic::ZERO,
             next_paced_round_at: Monotonic::ZERO,
         }
@@ -256,41 +112,35 @@ impl Publisher {
         let revision = self.revision;
         match update {
             FrontierUpdate::Advance { partition, version, table_upper, held_tables, changes } => {
-                let partition = self.partitions.entry(partition).or_insert_with(|| {
-                    let mut partition = PublishedPartition::default();
-                    partition.changes.complete_after = revision;
-                    partition.commits.complete_after = revision;
-                    partition
-                });
-                self.has_urgent_change |= partition.revision == 0;
-                (partition.revision, partition.version) = (revision, version);
-                (partition.table_upper, partition.held_tables) = (table_upper, held_tables);
-                for (collection, change) in changes {
-                    match change {
-                        FrontierChange::TableCommitted => {
-                            partition.commits.push(revision, collection);
-                            self.has_urgent_change = true;
-                            continue;
-                        }
-                        FrontierChange::TableAdded => {
-                            partition.collections.insert(collection, None)
-                        }
-                        FrontierChange::SourceUpper(upper) => {
-                            partition.collections.insert(collection, Some((upper, version)))
-                        }
-                        FrontierChange::Departed => partition.collections.remove(&collection),
-                    };
-                    partition.changes.push(revision, collection);
-                }
+                let is_commit = |(_, change): &(_, _)| *change == FrontierChange::TableCommitted;
+                self.has_urgent_change |=
+                    !self.partitions.led.contains_key(&partition) || changes.iter().any(is_commit);
+                self.partitions.followed.remove(&partition);
+                let partition = self
+                    .partitions
+                    .led
+                    .entry(partition)
+                    .or_insert_with(|| PublishedPartition::new(revision));
+                partition.set_table_uppers(revision, version, table_upper, held_tables);
+                changes
+                    .into_iter()
+                    .for_each(|(collection, change)| partition.record_change(collection, change));
+            }
+            FrontierUpdate::Announce { node, announcement } => {
+                let awaited =
+                    self.awaited_announcers.get_or_insert_with(|| announcement.announcers.clone());
+                awaited.retain(|announcer| Some(announcer) != announcement.announcers.first());
+                self.has_urgent_change = true;
+                self.partitions.apply_announcement(revision, node, announcement);
             }
             FrontierUpdate::Sinces { partition, sinces } => {
-                if let Some(partition) = self.partitions.get_mut(&partition) {
+                if let Some(partition) = self.partitions.led.get_mut(&partition) {
                     (partition.revision, partition.sinces_revision) = (revision, revision);
                     partition.sinces = sinces;
                 }
             }
             FrontierUpdate::Resign { partition } => {
-                self.partitions.remove(&partition);
+                self.partitions.led.remove(&partition);
                 self.has_urgent_change = true;
                 for subscriber in self.subscribers.values_mut() {
                     subscriber.last_frame_at = None;
@@ -307,27 +157,35 @@ impl Publisher {
         include_sinces: bool,
     ) {
         let cursors = partitions.into_iter().map(
-            |PartitionSubscription { partition, version, mut collections }| {
-                collections.sort_unstable();
-                collections.dedup();
-                let cursor = PartitionCursor {
-                    collections,
-                    version,
-                    sent_revision: 0,
-                    checked_revision: 0,
-                    is_reported_not_led: false,
-                };
-                (partition, cursor)
+            |PartitionSubscription { partition, version, collections, seed }| {
+                (
+                    partition,
+                    PartitionCursor::new(
+                        self.share_collections(partition, collections),
+                        version,
+                        seed,
+                    ),
+                )
             },
         );
-        let subscriber = Subscriber {
-            cursors: cursors.collect(),
-            include_sinces,
-            is_congested: false,
-            last_frame_at: None,
-        };
+        let subscriber = Subscriber::new(cursors.collect(), include_sinces);
         self.subscribers.insert(caller, subscriber);
         self.has_urgent_change = true;
+    }
+
+    /// Sorts `collections`. Subscribers with equal lists share one, which then stays in the CPU's cache.
+    fn share_collections(
+        &self,
+        partition: GroupId,
+        mut collections: Vec<CollectionId>,
+    ) -> Arc<[CollectionId]> {
+        collections.sort_unstable();
+        collections.dedup();
+        let mut lists = self
+            .subscribers
+            .values()
+            .filter_map(|subscriber| subscriber.get_collections(partition));
+        lists.find(|list| ***list == *collections).cloned().unwrap_or_else(|| collections.into())
     }
 
     /// Ends the stream that `subscribe` started for `caller`.
@@ -352,6 +210,12 @@ impl Publisher {
     /// Adds the frames that are due to `frames`. Each must be delivered, or its connection closed.
     /// Returns the latest time for the next call.
     pub fn poll(&mut self, now: Monotonic, frames: &mut Vec<(Caller, FrontierFrame)>) -> Monotonic {
+        if self.awaited_announcers.as_ref().is_some_and(|awaited| !awaited.is_empty()) {
+            let deadline = *self.gather_deadline.get_or_insert(now + GATHER_TIMEOUT);
+            if now < deadline {
+                return deadline;
+            }
+        }
         let is_paced_round = now >= self.next_paced_round_at;
         if now >= self.budget_available_at && (self.has_urgent_change || is_paced_round) {
             let subscriber_count = u32::try_from(self.subscribers.len()).unwrap_or(u32::MAX);
@@ -360,16 +224,21 @@ impl Publisher {
             // Paced frames go out in rounds, so that they cost one wake-up and not one each.
             let paced_interval = if is_paced_round { interval / 2 } else { Duration::MAX };
             self.budget_available_at = now;
+            let start = frames.len();
             for (caller, subscriber) in &mut self.subscribers {
                 if !subscriber.is_congested
                     && subscriber.is_due(now, paced_interval, &self.partitions)
                 {
-                    frames.push((*caller, subscriber.build_frame(&self.partitions)));
-                    subscriber.last_frame_at = Some(now);
+                    frames.push((*caller, subscriber.build_frame(now, &self.partitions)));
                     self.budget_available_at += self.frame_cost;
                 }
             }
-            self.has_urgent_change = false;
+            // Sending takes a while, so subscribers take turns to be last.
+            self.round_count += 1;
+            let offset = self.round_count.checked_rem(frames.len() - start).unwrap_or(0);
+            frames[start..].rotate_left(offset);
+            (self.has_urgent_change, self.awaited_announcers, self.gather_deadline) =
+                (false, None, None);
             if is_paced_round {
                 self.next_paced_round_at = now + interval;
             }

@@ -1,3 +1,5 @@
+use jovial_proto::frontier::PartitionFrontier;
+
 use super::*;
 
 const PARTITION: GroupId = GroupId(2);
@@ -37,8 +39,12 @@ fn create_publisher(version: u64) -> (Publisher, PartitionFrontier) {
             (SOURCE, FrontierChange::SourceUpper(Timestamp(5))),
         ],
     );
-    let subscription =
-        PartitionSubscription { partition: PARTITION, version, collections: vec![SOURCE, TABLE] };
+    let subscription = PartitionSubscription {
+        partition: PARTITION,
+        version,
+        collections: vec![SOURCE, TABLE],
+        seed: None,
+    };
     publisher.subscribe(CALLER, vec![subscription], false);
     let frontier = poll_frame(&mut publisher, 0).unwrap().partitions.remove(0);
     (publisher, frontier)
@@ -91,4 +97,52 @@ fn lost_leadership_is_reported_at_once() {
     let (mut publisher, _) = create_publisher(0);
     publisher.apply_update(FrontierUpdate::Resign { partition: PARTITION });
     assert_eq!(poll_frame(&mut publisher, 1).unwrap().not_led, [PARTITION]);
+}
+
+#[test]
+fn exactly_one_announcer_pushes_to_each_subscriber() {
+    let announcers = vec![NodeId(1), NodeId(2), NodeId(3)];
+    let announcement = Announcement {
+        partition: PARTITION,
+        version: 11,
+        departure_version: 10,
+        table_upper: Timestamp(11),
+        held_tables: Vec::new(),
+        committed_tables: vec![TABLE],
+        announcers: announcers.clone(),
+    };
+    let list_recipients = |node: NodeId| {
+        let (mut publisher, mut frames) = (Publisher::new(1_000_000), Vec::new());
+        for seed in 0..30 {
+            let subscription = PartitionSubscription {
+                partition: PARTITION,
+                version: 0,
+                collections: vec![TABLE],
+                seed: Some(seed),
+            };
+            publisher.subscribe(Caller { request_id: seed, ..CALLER }, vec![subscription], false);
+        }
+        let is_leader = node == announcers[0];
+        if is_leader {
+            advance(&mut publisher, 10, &[(TABLE, FrontierChange::TableAdded)]);
+        }
+        publisher.poll(Duration::ZERO, &mut Vec::new());
+        if is_leader {
+            advance(&mut publisher, 11, &[(TABLE, FrontierChange::TableCommitted)]);
+        }
+        publisher
+            .apply_update(FrontierUpdate::Announce { node, announcement: announcement.clone() });
+        let deadline = publisher.poll(Duration::from_millis(1), &mut frames);
+        assert!(frames.is_empty(), "the push waits for the other leaders");
+        publisher.poll(deadline, &mut frames);
+        assert!(frames.len() >= 5, "the subscribers are shared unevenly");
+        for (_, frame) in &frames {
+            assert_eq!(frame.partitions[0].table_upper, Timestamp(11));
+            assert_eq!(frame.partitions[0].required_version, (!is_leader).then_some(10));
+        }
+        frames.into_iter().map(|(caller, _)| caller.request_id)
+    };
+    let mut recipients: Vec<_> = announcers.iter().copied().flat_map(list_recipients).collect();
+    recipients.sort_unstable();
+    assert_eq!(recipients, Vec::from_iter(0..30));
 }
