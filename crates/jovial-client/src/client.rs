@@ -15,11 +15,12 @@ use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
 use crate::ClientConfig;
-use crate::backoff::{Backoff, is_transient, retry_transient};
+use crate::backoff::{Backoff, get_backlog_delay, is_transient, retry_transient};
 use crate::clock::TimelineClock;
 use crate::collection::NameCache;
 use crate::lease::LeaseRegistry;
 use crate::retry::Effect;
+use crate::throttle::Throttle;
 use crate::transport::{Call, Failure, Router, extract_response};
 
 /// How long a long poll of the authority or the catalog waits for a change.
@@ -43,6 +44,7 @@ pub(crate) struct Shared {
     pub router: Arc<Router>,
     pub names: NameCache,
     pub leases: LeaseRegistry,
+    pub throttle: Throttle,
     pub clock: Arc<TimelineClock>,
     pub counters: Arc<Counters>,
     /// The tasks that release what dropped handles had.
@@ -92,6 +94,7 @@ impl Client {
             router,
             names: NameCache::default(),
             leases: LeaseRegistry::default(),
+            throttle: Throttle::default(),
             clock: Arc::default(),
             counters: Arc::default(),
             cleanups,
@@ -158,9 +161,28 @@ impl Client {
         group: GroupId,
         deadline: Instant,
     ) -> Result<Timestamp> {
-        let call = Call::new(group, Effect::Query, deadline).with_brief_overload_retries();
+        let call = Call::new(group, Effect::Query, deadline);
         let response = self.call_data(call, DataRequest::GetTimestamp).await?;
         extract_response!(response, DataResponse::Timestamp(timestamp) => timestamp)
+    }
+
+    /// Waits until no leader of `partitions` is known to be unreachable. After a long outage it
+    /// waits a little more, so that the backlog does not reach the store all at once.
+    pub(crate) async fn wait_for_partitions(
+        &self,
+        partitions: impl IntoIterator<Item = GroupId>,
+        deadline: Instant,
+    ) -> Result<()> {
+        let started_at = Instant::now();
+        for partition in partitions {
+            self.router().wait_until_available(partition, deadline).await?;
+        }
+        let now = Instant::now();
+        let delay = get_backlog_delay(now - started_at).min((deadline - now) / 2);
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        Ok(())
     }
 
     fn choose_reachable_group(&self) -> GroupId {

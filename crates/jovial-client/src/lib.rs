@@ -49,6 +49,7 @@ mod operator;
 mod read;
 pub mod retry;
 mod staging;
+mod throttle;
 mod transaction;
 mod transport;
 mod writer;

@@ -13,6 +13,7 @@ use crate::backoff::{Backoff, is_transient};
 use crate::collection::group_by_partition;
 use crate::retry::Effect;
 use crate::staging::{RowBuffer, Write};
+use crate::throttle::{CallClass, FlowKey, OverloadPolicy};
 use crate::transport::{Call, Failure, extract_response};
 use crate::{Collection, Lease, ReadTarget, Snapshot};
 
@@ -50,7 +51,7 @@ impl Lease {
 
     /// Reads `targets`, calls `plan`, and commits its transaction only if `targets` have not
     /// changed. Otherwise it repeats, and after two conflicts it waits for a turn, so that a busy
-    /// key cannot starve it.
+    /// key cannot starve it. A repeat of a large read fetches only the updates since the last.
     ///
     /// Returns the commit timestamp, or the read timestamp if `plan` wrote nothing, and the value
     /// of the last call to `plan`. An error from `plan` abandons the transaction.
@@ -62,13 +63,18 @@ impl Lease {
         let deadline = self.client().get_deadline();
         let limit_to_deadline =
             || self.with_timeout(deadline.saturating_duration_since(Instant::now()));
-        let (mut conflict_count, backoff) = (0, Backoff::default());
+        // The read would be wasted if the commit then failed without a send.
+        if let Some(ReadTarget { collection, .. }) = targets.first() {
+            let flow = FlowKey::new(collection.partition(), CallClass::Commit, collection);
+            self.client().shared.throttle.check_capacity(flow)?;
+        }
+        let (mut conflict_count, backoff, mut previous) = (0, Backoff::default(), None);
         loop {
             let mut transaction = self.begin_transaction();
             if conflict_count >= CONFLICTS_BEFORE_RESERVING {
                 transaction.use_reservation(limit_to_deadline().reserve(targets).await?);
             }
-            let snapshot = limit_to_deadline().client().read(targets, ReadTime::Latest).await?;
+            let snapshot = limit_to_deadline().client().read_latest(targets, previous).await?;
             let value = plan(&snapshot, &mut transaction)?;
             if transaction.rows.is_empty() && transaction.metadata_versions.is_empty() {
                 return Ok((snapshot.timestamp(), value));
@@ -81,11 +87,12 @@ impl Lease {
                 );
             }
             let metadata_versions = transaction.metadata_versions.clone();
-            let conflict = match transaction.commit_within(Some(deadline)).await {
-                Err(error) if error.kind == ErrorKind::Conflict => error,
-                result => return Ok((result?, value)),
-            };
-            conflict_count += 1;
+            let conflict =
+                match transaction.commit_within(Some(deadline), OverloadPolicy::Wait).await {
+                    Err(error) if error.kind == ErrorKind::Conflict => error,
+                    result => return Ok((result?, value)),
+                };
+            (conflict_count, previous) = (conflict_count + 1, Some(snapshot));
             let is_futile = limit_to_deadline().has_metadata_changed(&metadata_versions).await?;
             let must_wait = conflict_count > 2 * CONFLICTS_BEFORE_RESERVING;
             if is_futile || must_wait && backoff.wait_within(deadline, "").await.is_err() {
@@ -180,15 +187,20 @@ impl Transaction {
     /// will. If the call is cancelled, the outcome is unknown. The timeout applies to each staged
     /// chunk, and then to the commit.
     pub async fn commit(self) -> Result<Timestamp> {
-        self.commit_within(None).await
+        self.commit_within(None, OverloadPolicy::Fail).await
     }
 
-    async fn commit_within(mut self, deadline: Option<Instant>) -> Result<Timestamp> {
-        let writes = self.rows.finish().await?;
+    async fn commit_within(
+        mut self,
+        deadline: Option<Instant>,
+        policy: OverloadPolicy,
+    ) -> Result<Timestamp> {
+        let writes = Box::pin(self.rows.finish()).await?;
         let client = self.rows.lease().client().clone();
         let deadline = deadline.filter(|_| writes.iter().all(|write| write.staged.is_none()));
-        let result =
-            self.commit_writes(&writes, deadline.unwrap_or_else(|| client.get_deadline())).await;
+        let result = self
+            .commit_writes(&writes, deadline.unwrap_or_else(|| client.get_deadline()), policy)
+            .await;
         let timestamp = result.map_err(|error| {
             client.shared.names.interpret_error(error, self.list_collections(&writes))
         })?;
@@ -196,7 +208,12 @@ impl Transaction {
         Ok(timestamp)
     }
 
-    async fn commit_writes(&mut self, writes: &[Write], deadline: Instant) -> Result<Timestamp> {
+    async fn commit_writes(
+        &mut self,
+        writes: &[Write],
+        deadline: Instant,
+        policy: OverloadPolicy,
+    ) -> Result<Timestamp> {
         let (lease, backoff) = (self.rows.lease().clone(), Backoff::default());
         let mut history_check_count = 0;
         loop {
@@ -206,15 +223,31 @@ impl Transaction {
                 .collect();
             self.check_limits(placement.len())?;
             let parts = self.build_parts(writes, |collection| placement[&collection.id()].1)?;
-            let Some(coordinator) = parts.first() else {
+            let Some(partition) = parts.first().map(|coordinator| coordinator.partition) else {
                 return Err(Error::invalid("the transaction has no write and no precondition"));
             };
-            let call = Call::new(coordinator.partition, Effect::Sequenced, deadline)
-                .with_brief_overload_retries();
-            match lease.run_attempts(call, |attempt| DataRequest::Commit { attempt, parts }).await {
+            let first_collection = self
+                .list_collections(writes)
+                .find(|collection| placement[&collection.id()].1 == partition)
+                .expect("each part has a collection");
+            let class = if self.reservation.is_some() {
+                CallClass::ReservedCommit
+            } else {
+                CallClass::Commit
+            };
+            let flow = FlowKey::new(partition, class, first_collection);
+            let call = Call::new(partition, Effect::Sequenced, deadline).without_overload_retries();
+            let send = || {
+                lease.run_attempts(call, |attempt| DataRequest::Commit {
+                    attempt,
+                    parts: parts.clone(),
+                })
+            };
+            let throttle = &lease.client().shared.throttle;
+            match throttle.run_call(flow, policy, deadline, send).await {
                 Err(Failure::Refused(Refusal::Moved { .. })) => {
                     let tried: Vec<_> = placement.into_values().collect();
-                    lease.client().follow_moves(&tried, &backoff, deadline).await?;
+                    Box::pin(lease.client().follow_moves(&tried, &backoff, deadline)).await?;
                 }
                 Err(Failure::Refused(Refusal::HistoryUnavailable)) => {
                     if history_check_count > 0 {
@@ -223,7 +256,7 @@ impl Transaction {
                             .await?;
                     }
                     history_check_count += 1;
-                    self.advance_preconditions(deadline).await?;
+                    Box::pin(self.advance_preconditions(deadline)).await?;
                 }
                 result => {
                     return extract_response!(result?, Outcome::Committed(timestamp) => timestamp);

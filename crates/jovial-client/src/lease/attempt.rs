@@ -60,9 +60,8 @@ impl Lease {
             // A transaction that an unavailable participant leaves undecided would keep back the
             // uppers of its tables on the healthy partitions.
             if let Request::Data(DataRequest::Commit { parts, .. }) = &request {
-                for part in &parts[1..] {
-                    router.wait_until_available(part.partition, call.deadline).await?;
-                }
+                let partitions: Vec<_> = parts.iter().map(|part| part.partition).collect();
+                self.client.wait_for_partitions(partitions, call.deadline).await?;
             }
             let certificate = self.get_certificate()?;
             let attempt = OpenAttempt::begin(self.record());

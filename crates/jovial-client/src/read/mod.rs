@@ -2,6 +2,7 @@
 
 mod listen;
 mod pager;
+mod refresh;
 
 use std::collections::VecDeque;
 
@@ -101,6 +102,14 @@ impl Scan {
         }
         Ok(self.chunks.pop_front())
     }
+
+    async fn collect_rows(mut self, target_count: usize) -> Result<Snapshot> {
+        let mut rows_by_target = vec![Vec::new(); target_count];
+        while let Some(chunk) = self.next_chunk().await? {
+            rows_by_target[chunk.target_index as usize].push(chunk.rows);
+        }
+        Ok(Snapshot { timestamp: self.timestamp, rows_by_target })
+    }
 }
 
 fn build_stopped_error() -> Error {
@@ -110,12 +119,7 @@ fn build_stopped_error() -> Error {
 impl Client {
     /// Reads `targets` at one timestamp, into memory. See [`Self::scan`].
     pub async fn read(&self, targets: &[ReadTarget], time: ReadTime) -> Result<Snapshot> {
-        let mut scan = self.scan(targets, time).await?;
-        let mut rows_by_target = vec![Vec::new(); targets.len()];
-        while let Some(chunk) = scan.next_chunk().await? {
-            rows_by_target[chunk.target_index as usize].push(chunk.rows);
-        }
-        Ok(Snapshot { timestamp: scan.timestamp, rows_by_target })
+        self.scan(targets, time).await?.collect_rows(targets.len()).await
     }
 
     /// Reads `targets` at one timestamp, page by page. The timeout applies to each page.

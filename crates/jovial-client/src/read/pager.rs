@@ -12,6 +12,7 @@ use super::ReadTarget;
 use crate::backoff::Backoff;
 use crate::collection::group_by_partition;
 use crate::retry::Effect;
+use crate::throttle::{CallClass, FlowKey, OverloadPolicy};
 use crate::transport::{Call, Failure, extract_response};
 use crate::{Client, Collection};
 
@@ -111,6 +112,12 @@ impl Pager {
         chunks
     }
 
+    fn get_flow(&self) -> FlowKey {
+        let is_scan = self.targets.iter().any(|(_, target)| target.range.end.is_none());
+        let class = if is_scan { CallClass::Scan } else { CallClass::RangeRead };
+        FlowKey::new(self.partition, class, &self.targets[0].1.collection)
+    }
+
     /// Returns the timestamp and the chunks of the next page, or `None` if a target has moved.
     pub async fn fetch_page(
         &mut self,
@@ -121,12 +128,18 @@ impl Pager {
         // With `Freshest`, the leader would wait for an update.
         let is_poll = time == ReadTime::Freshest && self.after.is_some();
         let max_wait = if is_poll { Duration::ZERO } else { MAX_UPPER_WAIT };
-        let (call, request) = self.build_request(time, max_wait, deadline);
+        let send = || async {
+            client.wait_for_partitions([self.partition], deadline).await?;
+            let (call, request) = self.build_request(time, max_wait, deadline);
+            Ok(request_page(client, call.without_overload_retries(), request).await?)
+        };
         // A read that has begun is not abandoned under load.
-        let call = if self.has_more_pages() { call } else { call.with_brief_overload_retries() };
-        let page = request_page(client, call, request).await;
-        let page =
-            page.map_err(|error| client.shared.names.interpret_error(error, self.collections()))?;
+        let policy =
+            if self.has_more_pages() { OverloadPolicy::Wait } else { OverloadPolicy::Fail };
+        let page = client.shared.throttle.run_call(self.get_flow(), policy, deadline, send).await;
+        let page = page.map_err(|failure| {
+            client.shared.names.interpret_error(failure.into(), self.collections())
+        })?;
         Ok(page.map(|page| (page.timestamp, self.apply_page(page))))
     }
 

@@ -18,9 +18,6 @@ use crate::retry::{AttemptState, Effect, Step};
 const FAST_PATH_TIMEOUT: Duration = Duration::from_millis(100);
 /// How much longer it waits before the replicas are probed although the node answers pings.
 const PROBE_DELAY: Duration = Duration::from_millis(300);
-/// How long commits and reads retry `overloaded`. Callers send them in an open loop, so longer
-/// retries would only add to the load.
-const BRIEF_OVERLOAD_BUDGET: Duration = Duration::from_millis(100);
 /// The encoded size of a request's id, at most.
 const MAX_ID_BYTES: usize = 10;
 
@@ -41,8 +38,9 @@ impl Call {
         Self { group, effect, deadline, max_wait: Duration::ZERO, overload_budget }
     }
 
-    pub fn with_brief_overload_retries(self) -> Self {
-        Self { overload_budget: self.overload_budget.min(BRIEF_OVERLOAD_BUDGET), ..self }
+    /// Leaves the retries of `overloaded` to the caller's [`Throttle`](crate::throttle::Throttle).
+    pub fn without_overload_retries(self) -> Self {
+        Self { overload_budget: Duration::ZERO, ..self }
     }
 
     pub fn with_max_wait(self, max_wait: Duration) -> Self {

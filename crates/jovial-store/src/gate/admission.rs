@@ -1,7 +1,7 @@
 //! Admission control and quotas.
 //!
-//! Writes, reads, hold changes and catalog requests each have their own [`FairLimiter`], so an
-//! excess of one kind refuses only that kind. Lease requests are never refused for load.
+//! Writes, reads, scans, hold changes and catalog requests each have their own [`FairLimiter`], so
+//! an excess of one kind refuses only that kind. Lease requests are never refused for load.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use super::footprint::Footprint;
 use super::limiter::{FairLimiter, Ticket};
 use super::tenants::TenantIndex;
+use crate::reads::is_unbounded;
 
 /// The unit of cost is one table write, or this many bytes of a request.
 const BYTES_PER_COST_UNIT: usize = 1024;
@@ -27,17 +28,25 @@ const BUSY_RETRY_AFTER: Duration = Duration::from_millis(20);
 const FLUSH_RETRY_AFTER: Duration = Duration::from_millis(100);
 const SPACE_RETRY_AFTER: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Class {
     /// Keyed by tenant.
     Writes,
+    /// Commits in a reserved turn, for which writes that fill the tenant's share may be waiting.
+    ReservedCommits,
     /// Keyed by tenant.
     Reads,
+    /// Reads of ranges with no end, keyed by tenant.
+    Scans,
     /// Keyed by connection.
     Holds,
     /// Keyed by connection.
     Catalog,
 }
+
+/// The requests of one class and one tenant or connection, which are scheduled together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Flow(Class, u64);
 
 struct Charge {
     class: Class,
@@ -53,7 +62,7 @@ pub struct Admission {
 struct State {
     bytes_in_flight: usize,
     /// Indexed by `Class`.
-    limiters: [FairLimiter; 4],
+    limiters: [FairLimiter; 6],
 }
 
 /// The share of the limits that a request has until it is dropped.
@@ -61,6 +70,12 @@ pub struct Permit {
     admission: Arc<Admission>,
     byte_count: usize,
     ticket: Option<(Class, Ticket)>,
+}
+
+impl Permit {
+    pub fn get_flow(&self) -> Option<Flow> {
+        self.ticket.map(|(class, ticket)| Flow(class, ticket.key))
+    }
 }
 
 impl Drop for Permit {
@@ -74,9 +89,9 @@ impl Drop for Permit {
 }
 
 impl Admission {
-    /// `limit` is the cost that each class may have in flight, and `max_bytes` the memory of all.
-    pub fn new(limit: u64, max_bytes: usize) -> Self {
-        let limiters = std::array::from_fn(|_| FairLimiter::new(limit, Instant::now()));
+    /// Each class may have at least `min_limit` in flight, and all together `max_bytes` of memory.
+    pub fn new(min_limit: u64, max_bytes: usize) -> Self {
+        let limiters = std::array::from_fn(|_| FairLimiter::new(min_limit, Instant::now()));
         Self { max_bytes, state: Mutex::new(State { bytes_in_flight: 0, limiters }) }
     }
 
@@ -97,8 +112,9 @@ impl Admission {
         let charge = match footprint.0 {
             DataRequest::Commit { parts, .. } => {
                 let part_cost = if parts.len() > 1 { PARTICIPANT_COST } else { 0 };
+                let is_reserved = parts.iter().any(|part| part.reservation.is_some());
                 charge_tenant(
-                    Class::Writes,
+                    if is_reserved { Class::ReservedCommits } else { Class::Writes },
                     parts.iter().map(|part| part.writes.len() + part_cost).sum(),
                 )
             }
@@ -107,7 +123,10 @@ impl Admission {
             } => charge_tenant(Class::Writes, 1),
             // A listen's long poll costs nothing while it waits.
             DataRequest::Read(read) if read.query.updates_after.is_some() => None,
-            DataRequest::Read(read) => charge_tenant(Class::Reads, 2 * read.query.targets.len()),
+            DataRequest::Read(read) => {
+                let class = if is_unbounded(&read.query) { Class::Scans } else { Class::Reads };
+                charge_tenant(class, 2 * read.query.targets.len())
+            }
             DataRequest::GetTimestamp | DataRequest::Reserve { .. } => None,
             // An entry of these takes a few bytes, and far more work than a byte of a row.
             DataRequest::Mutate { .. }
@@ -117,7 +136,12 @@ impl Admission {
                 Some(Charge { class: Class::Holds, key: connection.0, cost: 1 + 4 * byte_cost })
             }
         };
-        self.admit(charge, frame_bytes + REQUEST_OVERHEAD_BYTES)
+        let mut permit = self.admit(charge, frame_bytes + REQUEST_OVERHEAD_BYTES)?;
+        if let (DataRequest::Mutate { .. }, Some((_, ticket))) = (footprint.0, &mut permit.ticket) {
+            // It may be deferred until another request needs a log entry.
+            ticket.sampled_from = None;
+        }
+        Ok(permit)
     }
 
     pub(super) fn admit_control(
@@ -159,8 +183,11 @@ impl Admission {
 impl Class {
     fn describe_excess(self) -> &'static str {
         match self {
-            Self::Writes => "the tenant has its share of the node's writes in flight",
+            Self::Writes | Self::ReservedCommits => {
+                "the tenant has its share of the node's writes in flight"
+            }
             Self::Reads => "the tenant has its share of the node's reads in flight",
+            Self::Scans => "the tenant has its share of the node's scans in flight",
             Self::Holds => "the client has its share of the node's hold changes in flight",
             Self::Catalog => "the client has its share of the catalog's requests in flight",
         }

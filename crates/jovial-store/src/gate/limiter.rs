@@ -4,8 +4,10 @@
 //!
 //! - Half of what is unused. Under general overload the busiest keys are refused first, and a key
 //!   with nothing in flight is admitted unless the whole limit is used.
-//! - What all other keys have in flight, plus 1/32 of the limit. One busy key therefore adds
-//!   little to the others' latency. This share does not apply while no other key is active.
+//! - What all other keys have in flight, plus an extra share. One busy key therefore adds little to
+//!   the others' latency. This share does not apply while no other key is active.
+//!
+//! [`Capacity`] sets the limit and the extra share.
 //!
 //! Work counts for two epochs at most. Requests that wait for a failed partition therefore do not
 //! keep other partitions' requests out.
@@ -14,14 +16,18 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 
+use super::capacity::Capacity;
+
 const EPOCH_DURATION: Duration = Duration::from_secs(1);
 
 /// Admitted work, to pass to [`FairLimiter::release`].
 #[derive(Clone, Copy, Debug)]
 pub struct Ticket {
-    key: u64,
+    pub key: u64,
     cost: u64,
     epoch: u64,
+    /// When it was admitted, if its latency shows how a dominant key affects the others.
+    pub sampled_from: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -31,7 +37,7 @@ struct Usage {
 }
 
 pub struct FairLimiter {
-    limit: u64,
+    capacity: Capacity,
     epoch: u64,
     epoch_started_at: Instant,
     /// The work in flight that was admitted in epoch `e` is at index `e % 2`.
@@ -39,8 +45,9 @@ pub struct FairLimiter {
 }
 
 impl FairLimiter {
-    pub fn new(limit: u64, now: Instant) -> Self {
-        Self { limit, epoch: 0, epoch_started_at: now, usage: Default::default() }
+    pub fn new(min_limit: u64, now: Instant) -> Self {
+        let capacity = Capacity::new(min_limit, now);
+        Self { capacity, epoch: 0, epoch_started_at: now, usage: Default::default() }
     }
 
     /// Returns `None` if `key` has its share in flight.
@@ -48,23 +55,33 @@ impl FairLimiter {
         self.advance_epoch(now);
         let total: u64 = self.usage.iter().map(|usage| usage.total).sum();
         let used_by_key: u64 = self.usage.iter().filter_map(|usage| usage.by_key.get(&key)).sum();
-        let base_share = self.limit.div_ceil(32);
+        self.capacity.update_limits(now);
         let has_others =
             self.usage.iter().any(|usage| usage.by_key.keys().take(2).any(|other| *other != key));
-        if 2 * used_by_key >= self.limit.saturating_sub(total)
-            || (has_others && used_by_key >= base_share + (total - used_by_key))
-        {
+        let used_by_others = total - used_by_key;
+        if has_others && used_by_key >= used_by_others + self.capacity.extra_share() {
+            self.capacity.record_dominant_refusal();
             return None;
         }
-        // One large request takes its key's base share, and no more.
-        let cost = cost.min(base_share);
+        if 2 * used_by_key >= self.capacity.limit().saturating_sub(total) {
+            return None;
+        }
+        // One large request takes the least extra share, and no more.
+        let cost = cost.min(self.capacity.min_extra_share());
         let usage = &mut self.usage[self.epoch as usize % 2];
         usage.total += cost;
         *usage.by_key.entry(key).or_default() += cost;
-        Some(Ticket { key, cost, epoch: self.epoch })
+        Some(Ticket {
+            key,
+            cost,
+            epoch: self.epoch,
+            sampled_from: (used_by_key <= used_by_others).then_some(now),
+        })
     }
 
     pub fn release(&mut self, ticket: Ticket) {
+        self.capacity
+            .record_completion(ticket.cost, ticket.sampled_from.map(|time| time.elapsed()));
         if ticket.epoch + 1 >= self.epoch {
             let usage = &mut self.usage[ticket.epoch as usize % 2];
             usage.total -= ticket.cost;

@@ -3,6 +3,7 @@
 
 mod admission;
 mod authorization;
+mod capacity;
 mod footprint;
 mod limiter;
 mod signature;
@@ -22,7 +23,7 @@ use jovial_storage::Engine;
 use jovial_types::{CollectionId, TenantId};
 use parking_lot::RwLock;
 
-pub use self::admission::{Admission, Permit, describe_pressure};
+pub use self::admission::{Admission, Flow, Permit, describe_pressure};
 pub use self::authorization::authorize_admin;
 use self::authorization::{Access, deny};
 use self::footprint::Footprint;

@@ -107,6 +107,36 @@ async fn serialize_increments_of_one_hot_key() {
     assert!(results.iter().map(|(_, count)| *count).eq(1..=TASK_COUNT * INCREMENT_COUNT));
 }
 
+/// The key is large enough that each repeat reads only the updates.
+#[tokio::test]
+async fn plan_on_exact_contents_of_large_contended_key() {
+    const TASK_COUNT: usize = 16;
+    let fixture = Fixture::start().await;
+    let table = &fixture.create_table("a/queue").await;
+    let encode_value = |index: usize| index.to_be_bytes().repeat(128);
+    let mut transaction = fixture.lease.begin_transaction();
+    (0..400).for_each(|index| transaction.write(table, b"queue", &encode_value(index), 1));
+    transaction.commit().await.unwrap();
+    let targets = [ReadTarget::key(table, b"queue")];
+    let rotate_queue = |_| {
+        fixture.lease.read_then_write(&targets, |snapshot, transaction| {
+            let values: Vec<_> =
+                snapshot.rows(0).map(|row| (row.value.to_vec(), row.diff)).collect();
+            let first = usize::from_be_bytes(*values[0].0.first_chunk().unwrap());
+            assert!(
+                values.into_iter().eq((first..first + 400).map(|index| (encode_value(index), 1)))
+            );
+            transaction.write(table, b"queue", &encode_value(first), -1);
+            transaction.write(table, b"queue", &encode_value(first + 400), 1);
+            Ok(first)
+        })
+    };
+    let mut results =
+        futures::future::try_join_all((0..TASK_COUNT).map(rotate_queue)).await.unwrap();
+    results.sort();
+    assert!(results.iter().map(|(_, first)| *first).eq(0..TASK_COUNT));
+}
+
 #[tokio::test]
 async fn commit_staged_rows_atomically() {
     const VALUE_BYTES: usize = 10_000;

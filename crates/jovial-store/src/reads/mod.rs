@@ -1,11 +1,15 @@
 //! Threads for the reads that may need the disk.
 //!
 //! Scans have their own threads and queue, so a key-range read or a listen never waits for one.
+//! Each queue serves its flows in turn, so one tenant's scans delay neither those of another tenant
+//! nor the later pages of its own key-range reads.
+
+mod fair_queue;
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
-use crossbeam_channel::{Sender, TrySendError};
 use jovial_core::{Input, PlaneKind};
 use jovial_proto::data::DataResponse;
 use jovial_proto::read::{Query, ReadPage};
@@ -13,12 +17,14 @@ use jovial_proto::{Rejection, Response};
 use jovial_storage::PinnedRead;
 use jovial_types::{Error, Result};
 
+use self::fair_queue::FairQueue;
+use crate::gate::Flow;
 use crate::plane::PlaneMailboxes;
 use crate::responder::{MAX_QUEUED_RESPONSE_BYTES, Responder};
 
 const SMALL_READ_THREAD_COUNT: usize = 4;
 const SCAN_THREAD_COUNT: usize = 2;
-const QUEUE_CAPACITY: usize = 4096;
+const QUEUE_CAPACITY: usize = 8192;
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 
 /// Where a page goes.
@@ -32,6 +38,13 @@ pub enum Reader {
 }
 
 impl Reader {
+    fn get_flow(&self) -> Option<Flow> {
+        match self {
+            Self::Client(responder) => responder.permit.as_ref()?.get_flow(),
+            Self::Plane { .. } => None,
+        }
+    }
+
     fn read_page(self, read: PinnedRead) {
         let page = match &self {
             Self::Client(responder) => check_congestion(responder).and_then(|()| read.read_page()),
@@ -65,15 +78,22 @@ pub fn convert_page(page: Result<ReadPage>) -> Result<Response, Rejection> {
     page.map(|page| Response::Data(DataResponse::Page(page))).map_err(Rejection::Failed)
 }
 
-/// Returns whether `query` probably fills its page.
-pub fn is_scan(query: &Query) -> bool {
-    let is_unbounded = query.targets.iter().any(|target| target.range.end.is_none());
-    query.cursor.is_some() || (is_unbounded && query.updates_after.is_none())
+/// Returns whether a range of `query` has no end.
+pub fn is_unbounded(query: &Query) -> bool {
+    query.targets.iter().any(|target| target.range.end.is_none())
 }
 
+/// Returns whether `query` probably fills its page.
+pub fn is_scan(query: &Query) -> bool {
+    query.cursor.is_some() || (is_unbounded(query) && query.updates_after.is_none())
+}
+
+/// Listens and moves have no flow, so they share one turn.
+type ReadQueue = FairQueue<Option<Flow>, (PinnedRead, Reader)>;
+
 pub struct ReadPool {
-    small_reads: Sender<(PinnedRead, Reader)>,
-    scans: Sender<(PinnedRead, Reader)>,
+    small_reads: Arc<ReadQueue>,
+    scans: Arc<ReadQueue>,
 }
 
 impl ReadPool {
@@ -84,21 +104,25 @@ impl ReadPool {
         })
     }
 
-    /// Answers `overloaded` if the queue is full.
+    /// Answers `overloaded` if the reader's flow has its share of the queue.
     pub fn submit(&self, read: PinnedRead, is_scan: bool, reader: Reader) {
         let queue = if is_scan { &self.scans } else { &self.small_reads };
-        if let Err((_, reader)) = queue.try_send((read, reader)).map_err(TrySendError::into_inner) {
+        if let Err((_, reader)) = queue.try_push(reader.get_flow(), (read, reader)) {
             let message = format!("too many reads wait for the disk: limit={QUEUE_CAPACITY}");
             reader.deliver_page(Err(Error::overloaded(message, RETRY_AFTER)));
         }
     }
 }
 
-fn start_threads(name: &str, thread_count: usize) -> io::Result<Sender<(PinnedRead, Reader)>> {
-    let (sender, receiver) = crossbeam_channel::bounded::<(PinnedRead, Reader)>(QUEUE_CAPACITY);
-    for receiver in std::iter::repeat_n(receiver, thread_count) {
-        let serve = move || receiver.into_iter().for_each(|(read, reader)| reader.read_page(read));
-        std::thread::Builder::new().name(name.into()).spawn(serve)?;
+fn start_threads(name: &str, thread_count: usize) -> io::Result<Arc<ReadQueue>> {
+    let queue = Arc::new(ReadQueue::new(QUEUE_CAPACITY));
+    for queue in std::iter::repeat_n(queue.clone(), thread_count) {
+        std::thread::Builder::new().name(name.into()).spawn(move || {
+            loop {
+                let (read, reader) = queue.pop();
+                reader.read_page(read);
+            }
+        })?;
     }
-    Ok(sender)
+    Ok(queue)
 }

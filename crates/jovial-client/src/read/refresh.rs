@@ -1,0 +1,109 @@
+//! Brings a snapshot to the latest time by reading only what has changed.
+
+use std::collections::BTreeMap;
+
+use jovial_proto::read::ReadTime;
+use jovial_types::{ErrorKind, Result, Row, Rows, RowsBuilder};
+
+use super::{ReadTarget, Snapshot};
+use crate::Client;
+
+/// A smaller snapshot is read again, because the store finds updates by time, not by key.
+const MIN_REFRESHED_BYTES: usize = 32 << 10;
+
+impl Client {
+    /// Reads `targets` at the latest time. `previous` is an earlier read of the same targets.
+    pub(crate) async fn read_latest(
+        &self,
+        targets: &[ReadTarget],
+        previous: Option<Snapshot>,
+    ) -> Result<Snapshot> {
+        let is_large = |snapshot: &Snapshot| {
+            let chunks = snapshot.rows_by_target.iter().flatten();
+            chunks.map(Rows::byte_count).sum::<usize>() >= MIN_REFRESHED_BYTES
+        };
+        if let Some(previous) = previous.filter(is_large) {
+            match Box::pin(self.refresh_snapshot(targets, previous)).await {
+                Err(error) if error.kind == ErrorKind::Compacted => {}
+                result => return result,
+            }
+        }
+        self.read(targets, ReadTime::Latest).await
+    }
+
+    async fn refresh_snapshot(
+        &self,
+        targets: &[ReadTarget],
+        previous: Snapshot,
+    ) -> Result<Snapshot> {
+        let scan = self.scan_updates(targets, previous.timestamp, ReadTime::Latest).await?;
+        let updates = scan.collect_rows(targets.len()).await?;
+        let rows_by_target = std::iter::zip(previous.rows_by_target, updates.rows_by_target)
+            .map(|(contents, updates)| apply_updates(contents, &updates))
+            .collect();
+        Ok(Snapshot { timestamp: updates.timestamp, rows_by_target })
+    }
+}
+
+/// `contents` and the result are consolidated and sorted. `updates` are in any order.
+fn apply_updates(contents: Vec<Rows>, updates: &[Rows]) -> Vec<Rows> {
+    let mut diffs = BTreeMap::<_, i64>::new();
+    for Row { key, value, diff } in updates.iter().flat_map(Rows::iter) {
+        let sum = diffs.entry((key, value)).or_default();
+        *sum = sum.wrapping_add(diff);
+    }
+    if diffs.is_empty() {
+        return contents;
+    }
+    let (mut diffs, mut merged) = (diffs.into_iter().peekable(), RowsBuilder::default());
+    let mut push_row = |((key, value), count): ((&[u8], &[u8]), i64)| {
+        if count != 0 {
+            merged.push(key, value, count);
+        }
+    };
+    for Row { key, value, diff: count } in contents.iter().flat_map(Rows::iter) {
+        while let Some(inserted) = diffs.next_if(|(row, _)| *row < (key, value)) {
+            push_row(inserted);
+        }
+        let diff = diffs.next_if(|(row, _)| *row == (key, value)).map_or(0, |(_, diff)| diff);
+        push_row(((key, value), count.wrapping_add(diff)));
+    }
+    diffs.for_each(push_row);
+    vec![merged.finish()]
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::array::uniform1;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    type TestRow = (([u8; 1], [u8; 1]), i64);
+
+    fn encode_chunks(rows: &[TestRow]) -> Vec<Rows> {
+        let encode_chunk = |chunk: &[TestRow]| {
+            chunk.iter().map(|((key, value), diff)| Row { key, value, diff: *diff }).collect()
+        };
+        rows.chunks(3).map(encode_chunk).collect()
+    }
+
+    fn consolidate_rows(rows: &[TestRow]) -> Vec<TestRow> {
+        let mut counts = BTreeMap::new();
+        rows.iter().for_each(|(row, diff)| *counts.entry(*row).or_insert(0) += diff);
+        counts.into_iter().filter(|(_, count)| *count != 0).collect()
+    }
+
+    fn generate_rows() -> impl Strategy<Value = Vec<TestRow>> {
+        prop::collection::vec(((uniform1(0..4u8), uniform1(0..3u8)), -2..3i64), 0..20)
+    }
+
+    proptest! {
+        #[test]
+        fn match_consolidation_of_all_updates(earlier in generate_rows(), later in generate_rows()) {
+            let actual = apply_updates(encode_chunks(&consolidate_rows(&earlier)), &encode_chunks(&later));
+            let expected = encode_chunks(&consolidate_rows(&[earlier, later].concat()));
+            prop_assert!(actual.iter().flat_map(Rows::iter).eq(expected.iter().flat_map(Rows::iter)));
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! The window and the queue of one tenant's calls to one partition.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jovial_types::Error;
+use tokio::sync::{Mutex, Notify};
+use tokio::time::Instant;
+
+/// A window grows by one call after this many successes, which bounds the share of refusals.
+const SUCCESSES_PER_WINDOW_INCREMENT: usize = 8;
+/// One call may exceed the window this long after the previous send, so that calls that wait in the
+/// store, such as for an upper, do not block the flow.
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// A queue that has existed for less than this is a burst, and sheds nothing.
+const MAX_BURST_DURATION: Duration = Duration::from_millis(100);
+/// A queue is long at this many calls plus twice the window.
+const MIN_LONG_QUEUE_LENGTH: usize = 4;
+/// New calls fail at this length even during a stall.
+const MAX_QUEUE_LENGTH: usize = 8192;
+
+#[derive(Default)]
+pub struct Queue {
+    /// Held by the call that has waited longest. The lock is granted in order of arrival.
+    pub head: Mutex<()>,
+    pub window_opened: Notify,
+}
+
+/// The state of a flow that the store has refused.
+struct Limit {
+    window: usize,
+    success_count: usize,
+    /// When the next call may be sent although the window is full.
+    probe_at: Instant,
+    waiting_count: usize,
+    /// When `waiting_count` last rose from 0.
+    queued_since: Instant,
+    /// Calls have failed since then, so a stall is not the cause of the queue.
+    is_shedding: bool,
+    queue: Arc<Queue>,
+    refusal: Error,
+}
+
+impl Limit {
+    fn enqueue_call(&mut self, now: Instant) -> Arc<Queue> {
+        if self.waiting_count == 0 {
+            (self.queued_since, self.is_shedding) = (now, false);
+        }
+        self.waiting_count += 1;
+        self.queue.clone()
+    }
+}
+
+#[derive(Default)]
+pub struct Flow {
+    in_flight_count: usize,
+    limit: Option<Box<Limit>>,
+}
+
+impl Flow {
+    pub fn is_idle(&self) -> bool {
+        self.in_flight_count == 0
+            && self.limit.as_ref().is_none_or(|limit| limit.waiting_count == 0)
+    }
+
+    /// Returns the store's latest refusal if the queue is too long for a new call.
+    pub fn check_capacity(&mut self, now: Instant, is_recovering: bool) -> Result<(), Error> {
+        let Some(limit) = &mut self.limit else { return Ok(()) };
+        let is_long = limit.waiting_count >= MIN_LONG_QUEUE_LENGTH + 2 * limit.window;
+        let is_transient = is_recovering || now < limit.queued_since + MAX_BURST_DURATION;
+        if is_long
+            && (limit.is_shedding || !is_transient || limit.waiting_count >= MAX_QUEUE_LENGTH)
+        {
+            limit.is_shedding |= !is_transient;
+            return Err(limit.refusal.clone());
+        }
+        Ok(())
+    }
+
+    /// Counts a new call as in flight, or as waiting in the returned queue.
+    pub fn add_call(&mut self, now: Instant) -> Option<Arc<Queue>> {
+        if let Some(limit) = &mut self.limit
+            && (limit.waiting_count > 0 || self.in_flight_count >= limit.window)
+        {
+            return Some(limit.enqueue_call(now));
+        }
+        self.in_flight_count += 1;
+        None
+    }
+
+    /// Counts a waiting call as in flight, or returns the latest time at which to try again.
+    pub fn start_waiting_call(&mut self, now: Instant) -> Result<(), Instant> {
+        let in_flight_count = self.in_flight_count;
+        let limit = self.get_limit();
+        if in_flight_count >= limit.window && now < limit.probe_at {
+            return Err(limit.probe_at);
+        }
+        limit.probe_at = now + PROBE_INTERVAL;
+        limit.waiting_count -= 1;
+        self.in_flight_count += 1;
+        Ok(())
+    }
+
+    pub fn cancel_waiting_call(&mut self) {
+        self.get_limit().waiting_count -= 1;
+    }
+
+    pub fn finish_call(&mut self, has_succeeded: bool) {
+        self.in_flight_count -= 1;
+        let Some(limit) = &mut self.limit else { return };
+        if has_succeeded {
+            limit.success_count += 1;
+            let increment = limit.success_count / SUCCESSES_PER_WINDOW_INCREMENT;
+            limit.success_count %= SUCCESSES_PER_WINDOW_INCREMENT;
+            limit.window = (limit.window + increment).max(1);
+        }
+        limit.queue.window_opened.notify_one();
+    }
+
+    /// Counts a call in flight as waiting again, and narrows the window to the other calls in flight.
+    pub fn requeue_call(&mut self, now: Instant, refusal: &Error) -> Arc<Queue> {
+        self.in_flight_count -= 1;
+        let limit = self.limit.get_or_insert_with(|| {
+            Box::new(Limit {
+                window: usize::MAX,
+                success_count: 0,
+                probe_at: now + PROBE_INTERVAL,
+                waiting_count: 0,
+                queued_since: now,
+                is_shedding: false,
+                queue: Arc::default(),
+                refusal: refusal.clone(),
+            })
+        });
+        limit.window = limit.window.min(self.in_flight_count);
+        limit.refusal.clone_from(refusal);
+        if limit.window == 0 {
+            limit.probe_at = now + refusal.retry_after.unwrap_or(PROBE_INTERVAL);
+            limit.queue.window_opened.notify_one();
+        }
+        limit.enqueue_call(now)
+    }
+
+    /// Returns the store's latest refusal. The flow must have a waiting call.
+    pub fn get_refusal(&mut self) -> Error {
+        self.get_limit().refusal.clone()
+    }
+
+    fn get_limit(&mut self) -> &mut Limit {
+        self.limit.as_mut().expect("a flow with a waiting call has a limit")
+    }
+}

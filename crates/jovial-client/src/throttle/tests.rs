@@ -1,0 +1,123 @@
+//! Open-loop callers against a model of a node, in virtual time.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use jovial_types::{CollectionId, CollectionKind};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, sleep_until};
+
+use super::*;
+
+const LATENCY: Duration = Duration::from_millis(10);
+const TIMEOUT: Duration = Duration::from_secs(30);
+/// With `LATENCY`, the node takes 2 calls per millisecond.
+const NODE_LIMIT: usize = 20;
+
+struct Node {
+    throttle: Throttle,
+    permits: Semaphore,
+    stalled_until: Instant,
+    refusal_count: AtomicUsize,
+}
+
+fn build_key(name: &str) -> FlowKey {
+    let table = Collection::new(CollectionId(1), name.into(), CollectionKind::Table, GroupId(2));
+    FlowKey::new(GroupId(2), CallClass::Commit, &table)
+}
+
+impl Node {
+    fn new(limit: usize, stall_duration: Duration) -> Arc<Self> {
+        Arc::new(Self {
+            throttle: Throttle::default(),
+            permits: Semaphore::new(limit),
+            stalled_until: Instant::now() + stall_duration,
+            refusal_count: AtomicUsize::new(0),
+        })
+    }
+
+    /// Returns the latency of the call, as an error if it failed.
+    async fn call(self: Arc<Self>, policy: OverloadPolicy) -> Result<Duration, Duration> {
+        let send = || async {
+            let Ok(_permit) = self.permits.try_acquire() else {
+                self.refusal_count.fetch_add(1, Relaxed);
+                return Err(Error::overloaded("busy", 2 * LATENCY).into());
+            };
+            sleep_until(Instant::now().max(self.stalled_until) + LATENCY).await;
+            Ok(())
+        };
+        let start = Instant::now();
+        match self.throttle.run_call(build_key("a/t"), policy, start + TIMEOUT, send).await {
+            Ok(()) => Ok(start.elapsed()),
+            Err(failure) => {
+                assert_eq!(Error::from(failure).kind, ErrorKind::Overloaded);
+                Err(start.elapsed())
+            }
+        }
+    }
+
+    /// Starts `calls_per_ms` calls each millisecond for 3 s. Returns the latencies of the failures.
+    async fn offer_load(self: &Arc<Self>, calls_per_ms: usize) -> Vec<Duration> {
+        let mut calls = tokio::task::JoinSet::new();
+        for _ in 0..3000 {
+            for _ in 0..calls_per_ms {
+                calls.spawn(self.clone().call(OverloadPolicy::Fail));
+            }
+            sleep(Duration::from_millis(1)).await;
+        }
+        calls.join_all().await.into_iter().filter_map(Result::err).collect()
+    }
+
+    fn count_flows(&self) -> usize {
+        self.throttle.destinations.lock().values().map(|destination| destination.flows.len()).sum()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fail_excess_at_once_and_keep_goodput() {
+    let node = Node::new(NODE_LIMIT, Duration::ZERO);
+    let failures = node.offer_load(10).await;
+    let success_count = 30_000 - failures.len();
+    assert!((5400..6600).contains(&success_count), "success_count={success_count}");
+    assert_eq!(failures.iter().max(), Some(&Duration::ZERO));
+    assert!(node.refusal_count.load(Relaxed) < success_count / 6);
+    assert_eq!(node.count_flows(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fail_no_call_in_backlog_of_stall() {
+    let node = Node::new(NODE_LIMIT, Duration::from_secs(1));
+    assert_eq!(node.offer_load(1).await.len(), 0);
+    assert!(node.refusal_count.load(Relaxed) > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn end_call_that_is_always_refused_by_its_policy() {
+    let node = Node::new(0, Duration::ZERO);
+    assert_eq!(node.clone().call(OverloadPolicy::Fail).await, Err(14 * LATENCY));
+    assert_eq!(node.clone().call(OverloadPolicy::Wait).await, Err(TIMEOUT));
+    assert_eq!(node.count_flows(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_calls_of_other_tenant_at_once() {
+    let node = Node::new(0, Duration::ZERO);
+    let waiting = tokio::spawn(node.clone().call(OverloadPolicy::Wait));
+    sleep(LATENCY).await;
+    let (key, now) = (build_key("b/t"), Instant::now());
+    let send = || async { Ok(Instant::now()) };
+    let sent_at = node.throttle.run_call(key, OverloadPolicy::Fail, now + TIMEOUT, send).await;
+    assert_eq!(sent_at.unwrap(), now);
+    waiting.abort();
+    assert!(waiting.await.is_err());
+    assert_eq!(node.count_flows(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn return_long_refusal_without_retry() {
+    let (throttle, start) = (Throttle::default(), Instant::now());
+    let send = || async { Err::<(), _>(Error::overloaded("quota", TIMEOUT).into()) };
+    let result =
+        throttle.run_call(build_key("a/t"), OverloadPolicy::Fail, start + TIMEOUT, send).await;
+    assert_eq!(Error::from(result.unwrap_err()).retry_after, Some(TIMEOUT));
+    assert_eq!(start.elapsed(), Duration::ZERO);
+}

@@ -1,0 +1,136 @@
+//! Sets the limits on work in flight from the measured throughput and latency, so that they follow
+//! the machine and the network instead of capping them.
+
+use std::time::{Duration, Instant};
+
+const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
+/// The total limit is the work that completes in this time. By Little's law it bounds the latency.
+const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(150);
+/// The least extra share of a dominant key is the least total limit divided by this.
+const EXTRA_SHARE_DIVISOR: u64 = 32;
+/// A dominant key may add this much to the others' mean latency, or half of it if that is more.
+const MIN_ADDED_LATENCY: Duration = Duration::from_millis(2);
+
+/// What happened since the last update.
+#[derive(Default)]
+struct Interval {
+    completed_cost: u64,
+    /// Of the requests of keys that were not dominant.
+    latency_sum: Duration,
+    latency_count: u32,
+    has_refused_dominant_key: bool,
+}
+
+pub struct Capacity {
+    min_limit: u64,
+    limit: u64,
+    extra_share: u64,
+    /// The mean latency while no dominant key was at its share.
+    base_latency: Option<Duration>,
+    interval: Interval,
+    updated_at: Instant,
+}
+
+impl Capacity {
+    pub fn new(min_limit: u64, now: Instant) -> Self {
+        Self {
+            min_limit,
+            limit: min_limit,
+            extra_share: min_limit.div_ceil(EXTRA_SHARE_DIVISOR),
+            base_latency: None,
+            interval: Interval::default(),
+            updated_at: now,
+        }
+    }
+
+    /// The cost that all keys together may have in flight.
+    pub fn limit(&self) -> u64 {
+        self.limit
+    }
+
+    /// The cost that one key may have in flight beyond that of all others.
+    pub fn extra_share(&self) -> u64 {
+        self.extra_share
+    }
+
+    pub fn min_extra_share(&self) -> u64 {
+        self.min_limit.div_ceil(EXTRA_SHARE_DIVISOR)
+    }
+
+    /// `latency` is `None` for a request of a dominant key, or one that may wait for other reasons.
+    pub fn record_completion(&mut self, cost: u64, latency: Option<Duration>) {
+        self.interval.completed_cost += cost;
+        self.interval.latency_sum += latency.unwrap_or_default();
+        self.interval.latency_count += u32::from(latency.is_some());
+    }
+
+    pub fn record_dominant_refusal(&mut self) {
+        self.interval.has_refused_dominant_key = true;
+    }
+
+    pub fn update_limits(&mut self, now: Instant) {
+        let elapsed = now.saturating_duration_since(self.updated_at);
+        if elapsed < UPDATE_INTERVAL {
+            return;
+        }
+        self.updated_at = now;
+        let interval = std::mem::take(&mut self.interval);
+        let measured =
+            interval.completed_cost as f64 * MAX_QUEUEING_DELAY.div_duration_f64(elapsed);
+        self.limit = (measured as u64).max(self.limit - self.limit / 8).max(self.min_limit);
+        self.update_extra_share(&interval);
+    }
+
+    fn update_extra_share(&mut self, interval: &Interval) {
+        let latency = interval.latency_sum.checked_div(interval.latency_count);
+        let share = self.extra_share;
+        let share = match (interval.has_refused_dominant_key, latency, self.base_latency) {
+            (true, Some(latency), Some(base))
+                if latency > base + MIN_ADDED_LATENCY.max(base / 2) =>
+            {
+                share - share / 4
+            }
+            (true, Some(_), Some(_)) => share + share.div_ceil(8),
+            (true, _, _) => share,
+            (false, latency, base) => {
+                let average = latency.zip(base).map(|(latency, base)| (base * 15 + latency) / 16);
+                self.base_latency = average.or(latency).or(base);
+                share - share / 16
+            }
+        };
+        self.extra_share = share.clamp(self.min_extra_share(), self.limit);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn run_intervals(capacity: &mut Capacity, cost: u64, latency_ms: u64, is_refusing: bool) {
+        for _ in 0..40 {
+            capacity.record_completion(cost, Some(Duration::from_millis(latency_ms)));
+            capacity.interval.has_refused_dominant_key = is_refusing;
+            capacity.update_limits(capacity.updated_at + UPDATE_INTERVAL);
+        }
+    }
+
+    #[test]
+    fn follow_throughput_above_minimum() {
+        let mut capacity = Capacity::new(3200, Instant::now());
+        run_intervals(&mut capacity, 40_000, 5, false);
+        assert!(capacity.limit().abs_diff(60_000) <= 1, "limit={}", capacity.limit());
+        run_intervals(&mut capacity, 100, 5, false);
+        assert_eq!(capacity.limit(), 3200);
+    }
+
+    #[test]
+    fn widen_dominant_share_only_while_others_are_not_slowed() {
+        let mut capacity = Capacity::new(3200, Instant::now());
+        run_intervals(&mut capacity, 100, 40, false);
+        assert_eq!(capacity.extra_share(), 100);
+        run_intervals(&mut capacity, 100, 55, true);
+        assert_eq!(capacity.extra_share(), 3200);
+        run_intervals(&mut capacity, 100, 65, true);
+        assert_eq!(capacity.extra_share(), 100);
+    }
+}
