@@ -80,12 +80,15 @@ pub enum Target {
     /// A store node, by index.
     Store(u32),
     Client(Slot),
+    /// A relay, by its index among those of all parts.
+    Relay(u32),
 }
 
 impl fmt::Display for Target {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Store(index) => write!(formatter, "store-{}", index + 1),
+            Self::Relay(index) => write!(formatter, "relay-{}", index + 1),
             Self::Client(slot) => slot.fmt(formatter),
         }
     }
@@ -157,6 +160,21 @@ pub struct NodeSample {
     pub frontier_bytes: u64,
 }
 
+/// What relays used in the measured period.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct RelayUsage {
+    pub cpu_micros: Micros,
+    /// Of the largest relay.
+    pub peak_rss_bytes: u64,
+}
+
+impl RelayUsage {
+    pub fn add(&mut self, other: Self) {
+        self.cpu_micros += other.cpu_micros;
+        self.peak_rss_bytes = self.peak_rss_bytes.max(other.peak_rss_bytes);
+    }
+}
+
 /// The sinces of the sampled collections.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SinceSample {
@@ -192,6 +210,8 @@ pub struct RunRecord {
     pub table_partitions: Vec<u32>,
     pub faults: Vec<FaultRecord>,
     pub node_samples: Vec<NodeSample>,
+    #[serde(default)]
+    pub relay_usage: RelayUsage,
     pub since_samples: Vec<SinceSample>,
     pub releases: Vec<Release>,
 }

@@ -10,11 +10,14 @@ use jovial_net::{AddressMap, Security};
 pub struct ClientConfig {
     /// Addresses of store nodes, as `HOST:PORT`. Any one live node is enough.
     pub store: Vec<String>,
+    /// Addresses of relays (`jovial relay`), in order of preference. Connections to the nodes pass
+    /// through the first one that responds, and are direct while none does. Empty by default.
+    pub relays: Vec<String>,
     /// The deadline of each call, 10 s by default.
     pub timeout: Duration,
     /// The credential for mutual TLS. The default is plaintext, for a store on loopback.
     pub security: Security,
-    /// The addresses to dial in place of advertised ones, and of those in `store`.
+    /// The addresses to dial in place of advertised ones, and of those in `store` and `relays`.
     pub address_map: AddressMap,
 }
 
@@ -23,6 +26,7 @@ impl ClientConfig {
     pub fn new(store: impl IntoIterator<Item = impl Into<String>>) -> Self {
         Self {
             store: store.into_iter().map(Into::into).collect(),
+            relays: Vec::new(),
             timeout: Duration::from_secs(10),
             security: Security::plaintext(),
             address_map: AddressMap::default(),

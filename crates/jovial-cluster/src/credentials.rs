@@ -75,7 +75,10 @@ impl CertificateAuthority {
         if *role == Role::Store {
             hosts.push(Security::STORE_DNS_NAME.into());
         }
-        let is_server = matches!(role, Role::Store | Role::Session);
+        if *role == Role::Relay {
+            hosts.push(Security::RELAY_DNS_NAME.into());
+        }
+        let is_server = matches!(role, Role::Store | Role::Relay | Role::Session);
         ensure!(is_server || hosts.is_empty(), "role {role} is no server, so it takes no hosts");
         let mut parameters = build_parameters(name, hosts, validity)?;
         parameters.distinguished_name.push(DnType::OrganizationalUnitName, role.to_string());

@@ -13,4 +13,4 @@ pub use admin::{AdminClient, initialize_cluster};
 pub use credentials::CertificateAuthority;
 pub use local::{ClusterOptions, LocalCluster};
 pub use port::ReservedPort;
-pub use process::{Process, ProcessSpec, Signal};
+pub use process::{Process, ProcessSpec, Signal, read_memory_field};

@@ -105,6 +105,13 @@ impl Drop for Process {
     }
 }
 
+/// Returns the field `name` of `/proc/PID/status`, such as `VmRSS:`, in bytes.
+pub fn read_memory_field(pid: u32, name: &str) -> Option<u64> {
+    let text = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let value = text.lines().find_map(|line| line.strip_prefix(name))?;
+    Some(value.trim_end_matches("kB").trim().parse::<u64>().ok()? << 10)
+}
+
 type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
 
 /// Linux sends the parent-death signal when the spawning *thread* ends, so one thread that lives

@@ -12,9 +12,10 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_util::either::Either;
 
 use crate::reader::decode_payload;
-use crate::stream::Stream;
+use crate::stream::{Stream, Transport};
 use crate::{Connection, Principal, Role, Security, encode_frame};
 
 /// Allows one retransmitted SYN. A fresh attempt then replaces TCP's exponential backoff.
@@ -39,6 +40,10 @@ pub enum Purpose {
     DataPeer { from: NodeId, to: NodeId },
     /// One snapshot for node `to`.
     Snapshot { from: NodeId, to: NodeId },
+    /// A relay's channels, each of which carries one `Client` or one `Heartbeat` connection.
+    Relay { is_heartbeat: bool },
+    /// One frame for a relay, with the addresses of the cluster's nodes.
+    NodeAddresses,
 }
 
 /// The first frame of the side that connects.
@@ -66,6 +71,16 @@ pub async fn connect(
     security: &Security,
     hello: &Hello,
 ) -> Result<(Connection, Welcome)> {
+    dial(address, &Role::Store, security, hello).await
+}
+
+/// Connects to the store node or the relay at `address`, as `role` says.
+pub(crate) async fn dial(
+    address: &str,
+    role: &Role,
+    security: &Security,
+    hello: &Hello,
+) -> Result<(Connection, Welcome)> {
     let open = async {
         let connect = tokio::time::timeout(TCP_CONNECT_TIMEOUT, TcpStream::connect(address));
         let socket = connect
@@ -73,26 +88,40 @@ pub async fn connect(
             .unwrap_or_else(|elapsed| Err(elapsed.into()))
             .map_err(convert_io_error)?;
         socket.set_nodelay(true).map_err(convert_io_error)?;
-        let mut stream = match security.get_client_config() {
-            None => Stream::Left(socket),
-            Some(config) => {
-                let name = ServerName::try_from(Security::STORE_DNS_NAME).expect("a DNS name");
-                let tls = TlsConnector::from(config).connect(name, socket).await;
-                Stream::Right(Box::new(TlsStream::from(tls.map_err(convert_io_error)?)))
-            }
-        };
-        let principal = get_peer_principal(&stream)?;
-        if !matches!(principal.role, Role::Store | Role::Local) {
-            return Err(Error::new(ErrorKind::Denied, format!("{principal} is not a store node")));
-        }
-        write_handshake(&mut stream, hello).await?;
-        let welcome = read_handshake::<Result<Welcome>>(&mut stream).await??;
-        Ok((Connection(stream), welcome))
+        greet(socket.into(), role, security, hello).await
     };
     open.await.map_err(|error| Error {
         message: format!("cannot connect to {address}: {}", error.message),
         ..error
     })
+}
+
+/// Runs the connecting side of the handshake. The other side must have `role`.
+pub(crate) async fn greet(
+    transport: Transport,
+    role: &Role,
+    security: &Security,
+    hello: &Hello,
+) -> Result<(Connection, Welcome)> {
+    let (name, description) = match role {
+        Role::Relay => (Security::RELAY_DNS_NAME, "a relay"),
+        _ => (Security::STORE_DNS_NAME, "a store node"),
+    };
+    let mut stream = match security.get_client_config() {
+        None => Stream::Left(transport.0),
+        Some(config) => {
+            let name = ServerName::try_from(name).expect("a DNS name");
+            let tls = TlsConnector::from(config).connect(name, transport.0).await;
+            Stream::Right(Box::new(TlsStream::from(tls.map_err(convert_io_error)?)))
+        }
+    };
+    let principal = get_peer_principal(&stream)?;
+    if principal.role != *role && principal.role != Role::Local {
+        return Err(Error::new(ErrorKind::Denied, format!("{principal} is not {description}")));
+    }
+    write_handshake(&mut stream, hello).await?;
+    let welcome = read_handshake::<Result<Welcome>>(&mut stream).await??;
+    Ok((Connection(stream), welcome))
 }
 
 /// An authenticated connection whose [`Hello`] awaits an answer.
@@ -102,16 +131,22 @@ pub struct Incoming {
     stream: Stream,
 }
 
-/// Authenticates an accepted socket and reads its [`Hello`]. Sends the cause of a failure to the
-/// other side too.
-pub async fn accept(socket: TcpStream, security: &Security) -> Result<Incoming> {
-    socket.set_nodelay(true).map_err(convert_io_error)?;
+/// Authenticates an accepted socket or channel and reads its [`Hello`]. Sends the cause of a
+/// failure to the other side too.
+pub async fn accept(transport: impl Into<Transport>, security: &Security) -> Result<Incoming> {
+    let transport = transport.into();
     let mut first_byte = [0];
-    socket.peek(&mut first_byte).await.map_err(convert_io_error)?;
+    match &transport.0 {
+        Either::Left(socket) => {
+            socket.set_nodelay(true).map_err(convert_io_error)?;
+            socket.peek(&mut first_byte).await.map_err(convert_io_error)?;
+        }
+        Either::Right(channel) => first_byte = [channel.peek_byte().await.unwrap_or(0)],
+    }
     let config = security.get_server_config();
     let requires_tls = config.is_some();
     let mut stream =
-        accept_tls(socket, config.filter(|_| first_byte == [TLS_HANDSHAKE_BYTE])).await?;
+        accept_tls(transport, config.filter(|_| first_byte == [TLS_HANDSHAKE_BYTE])).await?;
     let identity = read_handshake(&mut stream).await.and_then(|hello| match &stream {
         Stream::Left(_) if requires_tls => {
             Err(Error::new(ErrorKind::Denied, "the node requires TLS: pass --tls-dir"))
@@ -139,17 +174,21 @@ pub async fn accept_foreign_protocol(
         Arc::make_mut(&mut config).alpn_protocols = protocols.collect();
         config
     });
-    let stream = accept_tls(socket, config).await?;
-    get_peer_principal(&stream).map(|principal| (stream, principal))
+    let stream = accept_tls(socket.into(), config).await?;
+    let principal = get_peer_principal(&stream)?;
+    if principal.role == Role::Relay {
+        return Err(Error::new(ErrorKind::Denied, format!("{principal} may only relay")));
+    }
+    Ok((stream, principal))
 }
 
-/// Leaves the socket as it is if `config` is `None`.
+/// Leaves `transport` as it is if `config` is `None`.
 async fn accept_tls(
-    socket: TcpStream,
+    transport: Transport,
     config: Option<Arc<rustls::ServerConfig>>,
 ) -> Result<Stream> {
-    let Some(config) = config else { return Ok(Stream::Left(socket)) };
-    let tls = TlsAcceptor::from(config).accept(socket).await.map_err(convert_io_error)?;
+    let Some(config) = config else { return Ok(Stream::Left(transport.0)) };
+    let tls = TlsAcceptor::from(config).accept(transport.0).await.map_err(convert_io_error)?;
     Ok(Stream::Right(Box::new(TlsStream::from(tls))))
 }
 
@@ -182,7 +221,10 @@ fn get_peer_principal(stream: &Stream) -> Result<Principal> {
     Principal::from_certificate(certificate.expect("mutual TLS requires a certificate"))
 }
 
-async fn write_handshake<T: Serialize>(stream: &mut Stream, frame: &T) -> Result<()> {
+pub(crate) async fn write_handshake<T: Serialize>(
+    stream: &mut (impl AsyncWrite + Unpin),
+    frame: &T,
+) -> Result<()> {
     let mut buffer = BytesMut::from(&MAGIC[..]);
     buffer.extend_from_slice(&WIRE_VERSION.to_le_bytes());
     encode_frame(frame, &mut buffer);
@@ -190,7 +232,9 @@ async fn write_handshake<T: Serialize>(stream: &mut Stream, frame: &T) -> Result
     stream.flush().await.map_err(convert_io_error)
 }
 
-async fn read_handshake<T: DeserializeOwned>(stream: &mut Stream) -> Result<T> {
+pub(crate) async fn read_handshake<T: DeserializeOwned>(
+    stream: &mut (impl AsyncRead + Unpin),
+) -> Result<T> {
     let mut header = [[0; 4]; 3];
     stream.read_exact(header.as_flattened_mut()).await.map_err(convert_io_error)?;
     let (version, frame_bytes) = (u32::from_le_bytes(header[1]), u32::from_le_bytes(header[2]));
@@ -213,7 +257,7 @@ async fn read_handshake<T: DeserializeOwned>(stream: &mut Stream) -> Result<T> {
     decode_payload(&payload).map_err(|error| Error::invalid(error.to_string()))
 }
 
-fn convert_io_error(error: io::Error) -> Error {
+pub(crate) fn convert_io_error(error: io::Error) -> Error {
     match error.get_ref().and_then(|inner| inner.downcast_ref::<rustls::Error>()) {
         Some(rustls::Error::InvalidMessage(_)) => {
             Error::invalid(format!("TLS failed, so the other side may not use TLS: {error}"))

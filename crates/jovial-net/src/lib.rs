@@ -19,16 +19,21 @@
 
 mod address_map;
 mod handshake;
+mod listener;
+mod multiplexer;
 mod principal;
 mod reader;
+pub mod relay;
 mod security;
 mod sender;
 mod stream;
 
 pub use address_map::AddressMap;
 pub use handshake::{Hello, Incoming, Purpose, Welcome, accept, accept_foreign_protocol, connect};
+pub use listener::{accept_sockets, run_handshake, serve_on, start_runtime};
+pub use multiplexer::{Channel, Demultiplexer, Multiplexer};
 pub use principal::{Principal, Role};
 pub use reader::FrameReader;
 pub use security::{Security, SecurityArgs};
 pub use sender::{FrameSender, encode_frame};
-pub use stream::Connection;
+pub use stream::{Connection, Transport};

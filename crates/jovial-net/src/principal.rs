@@ -24,6 +24,8 @@ pub enum Role {
     Worker,
     /// `tenant:TENANT`: a client of one tenant.
     Tenant { tenant: String },
+    /// `relay`: carries the encrypted connections of clients, and may send no request of its own.
+    Relay,
 }
 
 impl FromStr for Role {
@@ -34,6 +36,7 @@ impl FromStr for Role {
             ("operator", _) => Ok(Self::Operator),
             ("store", _) => Ok(Self::Store),
             ("session", _) => Ok(Self::Session),
+            ("relay", _) => Ok(Self::Relay),
             ("worker", _) => Ok(Self::Worker),
             (_, Some(("controller", cluster))) if !cluster.is_empty() => {
                 Ok(Self::Controller { cluster: cluster.into() })
@@ -42,7 +45,7 @@ impl FromStr for Role {
                 Ok(Self::Tenant { tenant: tenant.into() })
             }
             _ => Err(Error::invalid(format!(
-                "unknown role {text:?}: expected operator, store, session, worker, \
+                "unknown role {text:?}: expected operator, store, relay, session, worker, \
                  controller:CLUSTER or tenant:TENANT"
             ))),
         }
@@ -57,6 +60,7 @@ impl fmt::Display for Role {
             Self::Store => formatter.write_str("store"),
             Self::Controller { cluster } => write!(formatter, "controller:{cluster}"),
             Self::Session => formatter.write_str("session"),
+            Self::Relay => formatter.write_str("relay"),
             Self::Worker => formatter.write_str("worker"),
             Self::Tenant { tenant } => write!(formatter, "tenant:{tenant}"),
         }

@@ -63,6 +63,8 @@ impl Security {
     pub const KEY_FILE: &str = "tls.key";
     /// The DNS name that the certificate of every store node has, and no other.
     pub const STORE_DNS_NAME: &str = "store.jovial.internal";
+    /// The DNS name that the certificate of every relay has.
+    pub const RELAY_DNS_NAME: &str = "relay.jovial.internal";
 
     /// Returns no encryption and no authentication, which can listen on loopback only.
     pub fn plaintext() -> Self {

@@ -2,37 +2,87 @@
 
 use std::io;
 use std::os::fd::AsFd;
+use std::time::Duration;
 
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
+use tokio_util::either::Either;
 
-use crate::{FrameReader, FrameSender};
+use crate::{Channel, FrameReader, FrameSender};
+
+/// A connection whose machine has vanished is closed after about this long.
+const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) type ReadHalf = Box<dyn AsyncRead + Send + Sync + Unpin>;
 pub(crate) type WriteHalf = Box<dyn AsyncWrite + Send + Unpin>;
-pub(crate) type Stream = tokio_util::either::Either<TcpStream, Box<TlsStream<TcpStream>>>;
+type SocketOrChannel = Either<TcpStream, Channel>;
+pub(crate) type Stream = Either<SocketOrChannel, Box<TlsStream<SocketOrChannel>>>;
+
+/// What carries a connection: a socket of its own, or a channel of a relay's.
+pub struct Transport(pub(crate) SocketOrChannel);
+
+impl From<TcpStream> for Transport {
+    fn from(socket: TcpStream) -> Self {
+        Self(Either::Left(socket))
+    }
+}
+
+impl From<Channel> for Transport {
+    fn from(channel: Channel) -> Self {
+        Self(Either::Right(channel))
+    }
+}
 
 /// A connection whose handshake is complete.
 pub struct Connection(pub(crate) Stream);
 
 impl Connection {
-    /// Returns the socket, for setting options.
-    pub fn socket(&self) -> &TcpStream {
-        match &self.0 {
-            Stream::Left(socket) => socket,
+    /// Returns whether a channel carries the connection, so that it shares its packets.
+    pub fn is_relayed(&self) -> bool {
+        let transport = match &self.0 {
+            Stream::Left(transport) => transport,
             Stream::Right(tls) => tls.get_ref().0,
+        };
+        matches!(transport, Either::Right(_))
+    }
+
+    /// Returns `None` if a channel carries the connection.
+    fn get_socket(&mut self) -> Option<&mut TcpStream> {
+        let transport = match &mut self.0 {
+            Stream::Left(transport) => transport,
+            Stream::Right(tls) => tls.get_mut().0,
+        };
+        match transport {
+            Either::Left(socket) => Some(socket),
+            Either::Right(_) => None,
+        }
+    }
+
+    /// Makes the kernel close the connection if the other side's machine vanishes.
+    pub fn enable_keepalive(&mut self) -> io::Result<()> {
+        let keepalive = TcpKeepalive::new()
+            .with_time(DEAD_PEER_TIMEOUT / 2)
+            .with_interval(DEAD_PEER_TIMEOUT / 6)
+            .with_retries(3);
+        self.get_socket()
+            .map_or(Ok(()), |socket| SockRef::from(&*socket).set_tcp_keepalive(&keepalive))
+    }
+
+    /// Keeps a backlog out of the kernel, where nothing can overtake it. A failure costs only that.
+    pub(crate) fn limit_unsent_bytes(&mut self, byte_count: usize) {
+        if let Some(socket) = self.get_socket() {
+            let _ = SockRef::from(&*socket).set_tcp_notsent_lowat(byte_count as u32);
         }
     }
 
     /// Registers the socket with the current runtime instead of the one that opened it, so that
     /// the other runtime's thread takes no further part in its traffic.
     pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
-        let socket = match &mut self.0 {
-            Stream::Left(socket) => socket,
-            Stream::Right(tls) => tls.get_mut().0,
-        };
-        *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        if let Some(socket) = self.get_socket() {
+            *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        }
         Ok(())
     }
 
@@ -40,12 +90,12 @@ impl Connection {
     /// longer than `max_frame_bytes`. Dropping the reader and every sender closes the connection.
     pub fn split(self, max_frame_bytes: usize) -> (FrameReader, FrameSender) {
         let (read_half, write_half): (ReadHalf, WriteHalf) = match self.0 {
-            Stream::Left(socket) => {
+            Stream::Left(Either::Left(socket)) => {
                 let (read_half, write_half) = socket.into_split();
                 (Box::new(read_half), Box::new(write_half))
             }
-            Stream::Right(tls) => {
-                let (read_half, write_half) = tokio::io::split(tls);
+            stream => {
+                let (read_half, write_half) = tokio::io::split(stream);
                 (Box::new(read_half), Box::new(write_half))
             }
         };

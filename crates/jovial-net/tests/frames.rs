@@ -1,25 +1,17 @@
 //! Frames over a loopback connection.
 
+mod common;
+
 use std::io::ErrorKind;
 
 use bytes::Bytes;
-use jovial_net::{FrameReader, FrameSender, Hello, Purpose, Security, Welcome};
+use jovial_net::{FrameReader, FrameSender};
 
 type Endpoint = (FrameReader, FrameSender);
 
 async fn connect_pair() -> (Endpoint, Endpoint) {
-    let security = Security::plaintext();
-    let listener = security.listen("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    let hello = Hello { purpose: Purpose::Client, cluster_id: None };
-    let (client, mut server) =
-        tokio::join!(jovial_net::connect(&address, &security, &hello), async {
-            let incoming =
-                jovial_net::accept(listener.accept().await.unwrap().0, &security).await.unwrap();
-            incoming.welcome(Welcome::default()).await.unwrap()
-        });
-    server.move_to_current_runtime().unwrap();
-    (client.unwrap().0.split(usize::MAX), server.split(usize::MAX))
+    let (client, server) = common::connect_pair().await;
+    (client.split(usize::MAX), server.split(usize::MAX))
 }
 
 #[tokio::test]

@@ -17,7 +17,9 @@ impl Caller {
         match &self.0.role {
             Role::Local | Role::Operator | Role::Session => Ok(None),
             Role::Tenant { tenant } => Ok(Some(tenant)),
-            Role::Store | Role::Controller { .. } | Role::Worker => Err(self.deny("a session")),
+            Role::Store | Role::Relay | Role::Controller { .. } | Role::Worker => {
+                Err(self.deny("a session"))
+            }
         }
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use jovial_cluster::read_memory_field;
 use jovial_core::Now;
 use jovial_core::control::ControlPlane;
 use jovial_core::data::DataPlane;
@@ -80,12 +81,13 @@ pub async fn get_node_status(node: &Arc<Node>) -> NodeStatus {
         cpu_time: Duration::from_micros(
             (usage.user_time() + usage.system_time()).num_microseconds().unsigned_abs(),
         ),
-        rss_bytes: read_memory_field("VmRSS:").unwrap_or(0),
-        peak_rss_bytes: read_memory_field("VmHWM:").unwrap_or(0),
+        rss_bytes: read_memory_field(std::process::id(), "VmRSS:").unwrap_or(0),
+        peak_rss_bytes: read_memory_field(std::process::id(), "VmHWM:").unwrap_or(0),
         disk_used_bytes,
         disk_available_bytes,
         unready_reason: Some(node.describe_absent_member().into()),
         client_connection_count: node.client_connection_count.load(Ordering::Relaxed),
+        relayed_connection_count: node.relayed_connection_count.load(Ordering::Relaxed),
         counters: node.counters.read(),
         latencies: node.counters.read_latencies(),
         ..NodeStatus::default()
@@ -101,13 +103,6 @@ pub async fn get_node_status(node: &Arc<Node>) -> NodeStatus {
         let _ = tokio::time::timeout(INSPECTION_TIMEOUT, add_replicas(member, &mut status)).await;
     }
     NodeStatus { uptime: node.clock.read_monotonic(), ..status }
-}
-
-/// Returns a field of `/proc/self/status`, in bytes.
-fn read_memory_field(name: &str) -> Option<u64> {
-    let text = std::fs::read_to_string("/proc/self/status").ok()?;
-    let value = text.lines().find_map(|line| line.strip_prefix(name))?;
-    Some(value.trim_end_matches("kB").trim().parse::<u64>().ok()? << 10)
 }
 
 async fn add_replicas(member: &Member, status: &mut NodeStatus) {

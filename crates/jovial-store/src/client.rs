@@ -36,8 +36,6 @@ const MAX_SUBSCRIPTION_ENTRIES: usize = 1 << 20;
 /// A longer frame is received under a share of `LARGE_FRAME_MEMORY`, within `LARGE_FRAME_TIMEOUT`.
 const LARGE_FRAME_BYTES: usize = 128 << 10;
 const LARGE_FRAME_TIMEOUT: Duration = Duration::from_secs(10);
-/// A connection whose machine has vanished is closed after about this long.
-const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The bytes of large frames that are partly received, in the whole process.
 static LARGE_FRAME_MEMORY: Semaphore = Semaphore::const_new(128 << 20);
@@ -46,6 +44,7 @@ struct ClientConnection {
     node: Arc<Node>,
     client: Arc<ClientHandle>,
     is_heartbeat: bool,
+    is_relayed: bool,
     verified_certificates: VerifiedCertificates,
     /// The number of entries of each subscription, by request id.
     subscriptions: FxHashMap<u64, usize>,
@@ -58,21 +57,16 @@ struct ClientConnection {
 /// Serves `connection` until it closes.
 pub async fn serve_client(
     node: Arc<Node>,
-    connection: Connection,
+    mut connection: Connection,
     id: ConnectionId,
     principal: Principal,
     intake: Mailbox<Event>,
     is_heartbeat: bool,
 ) {
-    let keepalive = socket2::TcpKeepalive::new()
-        .with_time(DEAD_PEER_TIMEOUT / 2)
-        .with_interval(DEAD_PEER_TIMEOUT / 6);
-    if socket2::SockRef::from(connection.socket())
-        .set_tcp_keepalive(&keepalive.with_retries(3))
-        .is_err()
-    {
+    if connection.enable_keepalive().is_err() {
         return;
     }
+    let is_relayed = connection.is_relayed();
     let (reader, sender) =
         connection.split(if is_heartbeat { MAX_HEARTBEAT_FRAME_BYTES } else { MAX_FRAME_BYTES });
     let client = ClientHandle {
@@ -86,6 +80,7 @@ pub async fn serve_client(
         node,
         client: Arc::new(client),
         is_heartbeat,
+        is_relayed,
         verified_certificates: VerifiedCertificates::default(),
         subscriptions: FxHashMap::default(),
         has_subscribed: false,
@@ -258,6 +253,7 @@ impl ClientConnection {
         member.frontier_events.push(FrontierEvent::Request {
             caller,
             sender: self.client.sender.clone(),
+            is_relayed: self.is_relayed,
             request,
         });
         Ok(())

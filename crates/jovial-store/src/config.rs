@@ -36,6 +36,8 @@ pub struct StoreConfig {
     pub rebuild_delay: Duration,
     /// The most frontier frames per second. More lowers commit-to-visible latency and costs CPU.
     pub frontier_rate: u32,
+    /// The most small packets per second to all relays together, and from them. More lowers latency.
+    pub relay_packet_rate: u32,
     /// The interval at which a node with many active clients takes their requests. 0 is at once.
     #[serde(with = "humantime_serde")]
     pub batch_interval: Duration,
@@ -60,6 +62,7 @@ impl Default for StoreConfig {
             snapshot_rate: ByteSize::mib(64),
             rebuild_delay: jovial_core::catalog::DEFAULT_REBUILD_DELAY,
             frontier_rate: 1000 * core_count.min(15) as u32,
+            relay_packet_rate: 1500 * core_count.min(16) as u32,
             batch_interval: Duration::from_millis(3),
             admission_limit: 2048 * core_count.min(8) as u64,
             client_threads: 1,
@@ -98,6 +101,7 @@ impl StoreConfig {
         );
         ensure!(self.snapshot_rate.0 > 0, "snapshot-rate must be above 0");
         ensure!(self.frontier_rate > 0, "frontier-rate must be above 0");
+        ensure!(self.relay_packet_rate > 0, "relay-packet-rate must be above 0");
         ensure!(self.admission_limit > 0, "admission-limit must be above 0");
         ensure!((1..=64).contains(&self.client_threads), "client-threads must be 1 to 64");
         ensure!(self.batch_interval.as_millis() <= 100, "batch-interval must be at most 100ms");

@@ -25,7 +25,7 @@ const MIN_SUBSCRIBERS_TO_SHARE_PUSHES: usize = 16;
 
 pub enum FrontierEvent {
     Update(FrontierUpdate),
-    Request { caller: Caller, sender: FrameSender, request: FrontierRequest },
+    Request { caller: Caller, sender: FrameSender, is_relayed: bool, request: FrontierRequest },
     ConnectionClosed(ConnectionId),
 }
 
@@ -60,7 +60,8 @@ impl FrontierDriver {
         loop {
             mailbox.take_all(&mut events);
             events.drain(..).for_each(|event| self.handle_event(event));
-            let should_share = self.publisher.subscriber_count() >= MIN_SUBSCRIBERS_TO_SHARE_PUSHES;
+            let should_share =
+                self.publisher.count_direct_subscribers() >= MIN_SUBSCRIBERS_TO_SHARE_PUSHES;
             if std::mem::replace(&mut self.is_sharing_pushes, should_share) != should_share {
                 planes.update(move |plane: &mut DataPlane| plane.set_sharing_pushes(should_share));
             }
@@ -80,10 +81,13 @@ impl FrontierDriver {
     fn handle_event(&mut self, event: FrontierEvent) {
         match event {
             FrontierEvent::Update(update) => self.publisher.apply_update(update),
-            FrontierEvent::Request { caller, sender, request } => match request {
+            FrontierEvent::Request { caller, sender, is_relayed, request } => match request {
                 FrontierRequest::Subscribe { partitions, include_sinces } => {
                     self.senders.insert(caller.connection, sender);
                     self.publisher.subscribe(caller, partitions, include_sinces);
+                    if is_relayed {
+                        self.publisher.mark_relayed(caller);
+                    }
                     if self.congested.contains(&caller.connection) {
                         self.publisher.set_congested(caller.connection, true);
                     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use jovial_cluster::AdminClient;
-use jovial_net::{AddressMap, Role, Security};
+use jovial_net::{AddressMap, Role, Security, start_runtime};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::runtime::Handle;
 
@@ -33,6 +33,7 @@ pub struct Node {
     pub clock: Clock,
     pub counters: Arc<Counters>,
     pub client_connection_count: AtomicU64,
+    pub relayed_connection_count: AtomicU64,
     pub runtimes: Runtimes,
     pub pace: Arc<Pace>,
     pub planes: PlaneMailboxes,
@@ -46,6 +47,8 @@ pub struct Runtimes {
     pub main: Handle,
     pub control: Handle,
     pub data: Handle,
+    /// Writes to relays at their pace, which a client thread cannot, as it sleeps between ticks.
+    pub relay_writer: Handle,
     /// Each with the mailbox through which its connections reach the data plane.
     pub clients: Vec<(Handle, Mailbox<Event>)>,
     /// Spreads client connections over `clients`.
@@ -64,17 +67,10 @@ impl Runtimes {
             next_client_index: AtomicUsize::new(0),
             control: start_runtime("control")?,
             data: start_runtime("data")?,
+            relay_writer: start_runtime("relay-writer")?,
             clients: (0..config.client_threads).map(start_client_thread).collect::<Result<_>>()?,
         })
     }
-}
-
-fn start_runtime(name: &str) -> Result<Handle> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let handle = runtime.handle().clone();
-    let run = move || runtime.block_on(std::future::pending::<()>());
-    std::thread::Builder::new().name(name.into()).spawn(run)?;
-    Ok(handle)
 }
 
 /// Runs a store node until `stop` completes and its leaderships are handed over, or until it fails.
@@ -122,6 +118,7 @@ pub async fn run_store(
         clock: Clock::start(),
         counters: Arc::default(),
         client_connection_count: AtomicU64::new(0),
+        relayed_connection_count: AtomicU64::new(0),
         member: OnceLock::new(),
     });
     // Half of the descriptors stay free for files and peers.

@@ -19,6 +19,10 @@ pub struct GlobalOptions {
     #[arg(long, global = true, env = "JOVIAL_STORE")]
     #[arg(value_name = "HOST:PORT", value_delimiter = ',')]
     pub store: Vec<String>,
+    /// Relays to connect through, in order of preference; connections are direct while none responds
+    #[arg(long, global = true, env = "JOVIAL_RELAY")]
+    #[arg(value_name = "HOST:PORT", value_delimiter = ',')]
+    pub relay: Vec<String>,
     /// Print JSON Lines instead of tables
     #[arg(long, global = true)]
     pub json: bool,
@@ -53,6 +57,7 @@ impl GlobalOptions {
 
     pub fn client_config(&self) -> anyhow::Result<ClientConfig> {
         let mut config = ClientConfig::new(self.get_store_addresses());
+        config.relays.clone_from(&self.relay);
         config.timeout = self.timeout;
         config.security = self.security.load()?;
         config.address_map = self.address_map.clone();

@@ -124,6 +124,23 @@ fn replace_and_fence_silent_clients() {
 }
 
 #[test]
+fn keep_leases_through_faults_of_relays_and_of_nodes_behind_them() {
+    let faults = [
+        format_fault(1, 2, "kill", "relay"),
+        format_fault(6, 8, "pause", "relay"),
+        format_fault(9, 2, "kill", "relay"),
+        format_fault(17, 2, "pause", "store"),
+        format_fault(21, 2, "kill", "store"),
+    ];
+    let faults = format!("faults=[{}]", faults.join(","));
+    let report =
+        run_workload(&["duration_secs=25", "topology.relays=2", "topology.tls=true", &faults]);
+    assert_eq!((&report["false_expirations"], &report["hold_releases"]), (&0.into(), &0.into()));
+    assert!(report["relay_cpu_cores"].as_f64().unwrap() > 0.0);
+    assert!(get_count(&report["relay_rss_bytes_max"]) > 0);
+}
+
+#[test]
 fn exclude_killed_controller_from_later_visibility() {
     let fault = format!("faults=[{}]", format_fault(1, 1, "kill", "controller"));
     let report = run_workload(&["duration_secs=10", &fault]);

@@ -82,7 +82,7 @@ pub fn build_fault_reports(run: &RunData, visibility: &Visibility) -> Vec<FaultR
 fn find_current_time(run: &RunData, visibility: &Visibility, index: usize) -> Option<Micros> {
     let fault = &run.record.faults[index];
     let is_affected = |slot: Slot| match fault.fault.role {
-        FaultRole::Store => slot.role != Role::Worker,
+        FaultRole::Store | FaultRole::Relay => slot.role != Role::Worker,
         _ => fault.targets.contains(&Target::Client(slot)),
     };
     let workload = &run.record.workload;

@@ -171,6 +171,7 @@ fn combine_records(parts: &[(RunRecord, &PathBuf)]) -> Result<RunRecord> {
         );
         combined.setup_secs = combined.setup_secs.max(record.setup_secs);
         combined.clock_error_micros = combined.clock_error_micros.max(record.clock_error_micros);
+        combined.relay_usage.add(record.relay_usage);
         combined.releases.extend(record.releases.iter().cloned());
     }
     combined.faults.sort_by_key(|fault| fault.index);

@@ -133,7 +133,11 @@ impl Report {
                 ),
             ),
         ];
-        rows.map(|(name, value)| [name.into(), value]).into()
+        let relay_row = (self.workload.topology.relays > 0).then(|| {
+            let (cores, size) = (self.relay_cpu_cores, format_mebibytes(self.relay_rss_bytes_max));
+            ("relays", format!("{cores:.2} CPU cores in all, {size} in the largest process"))
+        });
+        rows.into_iter().chain(relay_row).map(|(name, value)| [name.into(), value]).collect()
     }
 }
 

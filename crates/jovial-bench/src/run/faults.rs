@@ -98,6 +98,7 @@ impl Launcher {
         for target in &record.targets {
             match *target {
                 Target::Store(node) => self.store.start_fault(node, fault.action),
+                Target::Relay(index) => self.relays.start_fault(index, fault.action),
                 Target::Client(slot) => {
                     record.processes.extend(self.start_client_fault(slot, fault))
                 }
@@ -151,8 +152,10 @@ impl Launcher {
         record.end_time = self.now();
         self.network.heal(record.index);
         for target in &record.targets {
-            if let Target::Store(node) = *target {
-                self.store.end_fault(node, action)?;
+            match *target {
+                Target::Store(node) => self.store.end_fault(node, action)?,
+                Target::Relay(index) => self.relays.end_fault(index)?,
+                Target::Client(_) => {}
             }
         }
         for slot in self.list_local_slots(&record) {

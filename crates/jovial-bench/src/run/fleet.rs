@@ -14,6 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::RunOptions;
 use super::proxy::Network;
+use super::relays::Relays;
 use super::store::{Store, format_address_map};
 use crate::clock::Micros;
 use crate::protocol::{Assignment, Notice, Progress, RunSettings, Stage, split_stream};
@@ -73,6 +74,7 @@ impl Fleet {
         settings: &RunSettings,
         options: &RunOptions,
         store: &Store,
+        relays: &Relays,
         network: &mut Network,
     ) -> Result<Self> {
         let partitioned_roles = settings.workload.list_partitioned_roles();
@@ -82,6 +84,7 @@ impl Fleet {
             let mut argv =
                 vec![options.executable.display().to_string(), "bench".into(), "process".into()];
             argv.push(format!("--store={}", store.addresses.join(",")));
+            argv.extend(relays.format_argument(commands.len()));
             let affects_slot = |role: &FaultRole| {
                 *role == FaultRole::Store || role.get_client_roles().contains(&slot.role)
             };

@@ -9,6 +9,7 @@ mod fleet;
 mod monitor;
 mod proxy;
 mod reference_clock;
+mod relays;
 mod selection;
 mod store;
 
@@ -24,6 +25,7 @@ use self::fleet::Fleet;
 use self::monitor::SilentLease;
 pub use self::proxy::Network;
 use self::reference_clock::ReferenceClock;
+use self::relays::Relays;
 use self::store::Store;
 use crate::clock::{Clock, Micros, SECOND, convert_to_secs};
 use crate::generator::Layout;
@@ -52,6 +54,8 @@ pub struct RunOptions {
     pub executable: PathBuf,
     /// A running store. Without one, the launcher starts its own.
     pub store: Option<ClientConfig>,
+    /// The credential of the relays, if `store` uses TLS.
+    pub relay_credential: Option<PathBuf>,
     pub part: Part,
     /// The start of the warm-up. Without it, the warm-up starts when the set-up is done.
     pub start_at: Option<SystemTime>,
@@ -62,7 +66,14 @@ pub struct RunOptions {
 impl RunOptions {
     /// Returns the options of a whole run on a new local store.
     pub fn new(executable: PathBuf, work_directory: PathBuf) -> Self {
-        Self { executable, store: None, part: Part::default(), start_at: None, work_directory }
+        Self {
+            executable,
+            store: None,
+            relay_credential: None,
+            part: Part::default(),
+            start_at: None,
+            work_directory,
+        }
     }
 
     /// Fails if `workload` cannot run with these self.
@@ -88,6 +99,7 @@ struct Launcher {
     history: History,
     // The clients are declared, and so killed, before the store.
     fleet: Fleet,
+    relays: Relays,
     store: Store,
     network: Network,
     /// By number. Empty in a part that neither observes the store nor injects faults.
@@ -143,8 +155,9 @@ pub async fn run_part(
             .collect(),
         ..RunRecord::default()
     };
+    let relays = Relays::start(workload, options, &store, output_directory).await?;
     let launcher = Launcher {
-        fleet: Fleet::prepare(&settings, options, &store, &mut network).await?,
+        fleet: Fleet::prepare(&settings, options, &store, &relays, &mut network).await?,
         history: History::create(&settings, &format!("launcher-{}", options.part.number))?,
         record: RefCell::new(record),
         faulted_targets: RefCell::default(),
@@ -153,6 +166,7 @@ pub async fn run_part(
         settings,
         layout,
         client,
+        relays,
         store,
         network,
         collections,
@@ -254,6 +268,7 @@ impl Launcher {
         loop {
             tokio::time::sleep(5 * POLL_INTERVAL).await;
             self.store.ensure_running()?;
+            self.relays.ensure_running()?;
             self.fleet.ensure_running()?;
         }
     }
@@ -279,6 +294,7 @@ impl Launcher {
         tokio::select! {
             result = run_load => result?,
             () = self.observe_store(options.part) => {}
+            () = self.observe_relays(schedule) => {}
             () = self.print_progress(schedule) => {}
         }
 

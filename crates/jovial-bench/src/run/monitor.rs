@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use super::fleet::{Child, ClientStatus};
 use super::{Launcher, wait_until};
 use crate::clock::{Micros, SECOND, convert_to_secs};
-use crate::record::{NodeSample, Part, Release, SinceSample, Target};
+use crate::record::{NodeSample, Part, Release, Schedule, SinceSample, Target};
 
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How long after the load the launcher waits for a release.
@@ -47,6 +47,17 @@ impl Launcher {
         } else {
             self.poll_releases().await;
         }
+    }
+
+    /// Samples this part's relays through the measured period. Never returns.
+    pub(super) async fn observe_relays(&self, schedule: Schedule) {
+        self.settings.clock.sleep_until(schedule.start_time).await;
+        self.relays.sample_usage();
+        while self.now() < schedule.end_time {
+            self.settings.clock.sleep_until((self.now() + SECOND).min(schedule.end_time)).await;
+            self.record.borrow_mut().relay_usage.add(self.relays.sample_usage());
+        }
+        std::future::pending().await
     }
 
     /// Waits for the next whole second of the run.

@@ -26,6 +26,10 @@ impl Launcher {
         let workload = self.workload();
         let mut targets: Vec<Target> = match fault.role {
             FaultRole::Store => (0..workload.topology.store_nodes).map(Target::Store).collect(),
+            FaultRole::Relay => {
+                let count = workload.topology.relays * self.record.borrow().part.count;
+                (0..count).map(Target::Relay).collect()
+            }
             role => Slot::list(workload, role.get_client_roles())
                 .into_iter()
                 .map(Target::Client)
@@ -53,6 +57,7 @@ impl Launcher {
                             .iter()
                             .filter(|p| list_led_groups(target).contains(p))
                             .count(),
+                        Target::Relay(_) => 0,
                         Target::Client(slot) => self.count_collections(*slot),
                     })
                 });

@@ -50,13 +50,23 @@ pub enum FaultRole {
     Worker,
     /// Sessions, controllers and workers together.
     Client,
+    Relay,
 }
 
 impl FaultRole {
+    /// Returns whether `action` applies to the role's processes.
+    pub fn supports(self, action: Action) -> bool {
+        match self {
+            Self::Store => true,
+            Self::Relay => matches!(action, Action::Kill | Action::Pause),
+            _ => !action.is_disk_action(),
+        }
+    }
+
     /// Returns the client roles that the value covers.
     pub fn get_client_roles(self) -> &'static [Role] {
         match self {
-            Self::Store => &[],
+            Self::Store | Self::Relay => &[],
             Self::Session => &[Role::Session],
             Self::Controller => &[Role::Controller],
             Self::Worker => &[Role::Worker],
@@ -124,9 +134,7 @@ define_section! {
 impl RandomFaults {
     pub(super) fn list_combinations(&self) -> Vec<(Action, FaultRole)> {
         let pairs = self.actions.iter().flat_map(|a| self.roles.iter().map(move |r| (*a, *r)));
-        pairs
-            .filter(|(action, role)| !action.is_disk_action() || *role == FaultRole::Store)
-            .collect()
+        pairs.filter(|(action, role)| role.supports(*action)).collect()
     }
 
     fn draw_faults(&self, seed: u64, run_secs: f64) -> Vec<Fault> {

@@ -87,6 +87,8 @@ define_section! {
         sessions: u32 = 30,
         controllers: u32 = 40,
         workers: u32 = 200,
+        /// In each part. With 0, clients connect to the store directly.
+        relays: u32 = 0,
         /// Whether the store that the benchmark starts uses mutual TLS.
         tls: bool = false,
         /// Further arguments of each `jovial store` process.

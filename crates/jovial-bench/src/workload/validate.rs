@@ -72,6 +72,7 @@ impl Workload {
             topology.store_nodes in 1.0..=1000.0,
             topology.sessions in PROCESS_COUNT,
             topology.controllers in PROCESS_COUNT,
+            topology.relays in 0.0..=1000.0,
             topology.workers in PROCESS_COUNT,
             collections.tenants in 1.0..=1e6,
             collections.tables in COLLECTION_COUNT,
@@ -132,7 +133,11 @@ impl Workload {
         let is_store = fault.role == FaultRole::Store;
         let client_count =
             fault.role.get_client_roles().iter().map(|r| self.topology.get_count(*r));
-        let process_count = if is_store { self.topology.store_nodes } else { client_count.sum() };
+        let process_count = match fault.role {
+            FaultRole::Store => self.topology.store_nodes,
+            FaultRole::Relay => self.topology.relays,
+            _ => client_count.sum(),
+        };
         check_fields!(fault, prefix;
             at_secs in SECONDS,
             duration_secs in SECONDS,
@@ -144,6 +149,10 @@ impl Workload {
         ensure!(
             is_store || !fault.action.is_disk_action(),
             "{prefix}action is a disk action, which needs role=\"store\""
+        );
+        ensure!(
+            fault.role.supports(fault.action),
+            "{prefix}action must be \"kill\" or \"pause\" for role=\"relay\""
         );
         ensure!(
             is_store || fault.select != Selection::AuthorityLeader,

@@ -16,6 +16,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::coalescing::{Coalescer, is_answered_promptly};
+use super::relay::RelaySelector;
 use crate::ClientConfig;
 use crate::backoff::{Backoff, align_instant};
 
@@ -30,6 +31,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(125);
 const SILENT_TICKS_TO_PING: u32 = 1;
 const SILENT_TICKS_TO_SUSPECT: u32 = 2;
 const SILENT_TICKS_TO_CLOSE: u32 = 24;
+/// How long a connection waits for its answers before it moves to a better relay.
+const DRAIN_TICKS: u32 = 8;
 /// Above this, callers wait for the socket before they queue a request.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
@@ -43,6 +46,7 @@ pub(crate) struct Dialer {
     pub config: ClientConfig,
     pub purpose: Purpose,
     pub runtime: Handle,
+    pub relays: RelaySelector,
     /// Set by the first topology. Nodes of any other cluster are refused from then on.
     pub cluster_id: OnceLock<u64>,
     /// Signals a change in the health of a link or in a route.
@@ -224,10 +228,17 @@ impl Shared {
         loop {
             self.demand.notified().await;
             let started_at = Instant::now();
+            let better_relay = self.dialer.relays.watch_for_better_relay().await;
             let failure = match self.open_connection().await {
                 Ok(connection) => {
                     backoff = None;
-                    self.serve_connection(connection).await
+                    match self.serve_connection(connection, better_relay).await {
+                        Some(failure) => failure,
+                        None => {
+                            self.set_failure(None);
+                            continue;
+                        }
+                    }
                 }
                 Err(error) => error,
             };
@@ -239,10 +250,9 @@ impl Shared {
     }
 
     async fn open_connection(&self) -> Result<Connection> {
-        let Dialer { config, purpose, cluster_id, .. } = &*self.dialer;
+        let Dialer { config, purpose, relays, cluster_id, .. } = &*self.dialer;
         let hello = Hello { purpose: *purpose, cluster_id: cluster_id.get().copied() };
-        let address = config.address_map.translate(&self.address);
-        let connect = jovial_net::connect(address, &config.security, &hello);
+        let connect = relays.connect(&self.address, config, &hello);
         let mut connect = std::pin::pin!(tokio::time::timeout(CONNECT_TIMEOUT, connect));
         let result = match tokio::time::timeout(SLOW_CONNECT_DURATION, &mut connect).await {
             Ok(result) => result,
@@ -251,22 +261,40 @@ impl Shared {
                 connect.await
             }
         };
-        Ok(result.map_err(|_| self.describe_silence())??.0)
+        result.map_err(|_| self.describe_silence())?
     }
 
-    /// Returns why the connection ended, after failing its requests and subscriptions.
-    async fn serve_connection(&self, connection: Connection) -> Error {
+    /// Returns why the connection ended, after failing its requests and subscriptions, or `None` if
+    /// it was closed because `better_relay` completed.
+    async fn serve_connection(
+        &self,
+        connection: Connection,
+        better_relay: impl Future<Output = ()>,
+    ) -> Option<Error> {
         let (mut reader, sender) = connection.split(MAX_RESPONSE_BYTES);
         self.state.lock().sender = Some(sender.clone());
         self.set_failure(None);
-        let Err(error) = self.receive_frames(&mut reader, &sender).await;
+        let failure = tokio::select! {
+            Err(error) = self.receive_frames(&mut reader, &sender) => {
+                let message = format!("lost the connection to {}: {error}", self.address);
+                Some(Error::new(ErrorKind::Unavailable, message))
+            }
+            () = async { better_relay.await; self.drain_requests().await } => None,
+        };
         sender.close();
         let mut state = self.state.lock();
-        let message = format!("lost the connection to {}: {error}", self.address);
-        let failure = Error::new(ErrorKind::Unavailable, message);
-        *state =
-            State { last_id: state.last_id, failure: Some(failure.clone()), ..State::default() };
+        *state = State { last_id: state.last_id, failure: failure.clone(), ..State::default() };
         failure
+    }
+
+    /// Waits briefly for a moment at which no request would have to be sent again.
+    async fn drain_requests(&self) {
+        for _ in 0..DRAIN_TICKS {
+            if self.state.lock().requests.is_empty() {
+                return;
+            }
+            tokio::time::sleep(TICK_INTERVAL).await;
+        }
     }
 
     async fn receive_frames(
@@ -331,6 +359,9 @@ impl Shared {
         if !has_requests && state.subscriptions.is_empty() {
             state.is_ticking = false;
             return Ok(false);
+        }
+        if !monitor.has_input {
+            self.dialer.relays.report_silence();
         }
         match monitor.handle_tick(has_requests, sender.queued_bytes()) {
             Verdict::Wait => {}

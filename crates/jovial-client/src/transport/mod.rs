@@ -8,6 +8,7 @@ mod call;
 mod coalescing;
 mod link;
 mod probe;
+mod relay;
 mod router;
 
 pub(crate) use call::{Call, Failure, extract_response};

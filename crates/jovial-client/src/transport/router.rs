@@ -17,6 +17,7 @@ use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
 use tokio::time::Instant;
 
+use super::relay::RelaySelector;
 use super::{Dialer, Link, probe};
 use crate::ClientConfig;
 
@@ -49,7 +50,8 @@ impl Router {
     /// Returns a router whose connections are served by `runtime`.
     pub fn new(config: ClientConfig, purpose: Purpose, runtime: Handle) -> Arc<Self> {
         let (cluster_id, changed) = (OnceLock::new(), Notify::new());
-        let dialer = Arc::new(Dialer { config, purpose, runtime, cluster_id, changed });
+        let relays = RelaySelector::start(&config, purpose, &runtime);
+        let dialer = Arc::new(Dialer { config, purpose, runtime, relays, cluster_id, changed });
         let open_link = |address: &String| Arc::new(Link::new(address.clone(), dialer.clone()));
         let links =
             dialer.config.store.iter().map(|seed| (seed.clone(), open_link(seed))).collect();

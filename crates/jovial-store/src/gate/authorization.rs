@@ -50,7 +50,7 @@ fn is_unrestricted(role: &Role) -> bool {
 }
 
 fn can_read_all(role: &Role) -> bool {
-    !matches!(role, Role::Tenant { .. })
+    !matches!(role, Role::Tenant { .. } | Role::Relay)
 }
 
 /// Bounds the length of a caller's text in a message.
@@ -65,6 +65,7 @@ fn is_allowed(role: &Role, access: Access, name: &str, kind: CollectionKind) -> 
     match role {
         Role::Local | Role::Operator | Role::Store => true,
         Role::Tenant { tenant } => owner == tenant && !is_system,
+        Role::Relay => false,
         _ if access == Access::Read => true,
         Role::Session => !is_system || (name == VIEWS_TABLE && access != Access::Alter),
         Role::Controller { cluster } => {

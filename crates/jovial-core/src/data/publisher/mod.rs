@@ -26,6 +26,8 @@ use crate::{Caller, ConnectionId, Monotonic};
 const MIN_PACED_INTERVAL: Duration = Duration::from_millis(50);
 /// The longest interval between frames, so that a subscriber can detect a dead node.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
+/// A frame that takes no packet and no system call of its own costs this fraction of one that does.
+const RELAYED_COST_DIVISOR: u32 = 16;
 /// Paced frames use at most this fraction of the budget.
 const PACED_BUDGET_DIVISOR: u32 = 8;
 /// How long a push waits for the other announcers' commits of the same round, to share its frames.
@@ -107,6 +109,11 @@ impl Publisher {
         self.subscribers.len()
     }
 
+    /// Returns the number of subscribers whose frames each take a packet.
+    pub fn count_direct_subscribers(&self) -> usize {
+        self.subscribers.values().filter(|subscriber| !subscriber.is_relayed).count()
+    }
+
     pub fn apply_update(&mut self, update: FrontierUpdate) {
         self.revision += 1;
         let revision = self.revision;
@@ -173,6 +180,11 @@ impl Publisher {
         self.has_urgent_change = true;
     }
 
+    /// Records that the frames of `caller` pass through a relay, and so use less of the budget.
+    pub fn mark_relayed(&mut self, caller: Caller) {
+        self.subscribers.entry(caller).and_modify(|subscriber| subscriber.is_relayed = true);
+    }
+
     /// Sorts `collections`. Subscribers with equal lists share one, which then stays in the CPU's cache.
     fn share_collections(
         &self,
@@ -218,9 +230,11 @@ impl Publisher {
         }
         let is_paced_round = now >= self.next_paced_round_at;
         if now >= self.budget_available_at && (self.has_urgent_change || is_paced_round) {
-            let subscriber_count = u32::try_from(self.subscribers.len()).unwrap_or(u32::MAX);
-            let interval = (self.frame_cost * subscriber_count * PACED_BUDGET_DIVISOR)
-                .clamp(MIN_PACED_INTERVAL, KEEPALIVE_INTERVAL);
+            let costs = [self.frame_cost, self.frame_cost / RELAYED_COST_DIVISOR];
+            let get_cost = |subscriber: &Subscriber| costs[usize::from(subscriber.is_relayed)];
+            let round_cost: Duration = self.subscribers.values().map(get_cost).sum();
+            let interval =
+                (round_cost * PACED_BUDGET_DIVISOR).clamp(MIN_PACED_INTERVAL, KEEPALIVE_INTERVAL);
             // Paced frames go out in rounds, so that they cost one wake-up and not one each.
             let paced_interval = if is_paced_round { interval / 2 } else { Duration::MAX };
             self.budget_available_at = now;
@@ -230,7 +244,7 @@ impl Publisher {
                     && subscriber.is_due(now, paced_interval, &self.partitions)
                 {
                     frames.push((*caller, subscriber.build_frame(now, &self.partitions)));
-                    self.budget_available_at += self.frame_cost;
+                    self.budget_available_at += get_cost(subscriber);
                 }
             }
             // Sending takes a while, so subscribers take turns to be last.

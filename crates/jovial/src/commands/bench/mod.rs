@@ -61,6 +61,9 @@ struct WorkloadArguments {
     /// Where temporary files and the store's data go; it should be on a real disk
     #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
     work_dir: PathBuf,
+    /// The credential of the relays of topology.relays, if --store uses TLS
+    #[arg(long, value_name = "DIR")]
+    relay_tls_dir: Option<PathBuf>,
 }
 
 #[derive(Debug, Subcommand)]
@@ -137,7 +140,11 @@ impl WorkloadArguments {
 
     fn build_run_options(&self, options: &GlobalOptions) -> Result<RunOptions> {
         let store = (!options.store.is_empty()).then(|| options.client_config()).transpose()?;
-        Ok(RunOptions { store, ..RunOptions::new(std::env::current_exe()?, self.work_dir.clone()) })
+        Ok(RunOptions {
+            store,
+            relay_credential: self.relay_tls_dir.clone(),
+            ..RunOptions::new(std::env::current_exe()?, self.work_dir.clone())
+        })
     }
 }
 

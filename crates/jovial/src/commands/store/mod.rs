@@ -3,6 +3,7 @@
 mod cert;
 mod init;
 mod recover;
+mod relay;
 mod run;
 mod up;
 
@@ -17,6 +18,8 @@ pub enum Command {
     Up(up::UpArgs),
     /// Run one store node
     Store(Box<run::StoreArgs>),
+    /// Run a relay, which carries the connections of many clients to the store in few packets
+    Relay(relay::RelayArgs),
     /// Make the blank nodes in --store a new cluster, once
     Init(init::InitArgs),
     /// Wait until a store node has caught up and serves. Fails after --timeout
@@ -38,6 +41,7 @@ impl Command {
         match self {
             Self::Up(arguments) => up::run_cluster(arguments, options),
             Self::Store(arguments) => run::run_node(*arguments, options),
+            Self::Relay(arguments) => relay::run_relay(&arguments, options),
             Self::Init(arguments) => init::initialize_nodes(&arguments, options),
             Self::Ready { node } => init::wait_until_ready(node, options),
             Self::Cert(command) => command.run(options),

@@ -53,6 +53,10 @@ pub struct StoreArgs {
     /// The most frontier frames per second [default: 1000 per core, at most 15000]
     #[arg(long, value_name = "COUNT")]
     frontier_rate: Option<u32>,
+    /// The most small packets per second to all relays together, and from them
+    /// [default: 1500 per core, at most 24000]
+    #[arg(long, value_name = "COUNT")]
+    relay_packet_rate: Option<u32>,
     /// The interval at which a node with many active clients takes their requests [default: 3ms]
     #[arg(long, value_name = "DURATION")]
     batch_interval: Option<String>,

@@ -1,0 +1,133 @@
+//! A stateless process that carries the connections of many clients to each store node on one link.
+//!
+//! A small node is limited by packets, and a client's own connection rarely has two requests for one
+//! packet. On a relay's link, the requests of all its clients share packets, and so do the replies.
+//!
+//! The relay copies bytes between channels. It cannot read them, because TLS is end to end.
+
+mod directory;
+mod links;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use jovial_net::relay::{MAX_CLIENT_CHANNELS, route_channel};
+use jovial_net::{AddressMap, Channel, Connection, Multiplexer, Purpose, Role, Security, Welcome};
+use jovial_types::{Error, ErrorKind, Result};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+
+use self::directory::NodeDirectory;
+use self::links::NodeLinks;
+
+/// Merges what many nodes send to one client, which then wakes once for all of it.
+const CLIENT_SEND_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_CLIENT_CONNECTIONS: usize = 16_384;
+
+/// The settings of a relay.
+#[derive(Clone, Debug)]
+pub struct RelayConfig {
+    /// The `HOST:PORT` to listen on.
+    pub listen: String,
+    /// Store nodes to ask for the others.
+    pub store: Vec<String>,
+    pub security: Security,
+    pub address_map: AddressMap,
+}
+
+/// A thread and its links to the nodes. Heartbeats have their own, so that load cannot delay them.
+struct Lane {
+    runtime: Handle,
+    links: NodeLinks,
+}
+
+struct Relay {
+    security: Security,
+    data: Arc<Lane>,
+    heartbeat: Arc<Lane>,
+    client_permits: Arc<Semaphore>,
+}
+
+/// Serves until it fails to start. Its threads are never joined, so the caller must then exit.
+pub async fn run_relay(config: RelayConfig) -> anyhow::Result<()> {
+    let principal = config.security.get_principal();
+    ensure!(
+        matches!(principal.role, Role::Relay | Role::Local),
+        "a relay needs a credential of role relay, not {principal}"
+    );
+    let (_, max_file_count) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, max_file_count, max_file_count)?;
+    let socket = config.security.listen(&config.listen).await?;
+    let is_tls_enabled = config.security.directory().is_some();
+    tracing::info!(address = config.listen, is_tls_enabled, "listening");
+
+    let security = config.security.clone();
+    let directory = Arc::new(NodeDirectory::new(config));
+    let start_lane = |name, is_heartbeat| {
+        let links = NodeLinks::new(directory.clone(), is_heartbeat);
+        jovial_net::start_runtime(name).map(|runtime| Arc::new(Lane { runtime, links }))
+    };
+    let relay = Arc::new(Relay {
+        security,
+        data: start_lane("data", false)?,
+        heartbeat: start_lane("heartbeat", true)?,
+        client_permits: Arc::new(Semaphore::new(MAX_CLIENT_CONNECTIONS)),
+    });
+    jovial_net::accept_sockets(socket, |socket| relay.clone().accept_client(socket)).await;
+    Ok(())
+}
+
+impl Relay {
+    async fn accept_client(self: Arc<Self>, socket: TcpStream) -> Result<()> {
+        let incoming = jovial_net::accept(socket, &self.security).await?;
+        let admit = || {
+            let lane = match incoming.hello.purpose {
+                Purpose::Client => self.data.clone(),
+                Purpose::Heartbeat => self.heartbeat.clone(),
+                _ => return Err(Error::new(ErrorKind::Denied, "a relay serves clients only")),
+            };
+            let permit = self.client_permits.clone().try_acquire_owned().map_err(|_| {
+                let message = format!("too many connections: limit={MAX_CLIENT_CONNECTIONS}");
+                Error::overloaded(message, Duration::from_secs(1))
+            })?;
+            Ok((lane, permit))
+        };
+        let (lane, permit) = match admit() {
+            Ok(admission) => admission,
+            Err(error) => {
+                incoming.refuse(&error).await;
+                return Err(error);
+            }
+        };
+        let connection = incoming.welcome(Welcome::default()).await?;
+        jovial_net::serve_on(&lane.runtime.clone(), connection, async move |connection| {
+            lane.serve_client(connection).await;
+            drop(permit);
+        });
+        Ok(())
+    }
+}
+
+impl Lane {
+    async fn serve_client(self: Arc<Self>, mut connection: Connection) {
+        if connection.enable_keepalive().is_err() {
+            return;
+        }
+        let (client, demultiplexer) =
+            Multiplexer::start(connection, MAX_CLIENT_CHANNELS, &self.runtime);
+        client.set_send_interval(CLIENT_SEND_INTERVAL);
+        let accept = |channel| drop(tokio::spawn(self.clone().serve_channel(channel)));
+        let error = demultiplexer.accept_channels(accept).await;
+        tracing::debug!(%error, "a client's connection ended");
+    }
+
+    async fn serve_channel(self: Arc<Self>, mut channel: Channel) {
+        let route = route_channel(&mut channel, |address| self.links.open_channel(address));
+        if let Some(upstream) = jovial_net::run_handshake("a client", Box::pin(route)).await {
+            channel.splice(upstream).await;
+        }
+    }
+}

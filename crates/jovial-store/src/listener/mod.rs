@@ -1,0 +1,199 @@
+//! Accepts connections, and hands each to the thread that serves its purpose.
+//!
+//! Handshakes run on the main thread, so a reconnect storm delays only other new connections.
+
+mod relays;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use jovial_core::{ConnectionId, PlaneKind};
+use jovial_net::{Channel, Connection, Incoming, Purpose, Role, Transport, Welcome};
+use jovial_types::{Error, ErrorKind, Result};
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+
+use self::relays::RelayLinks;
+use crate::member::Member;
+use crate::node::Node;
+use crate::{client, peers, snapshot};
+
+const MAX_CLIENT_CONNECTIONS: u64 = 16_384;
+/// A further channel is closed, and its client opens another.
+const MAX_CHANNEL_HANDSHAKES: usize = 8192;
+
+struct Listener {
+    node: Arc<Node>,
+    relay_links: RelayLinks,
+    max_client_count: u64,
+    last_connection_id: AtomicU64,
+    channel_handshakes: Semaphore,
+}
+
+/// Runs until the process exits. Clients get at most `max_descriptor_count` connections.
+pub async fn accept_connections(node: Arc<Node>, socket: TcpListener, max_descriptor_count: u64) {
+    let listener = Arc::new(Listener {
+        relay_links: RelayLinks::new(
+            node.runtimes.relay_writer.clone(),
+            node.config.relay_packet_rate,
+        ),
+        node,
+        max_client_count: max_descriptor_count.min(MAX_CLIENT_CONNECTIONS),
+        last_connection_id: AtomicU64::new(0),
+        channel_handshakes: Semaphore::new(MAX_CHANNEL_HANDSHAKES),
+    });
+    let handshake =
+        |socket: tokio::net::TcpStream| complete_handshake(listener.clone(), socket.into(), None);
+    jovial_net::accept_sockets(socket, handshake).await;
+}
+
+/// `link_thread_index` is the client thread of the relay's link that `channel` belongs to.
+fn accept_channel(listener: &Arc<Listener>, channel: Channel, link_thread_index: usize) {
+    let (runtime, listener) = (&listener.node.runtimes.main, listener.clone());
+    runtime.spawn(async move {
+        if let Ok(_permit) = listener.channel_handshakes.try_acquire() {
+            let handshake =
+                complete_handshake(listener.clone(), channel.into(), Some(link_thread_index));
+            jovial_net::run_handshake("a relay", handshake).await;
+        }
+    });
+}
+
+async fn complete_handshake(
+    listener: Arc<Listener>,
+    transport: Transport,
+    link_thread_index: Option<usize>,
+) -> Result<()> {
+    let node = &listener.node;
+    let incoming = jovial_net::accept(transport, &node.seed_client.security).await?;
+    let member = node.member.get().cloned();
+    let dialer = member.as_ref().map(|member| &member.dialer);
+    let welcome = Welcome {
+        cluster_id: dialer.map(|dialer| dialer.cluster_id),
+        node: dialer.map(|dialer| dialer.node),
+    };
+    let verdict = authorize_purpose(&incoming, link_thread_index.is_some())
+        .and_then(|()| check_hello(node, &incoming, welcome, listener.max_client_count));
+    if let Err(error) = verdict {
+        incoming.refuse(&error).await;
+        return Err(error);
+    }
+    let (principal, purpose) = (incoming.principal.clone(), incoming.hello.purpose);
+    let connection = incoming.welcome(welcome).await?;
+
+    let runtimes = &node.runtimes;
+    let is_data = matches!(purpose, Purpose::Client | Purpose::Relay { is_heartbeat: false });
+    let thread_index = link_thread_index
+        .unwrap_or_else(|| runtimes.next_client_index.fetch_add(is_data.into(), Ordering::Relaxed));
+    let (client_runtime, intake) = runtimes.clients[thread_index % runtimes.clients.len()].clone();
+    let runtime = match purpose {
+        Purpose::Client | Purpose::Relay { is_heartbeat: false } => &client_runtime,
+        Purpose::Heartbeat | Purpose::Relay { .. } | Purpose::ControlPeer { .. } => {
+            &runtimes.control
+        }
+        Purpose::DataPeer { .. } => &runtimes.data,
+        Purpose::Snapshot { .. } | Purpose::NodeAddresses => &runtimes.main,
+    };
+    let (node, listener) = (node.clone(), listener.clone());
+    jovial_net::serve_on(runtime, connection, async move |connection| match (purpose, member) {
+        (Purpose::ControlPeer { from, .. }, Some(member)) => {
+            peers::serve_link(connection, PlaneKind::Control, from, false, member.planes.clone())
+                .await;
+        }
+        (Purpose::DataPeer { from, .. }, Some(member)) => {
+            peers::serve_link(connection, PlaneKind::Data, from, false, member.planes.clone())
+                .await;
+        }
+        (Purpose::Snapshot { from, .. }, Some(member)) => {
+            if let Err(error) =
+                snapshot::receive_snapshot(connection, from, member.engine.clone()).await
+            {
+                tracing::info!(%from, "cannot receive a snapshot: {error:#}");
+            }
+        }
+        (Purpose::NodeAddresses, Some(member)) => send_node_addresses(connection, &member),
+        (Purpose::Relay { is_heartbeat }, _) => {
+            let accept = |channel| accept_channel(&listener, channel, thread_index);
+            listener.relay_links.serve_link(connection, is_heartbeat, accept).await;
+        }
+        (Purpose::Client | Purpose::Heartbeat, _) => {
+            let id = ConnectionId(listener.last_connection_id.fetch_add(1, Ordering::Relaxed) + 1);
+            let is_heartbeat = purpose == Purpose::Heartbeat;
+            let relayed_count = u64::from(connection.is_relayed());
+            listener.node.relayed_connection_count.fetch_add(relayed_count, Ordering::Relaxed);
+            client::serve_client(node, connection, id, principal, intake, is_heartbeat).await;
+            listener.node.relayed_connection_count.fetch_sub(relayed_count, Ordering::Relaxed);
+        }
+        (_, None) => {}
+    });
+    Ok(())
+}
+
+fn send_node_addresses(connection: Connection, member: &Member) {
+    let topology = member.topology.borrow();
+    let addresses: Vec<_> = topology.nodes.iter().map(|node| &node.address).collect();
+    let _ = connection.split(0).1.send(&addresses);
+}
+
+/// A relay's credential opens no client connection, so the gate never sees its role.
+fn authorize_purpose(incoming: &Incoming, is_relayed: bool) -> Result<()> {
+    let role = &incoming.principal.role;
+    let (is_allowed, action) = match incoming.hello.purpose {
+        Purpose::Client | Purpose::Heartbeat => (*role != Role::Relay, "act as a client"),
+        _ if is_relayed => (false, "open anything but a client connection through a relay"),
+        Purpose::Relay { .. } | Purpose::NodeAddresses => {
+            (matches!(role, Role::Relay | Role::Local), "act as a relay")
+        }
+        Purpose::ControlPeer { .. } | Purpose::DataPeer { .. } | Purpose::Snapshot { .. } => {
+            (matches!(role, Role::Store | Role::Local), "act as a store node")
+        }
+    };
+    if is_allowed {
+        return Ok(());
+    }
+    Err(Error::new(ErrorKind::Denied, format!("{} may not {action}", incoming.principal)))
+}
+
+fn check_hello(
+    node: &Node,
+    incoming: &Incoming,
+    own: Welcome,
+    max_client_count: u64,
+) -> Result<()> {
+    if let Some((expected, actual)) = incoming.hello.cluster_id.zip(own.cluster_id)
+        && expected != actual
+    {
+        return Err(Error::invalid(format!(
+            "the node belongs to another cluster: expected={expected}, actual={actual}"
+        )));
+    }
+    match (incoming.hello.purpose, own.node) {
+        (Purpose::Client | Purpose::Heartbeat, _) => {
+            if node.client_connection_count.load(Ordering::Relaxed) >= max_client_count {
+                let message = format!("too many client connections: limit={max_client_count}");
+                return Err(Error::overloaded(message, Duration::from_secs(1)));
+            }
+            // A blank node may yet join another cluster than the client's.
+            if incoming.hello.cluster_id.is_none() || own.cluster_id.is_some() {
+                return Ok(());
+            }
+        }
+        (
+            Purpose::ControlPeer { to, .. }
+            | Purpose::DataPeer { to, .. }
+            | Purpose::Snapshot { to, .. },
+            Some(actual),
+        ) => {
+            if to != actual || incoming.hello.cluster_id.is_none() {
+                return Err(Error::invalid(format!(
+                    "another node has the address: expected={to}, actual={actual}"
+                )));
+            }
+            return Ok(());
+        }
+        (Purpose::Relay { .. }, _) | (Purpose::NodeAddresses, Some(_)) => return Ok(()),
+        (_, None) => {}
+    }
+    Err(Error::new(ErrorKind::Unavailable, node.describe_absent_member()))
+}

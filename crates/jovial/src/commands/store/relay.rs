@@ -1,0 +1,31 @@
+//! `jovial relay`.
+
+use anyhow::Result;
+use clap::Args;
+use jovial_relay::RelayConfig;
+
+use crate::options::GlobalOptions;
+use crate::runtime;
+
+#[derive(Debug, Args)]
+pub struct RelayArgs {
+    /// The address to listen on. One beyond loopback needs --tls-dir
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7399")]
+    listen: String,
+}
+
+pub fn run_relay(arguments: &RelayArgs, options: &GlobalOptions) -> Result<()> {
+    let config = RelayConfig {
+        listen: arguments.listen.clone(),
+        store: options.get_store_addresses(),
+        security: options.security.load()?,
+        address_map: options.address_map.clone(),
+    };
+    runtime::block_on(async {
+        let stop = runtime::catch_stop_signals()?;
+        tokio::select! {
+            result = jovial_relay::run_relay(config) => result,
+            () = stop => Ok(()),
+        }
+    })
+}

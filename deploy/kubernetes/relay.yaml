@@ -1,0 +1,38 @@
+# A relay on each machine. Needs the secret jovial-relay-tls. To use it, add
+# `JOVIAL_RELAY: jovial-relay:7399` to the ConfigMap jovial.
+apiVersion: v1
+kind: Service
+metadata:
+  name: jovial-relay
+spec:
+  selector: {app: jovial-relay}
+  # A pod reaches the relay of its own machine.
+  internalTrafficPolicy: Local
+  ports:
+    - {name: relay, port: 7399}
+---
+apiVersion: apps/v1
+kind: DaemonSet
+metadata:
+  name: jovial-relay
+spec:
+  selector:
+    matchLabels: {app: jovial-relay}
+  template:
+    metadata:
+      labels: {app: jovial-relay}
+    spec:
+      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      containers:
+        - name: relay
+          image: jovial:0.1.0
+          args: [relay, "--listen=0.0.0.0:7399"]
+          envFrom:
+            - configMapRef: {name: jovial}
+          volumeMounts:
+            - {name: tls, mountPath: /etc/jovial/tls, readOnly: true}
+          readinessProbe:
+            tcpSocket: {port: 7399}
+      volumes:
+        - name: tls
+          secret: {secretName: jovial-relay-tls, defaultMode: 0440}
