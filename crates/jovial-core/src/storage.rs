@@ -8,6 +8,8 @@ use bytes::Bytes;
 use jovial_types::{CollectionId, GroupId, LeaseId, NodeId, Rows, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::replica::Entry;
+
 /// A group's state machine after the log entry `index`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
@@ -72,6 +74,14 @@ pub enum StorageCommand {
     },
     /// Deletes the group's data and checkpoint.
     DestroyGroup,
+    /// Keeps log entries for a lagging follower, until a restart at most. They follow the archived ones.
+    ArchiveEntries(Vec<Entry>),
+    /// Is answered with `ArchiveLoaded` or `ArchiveLost`.
+    LoadArchive {
+        first_index: u64,
+    },
+    /// Deletes the archived entries, as `InstallSnapshot` and `DestroyGroup` also do.
+    DiscardArchive,
 }
 
 #[derive(Clone, Debug)]
@@ -104,6 +114,15 @@ pub enum StorageEvent {
     GroupDestroyed {
         group: GroupId,
     },
+    /// One or more consecutive entries, from the `first_index` of a `LoadArchive`.
+    ArchiveLoaded {
+        group: GroupId,
+        entries: Vec<Entry>,
+    },
+    /// The engine has dropped the archived entries. It may do so at any time.
+    ArchiveLost {
+        group: GroupId,
+    },
     /// A checksum failed. The replica must be rebuilt from its peers.
     Corrupt {
         group: GroupId,
@@ -118,6 +137,8 @@ impl StorageEvent {
         | Self::SnapshotReceived { group, .. }
         | Self::SnapshotInstalled { group, .. }
         | Self::GroupDestroyed { group }
+        | Self::ArchiveLoaded { group, .. }
+        | Self::ArchiveLost { group }
         | Self::Corrupt { group }) = *self;
         group
     }

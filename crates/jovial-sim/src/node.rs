@@ -436,6 +436,10 @@ impl Node {
             Output::Storage { group, command: StorageCommand::SendSnapshot { to, .. } } => {
                 self.send_snapshot(environment, group, to)
             }
+            Output::Storage { group, command: StorageCommand::LoadArchive { first_index } } => {
+                let event = process.engine.load_archive(group, first_index);
+                self.push_input(environment, PlaneKind::for_group(group), Input::Storage(event));
+            }
             Output::Storage { group, command } => {
                 let invariants = &mut environment.invariants;
                 process.engine.execute(group, command, |id, timestamp, rows| {

@@ -4,9 +4,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
+use jovial_core::replica::Entry;
 use jovial_core::storage::{Checkpoint, SnapshotId, StageId, StorageCommand, StorageEvent};
 use jovial_proto::read::{Cursor, Query, ReadChunk, ReadPage};
 use jovial_types::{CollectionId, Error, ErrorKind, GroupId, Result, Rows, RowsBuilder, Timestamp};
+
+const ARCHIVE_LOAD_ENTRY_COUNT: usize = 40;
+/// One load in this many fails.
+const ARCHIVE_LOSS_INTERVAL: u64 = 23;
 
 /// The collection data of one replica.
 #[derive(Clone, Debug, Default)]
@@ -32,6 +37,8 @@ pub struct Engine {
     pub unsynced: VecDeque<(GroupId, Option<Snapshot>, StorageEvent)>,
     received: BTreeMap<SnapshotId, Snapshot>,
     received_count: u64,
+    archives: BTreeMap<GroupId, Vec<Entry>>,
+    archive_load_count: u64,
 }
 
 impl Engine {
@@ -47,7 +54,26 @@ impl Engine {
         SnapshotId(self.received_count)
     }
 
-    /// Executes any command but `SendSnapshot`. Passes each new update to `observe_write`.
+    /// Returns a few archived entries, and now and then loses the archive instead.
+    pub fn load_archive(&mut self, group: GroupId, first_index: u64) -> StorageEvent {
+        self.archive_load_count += 1;
+        if self.archive_load_count.is_multiple_of(ARCHIVE_LOSS_INTERVAL) {
+            self.archives.remove(&group);
+        }
+        let archived = self.archives.get(&group).into_iter().flatten();
+        let entries: Vec<_> = archived
+            .skip_while(|entry| entry.index != first_index)
+            .take(ARCHIVE_LOAD_ENTRY_COUNT)
+            .cloned()
+            .collect();
+        if entries.is_empty() {
+            StorageEvent::ArchiveLost { group }
+        } else {
+            StorageEvent::ArchiveLoaded { group, entries }
+        }
+    }
+
+    /// Executes any command but `SendSnapshot` and `LoadArchive`. Passes each new update to `observe_write`.
     pub fn execute(
         &mut self,
         group: GroupId,
@@ -95,6 +121,7 @@ impl Engine {
                 let installed =
                     self.received.remove(&snapshot).expect("a snapshot is answered once");
                 *data = installed.data.clone();
+                self.archives.remove(&group);
                 self.unsynced.push_back((
                     group,
                     Some(installed),
@@ -106,9 +133,16 @@ impl Engine {
             }
             StorageCommand::DestroyGroup => {
                 self.groups.remove(&group);
+                self.archives.remove(&group);
                 self.unsynced.push_back((group, None, StorageEvent::GroupDestroyed { group }));
             }
-            StorageCommand::SendSnapshot { .. } => unreachable!("the node sends snapshots"),
+            StorageCommand::ArchiveEntries(entries) => {
+                self.archives.entry(group).or_default().extend(entries)
+            }
+            StorageCommand::DiscardArchive => drop(self.archives.remove(&group)),
+            StorageCommand::SendSnapshot { .. } | StorageCommand::LoadArchive { .. } => {
+                unreachable!("the node answers this command")
+            }
         }
     }
 

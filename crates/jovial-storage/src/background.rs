@@ -1,4 +1,4 @@
-//! The engine's threads: flushes, compaction, scheduling, deletion and scrubbing.
+//! The engine's threads: flushes, compaction, scheduling, log archives, deletion and scrubbing.
 
 use std::convert::Infallible;
 use std::io;
@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, select_biased};
 
+use crate::archive::Archives;
 use crate::compaction::Compaction;
 use crate::consolidation::PROGRESS_INTERVAL_BYTES;
 use crate::engine::Shared;
@@ -75,6 +76,7 @@ impl BackgroundThreads {
         threads.spawn("storage-tick", move |shared, stop| {
             run_scheduler(shared, stop, &compaction_sender);
         })?;
+        threads.spawn("storage-archive", run_archives)?;
         threads.spawn("storage-delete", run_deletions)?;
         threads.spawn("storage-scrub", run_scrubber)?;
         Ok(threads)
@@ -144,6 +146,13 @@ fn run_scheduler(shared: &Arc<Shared>, stop: &StopSignal, queue: &Sender<Compact
         .all(|compaction| queue.send(compaction).is_ok())
         && stop.sleep(TICK_INTERVAL)
     {}
+}
+
+fn run_archives(shared: &Arc<Shared>, stop: &StopSignal) {
+    let mut archives = Archives::default();
+    while let Some((group, task)) = stop.receive(&shared.archive_queue.tasks) {
+        archives.run_task(shared, group, task);
+    }
 }
 
 fn run_deletions(shared: &Arc<Shared>, stop: &StopSignal) {

@@ -11,6 +11,7 @@ use jovial_proto::read::Query;
 use jovial_types::{CollectionId, GroupId, Timestamp};
 use parking_lot::RwLock;
 
+use crate::archive::{ArchiveQueue, ArchiveTask};
 use crate::background::BackgroundThreads;
 use crate::edits::Owner;
 use crate::error::{Result, StorageError};
@@ -64,6 +65,7 @@ pub(crate) struct Shared {
     pub store: Arc<FileStore>,
     pub metrics: Metrics,
     pub on_event: EventCallback,
+    pub archive_queue: ArchiveQueue,
     /// Has each group at most once.
     pub flush_queue: Receiver<Arc<Group>>,
     flush_sender: Sender<Arc<Group>>,
@@ -132,9 +134,11 @@ impl Engine {
         on_event: EventCallback,
     ) -> Result<(Self, Vec<(GroupId, Checkpoint)>)> {
         let (flush_sender, flush_queue) = crossbeam_channel::unbounded();
+        let archive_queue = ArchiveQueue::new(tuning.memtable_limit_bytes / 2);
         let store = FileStore::new(directory, tuning);
         let (metrics, groups) = Default::default();
-        let shared = Shared { store, metrics, on_event, flush_queue, flush_sender, groups };
+        let shared =
+            Shared { store, metrics, on_event, archive_queue, flush_queue, flush_sender, groups };
         let checkpoints = crate::recovery::recover_groups(&shared)?;
         Ok((Self { shared: Arc::new(shared), threads: None }, checkpoints))
     }
@@ -151,7 +155,15 @@ impl Engine {
     pub fn execute(&self, group_id: GroupId, command: StorageCommand) {
         let group = self.shared.get_group(group_id);
         let mut state = group.state.lock();
+        let queue_archive_task = |task| self.shared.archive_queue.push(group_id, task);
         match command {
+            StorageCommand::ArchiveEntries(entries) => {
+                queue_archive_task(ArchiveTask::Store(entries))
+            }
+            StorageCommand::LoadArchive { first_index } => {
+                queue_archive_task(ArchiveTask::Load { first_index })
+            }
+            StorageCommand::DiscardArchive => queue_archive_task(ArchiveTask::Discard),
             StorageCommand::SendSnapshot { to, .. } => {
                 let event = StorageEvent::SnapshotSent { group: group_id, to, is_delivered: false };
                 (self.shared.on_event)(event);
@@ -160,6 +172,7 @@ impl Engine {
                 let version = state.take_snapshot(snapshot).unwrap_or_else(|| {
                     panic!("unknown snapshot: group={group_id}, snapshot={}", snapshot.0)
                 });
+                queue_archive_task(ArchiveTask::Discard);
                 state.replace_version(version);
                 let event = StorageEvent::SnapshotInstalled { group: group_id, snapshot };
                 state.replacement_events.push(event);
@@ -167,6 +180,7 @@ impl Engine {
             }
             StorageCommand::DiscardSnapshot { snapshot } => drop(state.take_snapshot(snapshot)),
             StorageCommand::DestroyGroup => {
+                queue_archive_task(ArchiveTask::Discard);
                 state.replace_version(Version::default());
                 state.replacement_events.push(StorageEvent::GroupDestroyed { group: group_id });
                 self.shared.schedule_flush(&group, &mut state);

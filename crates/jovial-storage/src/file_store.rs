@@ -265,6 +265,11 @@ impl FileWriter {
     /// Appends `data`, which is readable when this returns.
     pub fn append_bytes(&mut self, data: &[u8]) -> Result<()> {
         self.buffer.extend_from_slice(data);
+        self.flush()
+    }
+
+    /// Makes all that was appended readable.
+    pub fn flush(&mut self) -> Result<()> {
         self.write_buffer(self.buffer.len())
     }
 

@@ -63,7 +63,7 @@ impl CheckpointState {
 /// Bounds the memory of a host's logs, by requesting checkpoints and truncating. Returns the memory in use.
 ///
 /// Half of `budget_bytes` is for entries that no checkpoint covers yet. The rest retains older
-/// entries for lagging followers, which otherwise need a snapshot.
+/// entries for lagging followers. Beyond that, a leader archives them.
 pub fn limit_log_memory(replicas: &mut [&mut Replica], budget_bytes: usize) -> usize {
     let mut unsaved_bytes: usize = replicas.iter().map(|replica| replica.get_unsaved_bytes()).sum();
     if unsaved_bytes > budget_bytes / 2 {
@@ -78,6 +78,7 @@ pub fn limit_log_memory(replicas: &mut [&mut Replica], budget_bytes: usize) -> u
             unsaved_bytes -= group_bytes;
         }
         replica.truncate_log(replica.replicated_index);
+        replica.release_archive();
     }
 
     let mut total_bytes: usize =
@@ -85,7 +86,11 @@ pub fn limit_log_memory(replicas: &mut [&mut Replica], budget_bytes: usize) -> u
     if total_bytes > budget_bytes {
         replicas.sort_by_key(|replica| {
             let is_needed = replica.has_follower_behind(replica.log().checkpoint_index);
-            (is_needed, std::cmp::Reverse(replica.log().get_bytes_after(0)))
+            (
+                is_needed,
+                replica.leadership.is_some(),
+                std::cmp::Reverse(replica.log().get_bytes_after(0)),
+            )
         });
     }
     for replica in replicas.iter_mut() {
@@ -122,6 +127,7 @@ impl Replica {
             .min(self.raft.raft_log.persisted)
             .min(self.written.index);
         if index > self.log().truncated().index {
+            self.archive_entries(index);
             self.raft.mut_store().truncate(index);
         }
     }

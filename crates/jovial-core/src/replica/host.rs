@@ -246,6 +246,8 @@ impl ReplicaHost {
                 replica.handle_snapshot_installed(snapshot)
             }
             StorageEvent::GroupDestroyed { .. } => {}
+            StorageEvent::ArchiveLoaded { entries, .. } => replica.handle_archive_loaded(entries),
+            StorageEvent::ArchiveLost { .. } => replica.handle_archive_lost(),
             StorageEvent::Corrupt { .. } => replica.handle_corrupt(),
         }
     }
@@ -443,6 +445,7 @@ impl ReplicaHost {
         if replica.destruction.is_none() {
             replica.deliver_events(events);
             replica.flush_leader();
+            replica.request_archive_loads();
         }
         self.storage_commands
             .extend(replica.storage_commands.drain(..).map(|command| (group, command)));

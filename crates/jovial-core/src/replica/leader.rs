@@ -18,8 +18,10 @@ use super::{Entry, EntryKind, NotLeader, ReplicaEvent, Trust};
 
 /// The size at which the entries for one follower are split into several appends.
 pub const MAX_APPEND_BYTES: u64 = 128 << 10;
-/// Unacknowledged appends to a lagging follower. Each is full, and they must not crowd out other groups.
+/// Unacknowledged appends to a lagging follower, at first. Each is full, and they must not crowd out
+/// other groups, so the window grows only while the follower answers each heartbeat before the next.
 pub const CATCH_UP_WINDOW: usize = 4;
+const MAX_CATCH_UP_WINDOW: usize = 16;
 /// Unacknowledged appends to a follower that keeps up.
 const REPLICATION_WINDOW: usize = 64;
 
@@ -37,6 +39,7 @@ pub struct Follower {
     rejoin_index: Option<u64>,
     /// An append may have been lost, so the next heartbeat response should trigger another.
     needs_probe: bool,
+    catch_up_window: usize,
 }
 
 impl Follower {
@@ -227,16 +230,24 @@ impl Replica {
         let needs_heartbeat = std::mem::take(&mut leadership.needs_heartbeat);
         if std::mem::take(&mut leadership.needs_broadcast) {
             self.collect_raft_output(RequestEcho::None);
-            for offset in 0..self.membership.voters.len() + self.membership.learners.len() {
-                let node =
-                    self.membership.nodes().nth(offset).expect("offset is below the member count");
-                self.send_new_entries(node);
-            }
-            self.collect_raft_output(RequestEcho::None);
+            self.send_to_followers();
         }
         if needs_heartbeat {
             self.send_heartbeats();
         }
+    }
+
+    /// Sends each follower the entries that it lacks, as far as its window allows.
+    pub(super) fn send_to_followers(&mut self) {
+        if self.leadership.is_none() {
+            return;
+        }
+        for offset in 0..self.membership.voters.len() + self.membership.learners.len() {
+            let node =
+                self.membership.nodes().nth(offset).expect("offset is below the member count");
+            self.send_new_entries(node);
+        }
+        self.collect_raft_output(RequestEcho::None);
     }
 
     fn send_new_entries(&mut self, node: NodeId) {
@@ -341,7 +352,7 @@ impl Replica {
             return self.resign();
         }
         if node_state.is_heartbeat_tick() {
-            self.prepare_heartbeat();
+            self.prepare_heartbeat(node_state);
         }
         self.tick_snapshots();
         self.reconcile_placement(node_state);
@@ -364,7 +375,7 @@ impl Replica {
     }
 
     /// Requests a heartbeat, and sets each follower's window by its lag.
-    fn prepare_heartbeat(&mut self) {
+    fn prepare_heartbeat(&mut self, node_state: &mut NodeState) {
         let last_index = self.raft.raft_log.last_index();
         let Some(leadership) = &mut self.leadership else { return };
         leadership.needs_heartbeat = true;
@@ -374,7 +385,18 @@ impl Replica {
                 self.raft.mut_prs().get_mut(to_raft_id(*node)).expect("raft tracks every member");
             follower.needs_probe = progress.matched < last_index;
             let is_close = progress.matched >= leadership.recent_commits[0];
-            progress.ins.set_cap(if is_close { REPLICATION_WINDOW } else { CATCH_UP_WINDOW });
+            if !is_close && follower.is_active() && self.membership.voters.contains(node) {
+                node_state.record_lag(*node);
+            }
+            let is_prompt = follower.acknowledged_sequence == leadership.sequence;
+            let window = follower.catch_up_window;
+            let window = if is_prompt && !is_close { window + 1 } else { window / 2 };
+            follower.catch_up_window = window.clamp(CATCH_UP_WINDOW, MAX_CATCH_UP_WINDOW);
+            progress.ins.set_cap(if is_close {
+                REPLICATION_WINDOW
+            } else {
+                follower.catch_up_window
+            });
         }
     }
 }

@@ -1,4 +1,4 @@
-//! A group's retained entries. They are all in memory: the write-ahead log is read only at start.
+//! A group's retained entries. The write-ahead log is read only at start.
 
 use std::collections::VecDeque;
 use std::mem::size_of;
@@ -7,6 +7,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, ConfState, EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
+use super::archive::Archive;
 use super::{Entry, EntryKind, Position};
 
 /// The allocator's overhead for an entry's data, and the count of its references.
@@ -30,6 +31,8 @@ pub struct MemoryLog {
     initial_state: RaftState,
     /// The index of the latest durable checkpoint. At least `truncated.index`.
     pub checkpoint_index: u64,
+    /// Discarded entries that `raft` may still send to followers.
+    pub archive: Archive,
 }
 
 impl MemoryLog {
@@ -46,6 +49,7 @@ impl MemoryLog {
             slots: VecDeque::new(),
             initial_state,
             checkpoint_index,
+            archive: Archive::default(),
         }
     }
 
@@ -101,6 +105,28 @@ impl MemoryLog {
         }
     }
 
+    /// Returns archived entries in `low..high`: the first, and others up to `max_bytes`.
+    fn read_archive(
+        &self,
+        low: u64,
+        high: u64,
+        max_bytes: u64,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        if self.archive.start().is_none_or(|start| low <= start.index) {
+            return Err(StorageError::Compacted.into());
+        }
+        let loaded = self.archive.get_loaded(low);
+        if loaded.is_empty() {
+            return Err(StorageError::LogTemporarilyUnavailable.into());
+        }
+        let mut byte_count = 0;
+        let is_included = |entry: &&Entry| {
+            byte_count += (size_of::<Slot>() + entry.data.len()) as u64;
+            entry.index == low || (entry.index < high && byte_count <= max_bytes)
+        };
+        Ok(loaded.iter().take_while(is_included).cloned().map(Entry::into_raft).collect())
+    }
+
     fn count_through(&self, index: u64) -> usize {
         index.saturating_sub(self.truncated.index).min(self.slots.len() as u64) as usize
     }
@@ -124,10 +150,10 @@ impl raft::Storage for MemoryLog {
         max_size: impl Into<Option<u64>>,
         _: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
-        if low <= self.truncated.index {
-            return Err(StorageError::Compacted.into());
-        }
         let max_bytes = max_size.into().unwrap_or(u64::MAX);
+        if low <= self.truncated.index {
+            return self.read_archive(low, high, max_bytes);
+        }
         let start_offset = self.get_offset(low - 1);
         let slots = self.slots.range(self.count_through(low - 1)..self.count_through(high - 1));
         Ok(slots
@@ -139,16 +165,15 @@ impl raft::Storage for MemoryLog {
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
-        let error = if index < self.truncated.index {
-            StorageError::Compacted
-        } else {
-            StorageError::Unavailable
-        };
-        self.get_position(index).map(|position| position.term).ok_or(error.into())
+        if index < self.truncated.index {
+            return self.archive.find_term(index).ok_or(StorageError::Compacted.into());
+        }
+        let position = self.get_position(index).ok_or(StorageError::Unavailable)?;
+        Ok(position.term)
     }
 
     fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.truncated.index + 1)
+        Ok(self.archive.start().unwrap_or(self.truncated).index + 1)
     }
 
     fn last_index(&self) -> raft::Result<u64> {

@@ -24,6 +24,7 @@
 //!    trusted once that entry is committed and it has synced it. A vote that it forgot is then
 //!    harmless: that candidate lacks the rejoin entry, so the entry's quorum refuses it.
 
+mod archive;
 mod checkpoint;
 mod durable;
 mod election;

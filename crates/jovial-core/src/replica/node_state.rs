@@ -19,6 +19,8 @@ struct Peer {
     is_healthy: bool,
     /// How long it has been reachable and healthy.
     healthy_ticks: u32,
+    /// The ticks for which it still counts as catching up on a group that this node leads.
+    lagging_ticks: u32,
 }
 
 impl Peer {
@@ -89,6 +91,15 @@ impl NodeState {
         self.is_peer_healthy(node) && self.peers[&node].healthy_ticks >= STABLE_TICKS
     }
 
+    /// Returns whether `node` is busy catching up, which would slow the groups that it led.
+    pub fn is_peer_lagging(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.lagging_ticks > 0)
+    }
+
+    pub fn record_lag(&mut self, node: NodeId) {
+        self.peers.entry(node).or_default().lagging_ticks = FAILURE_TICKS;
+    }
+
     pub fn record_message(&mut self, from: NodeId, message: &ReplicaMessage) {
         let peer = self.peers.entry(from).or_default();
         peer.silent_ticks = 0;
@@ -125,6 +136,7 @@ impl NodeState {
         // No heartbeat would ever clear a disconnect of a node that shares no group, so it expires.
         self.peers.retain(|_, peer| {
             peer.silent_ticks = peer.silent_ticks.saturating_add(1);
+            peer.lagging_ticks = peer.lagging_ticks.saturating_sub(1);
             let is_good = peer.is_healthy && peer.is_reachable();
             peer.healthy_ticks = if is_good { peer.healthy_ticks.saturating_add(1) } else { 0 };
             peer.is_shared || peer.silent_ticks < FAILURE_TICKS

@@ -65,7 +65,11 @@ impl Replica {
         let is_leaving = !target.voters.contains(&self.node);
         let successor = eligible
             .filter(|node| target.voters.contains(node) && node_state.is_peer_stable(*node))
-            .filter(|node| is_leaving || target.preferred_leader == Some(*node))
+            .filter(|node| {
+                is_leaving
+                    || (target.preferred_leader == Some(*node)
+                        && !node_state.is_peer_lagging(*node))
+            })
             .max_by_key(|node| target.preferred_leader == Some(*node))?;
         node_state.transfer_budget = node_state.transfer_budget.checked_sub(1)?;
         Some(successor)

@@ -1,5 +1,6 @@
 //! Tests on a simulated disk. They run each background step themselves, so a seed replays exactly.
 
+mod archive;
 mod faults;
 mod harness;
 mod model;

@@ -1,0 +1,105 @@
+//! The log entries that are kept for lagging followers.
+
+use std::ops::Range;
+
+use jovial_core::replica::{Entry, EntryKind};
+use jovial_core::storage::{StorageCommand, StorageEvent};
+
+use super::harness::{TestEngine, get_default_tuning};
+use super::simulated_disk::SimulatedDisk;
+use crate::archive::Archives;
+use crate::file_system::Directory;
+use crate::options::Tuning;
+
+fn create_entries(indexes: Range<u64>) -> Vec<Entry> {
+    let create_entry = |index| Entry {
+        index,
+        term: 1,
+        kind: EntryKind::Command,
+        data: vec![index as u8; 1000].into(),
+    };
+    indexes.map(create_entry).collect()
+}
+
+struct Fixture {
+    node: TestEngine,
+    archives: Archives,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let tuning = Tuning {
+            snapshot_chunk_bytes: 4000,
+            memtable_limit_bytes: 100_000,
+            ..get_default_tuning()
+        };
+        let node = TestEngine::open(SimulatedDisk::new(), tuning).unwrap();
+        Self { node, archives: Archives::default() }
+    }
+
+    /// Executes `command` with all that is queued, and returns the last event.
+    fn run(&mut self, command: StorageCommand) -> Option<StorageEvent> {
+        self.node.execute(command);
+        let shared = &self.node.engine.shared;
+        for (group, task) in shared.archive_queue.tasks.try_iter() {
+            self.archives.run_task(shared, group, task);
+        }
+        self.node.delete_obsolete_files();
+        self.node.events.try_iter().last()
+    }
+
+    fn load(&mut self, first_index: u64) -> Option<Vec<Entry>> {
+        match self.run(StorageCommand::LoadArchive { first_index }) {
+            Some(StorageEvent::ArchiveLoaded { entries, .. }) => Some(entries),
+            Some(StorageEvent::ArchiveLost { .. }) => None,
+            other => panic!("a load was not answered: event={other:?}"),
+        }
+    }
+
+    fn count_files(&self) -> usize {
+        self.node.disk.list_files().unwrap().len()
+    }
+}
+
+#[test]
+fn load_entries_from_any_index_until_discarded() {
+    let mut fixture = Fixture::new();
+    for indexes in [10..25, 25..40] {
+        assert!(fixture.run(StorageCommand::ArchiveEntries(create_entries(indexes))).is_none());
+    }
+    let mut loaded = Vec::new();
+    while loaded.len() < 27 {
+        loaded.extend(fixture.load(13 + loaded.len() as u64).unwrap());
+    }
+    assert_eq!(loaded, create_entries(13..40));
+    fixture.run(StorageCommand::DiscardArchive);
+    assert_eq!(fixture.count_files(), 0);
+    assert_eq!(fixture.load(13), None);
+}
+
+#[test]
+fn drop_archive_that_outgrows_a_snapshot() {
+    let mut fixture = Fixture::new();
+    fixture.run(StorageCommand::ArchiveEntries(create_entries(1..60)));
+    let event = fixture.run(StorageCommand::ArchiveEntries(create_entries(60..120)));
+    assert!(matches!(event, Some(StorageEvent::ArchiveLost { .. })), "{event:?}");
+    assert_eq!(fixture.count_files(), 0);
+}
+
+#[test]
+fn drop_archive_when_its_queue_is_full() {
+    let mut fixture = Fixture::new();
+    fixture.node.execute(StorageCommand::ArchiveEntries(create_entries(1..60)));
+    let event = fixture.run(StorageCommand::ArchiveEntries(create_entries(60..61)));
+    assert!(matches!(event, Some(StorageEvent::ArchiveLost { .. })), "{event:?}");
+}
+
+#[test]
+fn delete_archive_at_restart() {
+    let mut fixture = Fixture::new();
+    fixture.run(StorageCommand::ArchiveEntries(create_entries(1..10)));
+    assert_eq!(fixture.count_files(), 1);
+    let restarted = TestEngine::open(fixture.node.disk.clone(), get_default_tuning()).unwrap();
+    restarted.delete_obsolete_files();
+    assert_eq!(fixture.count_files(), 0);
+}
