@@ -36,6 +36,7 @@ mod plane;
 mod reads;
 mod responder;
 mod snapshot;
+mod storage_queue;
 
 pub use config::StoreConfig;
 pub use node::run_store;

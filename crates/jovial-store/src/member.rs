@@ -79,8 +79,8 @@ impl Member {
         let data = DataPlane::new(&create_config(), now, restored, topology);
         node.runtimes
             .control
-            .spawn(PlaneDriver::new(PlaneKind::Control, member.clone()).run(control));
-        node.runtimes.data.spawn(PlaneDriver::new(PlaneKind::Data, member.clone()).run(data));
+            .spawn(PlaneDriver::new(PlaneKind::Control, member.clone())?.run(control));
+        node.runtimes.data.spawn(PlaneDriver::new(PlaneKind::Data, member.clone())?.run(data));
 
         let frontier = FrontierDriver::new(node.config.frontier_rate, node.counters.clone());
         member.spawn_thread("frontier", move |member| {

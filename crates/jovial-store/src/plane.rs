@@ -12,7 +12,6 @@ use std::task::Poll;
 use jovial_core::control::{ControlOutput, ControlPlane};
 use jovial_core::data::DataPlane;
 use jovial_core::replica::LogCommand;
-use jovial_core::storage::StorageCommand;
 use jovial_core::{
     Caller, ConnectionId, Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind,
 };
@@ -28,8 +27,9 @@ use crate::frontier::FrontierEvent;
 use crate::mailbox::Mailbox;
 use crate::member::Member;
 use crate::peers::{LinkEvent, PeerLinks};
-use crate::reads::{self, Reader};
+use crate::reads::Reader;
 use crate::responder::{ClientHandle, Responder};
+use crate::storage_queue::{ReadTask, StorageQueue, StorageTask};
 
 /// Responses to more clients than this are written by the `reply` thread, which costs one wake-up
 /// and frees the data plane of a system call per client.
@@ -105,11 +105,13 @@ pub struct PlaneDriver {
     unflushed_clients: FxHashMap<ConnectionId, Arc<ClientHandle>>,
     log_commands: Vec<LogCommand>,
     frontier_events: Vec<FrontierEvent>,
+    storage: StorageQueue,
 }
 
 impl PlaneDriver {
-    pub fn new(kind: PlaneKind, member: Arc<Member>) -> Self {
-        Self {
+    pub fn new(kind: PlaneKind, member: Arc<Member>) -> std::io::Result<Self> {
+        Ok(Self {
+            storage: StorageQueue::start(member.clone())?,
             kind,
             peers: PeerLinks::new(kind, member.dialer.clone(), member.planes.clone()),
             member,
@@ -118,7 +120,7 @@ impl PlaneDriver {
             unflushed_clients: FxHashMap::default(),
             log_commands: Vec::new(),
             frontier_events: Vec::new(),
-        }
+        })
     }
 
     /// Runs `plane` until the process exits.
@@ -216,10 +218,9 @@ impl PlaneDriver {
                 self.start_read(caller, group, timestamp, query)
             }
             Output::Log(command) => self.log_commands.push(command),
-            Output::Storage { group, command: StorageCommand::SendSnapshot { to, header } } => {
-                member.snapshots.start_transfer(group, to, header);
+            Output::Storage { group, command } => {
+                self.storage.push(StorageTask::Command(group, command))
             }
-            Output::Storage { group, command } => member.engine.execute(group, command),
             Output::Frontier(update) => self.frontier_events.push(FrontierEvent::Update(update)),
             Output::Control(ControlOutput::Catalog(delta)) => {
                 member.gate.apply_catalog_delta(&delta)
@@ -240,19 +241,18 @@ impl PlaneDriver {
     }
 
     fn start_read(&mut self, caller: Caller, group: GroupId, timestamp: Timestamp, query: Query) {
-        let is_scan = reads::is_scan(&query);
-        let read = self.member.engine.pin_read(group, timestamp, query);
         let reader = if caller.connection == ConnectionId::INTERNAL {
             Reader::Plane { request_id: caller.request_id, mailboxes: self.member.planes.clone() }
         } else {
             let Some(responder) = self.responders.remove(&caller.request_id) else { return };
-            if read.is_cheap() {
-                let page = reads::check_congestion(&responder).and_then(|()| read.read_page());
-                return self.respond(responder, reads::convert_page(page));
-            }
             Reader::Client(responder)
         };
-        self.member.reads.submit(read, is_scan, reader);
+        self.storage.push(StorageTask::Read(Box::new(ReadTask {
+            reader,
+            group,
+            timestamp,
+            query,
+        })));
     }
 
     /// Starts with what other commits wait for.
@@ -260,6 +260,9 @@ impl PlaneDriver {
         self.member.log_commands.extend(self.log_commands.drain(..));
         self.peers.flush();
         self.member.frontier_events.extend(self.frontier_events.drain(..));
+        self.storage.flush(|client| {
+            self.unflushed_clients.insert(client.requester.connection, client);
+        });
         let clients = self.unflushed_clients.drain().map(|(_, client)| client);
         if self.kind == PlaneKind::Data && clients.len() > MAX_DIRECT_FLUSHES {
             return self.member.unflushed_clients.extend(clients);

@@ -1,7 +1,9 @@
+use std::cell::RefCell;
 use std::fmt;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::de::Visitor;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::limits::{MAX_KEY_BYTES, MAX_ROW_BYTES};
 use crate::{Error, Result};
@@ -43,11 +45,25 @@ fn serialize_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result
 
 /// An immutable batch of rows in one buffer, which passes from the client to the storage engine
 /// without being decoded. Cloning shares the buffer.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize)]
 #[serde(transparent)]
 pub struct Rows(Bytes);
 
+thread_local! {
+    /// The argument of the running [`Rows::share_buffer`]. Serde passes no context to a field.
+    static SHARED_BUFFER: RefCell<Bytes> = const { RefCell::new(Bytes::new()) };
+}
+
 impl Rows {
+    /// Runs `deserialize`, whose input is `buffer`. Each batch that it decodes is a slice of
+    /// `buffer` instead of a copy, and so keeps all of `buffer` allocated.
+    pub fn share_buffer<T>(buffer: &Bytes, deserialize: impl FnOnce() -> T) -> T {
+        let previous = SHARED_BUFFER.replace(buffer.clone());
+        let result = deserialize();
+        SHARED_BUFFER.set(previous);
+        result
+    }
+
     /// Returns whether the batch has no rows.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -86,6 +102,33 @@ impl Rows {
     }
 }
 
+impl<'de> Deserialize<'de> for Rows {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_bytes(RowsVisitor)
+    }
+}
+
+struct RowsVisitor;
+
+impl Visitor<'_> for RowsVisitor {
+    type Value = Rows;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("encoded rows")
+    }
+
+    fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Rows, E> {
+        Ok(Rows(SHARED_BUFFER.with_borrow(|buffer| {
+            let (outer, inner) = (buffer.as_ptr_range(), bytes.as_ptr_range());
+            if outer.start <= inner.start && inner.end <= outer.end {
+                buffer.slice_ref(bytes)
+            } else {
+                Bytes::copy_from_slice(bytes)
+            }
+        })))
+    }
+}
+
 impl fmt::Debug for Rows {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_list().entries(self.iter()).finish()
@@ -120,5 +163,24 @@ impl RowsBuilder {
     /// Returns the batch.
     pub fn finish(self) -> Rows {
         Rows(self.0.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn share_only_the_named_buffer() {
+        let rows = Rows::from_iter([Row { key: b"key", value: b"value", diff: 1 }]);
+        let encoded = Bytes::from(postcard::to_stdvec(&rows).unwrap());
+        let is_shared = || {
+            let decoded: Rows = postcard::from_bytes(&encoded).unwrap();
+            assert_eq!(decoded, rows);
+            encoded.as_ptr_range().contains(&decoded.as_bytes().as_ptr())
+        };
+        assert!(Rows::share_buffer(&encoded, is_shared));
+        assert!(!Rows::share_buffer(&Bytes::copy_from_slice(&encoded), is_shared));
+        assert!(!is_shared());
     }
 }

@@ -283,7 +283,7 @@ impl DataPlane {
                 &mut leader.proposals,
             );
             deadline = deadline.min(leader.poll(&mut context, state, *applied_index, &self.link));
-            let propose = |entry: &Entry| self.replicas.propose(*id, entry.encode()).ok();
+            let propose = |entry| self.replicas.propose(*id, entry).ok();
             unpublished = unpublished
                 .max(leader.proposals.propose_entries(&mut context, state, propose))
                 .max(state.closed());

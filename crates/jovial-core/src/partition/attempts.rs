@@ -3,7 +3,7 @@
 //! An outcome is kept until the client's watermark passes it or the lease is released. A forgotten
 //! outcome is reported as `Forgotten`, never as a refusal, because the attempt may have succeeded.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use jovial_proto::data::{Attempt, Outcome};
 use jovial_proto::{Refusal, Rejection};
@@ -11,6 +11,9 @@ use jovial_types::{LeaseId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::TransactionId;
+
+/// The unused capacity that a lease's outcomes keep after a backlog.
+const MIN_SPARE_OUTCOME_COUNT: usize = 64;
 
 pub type AttemptResult = Result<Outcome, Rejection>;
 
@@ -20,7 +23,33 @@ struct LeaseAttempts {
     /// The table's `released_expiry` when this record was created. An earlier record of the same
     /// lease may have been released if a certificate expires at or below it.
     released_expiry: Timestamp,
-    outcomes: BTreeMap<u64, AttemptResult>,
+    /// In order of sequence number. Attempts arrive and are forgotten in nearly that order.
+    outcomes: VecDeque<(u64, AttemptResult)>,
+}
+
+impl LeaseAttempts {
+    /// Returns the index of the outcome of `sequence`, or else the index at which it belongs.
+    fn search(&self, sequence: u64) -> Result<usize, usize> {
+        if self.outcomes.back().is_none_or(|(newest, _)| *newest < sequence) {
+            return Err(self.outcomes.len());
+        }
+        self.outcomes.binary_search_by_key(&sequence, |(sequence, _)| *sequence)
+    }
+
+    fn find_result(&mut self, sequence: u64, expiry: Timestamp) -> Option<AttemptResult> {
+        if sequence < self.watermark {
+            return Some(Err(Rejection::Forgotten));
+        }
+        match self.search(sequence) {
+            Ok(index) => Some(self.outcomes[index].1.clone()),
+            Err(index) if expiry <= self.released_expiry => {
+                // Recorded, because the lease may be live and resend with a newer certificate.
+                self.outcomes.insert(index, (sequence, Err(Rejection::Forgotten)));
+                Some(Err(Rejection::Forgotten))
+            }
+            Err(_) => None,
+        }
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -36,36 +65,24 @@ impl AttemptTable {
         self.leases.entry(lease).or_insert(LeaseAttempts {
             watermark: 0,
             released_expiry,
-            outcomes: BTreeMap::new(),
+            outcomes: VecDeque::new(),
         })
     }
 
     /// Returns the result that `id` already has. `expiry` is that of its certificate.
     pub fn find_result(&mut self, id: TransactionId, expiry: Timestamp) -> Option<AttemptResult> {
-        let attempts = self.get_or_create(id.lease);
-        if id.sequence < attempts.watermark {
-            return Some(Err(Rejection::Forgotten));
-        }
-        if expiry <= attempts.released_expiry {
-            // Recorded, because the lease may be live and resend with a newer certificate.
-            return Some(
-                attempts.outcomes.entry(id.sequence).or_insert(Err(Rejection::Forgotten)).clone(),
-            );
-        }
-        attempts.outcomes.get(&id.sequence).cloned()
+        self.get_or_create(id.lease).find_result(id.sequence, expiry)
     }
 
     /// Forgets the outcomes below the attempt's watermark, and returns its result if it has one.
     pub fn begin_attempt(&mut self, attempt: &Attempt) -> Option<AttemptResult> {
         let attempts = self.get_or_create(attempt.certificate.lease);
         attempts.watermark = attempts.watermark.max(attempt.watermark);
-        while let Some(oldest) = attempts.outcomes.first_entry()
-            && *oldest.key() < attempts.watermark
-        {
-            drop(oldest.remove());
+        while attempts.outcomes.pop_front_if(|oldest| oldest.0 < attempts.watermark).is_some() {}
+        if attempts.outcomes.capacity() > 4 * attempts.outcomes.len() + MIN_SPARE_OUTCOME_COUNT {
+            attempts.outcomes.shrink_to(2 * attempts.outcomes.len());
         }
-        let id = TransactionId { lease: attempt.certificate.lease, sequence: attempt.sequence };
-        self.find_result(id, attempt.certificate.expiry)
+        attempts.find_result(attempt.sequence, attempt.certificate.expiry)
     }
 
     /// Records and returns the result of `id`, unless the client can no longer ask for it.
@@ -78,7 +95,10 @@ impl AttemptTable {
         if let Some(attempts) = self.leases.get_mut(&id.lease)
             && id.sequence >= attempts.watermark
         {
-            attempts.outcomes.insert(id.sequence, result.clone());
+            match attempts.search(id.sequence) {
+                Ok(index) => attempts.outcomes[index].1 = result.clone(),
+                Err(index) => attempts.outcomes.insert(index, (id.sequence, result.clone())),
+            }
         }
         result
     }

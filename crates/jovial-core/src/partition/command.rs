@@ -23,8 +23,9 @@ impl Entry {
         super::encode_versioned(self)
     }
 
-    pub fn decode(bytes: &[u8]) -> Self {
-        super::decode_versioned(bytes)
+    /// The rows of the result share `bytes`.
+    pub fn decode(bytes: &Bytes) -> Self {
+        Rows::share_buffer(bytes, || super::decode_versioned(bytes))
     }
 }
 

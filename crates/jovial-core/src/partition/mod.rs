@@ -7,6 +7,7 @@
 
 mod attempts;
 mod collection;
+mod collection_table;
 mod command;
 mod compaction;
 mod holds;
@@ -28,6 +29,7 @@ use serde::{Deserialize, Serialize};
 
 use self::attempts::AttemptTable;
 pub use self::collection::{Collection, Export};
+pub use self::collection_table::CollectionTable;
 pub use self::command::{
     Applied, Command, Decision, Effect, Entry, Transaction, TransactionId, Vote,
 };
@@ -72,7 +74,7 @@ pub struct Partition {
     closed: Timestamp,
     /// The catalog version that `collections` and `imports` reflect.
     catalog_version: u64,
-    collections: BTreeMap<CollectionId, Collection>,
+    collections: CollectionTable,
     /// The collections that are moving out and no longer served. A subset of `collections`.
     frozen: BTreeSet<CollectionId>,
     /// The final upper of each dropped table in `collections`.
@@ -105,6 +107,7 @@ impl Partition {
         self.raise_closed(entry.stamp.previous());
         for command in &entry.commands {
             handle_result(self.apply_command(command, effects));
+            self.collections.restore_order();
         }
         self.raise_closed(entry.stamp);
     }
@@ -235,7 +238,7 @@ impl Partition {
     }
 
     /// Includes the frozen collections.
-    pub fn collections(&self) -> &BTreeMap<CollectionId, Collection> {
+    pub fn collections(&self) -> &CollectionTable {
         &self.collections
     }
 

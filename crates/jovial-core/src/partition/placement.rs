@@ -136,10 +136,10 @@ impl Partition {
                 return;
             }
             effects.push(Effect::PlacementChanged(collection));
+            let state = Collection::new(placement.kind, placement.retention, self.closed);
+            self.collections.insert(collection, state);
         }
-        let create_collection =
-            || Collection::new(placement.kind, placement.retention, self.closed);
-        let state = self.collections.entry(collection).or_insert_with(create_collection);
+        let state = self.collections.get_mut(&collection).expect("the collection exists by now");
         (state.retention, state.export) = (placement.retention, export);
         if placement.is_dropped {
             state.dropped_at.get_or_insert(self.closed);

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use jovial_proto::data::DataResponse;
 use jovial_proto::{Refusal, Rejection};
 use jovial_types::{CollectionId, Error, ErrorKind, GroupId, NodeId, Timestamp};
@@ -294,7 +295,7 @@ matches!(&proposal.command, Command::Transaction(blind) if reservation.is_writte
         &mut self,
         context: &mut Context<'_>,
         partition: &Partition,
-        mut propose: impl FnMut(&Entry) -> Option<u64>,
+        mut propose: impl FnMut(Bytes) -> Option<u64>,
     ) -> Timestamp {
         self.expire_turns(context.now);
         while self.in_flight.len() < MAX_IN_FLIGHT_ENTRIES
@@ -309,7 +310,8 @@ matches!(&proposal.command, Command::Transaction(blind) if reservation.is_writte
             commands.append(&mut self.lazy_commands);
             responders.resize_with(commands.len(), || Responder::Nobody);
             let entry = Entry { stamp: context.present.max(self.required_stamp), commands };
-            let Some(index) = propose(&entry) else {
+            let encoded = entry.encode();
+            let Some(index) = propose(encoded.clone()) else {
                 // The leadership is ending, and `abandon` will answer these.
                 for (command, responder) in entry.commands.into_iter().zip(responders).rev() {
                     self.queue.push_front(Proposal {
@@ -320,6 +322,8 @@ matches!(&proposal.command, Command::Transaction(blind) if reservation.is_writte
                 }
                 break;
             };
+            // Frees the requests' buffers while they are in the CPU's cache, in favor of the entry's.
+            let entry = Entry::decode(&encoded);
             self.predicted_closed =
                 predict_closed(self.predicted_closed.max(partition.closed()), &entry);
             (self.proposed_stamp, self.last_proposed_at) =

@@ -1,0 +1,121 @@
+//! Runs a plane's storage commands and pins its reads, in the order of its outputs.
+//!
+//! A write to a memtable misses the CPU's cache several times, so a large batch goes to the `apply`
+//! thread. A small one runs on the plane's thread, where it costs less than a wake-up.
+//!
+//! Checkpoints pass through the queue too. If the thread falls behind, the Raft logs therefore
+//! reach their memory limit and refuse new rows, which bounds the queue.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use jovial_core::storage::StorageCommand;
+use jovial_proto::read::Query;
+use jovial_types::{GroupId, Timestamp};
+
+use crate::mailbox::Mailbox;
+use crate::member::Member;
+use crate::reads::{self, Reader};
+use crate::responder::ClientHandle;
+
+const MAX_INLINE_TASK_COUNT: usize = 64;
+
+pub enum StorageTask {
+    Command(GroupId, StorageCommand),
+    Read(Box<ReadTask>),
+}
+
+pub struct ReadTask {
+    pub reader: Reader,
+    pub group: GroupId,
+    pub timestamp: Timestamp,
+    pub query: Query,
+}
+
+impl StorageTask {
+    /// Returns the client for which it queued a response. The caller flushes its sender.
+    fn run(self, member: &Member) -> Option<Arc<ClientHandle>> {
+        match self {
+            Self::Command(group, StorageCommand::SendSnapshot { to, header }) => {
+                member.snapshots.start_transfer(group, to, header)
+            }
+            Self::Command(group, command) => member.engine.execute(group, command),
+            Self::Read(read) => return read.start(member),
+        }
+        None
+    }
+}
+
+impl ReadTask {
+    fn start(self, member: &Member) -> Option<Arc<ClientHandle>> {
+        let is_scan = reads::is_scan(&self.query);
+        let read = member.engine.pin_read(self.group, self.timestamp, self.query);
+        match self.reader {
+            Reader::Client(responder) if read.is_cheap() => {
+                let page = reads::check_congestion(&responder).and_then(|()| read.read_page());
+                Some(responder.respond(reads::convert_page(page)))
+            }
+            reader => {
+                member.reads.submit(read, is_scan, reader);
+                None
+            }
+        }
+    }
+}
+
+pub struct StorageQueue {
+    member: Arc<Member>,
+    batch: Vec<StorageTask>,
+    submitted: Mailbox<Vec<StorageTask>>,
+    /// The batches that the thread has been given and has not finished.
+    unfinished_count: Arc<AtomicUsize>,
+}
+
+impl StorageQueue {
+    pub fn start(member: Arc<Member>) -> io::Result<Self> {
+        let (submitted, unfinished_count) = (Mailbox::default(), Arc::default());
+        let shared = (member.clone(), submitted.clone(), Arc::clone(&unfinished_count));
+        let thread = std::thread::Builder::new().name("apply".into());
+        thread.spawn(move || run_batches(&shared.0, &shared.1, &shared.2))?;
+        Ok(Self { member, batch: Vec::new(), submitted, unfinished_count })
+    }
+
+    /// Queues `task` until the next [`Self::flush`].
+    pub fn push(&mut self, task: StorageTask) {
+        self.batch.push(task);
+    }
+
+    /// Runs or submits the queued tasks. Passes the clients that need a flush to `handle_client`.
+    pub fn flush(&mut self, handle_client: impl FnMut(Arc<ClientHandle>)) {
+        if self.batch.is_empty() {
+            return;
+        }
+        let is_idle = self.unfinished_count.load(Ordering::Acquire) == 0;
+        if is_idle && self.batch.len() <= MAX_INLINE_TASK_COUNT {
+            let clients = self.batch.drain(..).filter_map(|task| task.run(&self.member));
+            return clients.for_each(handle_client);
+        }
+        self.unfinished_count.fetch_add(1, Ordering::Relaxed);
+        let next_batch = Vec::with_capacity(self.batch.len());
+        self.submitted.push(std::mem::replace(&mut self.batch, next_batch));
+    }
+}
+
+fn run_batches(
+    member: &Member,
+    submitted: &Mailbox<Vec<StorageTask>>,
+    unfinished_count: &AtomicUsize,
+) -> ! {
+    let mut batches = Vec::new();
+    loop {
+        submitted.block_until_nonempty(None);
+        submitted.take_all(&mut batches);
+        for batch in batches.drain(..) {
+            for client in batch.into_iter().filter_map(|task| task.run(member)) {
+                client.sender.flush();
+            }
+            unfinished_count.fetch_sub(1, Ordering::Release);
+        }
+    }
+}
