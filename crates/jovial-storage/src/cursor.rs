@@ -67,13 +67,14 @@ impl Cursor {
     }
 
     /// Moves to the next update. After it returns false or an error, the cursor must not be used.
+    #[inline]
     pub fn advance(&mut self) -> Result<bool> {
         match &mut self.input {
             Input::Segment { segment, view, position } => {
                 *position += 1;
-                let Some(next) = segment.get_index(*view).entries.get(*position) else {
-                    return Ok(false);
-                };
+                let index = segment.get_index(*view);
+                let Some(next) = index.entries.get(*position) else { return Ok(false) };
+                segment.prefetch_rows(index, *position);
                 self.span = segment.decode_entry(*next);
             }
             Input::Blocks { block, reader } => {

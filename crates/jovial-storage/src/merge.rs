@@ -30,6 +30,7 @@ impl Input {
 }
 
 impl Ord for Input {
+    #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
         (self.abbreviation.time, self.target_index)
             .cmp(&(other.abbreviation.time, other.target_index))
@@ -115,7 +116,7 @@ impl Merge {
     /// Moves to the next update. Returns false at the end.
     pub fn advance(&mut self) -> Result<bool> {
         let Some(Reverse(first)) = self.inputs.peek() else { return Ok(false) };
-        let update = first.cursor.update();
+        let (update, row_abbreviation) = (first.cursor.update(), first.abbreviation.row);
         self.row.clear();
         self.row.extend_from_slice(update.key);
         self.row.extend_from_slice(update.value);
@@ -123,7 +124,10 @@ impl Merge {
         (self.timestamp, self.diff) = (update.timestamp, 0);
         loop {
             self.consume_first_input()?;
-            let next = self.inputs.peek().filter(|next| next.0.target_index == self.target_index);
+            let next = self.inputs.peek().filter(|next| {
+                next.0.target_index == self.target_index
+                    && next.0.abbreviation.row == row_abbreviation
+            });
             let next = next.map(|next| next.0.cursor.update());
             let next = next.filter(|next| next.has_same_row(&self.update()));
             self.has_more_of_row = next.is_some();

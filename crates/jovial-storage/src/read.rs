@@ -75,7 +75,7 @@ impl PinnedRead {
         let mut page = PageBuilder::new(&self.shared.store.tuning, self.timestamp);
         let result = match self.query.updates_after {
             None => read_contents(data, &self.query, &mut page),
-            Some(_) => read_updates(&data, &self.query, &mut page),
+            Some(_) => read_updates(data, &self.query, &mut page),
         };
         result.map(|()| page.finish()).map_err(|error| {
             self.shared.report_corruption(&self.group, generation, &error);
@@ -152,6 +152,19 @@ fn clamp_start<'a>(start: Update<'a>, target: &'a ReadTarget) -> Update<'a> {
     if start.key < key { Update { key, value: &[], ..start } } else { start }
 }
 
+/// The first page of a bounded range is probably a small part of each source, so it filters them.
+fn narrow_sources(
+    sources: Vec<Source>,
+    query: &Query,
+    target: &ReadTarget,
+    order: Order,
+) -> Vec<Source> {
+    if query.cursor.is_some() || target.range.end.is_none() {
+        return sources;
+    }
+    sources.into_iter().filter_map(|source| source.narrow_to_range(&target.range, order)).collect()
+}
+
 fn read_contents(data: PinnedData, query: &Query, page: &mut PageBuilder<'_>) -> Result<()> {
     let timestamp = data.window.max;
     let successor_value = get_successor_value(query);
@@ -166,12 +179,12 @@ fn read_contents(data: PinnedData, query: &Query, page: &mut PageBuilder<'_>) ->
         });
         let start = clamp_start(start, target);
         let mut merge = Merge::new(Order::Key);
-        for source in &sources {
+        page.scanned_bytes += sources.len() * SEEK_COST_BYTES;
+        for source in narrow_sources(sources, query, target, Order::Key) {
             let view = if source.bounds().max <= timestamp { View::Net } else { View::Key };
             let cursor = source.open_cursor(view, Some(start))?;
             merge.add_input(cursor, target_index, target.range.end.clone());
         }
-        page.scanned_bytes += sources.len() * SEEK_COST_BYTES;
         let is_last_target = target_index as usize + 1 == query.targets.len();
         while let Some(diff) = merge.sum_next_row(|update_time| update_time <= timestamp)? {
             page.scanned_bytes += std::mem::take(&mut merge.scanned_bytes);
@@ -186,12 +199,14 @@ fn read_contents(data: PinnedData, query: &Query, page: &mut PageBuilder<'_>) ->
     Ok(())
 }
 
-fn read_updates(data: &PinnedData, query: &Query, page: &mut PageBuilder<'_>) -> Result<()> {
+fn read_updates(data: PinnedData, query: &Query, page: &mut PageBuilder<'_>) -> Result<()> {
     let successor_value = get_successor_value(query);
-    let targets = data.targets.iter();
-    let mut unopened: Vec<(u32, &Source)> = targets
-        .flat_map(|target| target.sources.iter().map(|source| (target.target_index, source)))
-        .collect();
+    let mut unopened = Vec::new();
+    for PinnedTarget { target_index, sources, .. } in data.targets {
+        let sources =
+            narrow_sources(sources, query, &query.targets[target_index as usize], Order::Time);
+        unopened.extend(sources.into_iter().map(|source| (target_index, source)));
+    }
     unopened.sort_unstable_by_key(|(_, source)| std::cmp::Reverse(source.bounds().min));
     let mut merge = Merge::new(Order::Time);
     let mut has_position = false;

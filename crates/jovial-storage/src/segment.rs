@@ -3,13 +3,18 @@
 //! Rows are copied in, rather than kept in the buffers that they arrive in. Otherwise the flush
 //! would free millions of small allocations of a plane's thread, and contend for its allocator.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use jovial_types::Timestamp;
+use jovial_types::{KeyRange, Timestamp};
 
 use crate::update::{Abbreviation, Order, TimeBounds, Update, UpdateSpan, View};
 
 const SAMPLE_INTERVAL: usize = 8;
+const PREFETCH_COUNT: usize = 16;
+const CACHE_LINE_BYTES: usize = 64;
+/// Sorting a segment costs about as much as filtering it this many times.
+const MAX_FILTER_COUNT: u32 = 8;
 
 /// A row's location in a segment, with the sum of the diffs of all rows equal to it.
 #[derive(Clone, Copy)]
@@ -43,6 +48,8 @@ pub(crate) struct Segment {
     pub bounds: TimeBounds,
     /// One index for each `View`.
     indexes: OnceLock<Box<[OnceLock<Index>; 3]>>,
+    /// The calls of `select_range` since the last write.
+    filter_count: AtomicU32,
 }
 
 impl Clone for Segment {
@@ -50,7 +57,7 @@ impl Clone for Segment {
     fn clone(&self) -> Self {
         let mut buffer = Vec::with_capacity(self.buffer.capacity());
         buffer.extend_from_slice(&self.buffer);
-        Self { buffer, writes: self.writes.clone(), bounds: self.bounds, indexes: OnceLock::new() }
+        Self { buffer, writes: self.writes.clone(), bounds: self.bounds, ..Self::default() }
     }
 }
 
@@ -79,6 +86,7 @@ impl Segment {
         self.writes.push(Write { timestamp, start, end });
         self.bounds.include(timestamp);
         self.indexes.take();
+        *self.filter_count.get_mut() = 0;
     }
 
     pub fn set_timestamp(&mut self, timestamp: Timestamp) {
@@ -106,6 +114,33 @@ impl Segment {
         let mut segment = Self::with_capacity(row_bytes);
         writes.for_each(|(timestamp, rows)| segment.push(timestamp, rows));
         Arc::new(segment)
+    }
+
+    /// Returns a segment with the rows in `range` alone, or `None` if it is better to use an index.
+    /// A segment that is written as often as it is read is thus never sorted. An index in time
+    /// order does not help to find a range.
+    pub fn select_range(&self, range: &KeyRange, order: Order) -> Option<Self> {
+        let is_often_read = || {
+            self.indexes.get().is_some()
+                || self.filter_count.fetch_add(1, Relaxed) >= MAX_FILTER_COUNT
+        };
+        if (order == Order::Key || self.bounds.is_single()) && is_often_read() {
+            return None;
+        }
+        let mut selected = Self::default();
+        for (timestamp, rows) in self.list_writes() {
+            let mut offset = 0;
+            while let Some(span) = UpdateSpan::decode_row(rows, offset, timestamp) {
+                if range.contains(span.resolve(rows).key) {
+                    selected.push(timestamp, &rows[offset..span.end]);
+                }
+                offset = span.end;
+            }
+            if 2 * selected.row_bytes() > self.row_bytes() {
+                return None;
+            }
+        }
+        Some(selected)
     }
 
     /// Returns the rows in the order of `view`, consolidated. The first call sorts them.
@@ -164,7 +199,23 @@ impl Segment {
         })
     }
 
+    /// Loads the rows of the entries after `position` into the CPU's cache, several at a time. They
+    /// are scattered over the buffer, so a scan would otherwise wait for memory once per row.
+    #[inline]
+    pub fn prefetch_rows(&self, index: &Index, position: usize) {
+        if position.is_multiple_of(PREFETCH_COUNT) {
+            let load_row = |entry: &IndexEntry| {
+                let row = self.buffer[entry.offset as usize..].iter().step_by(CACHE_LINE_BYTES);
+                let timestamp = self.writes[entry.write_index as usize].timestamp;
+                row.take(4).fold(timestamp.0 as u8, |sum, byte| sum ^ byte)
+            };
+            let entries = index.entries[position..].iter().take(PREFETCH_COUNT);
+            std::hint::black_box(entries.map(load_row).fold(0, |sum, byte| sum ^ byte));
+        }
+    }
+
     /// Returns the update of `entry`, as a span of `buffer`.
+    #[inline]
     pub fn decode_entry(&self, entry: IndexEntry) -> UpdateSpan {
         let timestamp = self.writes[entry.write_index as usize].timestamp;
         let mut span = UpdateSpan::decode_row(&self.buffer, entry.offset as usize, timestamp)

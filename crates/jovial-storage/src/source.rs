@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use jovial_types::Timestamp;
+use jovial_types::{KeyRange, Timestamp};
 
 use crate::batch::{BatchFile, SectionReader};
 use crate::cursor::Cursor;
@@ -47,6 +47,16 @@ impl Source {
         match &self.storage {
             Storage::Segment(segment) => Some(segment.row_bytes()),
             Storage::Run { .. } => None,
+        }
+    }
+
+    /// Returns a source with at least the rows in `range`, or `None` if there is no such row.
+    pub fn narrow_to_range(self, range: &KeyRange, order: Order) -> Option<Self> {
+        let Storage::Segment(segment) = &self.storage else { return Some(self) };
+        match segment.select_range(range, order) {
+            None => Some(self),
+            Some(selected) if selected.row_bytes() == 0 => None,
+            Some(selected) => Some(Self::from_segment(selected.into(), self.timestamp)),
         }
     }
 

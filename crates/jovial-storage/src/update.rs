@@ -47,7 +47,7 @@ pub(crate) struct Abbreviation {
     /// The timestamp in time order, and 0 in key order.
     pub time: u64,
     /// 15 bytes of the key, its length up to 16 and, if that is the whole key, 8 bytes of the value.
-    row: [u64; 3],
+    pub row: [u64; 3],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -143,24 +143,78 @@ pub(crate) struct UpdateSpan {
 
 impl UpdateSpan {
     /// Decodes what [`Update::encode`] wrote at `offset`.
-    pub fn decode_update(block: &[u8], offset: usize) -> Option<Self> {
-        let (timestamp, rest) = postcard::take_from_bytes(&block[offset..]).ok()?;
-        Self::decode_row(block, block.len() - rest.len(), timestamp)
+    #[inline]
+    pub fn decode_update(block: &[u8], mut offset: usize) -> Option<Self> {
+        let timestamp = Timestamp(decode_varint(block, &mut offset)?);
+        Self::decode_row(block, offset, timestamp)
     }
 
-    /// Decodes the row at `offset`.
-    pub fn decode_row(buffer: &[u8], offset: usize, timestamp: Timestamp) -> Option<Self> {
-        let (row, rest) = postcard::take_from_bytes::<Row<'_>>(&buffer[offset..]).ok()?;
-        let locate_slice = |slice: &[u8]| {
-            let start = slice.as_ptr().addr() - buffer.as_ptr().addr();
-            start..start + slice.len()
-        };
-        let (key, value) = (locate_slice(row.key), locate_slice(row.value));
-        Some(Self { key, value, timestamp, diff: row.diff, end: buffer.len() - rest.len() })
+    /// Decodes the row at `offset`. Through `serde`, this took a third of a scan's time.
+    #[inline]
+    pub fn decode_row(buffer: &[u8], mut offset: usize, timestamp: Timestamp) -> Option<Self> {
+        let key = locate_bytes(buffer, &mut offset)?;
+        let value = locate_bytes(buffer, &mut offset)?;
+        let zigzag = decode_varint(buffer, &mut offset)?;
+        let diff = (zigzag >> 1).cast_signed() ^ -(zigzag & 1).cast_signed();
+        Some(Self { key, value, timestamp, diff, end: offset })
     }
 
+    #[inline]
     pub fn resolve<'a>(&self, buffer: &'a [u8]) -> Update<'a> {
         let (key, value) = (&buffer[self.key.clone()], &buffer[self.value.clone()]);
         Update { key, value, timestamp: self.timestamp, diff: self.diff }
+    }
+}
+
+/// Decodes a `postcard` integer, and moves `offset` past it.
+#[inline]
+fn decode_varint(buffer: &[u8], offset: &mut usize) -> Option<u64> {
+    let mut value = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = *buffer.get(*offset)?;
+        *offset += 1;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
+}
+
+/// Returns the range of a length-prefixed byte string, and moves `offset` past it.
+#[inline]
+fn locate_bytes(buffer: &[u8], offset: &mut usize) -> Option<Range<usize>> {
+    let length = usize::try_from(decode_varint(buffer, offset)?).ok()?;
+    let end = offset.checked_add(length).filter(|end| *end <= buffer.len())?;
+    Some(std::mem::replace(offset, end)..end)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decode_complete_postcard_encoding_only() {
+        let cases = [
+            (0, 0, 0),
+            (127, 128, -1),
+            (128, 1 << 56, 64),
+            (20_000, u64::MAX, i64::MIN),
+            (1, 1, i64::MAX),
+        ];
+        for (value_bytes, time, diff) in cases {
+            let (value, mut block) = (vec![0x87; value_bytes], Vec::new());
+            Update { key: b"key", value: &value, timestamp: Timestamp(time), diff }
+                .encode(&mut block);
+            let span = UpdateSpan::decode_update(&block, 0).unwrap();
+            let update = span.resolve(&block);
+            assert_eq!(
+                (update.key, update.value, update.timestamp.0, update.diff, span.end),
+                (&b"key"[..], &value[..], time, diff, block.len())
+            );
+            assert!(
+                (0..block.len()).all(|end| UpdateSpan::decode_update(&block[..end], 0).is_none())
+            );
+        }
     }
 }

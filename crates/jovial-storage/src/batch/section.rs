@@ -123,6 +123,15 @@ impl SectionReader {
     /// Skips the blocks that precede the last one whose first update is below `target`.
     pub fn seek(&mut self, order: Order, target: &Update<'_>) -> Result<()> {
         let (mut low, mut high) = (0, self.section.block_count as usize);
+        // Keys that are loaded or written in order leave most sections wholly on one side of the
+        // target, which two pages show.
+        if high > 2 * self.section.root.length as usize / INDEX_ENTRY_BYTES && high > 2 {
+            if self.compare_block_start(1, order, target)?.is_ge() {
+                high = 1;
+            } else if self.compare_block_start(high - 1, order, target)?.is_lt() {
+                low = high - 1;
+            }
+        }
         while high - low > 1 {
             let middle = low + (high - low) / 2;
             if self.compare_block_start(middle, order, target)?.is_lt() {
