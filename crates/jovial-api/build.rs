@@ -38,6 +38,9 @@ fn get_serde_attribute(field: &FieldDescriptor) -> Option<String> {
         Kind::Bytes if field.supports_presence() => "optional_text".to_owned(),
         Kind::Bytes => "text".to_owned(),
         Kind::Enum(enumeration) => format!("Enumeration::<{}>", enumeration.name()),
+        Kind::Message(message) if message.name() == "RowBatch" => {
+            return Some(r#"#[serde(skip_serializing_if = "Vec::is_empty")]"#.to_owned());
+        }
         _ => return None,
     };
     Some(format!(r#"#[serde(with = "crate::json::{module}")]"#))

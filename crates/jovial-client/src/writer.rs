@@ -1,16 +1,22 @@
 //! Write handles, which append to sources.
 
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use jovial_proto::Refusal;
-use jovial_proto::data::{Append, Mutation, Outcome};
+use jovial_proto::data::{Append, DataRequest, DataResponse, Mutation, Outcome};
 use jovial_types::limits::MAX_REQUEST_ROW_BYTES;
 use jovial_types::{CollectionKind, Error, ErrorKind, Result, Rows, Timestamp};
 
+use crate::backoff::{Backoff, retry_transient};
 use crate::collection::require_all;
+use crate::retry::Effect;
 use crate::staging::RowBuffer;
-use crate::transport::{Failure, extract_response};
-use crate::{Collection, Lease};
+use crate::transport::{Call, Failure, extract_response};
+use crate::{Client, Collection, Lease};
+
+/// How long the leader keeps one long poll for readers.
+const READER_POLL_WAIT: Duration = Duration::from_secs(5);
 
 /// A failed append.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -98,6 +104,45 @@ impl Lease {
                 upper: upper.0.into(),
             };
         Ok(sources.iter().zip(writers).map(build_handle).collect())
+    }
+}
+
+impl Client {
+    /// Waits, without a deadline, until a read waits for `source` to reach a timestamp above
+    /// `above`, and returns that timestamp. An append with a higher upper answers the read.
+    ///
+    /// It is a hint, which can be missed, so also advance the upper now and then. It needs the
+    /// right to write to `source`.
+    pub async fn wait_for_reader(
+        &self,
+        source: &Collection,
+        above: Timestamp,
+    ) -> Result<Timestamp> {
+        source.require_kind(CollectionKind::Source)?;
+        loop {
+            let timestamp = retry_transient(|| self.poll_readers(source, above)).await?;
+            if timestamp > above {
+                return Ok(timestamp);
+            }
+        }
+    }
+
+    async fn poll_readers(&self, source: &Collection, above: Timestamp) -> Result<Timestamp> {
+        let (partition, deadline) = (source.partition(), self.get_deadline() + READER_POLL_WAIT);
+        let request = DataRequest::AwaitReader {
+            partition,
+            source: source.id(),
+            above,
+            max_wait: READER_POLL_WAIT,
+        };
+        let call = Call::new(partition, Effect::Query, deadline).with_max_wait(READER_POLL_WAIT);
+        match self.call_data(call, request).await {
+            Err(Failure::Refused(Refusal::Moved { .. })) => {
+                self.follow_moves(&[(source, partition)], &Backoff::default(), deadline).await?;
+                Ok(above)
+            }
+            result => extract_response!(result?, DataResponse::Timestamp(timestamp) => timestamp),
+        }
     }
 }
 

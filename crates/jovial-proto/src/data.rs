@@ -37,6 +37,9 @@ pub enum DataRequest {
     /// Returns `Entries` from the node's copy of the catalog, which may be behind. Any node serves
     /// it, so that many clients can load many names without the catalog's leader.
     ResolveNames(Vec<String>),
+    /// Returns `Timestamp`: a time above `above` that a read waits for `source` to reach, or `above`
+    /// after `max_wait`, which is at most 5 s. It is a hint for the source's writer.
+    AwaitReader { partition: GroupId, source: CollectionId, above: Timestamp, max_wait: Duration },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

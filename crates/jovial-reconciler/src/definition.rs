@@ -65,8 +65,6 @@ pub struct Assignment {
     pub epoch: Epoch,
     /// The lease of the worker.
     pub worker: LeaseId,
-    /// How often the view's upper advances while its inputs have no updates.
-    pub progress_interval_ms: u64,
     /// The view to maintain.
     pub view: ViewDefinition,
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::{Parser, Subcommand};
-use jovial_services_bench::{api, transfers, views};
+use jovial_services_bench::{api, restarts, transfers, views};
 use serde::Serialize;
 
 /// Starts a temporary store with its services, runs one scenario, and prints a JSON report.
@@ -23,8 +23,10 @@ enum Scenario {
     Views(views::Options),
     /// Transfer among a few accounts, while sessions and store nodes are killed
     Transfers(transfers::Options),
-    /// Time the library, gRPC and HTTP on small and large inputs
+    /// Time the library, gRPC, HTTP, Python or the command on small and large inputs
     Api(api::Options),
+    /// Time the restarts of a worker, a session and the store
+    Restarts(restarts::Options),
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -39,6 +41,9 @@ async fn main() -> Result<()> {
         Scenario::Transfers(options) => {
             let report = transfers::run_scenario(&jovial, &options).await?;
             print_report(&report, &report.violations)
+        }
+        Scenario::Restarts(options) => {
+            print_report(&restarts::run_scenario(&jovial, &options).await?, &[])
         }
         Scenario::Api(options) => print_report(&api::run_scenario(&jovial, &options).await?, &[]),
     }

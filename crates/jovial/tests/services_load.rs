@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use jovial_services_bench::api::Interface;
-use jovial_services_bench::{api, transfers, views};
+use jovial_services_bench::{api, restarts, transfers, views};
 
 const EXECUTABLE: &str = env!("CARGO_BIN_EXE_jovial");
 
@@ -48,7 +48,7 @@ async fn apply_each_transfer_once_while_sessions_and_nodes_are_killed() {
 /// The scenario fails unless the write is atomic and the read is complete.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn commit_large_write_through_each_interface() {
-    for interface in [Interface::Append, Interface::Grpc, Interface::Http] {
+    for interface in [Interface::Append, Interface::Grpc, Interface::Http, Interface::Cli] {
         let options = api::Options {
             interface,
             large_mib: 24,
@@ -59,4 +59,11 @@ async fn commit_large_write_through_each_interface() {
         let report = api::run_scenario(Path::new(EXECUTABLE), &options).await.unwrap();
         assert!(report.bystander_commit_ms.max.is_finite(), "{report:#?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn resume_after_each_restart() {
+    let options = restarts::Options { rows: 10_000 };
+    let timings = restarts::run_scenario(Path::new(EXECUTABLE), &options).await.unwrap();
+    assert!(timings.contains_key("store_killed_to_view_read"), "{timings:?}");
 }

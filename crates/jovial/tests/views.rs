@@ -175,7 +175,6 @@ async fn read_latest_at_end_of_long_chain() {
     let mut fixture = Fixture::start().await;
     fixture.start_cluster().await;
     fixture.commit_row().await;
-    // Each idle view trails its input by up to one progress interval.
     let mut view = fixture.view.clone();
     for index in 0..8 {
         view = create_view(&fixture.fleet, &format!("t/view{index}"), "c1", &[view.name()]).await;

@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import operator
 import os
 import time
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
@@ -10,6 +9,7 @@ from pathlib import Path
 from typing import Literal, Self, TypeVar
 
 from jovial._connection import TRANSIENT_ERRORS, Connection, Response, Session
+from jovial._decoding import decode_rows, decode_updates
 from jovial._errors import ConflictError
 from jovial._hold import Hold
 from jovial._transaction import Transaction
@@ -82,7 +82,7 @@ class Client:
         request = _create_read_request(targets, None, "latest")
         while True:
             pages = self._read_pages(request)
-            snapshot = Snapshot(pages[0].timestamp, list(_decode_rows(pages)))
+            snapshot = Snapshot(pages[0].timestamp, list(decode_rows(pages)))
             with Transaction(self._connection, None, pages[0].reservation) as transaction:
                 for target in targets:
                     transaction.require_unchanged(target, snapshot.timestamp)
@@ -100,7 +100,7 @@ class Client:
     ) -> Snapshot:
         """Reads `targets` at one timestamp, into memory."""
         pages = self._read_pages(_create_read_request(targets, timestamp, freshness))
-        return Snapshot(pages[0].timestamp, list(_decode_rows(pages)))
+        return Snapshot(pages[0].timestamp, list(decode_rows(pages)))
 
     def scan(
         self, *targets: Target | str, timestamp: int | None = None, freshness: Freshness = "latest"
@@ -111,7 +111,7 @@ class Client:
         """
         request = _create_read_request(targets, timestamp, freshness)
         with self._open_stream(request, api.ReadResponse) as pages:
-            yield from _decode_rows(pages)
+            yield from decode_rows(pages)
 
     def listen(
         self, *targets: Target | str, from_timestamp: int | None = None
@@ -122,7 +122,9 @@ class Client:
         above it. Resumes through another session if one fails.
         """
         encoded_targets = [encode_target(target) for target in targets]
-        request = api.ListenRequest(targets=encoded_targets, from_timestamp=from_timestamp)
+        request = api.ListenRequest(
+            targets=encoded_targets, from_timestamp=from_timestamp, as_batches=True
+        )
         while True:
             updates: list[Update] = []
             with (
@@ -130,16 +132,7 @@ class Client:
                 contextlib.suppress(*TRANSIENT_ERRORS),
             ):
                 for response in responses:
-                    updates.extend(
-                        Update(
-                            update.collection,
-                            update.key,
-                            update.value,
-                            update.timestamp,
-                            update.diff,
-                        )
-                        for update in response.updates
-                    )
+                    updates.extend(decode_updates(response))
                     if response.HasField("upper"):
                         request.from_timestamp = response.upper
                         yield Batch(updates, response.upper)
@@ -245,12 +238,8 @@ def _create_read_request(
         targets=[encode_target(target) for target in targets],
         timestamp=timestamp,
         freshness=f"FRESHNESS_{freshness.upper()}",
+        as_batches=True,
     )
-
-
-def _decode_rows(pages: Iterable[api.ReadResponse]) -> Iterator[Row]:
-    rows = itertools.chain.from_iterable(page.rows for page in pages)
-    return map(Row._make, map(operator.attrgetter("collection", "key", "value", "count"), rows))
 
 
 def _decode_kind(kind: api.CollectionKind) -> Kind:

@@ -10,7 +10,7 @@ import grpc
 
 from jovial._connection import Connection, Session, assume_no_effect, translate_error
 from jovial._errors import IndeterminateError, InvalidError, JovialError
-from jovial._types import Data, Target, encode_data, encode_target
+from jovial._types import Data, Target, encode_target
 from jovial.v1 import session_pb2 as api
 
 PART_BYTES = 1 << 20
@@ -18,6 +18,8 @@ PART_BYTES = 1 << 20
 
 WRITE_OVERHEAD_BYTES = 24
 STREAM_POLL_INTERVAL_SECS = 0.1
+
+_Columns = tuple[list[bytes], list[bytes], list[int]]
 
 
 class _CommitStream:
@@ -63,7 +65,7 @@ class Transaction:
         self._request = api.CommitStreamRequest(part=api.CommitRequest(reservation=reservation))
         self._part = self._request.part
         # The keys, values and diffs of each table that are not in `_part` yet.
-        self._columns: dict[str, tuple[list[bytes], list[bytes], list[int]]] = {}
+        self._columns: dict[str, _Columns] = {}
         self._part_bytes = 0
         self._stream: _CommitStream | None = None
         self._is_finished = False
@@ -95,13 +97,15 @@ class Transaction:
 
     def write(self, table: str, key: Data, value: Data, diff: int = 1) -> None:
         """Adds `diff` copies of the row. A negative `diff` retracts it."""
-        self._check_not_finished()
-        key, value = encode_data(key), encode_data(value)
+        # Function calls would double the cost of a small row.
+        if self._is_finished:
+            self._check_not_finished()
+        if isinstance(key, str):
+            key = key.encode()
+        if isinstance(value, str):
+            value = value.encode()
         self._part_bytes += WRITE_OVERHEAD_BYTES + len(key) + len(value)
-        if table not in self._columns:
-            self._columns[table] = ([], [], [])
-            self._part_bytes += len(table)
-        keys, values, diffs = self._columns[table]
+        keys, values, diffs = self._columns.get(table) or self._add_columns(table)
         keys.append(key)
         values.append(value)
         diffs.append(diff)
@@ -148,6 +152,10 @@ class Transaction:
     def _check_not_finished(self) -> None:
         if self._is_finished:
             raise InvalidError("the transaction is already committed or aborted")
+
+    def _add_columns(self, table: str) -> _Columns:
+        self._part_bytes += len(table)
+        return self._columns.setdefault(table, ([], [], []))
 
     def _complete_part(self) -> None:
         """Moves the buffered rows into `_part`. The first part also gets the idempotency key."""

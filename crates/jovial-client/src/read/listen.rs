@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use jovial_proto::read::{PAGE_BYTES, ReadChunk, ReadPage, ReadTime};
 use jovial_types::{CollectionKind, Error, Result, Timestamp};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -77,7 +77,16 @@ pub struct Listen {
     upper: Timestamp,
     hold: Option<ReadHold>,
     batches: mpsc::Receiver<Result<ListenBatch>>,
+    controls: watch::Sender<Controls>,
     _task: AbortOnDropHandle<()>,
+}
+
+/// What the owner of a listen can change while it runs.
+#[derive(Clone, Copy, Debug)]
+struct Controls {
+    min_poll_interval: Duration,
+    /// Progress through this timestamp is reported without waiting for the progress interval.
+    required_timestamp: Timestamp,
 }
 
 impl Lease {
@@ -117,11 +126,15 @@ impl Lease {
         let (sender, batches) = mpsc::channel(1);
         let progress_interval =
             options.progress_interval.clamp(Duration::from_millis(1), MAX_PROGRESS_INTERVAL);
+        let (controls, control_receiver) = watch::channel(Controls {
+            min_poll_interval: options.min_poll_interval,
+            required_timestamp: Timestamp::MIN,
+        });
         let mut merger = Merger {
             client: client.clone(),
             feeds,
             progress_interval,
-            min_poll_interval: options.min_poll_interval.min(MAX_PROGRESS_INTERVAL),
+            controls: control_receiver,
             next_poll_at: Instant::now(),
             upper: start_timestamp.next(),
             sender,
@@ -135,6 +148,7 @@ impl Lease {
             upper: start_timestamp,
             hold,
             batches,
+            controls,
             _task: AbortOnDropHandle::new(task),
         })
     }
@@ -144,6 +158,22 @@ impl Listen {
     /// Returns the timestamp of the snapshot, or the one that the updates follow.
     pub fn start_timestamp(&self) -> Timestamp {
         self.start_timestamp
+    }
+
+    /// Asks for progress through `timestamp` now, not at the next progress interval. Tables are
+    /// closed on demand. Until the present reaches `timestamp`, updates may wait for it.
+    pub fn request_progress(&self, timestamp: Timestamp) {
+        self.controls.send_modify(|controls| {
+            controls.required_timestamp = controls.required_timestamp.max(timestamp);
+        });
+    }
+
+    /// Changes [`ListenOptions::min_poll_interval`], from the next batch on.
+    pub fn set_min_poll_interval(&self, interval: Duration) {
+        self.controls.send_if_modified(|controls| {
+            controls.min_poll_interval = interval;
+            false
+        });
     }
 
     /// Waits, without a deadline, for updates or progress. The hold moves up to the previous batch.
@@ -201,7 +231,7 @@ struct Merger {
     client: Client,
     feeds: Vec<Feed>,
     progress_interval: Duration,
-    min_poll_interval: Duration,
+    controls: watch::Receiver<Controls>,
     /// No long poll is sent before this.
     next_poll_at: Instant,
     /// The `upper` of the previous batch.
@@ -232,7 +262,7 @@ impl Merger {
             if let Some(batch) = batch {
                 self.sender.send(Ok(batch)).await.map_err(|_| build_stopped_error())?;
             }
-            let (index, result) = std::future::poll_fn(|context| {
+            let response = std::future::poll_fn(|context| {
                 let requests = self.feeds.iter_mut().enumerate();
                 let mut requests =
                     requests.filter_map(|(index, feed)| Some((index, feed.request.as_mut()?)));
@@ -242,9 +272,12 @@ impl Merger {
                         Poll::Pending => None,
                     });
                 ready.map_or(Poll::Pending, Poll::Ready)
-            })
-            .await;
-            self.handle_result(index, result)?;
+            });
+            tokio::select! {
+                biased;
+                (index, result) = response => self.handle_result(index, result)?,
+                Ok(()) = self.controls.changed() => {}
+            }
         }
     }
 
@@ -286,19 +319,23 @@ impl Merger {
         }
         updates.sort_by_key(|chunk| chunk.timestamp);
         if !updates.is_empty() {
-            self.next_poll_at = Instant::now() + self.min_poll_interval;
+            self.next_poll_at = Instant::now()
+                + self.controls.borrow().min_poll_interval.min(MAX_PROGRESS_INTERVAL);
         }
         let has_progress = std::mem::replace(&mut self.upper, upper) < upper;
         (has_progress || !updates.is_empty()).then_some(ListenBatch { updates, upper })
     }
 
-    /// Returns the lowest and the highest timestamp, at or above `upper`, of undelivered updates.
+    /// Returns the lowest and the highest timestamp, at or above `upper`, of undelivered updates
+    /// and of requested progress.
     fn find_blocked_updates(&self, upper: Timestamp) -> Option<(Timestamp, Timestamp)> {
         let ranges = self.feeds.iter().filter_map(|feed| {
             let first =
                 feed.chunks.get(feed.chunks.partition_point(|chunk| chunk.timestamp < upper))?;
             Some((first.timestamp, feed.chunks.back()?.timestamp))
         });
+        let required = self.controls.borrow().required_timestamp;
+        let ranges = ranges.chain((required >= upper).then_some((required, required)));
         ranges.reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)))
     }
 

@@ -26,6 +26,7 @@ fn get_partition(request: &DataRequest) -> Option<GroupId> {
         DataRequest::Mutate { partition, .. }
         | DataRequest::Describe { partition, .. }
         | DataRequest::ListHolds { partition, .. }
+        | DataRequest::AwaitReader { partition, .. }
         | DataRequest::Reserve { partition, .. } => Some(*partition),
     }
 }
@@ -37,6 +38,7 @@ fn needs_floor(request: &DataRequest) -> bool {
         DataRequest::Describe { .. }
         | DataRequest::ListHolds { .. }
         | DataRequest::Reserve { .. }
+        | DataRequest::AwaitReader { .. }
         | DataRequest::ResolveNames(_) => false,
     }
 }
@@ -116,6 +118,10 @@ impl DataPlane {
                 let leader = self.get_leader(read.partition)?;
                 leader.count_operation(read.query.targets[0].collection);
                 leader.reads.add_read(now.monotonic, caller, read, floor);
+            }
+            DataRequest::AwaitReader { partition, source, above, max_wait } => {
+                let reads = &mut self.get_leader(partition)?.reads;
+                reads.add_writer(now.monotonic, caller, source, above, max_wait);
             }
             DataRequest::Describe { partition, collections, catalog_version } => {
                 self.get_leader(partition)?.catalog_sync.describe_at(

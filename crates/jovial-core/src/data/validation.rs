@@ -25,6 +25,7 @@ pub fn validate_request(request: &DataRequest) -> Result<()> {
         }
         DataRequest::GetTimestamp
         | DataRequest::Describe { .. }
+        | DataRequest::AwaitReader { .. }
         | DataRequest::ListHolds { .. } => Ok(()),
     }
 }

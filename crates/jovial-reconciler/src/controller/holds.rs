@@ -51,7 +51,7 @@ impl InputHolds {
 
     /// Acquires, downgrades and releases holds for `definitions`. Fails only with `denied` or
     /// `fenced`. The next call repeats whatever else failed.
-    pub async fn reconcile(&mut self, definitions: &[&ViewDefinition]) -> Result<()> {
+    pub async fn reconcile(&mut self, definitions: &[ViewDefinition]) -> Result<()> {
         self.track_views(definitions).await?;
         self.refresh_uppers().await;
         let mut sinces = BTreeMap::<Collection, Timestamp>::new();
@@ -74,7 +74,7 @@ impl InputHolds {
         lags.max().unwrap_or_default()
     }
 
-    async fn track_views(&mut self, definitions: &[&ViewDefinition]) -> Result<()> {
+    async fn track_views(&mut self, definitions: &[ViewDefinition]) -> Result<()> {
         let outputs: BTreeSet<_> = definitions.iter().map(|view| view.output.id).collect();
         let removed = self.views.extract_if(.., |output, _| !outputs.contains(output));
         let removed: Vec<_> = removed.filter_map(|(_, view)| Some(view?.output)).collect();

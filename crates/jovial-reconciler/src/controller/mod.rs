@@ -61,7 +61,7 @@ struct Controller<'a> {
     lease: Lease,
     cluster: &'a str,
     workload: &'a dyn Workload,
-    /// The views of every cluster, or `None` until they are read.
+    /// The cluster's views, or `None` until they are read.
     views: watch::Sender<Option<Arc<[ViewDefinition]>>>,
     /// The cluster's processes that are not leaving, or `None` until they are read.
     members: watch::Sender<Option<Vec<Member>>>,
@@ -81,7 +81,8 @@ impl Controller<'_> {
         let client = self.lease.client();
         let create = || ensure_table(client, get_views_table_spec());
         let table = retry_transient("create the table of views", create).await?;
-        follow_table(&self.lease, table.name(), |views| {
+        follow_table(&self.lease, table.name(), |mut views: Vec<ViewDefinition>| {
+            views.retain(|view| view.cluster == self.cluster);
             self.views.send_replace(Some(views.into()));
         })
         .await
@@ -105,7 +106,6 @@ impl Controller<'_> {
         let mut view_count = GaugeShare::new(&METRICS.cluster_views, 0);
         loop {
             let views = changes.borrow_and_update().clone().unwrap_or_default();
-            let views: Vec<_> = views.iter().filter(|view| view.cluster == self.cluster).collect();
             holds.reconcile(&views).await?;
             view_count.set_value(views.len());
             METRICS.view_lag_seconds.set(holds.get_view_lag().as_secs_f64());
@@ -187,7 +187,6 @@ impl Controller<'_> {
         let table = ensure_table(self.lease.client(), spec).await?;
         let plan = |snapshot: &Snapshot, transaction: &mut Transaction| {
             let request = placement::Request {
-                cluster: self.cluster,
                 epoch: leadership.epoch(),
                 views,
                 workers,

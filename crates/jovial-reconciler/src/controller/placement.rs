@@ -1,23 +1,14 @@
-//! Which worker maintains each view, and how often an idle view advances its upper.
+//! Which worker maintains each view.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use jovial_client::{CollectionId, Epoch, LeaseId};
+use jovial_client::{Epoch, LeaseId};
 
 use crate::{Assignment, ViewDefinition};
 
-/// Bounds the wait of a latest read of an idle view. Each advance costs a read and an append.
-const IDLE_PROGRESS_INTERVAL_MS: u64 = 500;
-
-/// For a view whose upper other views wait for: a view with several inputs cannot emit an update
-/// until all of its inputs have passed the update's timestamp, the idle ones too.
-const UPSTREAM_PROGRESS_INTERVAL_MS: u64 = 100;
-
 pub(super) struct Request<'a> {
-    pub cluster: &'a str,
     pub epoch: Epoch,
-    /// The views of every cluster.
     pub views: &'a [ViewDefinition],
     pub workers: &'a [LeaseId],
     pub current: &'a [Assignment],
@@ -45,7 +36,7 @@ impl Request<'_> {
         let mut loads: BTreeMap<_, _> =
             self.workers.iter().map(|worker| (*worker, WorkerLoad::default())).collect();
         let mut unassigned = Vec::new();
-        for view in self.views.iter().filter(|view| view.cluster == self.cluster) {
+        for view in self.views {
             let entry = (u64::from(estimate_load(view)).max(1), view);
             match current_workers.get(&view.output.id).and_then(|worker| loads.get_mut(worker)) {
                 Some(load) => load.add_view(entry),
@@ -61,16 +52,10 @@ impl Request<'_> {
             least.add_view(entry);
         }
 
-        let awaited = find_awaited_collections(self.views);
         let entries = loads.iter().flat_map(|(worker, load)| {
             load.views.iter().map(|(_, view)| Assignment {
                 epoch: self.epoch,
                 worker: *worker,
-                progress_interval_ms: if awaited.contains(&view.output.id) {
-                    UPSTREAM_PROGRESS_INTERVAL_MS
-                } else {
-                    IDLE_PROGRESS_INTERVAL_MS
-                },
                 view: (*view).clone(),
             })
         });
@@ -93,20 +78,6 @@ fn take_excess_view<'a>(
     Some(load.views.swap_remove(index))
 }
 
-/// Returns the direct and indirect inputs of the views that have several inputs.
-fn find_awaited_collections(views: &[ViewDefinition]) -> BTreeSet<CollectionId> {
-    // An input exists before its view, so descending identifiers visit readers first.
-    let mut views: Vec<_> = views.iter().collect();
-    views.sort_by_key(|view| Reverse(view.output.id));
-    let mut awaited = BTreeSet::new();
-    for view in views {
-        if view.inputs.len() > 1 || awaited.contains(&view.output.id) {
-            awaited.extend(view.inputs.iter().map(|input| input.id));
-        }
-    }
-    awaited
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -122,7 +93,7 @@ mod tests {
         estimate_load: impl Fn(&ViewDefinition) -> u32,
     ) -> Vec<Assignment> {
         let workers: Vec<_> = workers.into_iter().map(LeaseId).collect();
-        let request = Request { cluster: "c1", epoch: Epoch(1), views, workers: &workers, current };
+        let request = Request { epoch: Epoch(1), views, workers: &workers, current };
         let mut assignments = request.assign_views(estimate_load);
         assignments.sort_by_key(|assignment| assignment.view.output.id);
         assignments
@@ -139,21 +110,6 @@ mod tests {
         assert_eq!(count_moves(&initial, &assign(&views, [1, 2], &initial, |_| 1)), 4);
         assert_eq!(count_moves(&initial, &assign(&views, [1, 2, 3, 4], &initial, |_| 1)), 3);
         assert_eq!(assign(&views, [], &initial, |_| 1), []);
-    }
-
-    #[test]
-    fn shorten_progress_interval_upstream_of_view_with_several_inputs() {
-        let mut join = create_definition(4, &[0, 2]);
-        join.cluster = "c2".into();
-        let views = [
-            create_definition(1, &[0]),
-            create_definition(2, &[1]),
-            create_definition(3, &[2]),
-            join,
-        ];
-        let assignments = assign(&views, [1], &[], |_| 1);
-        let intervals: Vec<_> = assignments.iter().map(|a| a.progress_interval_ms).collect();
-        assert_eq!(intervals, [100, 100, 500]);
     }
 
     proptest! {

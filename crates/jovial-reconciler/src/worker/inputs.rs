@@ -1,60 +1,65 @@
-//! The listen to the inputs of a view.
+//! The listen to the inputs of a view, and its pace.
 
 use std::time::{Duration, Instant};
 
+use futures::StreamExt;
+use futures::stream::BoxStream;
 use jovial_client::{
-    Collection, Lease, Listen, ListenBatch, ListenOptions, ListenStart, ReadHold, ReadTarget,
-    ReadTime, Result, Timestamp,
+    Client, Collection, Lease, Listen, ListenBatch, ListenOptions, ListenStart, ReadHold,
+    ReadTarget, ReadTime, Result, Timestamp,
 };
-use tokio::sync::watch;
 
-use crate::Assignment;
+/// How often the upper of a view advances while its inputs have no updates and no read waits.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
-/// A view of a busy input reads and appends at most this often, which bounds its cost to the store.
-const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(40);
+/// A view of a busy input waits between batches for this multiple of the time that an append takes,
+/// so views ask less of a store that is slower.
+const BATCH_INTERVAL_PER_APPEND_LATENCY: u32 = 4;
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Below the default retention, so the hold costs little and does not delay compaction.
 const DOWNGRADE_INTERVAL: Duration = Duration::from_secs(3);
 
 pub(super) struct ViewInputs {
-    lease: Lease,
-    targets: Vec<ReadTarget>,
-    assignment: watch::Receiver<Assignment>,
+    client: Client,
     snapshot_timestamp: Timestamp,
     listen: Listen,
-    /// The interval that `listen` was opened with.
-    progress_interval_ms: u64,
+    /// The timestamps that reads of the output wait for.
+    awaited_timestamps: BoxStream<'static, Result<Timestamp>>,
     /// The upper of the previous batch, unless that had only a part of the updates at its upper.
     complete_upper: Option<Timestamp>,
     /// Lets the view survive a slow rebuild or a store outage while it has no controller.
     hold: ReadHold,
     downgraded_at: Instant,
+    /// Follows the quicker appends, so that one failover does not slow the view.
+    append_latency: Duration,
 }
 
 impl ViewInputs {
-    /// Starts with the contents of `collections` at `time`.
+    /// Starts with the contents of `collections` at `time`, for the view `output`.
     pub async fn open(
         lease: &Lease,
         collections: &[Collection],
         time: ReadTime,
-        assignment: watch::Receiver<Assignment>,
+        output: &Collection,
     ) -> Result<Self> {
         let (snapshot_timestamp, hold) = lease.hold_timestamp(collections, time).await?;
         let targets: Vec<_> = collections.iter().map(ReadTarget::all).collect();
         let start = ListenStart::Snapshot(ReadTime::At(snapshot_timestamp));
-        let progress_interval_ms = assignment.borrow().progress_interval_ms;
+        let options = ListenOptions {
+            progress_interval: PROGRESS_INTERVAL,
+            is_held: false,
+            ..ListenOptions::default()
+        };
         Ok(Self {
-            listen: lease
-                .listen_with(&targets, start, create_options(progress_interval_ms))
-                .await?,
-            lease: lease.clone(),
-            targets,
-            assignment,
+            listen: lease.listen_with(&targets, start, options).await?,
+            client: lease.client().clone(),
+            awaited_timestamps: follow_readers(lease.client().clone(), output.clone()),
             snapshot_timestamp,
-            progress_interval_ms,
             complete_upper: None,
             hold,
             downgraded_at: Instant::now(),
+            append_latency: Duration::ZERO,
         })
     }
 
@@ -64,30 +69,44 @@ impl ViewInputs {
 
     /// Returns the next batch. The caller must have finished with the previous one.
     pub async fn next_batch(&mut self) -> Result<ListenBatch> {
-        if let Some(upper) = self.complete_upper {
-            if self.downgraded_at.elapsed() >= DOWNGRADE_INTERVAL {
-                self.downgraded_at = Instant::now();
-                self.hold.downgrade_all(upper.previous());
-            }
-            let interval_ms = self.assignment.borrow().progress_interval_ms;
-            if interval_ms != std::mem::replace(&mut self.progress_interval_ms, interval_ms) {
-                let (start, options) =
-                    (ListenStart::After(upper.previous()), create_options(interval_ms));
-                self.listen = self.lease.listen_with(&self.targets, start, options).await?;
-            }
+        if let Some(upper) = self.complete_upper
+            && self.downgraded_at.elapsed() >= DOWNGRADE_INTERVAL
+        {
+            self.downgraded_at = Instant::now();
+            self.hold.downgrade_all(upper.previous());
         }
-        let batch = self.listen.next_batch().await?;
+        let batch = loop {
+            tokio::select! {
+                biased;
+                batch = self.listen.next_batch() => break batch?,
+                Some(timestamp) = self.awaited_timestamps.next() => self.request_progress(timestamp?),
+            }
+        };
         let is_complete = batch.upper > self.snapshot_timestamp
             && batch.updates.last().is_none_or(|chunk| chunk.timestamp < batch.upper);
         self.complete_upper = is_complete.then_some(batch.upper);
         Ok(batch)
     }
+
+    /// Going on to the present also serves the reads that have arrived since.
+    fn request_progress(&self, awaited: Timestamp) {
+        if self.complete_upper.is_none_or(|upper| upper <= awaited) {
+            self.listen.request_progress(awaited.max(self.client.estimate_timestamp()));
+        }
+    }
+
+    pub fn record_append_latency(&mut self, sample: Duration) {
+        self.append_latency = sample.min((self.append_latency * 7 + sample) / 8);
+        let interval = self.append_latency * BATCH_INTERVAL_PER_APPEND_LATENCY;
+        self.listen.set_min_poll_interval(interval.min(MAX_BATCH_INTERVAL));
+    }
 }
 
-fn create_options(progress_interval_ms: u64) -> ListenOptions {
-    ListenOptions {
-        progress_interval: Duration::from_millis(progress_interval_ms),
-        min_poll_interval: MIN_BATCH_INTERVAL,
-        is_held: false,
-    }
+/// Asks for the next timestamp only when polled, so never while the view appends.
+fn follow_readers(client: Client, output: Collection) -> BoxStream<'static, Result<Timestamp>> {
+    let wait_for_reader = async |(client, output, above): (Client, Collection, _)| {
+        let timestamp = client.wait_for_reader(&output, above).await?;
+        Ok(Some((timestamp, (client, output, timestamp))))
+    };
+    futures::stream::try_unfold((client, output, Timestamp::MIN), wait_for_reader).boxed()
 }

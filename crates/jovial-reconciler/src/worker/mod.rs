@@ -97,7 +97,6 @@ mod tests {
         let create_assignment = |epoch| Assignment {
             epoch: Epoch(epoch),
             worker: LeaseId(1),
-            progress_interval_ms: 500,
             view: create_definition(1, &[0]),
         };
         let mut highest_epoch = Epoch::default();

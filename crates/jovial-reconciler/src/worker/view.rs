@@ -85,8 +85,7 @@ impl ViewTask {
         } else {
             ReadTime::At(initial_upper.previous().max(view.created_at))
         };
-        let assignment = self.assignment.clone();
-        let mut inputs = ViewInputs::open(&self.lease, &collections, time, assignment).await?;
+        let mut inputs = ViewInputs::open(&self.lease, &collections, time, &source).await?;
         let snapshot_timestamp = inputs.snapshot_timestamp();
         let (updates, upper) = loop {
             let (updates, upper) = dataflow.process_batch(inputs.next_batch().await?).await?;
@@ -106,7 +105,9 @@ impl ViewTask {
         output.append_updates(updates, upper).await?;
         loop {
             let (updates, upper) = dataflow.process_batch(inputs.next_batch().await?).await?;
+            let started_at = Instant::now();
             output.append_updates(updates, upper).await?;
+            inputs.record_append_latency(started_at.elapsed());
         }
     }
 }

@@ -1,21 +1,13 @@
 //! `Read` and `Listen`.
 
-use std::mem;
-
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use jovial_api as api;
-use jovial_client::{
-    Collection, Error, ListenStart, ReadChunk, ReadTarget, ReadTime, Result, Row, Timestamp,
-};
+use jovial_client::{Collection, Error, ListenStart, ReadTarget, ReadTime, Result, Timestamp};
 
+use super::page::{Page, PageBuilder};
 use super::{ResponseStream, check_entry_count, retry_stale_names, to_key_range, to_read_time};
 use crate::access::Caller;
-use crate::limits::PAGE_BYTES;
 use crate::session::{Session, translate_fenced};
-
-/// An upper bound on the tags, lengths and integers of one encoded row.
-const ROW_OVERHEAD_BYTES: usize = 40;
 
 impl Session {
     pub async fn read(
@@ -45,29 +37,25 @@ impl Session {
         let mut scan = self.client.scan(&targets, time).await?;
         let timestamp = scan.timestamp();
 
+        let mut builder = PageBuilder::new(targets, request.as_batches);
+
         // Each item is a page and whether it is the last.
         let mut pages = Box::pin(async_stream::try_stream! {
-            let mut page = PageBuilder::default();
             while let Some(chunk) = scan.next_chunk().await? {
-                for row in chunk.rows.iter() {
-                    let api::Update { collection, key, value, diff, .. } =
-                        page.convert_row(&targets, &chunk, row);
-                    if let Some(rows) = page.push(api::Row { collection, key, value, count: diff }) {
-                        yield (rows, false);
-                    }
+                for page in builder.add_chunk(&chunk) {
+                    yield (page, false);
                 }
             }
-            yield (page.take_rows(), true);
+            yield (builder.take_page(), true);
         });
-        let to_response =
-            move |rows| api::ReadResponse { timestamp: timestamp.0, rows, reservation };
+        let to_response = move |page: Page| page.into_read_response(timestamp.0, reservation);
         let first: Result<_> = pages.next().await.expect("a read has at least one page");
-        let (rows, is_last) = first?;
-        let first = futures::stream::iter([Ok(to_response(rows))]);
+        let (page, is_last) = first?;
+        let first = futures::stream::iter([Ok(to_response(page))]);
         if is_last {
             return Ok(first.boxed());
         }
-        self.spawn_stream(caller, first.chain(pages.map_ok(move |(rows, _)| to_response(rows))))
+        self.spawn_stream(caller, first.chain(pages.map_ok(move |(page, _)| to_response(page))))
     }
 
     pub async fn listen(
@@ -90,7 +78,7 @@ impl Session {
         self.spawn_stream(caller, async_stream::try_stream! {
             // An upper at or below the snapshot's timestamp is not a point to resume from.
             let mut sent_upper = listen.start_timestamp();
-            let mut page = PageBuilder::default();
+            let mut builder = PageBuilder::new(targets, request.as_batches);
             loop {
                 let batch = listen.next_batch().await?;
                 let complete_count = batch.updates.partition_point(|c| c.timestamp < batch.upper);
@@ -99,15 +87,12 @@ impl Session {
                 sent_upper = sent_upper.max(batch.upper);
                 for (chunks, upper) in [(complete, upper), (partial, None)] {
                     for chunk in chunks {
-                        for row in chunk.rows.iter() {
-                            let update = page.convert_row(&targets, chunk, row);
-                            if let Some(updates) = page.push(update) {
-                                yield api::ListenResponse { updates, upper: None };
-                            }
+                        for page in builder.add_chunk(chunk) {
+                            yield page.into_listen_response(None);
                         }
                     }
                     if upper.is_some() {
-                        yield api::ListenResponse { updates: page.take_rows(), upper };
+                        yield builder.take_page().into_listen_response(upper);
                     }
                 }
             }
@@ -131,37 +116,4 @@ fn to_read_targets(
         Ok(ReadTarget { collection, range, shard })
     });
     converted.collect()
-}
-
-/// Groups rows into messages of about `PAGE_BYTES`.
-#[derive(Default)]
-struct PageBuilder<T> {
-    rows: Vec<T>,
-    byte_count: usize,
-}
-
-impl<T> PageBuilder<T> {
-    /// Converts a row of `chunk`, and counts its size toward the page.
-    fn convert_row(&mut self, targets: &[ReadTarget], chunk: &ReadChunk, row: Row) -> api::Update {
-        let collection = targets[chunk.target_index as usize].collection.name();
-        self.byte_count += ROW_OVERHEAD_BYTES + collection.len() + row.key.len() + row.value.len();
-        api::Update {
-            collection: collection.to_owned(),
-            key: Bytes::copy_from_slice(row.key),
-            value: Bytes::copy_from_slice(row.value),
-            timestamp: chunk.timestamp.0,
-            diff: row.diff,
-        }
-    }
-
-    /// Returns the page if `row` fills it.
-    fn push(&mut self, row: T) -> Option<Vec<T>> {
-        self.rows.push(row);
-        (self.byte_count >= PAGE_BYTES).then(|| self.take_rows())
-    }
-
-    fn take_rows(&mut self) -> Vec<T> {
-        self.byte_count = 0;
-        mem::take(&mut self.rows)
-    }
 }

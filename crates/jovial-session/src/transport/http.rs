@@ -144,30 +144,41 @@ async fn handle_read(
     caller: Extension<Caller>,
     body: Body,
 ) -> Result<Response, HttpError> {
-    let pages = session.read(&caller, read_request(body).await?).await?;
-    Ok(to_response(JSON, Body::from_stream(encode_pages(pages))))
+    let request: api::ReadRequest = read_request(body).await?;
+    let field = if request.as_batches { "batches" } else { "rows" };
+    let pages = session.read(&caller, request).await?;
+    Ok(to_response(JSON, Body::from_stream(encode_pages(pages, field))))
 }
 
-/// Joins the pages into one document. An error aborts the response, so that the document is
-/// incomplete and cannot be taken for the whole result.
-fn encode_pages(pages: ResponseStream<api::ReadResponse>) -> impl Stream<Item = Result<Vec<u8>>> {
+/// Joins the pages into one document, as the array `field`. An error aborts the response, so that
+/// the document is incomplete and cannot be taken for the whole result.
+fn encode_pages(
+    pages: ResponseStream<api::ReadResponse>,
+    field: &'static str,
+) -> impl Stream<Item = Result<Vec<u8>>> {
     let mut separator = "";
     let parts = pages.enumerate().map(move |(index, page)| {
-        let api::ReadResponse { timestamp, rows, reservation } = page?;
+        let api::ReadResponse { timestamp, rows, reservation, batches } = page?;
         let mut part = match (index, reservation) {
-            (0, 0) => format!(r#"{{"timestamp":{timestamp},"rows":["#).into_bytes(),
+            (0, 0) => format!(r#"{{"timestamp":{timestamp},"{field}":["#).into_bytes(),
             (0, _) => {
-                format!(r#"{{"timestamp":{timestamp},"reservation":{reservation},"rows":["#).into()
+                format!(r#"{{"timestamp":{timestamp},"reservation":{reservation},"{field}":["#)
+                    .into()
             }
             _ => Vec::new(),
         };
-        for row in &rows {
-            part.extend(std::mem::replace(&mut separator, ",").bytes());
-            serde_json::to_writer(&mut part, row).expect("a row has only string keys");
-        }
+        append_elements(&mut part, &mut separator, &rows);
+        append_elements(&mut part, &mut separator, &batches);
         Ok(part)
     });
     parts.chain(futures::stream::once(ready(Ok(b"]}\n".into()))))
+}
+
+fn append_elements(output: &mut Vec<u8>, separator: &mut &str, elements: &[impl Serialize]) {
+    for element in elements {
+        output.extend(std::mem::replace(separator, ",").bytes());
+        serde_json::to_writer(&mut *output, element).expect("a message has only string keys");
+    }
 }
 
 async fn handle_listen(

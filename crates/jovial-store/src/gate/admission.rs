@@ -127,7 +127,9 @@ impl Admission {
                 let class = if is_unbounded(&read.query) { Class::Scans } else { Class::Reads };
                 charge_tenant(class, 2 * read.query.targets.len())
             }
-            DataRequest::GetTimestamp | DataRequest::Reserve { .. } => None,
+            DataRequest::GetTimestamp
+            | DataRequest::AwaitReader { .. }
+            | DataRequest::Reserve { .. } => None,
             // An entry of these takes a few bytes, and far more work than a byte of a row.
             DataRequest::Mutate { .. }
             | DataRequest::ResolveNames(_)

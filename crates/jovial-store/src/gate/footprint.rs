@@ -27,6 +27,7 @@ impl Footprint<'_> {
             DataRequest::GetTimestamp
             | DataRequest::ResolveNames(_)
             | DataRequest::Read(_)
+            | DataRequest::AwaitReader { .. }
             | DataRequest::Describe { .. }
             | DataRequest::ListHolds { .. } => None,
         }
@@ -56,6 +57,7 @@ impl Footprint<'_> {
                 .targets
                 .iter()
                 .try_for_each(|target| touch(target.collection, Access::Read, 0)),
+            DataRequest::AwaitReader { source, .. } => touch(*source, Access::Write, 0),
             DataRequest::Describe { collections, .. }
             | DataRequest::ListHolds { collections, .. } => {
                 collections.iter().try_for_each(|id| touch(*id, Access::Read, 0))

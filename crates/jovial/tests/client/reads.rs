@@ -137,6 +137,21 @@ async fn delay_listen_until_lagging_source_advances() {
 }
 
 #[tokio::test]
+async fn report_requested_progress_exactly() {
+    let fixture = Fixture::start().await;
+    let tables = fixture.create_separate_tables().await;
+    let start = commit_key(&fixture.lease, &[&tables[0]], "start").await.unwrap();
+    let options = ListenOptions { progress_interval: TIMEOUT, ..ListenOptions::default() };
+    let targets = tables.each_ref().map(ReadTarget::all);
+    let listen = fixture.lease.listen_with(&targets, ListenStart::After(start), options).await;
+    let mut listen = listen.unwrap();
+    let timestamp = fixture.client.get_timestamp().await.unwrap().max(start.next());
+    listen.request_progress(timestamp);
+    // Periodic progress would report the closed timestamp, which is seconds later.
+    assert_eq!(within_timeout(listen.next_batch()).await.unwrap().upper, timestamp.next());
+}
+
+#[tokio::test]
 async fn refuse_listen_below_since() {
     let fixture = Fixture::start().await;
     let table =

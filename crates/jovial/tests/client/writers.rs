@@ -35,6 +35,31 @@ async fn append_only_at_expected_upper() {
 }
 
 #[tokio::test]
+async fn tell_writer_of_waiting_read_before_and_after_move() {
+    let fixture = Fixture::start().await;
+    let source = &create_source(&fixture).await;
+    let writer = fixture.lease.open_writer(source).await.unwrap();
+    let mut above = Timestamp::MIN;
+    for _ in 0..2 {
+        let timestamp = fixture.client.get_timestamp().await.unwrap().max(above.next());
+        let append_on_demand = async {
+            let awaited = fixture.client.wait_for_reader(source, above).await.unwrap();
+            // A writer that asks after the read has begun to wait learns of it too.
+            assert_eq!(fixture.client.wait_for_reader(source, above).await, Ok(awaited));
+            writer.compare_and_append(writer.upper(), awaited.next(), Vec::new()).await.unwrap();
+            awaited
+        };
+        let (awaited, keys) =
+            tokio::join!(append_on_demand, fixture.read_keys(source, ReadTime::At(timestamp)));
+        assert_eq!((awaited, keys), (timestamp, Ok(Vec::new())));
+        above = awaited;
+        fixture.move_collection(source).await;
+    }
+    let wait = fixture.client.wait_for_reader(source, Timestamp::MIN);
+    assert!(tokio::time::timeout(Duration::from_millis(300), wait).await.is_err());
+}
+
+#[tokio::test]
 async fn fence_superseded_writer_after_move() {
     let fixture = Fixture::start().await;
     let source = &create_source(&fixture).await;

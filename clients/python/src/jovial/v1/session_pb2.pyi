@@ -140,16 +140,18 @@ class GetOutcomeResponse(_message.Message):
     def __init__(self, is_committed: _Optional[bool] = ..., timestamp: _Optional[int] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("targets", "timestamp", "freshness", "reserve")
+    __slots__ = ("targets", "timestamp", "freshness", "reserve", "as_batches")
     TARGETS_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     FRESHNESS_FIELD_NUMBER: _ClassVar[int]
     RESERVE_FIELD_NUMBER: _ClassVar[int]
+    AS_BATCHES_FIELD_NUMBER: _ClassVar[int]
     targets: _containers.RepeatedCompositeFieldContainer[Target]
     timestamp: int
     freshness: Freshness
     reserve: bool
-    def __init__(self, targets: _Optional[_Iterable[_Union[Target, _Mapping]]] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., reserve: _Optional[bool] = ...) -> None: ...
+    as_batches: bool
+    def __init__(self, targets: _Optional[_Iterable[_Union[Target, _Mapping]]] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., reserve: _Optional[bool] = ..., as_batches: _Optional[bool] = ...) -> None: ...
 
 class Row(_message.Message):
     __slots__ = ("collection", "key", "value", "count")
@@ -163,23 +165,41 @@ class Row(_message.Message):
     count: int
     def __init__(self, collection: _Optional[str] = ..., key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., count: _Optional[int] = ...) -> None: ...
 
+class RowBatch(_message.Message):
+    __slots__ = ("collection", "timestamp", "keys", "values", "diffs")
+    COLLECTION_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    VALUES_FIELD_NUMBER: _ClassVar[int]
+    DIFFS_FIELD_NUMBER: _ClassVar[int]
+    collection: str
+    timestamp: int
+    keys: _containers.RepeatedScalarFieldContainer[bytes]
+    values: _containers.RepeatedScalarFieldContainer[bytes]
+    diffs: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, collection: _Optional[str] = ..., timestamp: _Optional[int] = ..., keys: _Optional[_Iterable[bytes]] = ..., values: _Optional[_Iterable[bytes]] = ..., diffs: _Optional[_Iterable[int]] = ...) -> None: ...
+
 class ReadResponse(_message.Message):
-    __slots__ = ("timestamp", "rows", "reservation")
+    __slots__ = ("timestamp", "rows", "reservation", "batches")
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     RESERVATION_FIELD_NUMBER: _ClassVar[int]
+    BATCHES_FIELD_NUMBER: _ClassVar[int]
     timestamp: int
     rows: _containers.RepeatedCompositeFieldContainer[Row]
     reservation: int
-    def __init__(self, timestamp: _Optional[int] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., reservation: _Optional[int] = ...) -> None: ...
+    batches: _containers.RepeatedCompositeFieldContainer[RowBatch]
+    def __init__(self, timestamp: _Optional[int] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., reservation: _Optional[int] = ..., batches: _Optional[_Iterable[_Union[RowBatch, _Mapping]]] = ...) -> None: ...
 
 class ListenRequest(_message.Message):
-    __slots__ = ("targets", "from_timestamp")
+    __slots__ = ("targets", "from_timestamp", "as_batches")
     TARGETS_FIELD_NUMBER: _ClassVar[int]
     FROM_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    AS_BATCHES_FIELD_NUMBER: _ClassVar[int]
     targets: _containers.RepeatedCompositeFieldContainer[Target]
     from_timestamp: int
-    def __init__(self, targets: _Optional[_Iterable[_Union[Target, _Mapping]]] = ..., from_timestamp: _Optional[int] = ...) -> None: ...
+    as_batches: bool
+    def __init__(self, targets: _Optional[_Iterable[_Union[Target, _Mapping]]] = ..., from_timestamp: _Optional[int] = ..., as_batches: _Optional[bool] = ...) -> None: ...
 
 class Update(_message.Message):
     __slots__ = ("collection", "key", "value", "timestamp", "diff")
@@ -196,12 +216,14 @@ class Update(_message.Message):
     def __init__(self, collection: _Optional[str] = ..., key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., timestamp: _Optional[int] = ..., diff: _Optional[int] = ...) -> None: ...
 
 class ListenResponse(_message.Message):
-    __slots__ = ("updates", "upper")
+    __slots__ = ("updates", "upper", "batches")
     UPDATES_FIELD_NUMBER: _ClassVar[int]
     UPPER_FIELD_NUMBER: _ClassVar[int]
+    BATCHES_FIELD_NUMBER: _ClassVar[int]
     updates: _containers.RepeatedCompositeFieldContainer[Update]
     upper: int
-    def __init__(self, updates: _Optional[_Iterable[_Union[Update, _Mapping]]] = ..., upper: _Optional[int] = ...) -> None: ...
+    batches: _containers.RepeatedCompositeFieldContainer[RowBatch]
+    def __init__(self, updates: _Optional[_Iterable[_Union[Update, _Mapping]]] = ..., upper: _Optional[int] = ..., batches: _Optional[_Iterable[_Union[RowBatch, _Mapping]]] = ...) -> None: ...
 
 class AcquireHoldRequest(_message.Message):
     __slots__ = ("collections", "timestamp", "freshness")

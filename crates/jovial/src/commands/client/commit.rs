@@ -6,7 +6,9 @@ use std::pin::pin;
 
 use anyhow::Context;
 use clap::Args;
+use futures::StreamExt;
 use jovial_client::{Client, Error, ErrorKind, KeyRange, Lease, LeaseState, Transaction};
+use jovial_services::CancellationToken;
 use serde_json::json;
 
 use super::LeaseArguments;
@@ -21,6 +23,11 @@ The command prints each timestamp, and stops at the first failure."#)]
 pub struct CommitArguments {
     /// The input [default: standard input]
     file: Option<PathBuf>,
+    /// How many lines may commit at once. Above 1, their timestamps are in any order, and lines
+    /// after a failed one may have committed
+    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=1024))]
+    concurrency: u16,
 }
 
 impl CommitArguments {
@@ -32,7 +39,7 @@ impl CommitArguments {
             ),
         };
         let lease = client.open_lease(super::build_lease_options("commit")).await?;
-        commit_input(&lease, pieces, output, std::future::pending()).await
+        commit_input(&lease, pieces, self.concurrency.into(), output, std::future::pending()).await
     }
 }
 
@@ -55,7 +62,7 @@ impl ElectArguments {
         };
         let (role, epoch) = (&self.role, leadership.epoch());
         output.print(&json!({"epoch": epoch}), format_args!("leading {role} in epoch {epoch}"))?;
-        commit_input(&leadership, spawn_parser(std::io::stdin()), output, stop).await?;
+        commit_input(&leadership, spawn_parser(std::io::stdin()), 1, output, stop).await?;
         if leadership.state() == LeaseState::Fenced {
             return Err(Error::new(
                 ErrorKind::Fenced,
@@ -67,32 +74,64 @@ impl ElectArguments {
     }
 }
 
-/// Commits each transaction of `pieces`. `stop` takes effect between commits.
+/// Commits each transaction of `pieces`, up to `concurrency` at once, and prints the timestamps in
+/// the order of the lines. After `stop` or a failure, it starts no commit and awaits those begun.
 async fn commit_input(
     lease: &Lease,
-    mut pieces: Pieces,
+    pieces: Pieces,
+    concurrency: usize,
     output: Output,
     stop: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
-    let (mut transaction, mut stop) = (lease.begin_transaction(), pin!(stop));
-    loop {
-        let piece = tokio::select! {
-            biased;
-            () = &mut stop => None,
-            piece = pieces.recv() => piece.transpose()?,
-        };
-        let Some(piece) = piece else { return Ok(()) };
-        let name_line = || format!("line {}", piece.line_number);
-        add_piece(lease.client(), &mut transaction, &piece).await.with_context(name_line)?;
-        if piece.is_last {
-            let complete = std::mem::replace(&mut transaction, lease.begin_transaction());
-            let timestamp = complete.commit().await.with_context(name_line)?;
-            output.print(
+    let has_failed = CancellationToken::new();
+    let transactions = futures::stream::unfold(pieces, async |mut pieces| {
+        Some((read_transaction(lease, &mut pieces).await.transpose()?, pieces))
+    });
+    let commits = transactions
+        .inspect(|result| {
+            if result.is_err() {
+                has_failed.cancel();
+            }
+        })
+        .take_until(stop)
+        .take_until(has_failed.cancelled())
+        .map(async |result| {
+            let (line_number, transaction) = result?;
+            let timestamp = transaction.commit().await.inspect_err(|_| has_failed.cancel());
+            anyhow::Ok((line_number, timestamp.with_context(|| format!("line {line_number}"))?))
+        });
+    let (mut outcomes, mut first_error) = (pin!(commits.buffered(concurrency)), None);
+    while let Some(outcome) = outcomes.next().await {
+        match (outcome, &first_error) {
+            (Ok((_, timestamp)), None) => output.print(
                 &json!({"timestamp": timestamp}),
                 format_args!("committed at {timestamp}"),
-            )?;
+            )?,
+            (Ok((line_number, timestamp)), Some(_)) => output.print(
+                &json!({"line": line_number, "timestamp": timestamp}),
+                format_args!("committed line {line_number} at {timestamp}"),
+            )?,
+            (Err(error), None) => first_error = Some(error),
+            (Err(error), Some(_)) => tracing::warn!("{error:#}"),
         }
     }
+    first_error.map_or(Ok(()), Err)
+}
+
+/// Returns the next line's number and its transaction, or `None` at the end of the input.
+async fn read_transaction(
+    lease: &Lease,
+    pieces: &mut Pieces,
+) -> anyhow::Result<Option<(u64, Transaction)>> {
+    let mut transaction = lease.begin_transaction();
+    while let Some(piece) = pieces.recv().await.transpose()? {
+        let added = add_piece(lease.client(), &mut transaction, &piece).await;
+        added.with_context(|| format!("line {}", piece.line_number))?;
+        if piece.is_last {
+            return Ok(Some((piece.line_number, transaction)));
+        }
+    }
+    Ok(None)
 }
 
 async fn add_piece(

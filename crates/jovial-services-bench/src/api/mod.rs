@@ -1,6 +1,10 @@
-//! Times small calls, and one large transaction and its read, through each interface.
+//! Times small calls, a view, bulk creation, and one large transaction with its read and its listen,
+//! through each interface.
 //!
 //! Another tenant commits throughout each large transfer, which shows whether it is held up.
+
+mod calls;
+mod command;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -8,14 +12,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use axum::body::Body;
-use axum::http::Request;
 use bytes::Bytes;
 use clap::{Args, ValueEnum};
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
+use futures::stream::BoxStream;
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::TokioExecutor;
 use jovial_api as api;
-use jovial_client::{Collection, CollectionSpec, Lease, ReadTarget, ReadTime, Timestamp};
+use jovial_client::{Collection, CollectionSpec, Lease};
+use jovial_services::{OperatorWorkload, ViewSpec, create_views};
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::SmallRng;
@@ -25,6 +30,11 @@ use crate::{Fleet, Latency, SessionStub};
 
 const SMALL_TABLE: &str = "small/table";
 const LARGE_COLLECTION: &str = "large/collection";
+/// Has the rows of the calls that `VIEW` follows.
+const VIEW_INPUT: &str = "small/input";
+const VIEW: &str = "small/view";
+const VIEW_CALL_COUNT: usize = 20;
+const BULK_TABLE_COUNT: usize = 15_000;
 const KEY_BYTES: usize = 12;
 const PART_BYTES: usize = 1 << 20;
 const BYSTANDER_INTERVAL: Duration = Duration::from_millis(5);
@@ -39,6 +49,8 @@ pub enum Interface {
     Http,
     /// Runs clients/python/examples/measure.py with the `python` on PATH
     Python,
+    /// The `jovial` command. Each small call starts a process
+    Cli,
 }
 
 #[derive(Clone, Debug, Args)]
@@ -68,7 +80,11 @@ pub struct Report {
 struct Caller<'a> {
     options: &'a Options,
     lease: Lease,
+    executable: &'a Path,
+    store_addresses: String,
     small_table: Collection,
+    view_input: Collection,
+    view: Collection,
     large_collection: Collection,
     grpc: SessionStub,
     http: legacy::Client<HttpConnector, Body>,
@@ -84,14 +100,20 @@ pub async fn run_scenario(executable: &Path, options: &Options) -> Result<Report
     let specs = [
         create_spec(LARGE_COLLECTION).with_retention(Duration::from_secs(3600)),
         CollectionSpec::table(SMALL_TABLE),
+        CollectionSpec::table(VIEW_INPUT),
     ];
     let collections = fleet.client.create_collections(&specs).await?;
+    let view = start_view(&mut fleet).await?;
     let mut connector = HttpConnector::new();
     connector.set_nodelay(true);
     let caller = Caller {
         options,
         lease: fleet.lease.with_timeout(Duration::from_secs(60)),
+        executable,
+        store_addresses: fleet.cluster.addresses().join(","),
         small_table: collections[1].clone(),
+        view_input: collections[2].clone(),
+        view,
         large_collection: collections[0].clone(),
         grpc,
         http: legacy::Client::builder(TokioExecutor::new()).build(connector),
@@ -104,7 +126,7 @@ pub async fn run_scenario(executable: &Path, options: &Options) -> Result<Report
         let mut samples = Vec::new();
         while tokio::time::timeout(BYSTANDER_INTERVAL, &mut stopped).await.is_err() {
             let started_at = Instant::now();
-            let result = session.commit(create_small_commit(samples.len())).await;
+            let result = session.commit(create_small_commit(SMALL_TABLE, samples.len())).await;
             samples.push(result.ok().map(|_| started_at.elapsed()));
         }
         samples
@@ -118,9 +140,19 @@ pub async fn run_scenario(executable: &Path, options: &Options) -> Result<Report
     })
 }
 
-fn create_small_commit(index: usize) -> api::CommitRequest {
+async fn start_view(fleet: &mut Fleet) -> Result<Collection> {
+    let (cluster, inputs) = ("c1", vec![VIEW_INPUT.into()]);
+    let spec =
+        ViewSpec { name: VIEW.into(), cluster: cluster.into(), plan: "count".into(), inputs };
+    create_views(&fleet.lease, &OperatorWorkload, &[spec]).await?;
+    fleet.spawn_controller(cluster, &[])?;
+    fleet.spawn_worker(cluster)?;
+    Ok(fleet.client.resolve_collection(VIEW).await?)
+}
+
+fn create_small_commit(table: &str, index: usize) -> api::CommitRequest {
     let (key, value) = (index.to_string().into(), "value".into());
-    let write = api::Write { table: SMALL_TABLE.into(), key, value, diff: None };
+    let write = api::Write { table: table.into(), key, value, diff: None };
     api::CommitRequest { writes: vec![write], ..Default::default() }
 }
 
@@ -145,25 +177,64 @@ impl Caller<'_> {
     async fn time_calls(&self, size: &str) -> Result<BTreeMap<String, f64>> {
         match (self.options.interface, size) {
             (Interface::Python, _) => self.run_python(size).await,
+            (Interface::Cli, "small") => self.time_small_commands().await,
+            (Interface::Cli, _) => self.time_large_commands().await,
             (_, "small") => self.time_small_calls().await,
             _ => self.time_large_calls().await,
         }
     }
 
     async fn time_small_calls(&self) -> Result<BTreeMap<String, f64>> {
+        let call_count = self.options.small_calls;
+        let [commit, read] =
+            self.time_commits_and_reads(&self.small_table, &self.small_table, call_count).await?;
+        let [_, view_read] =
+            self.time_commits_and_reads(&self.view_input, &self.view, VIEW_CALL_COUNT).await?;
+        let listen = self.time_commits_to_listener().await?;
+        let started_at = Instant::now();
+        self.create_tables(list_bulk_names()).await?;
+        let names = [
+            "small_commit_ms",
+            "small_read_ms",
+            "view_read_ms",
+            "commit_to_listener_ms",
+            "bulk_create_ms",
+        ];
+        let timings = [commit, read, view_read, listen, to_milliseconds(started_at.elapsed())];
+        Ok(names.map(String::from).into_iter().zip(timings).collect())
+    }
+
+    /// Returns the medians of a commit to `table`, and of the latest read of `result` after it.
+    async fn time_commits_and_reads(
+        &self,
+        table: &Collection,
+        result: &Collection,
+        call_count: usize,
+    ) -> Result<[f64; 2]> {
         let mut samples = [Vec::new(), Vec::new()];
-        for index in 0..self.options.small_calls {
+        for index in 0..call_count {
             let started_at = Instant::now();
-            self.commit_small(create_small_commit(index)).await?;
+            self.commit_small(table, index).await?;
             samples[0].push(Some(started_at.elapsed()));
             let started_at = Instant::now();
-            let row_count =
-                self.count_rows(&self.small_table, Some(index.to_string()), None).await?;
+            let row_count = self.count_rows(result, Some(index.to_string()), None).await?;
             samples[1].push(Some(started_at.elapsed()));
             ensure!(row_count == 1, "a small read is wrong: row_count={row_count}");
         }
-        let [commit, read] = samples.map(|samples| Latency::from_iter(samples).p50);
-        Ok([("small_commit_ms".into(), commit), ("small_read_ms".into(), read)].into())
+        Ok(samples.map(|samples| Latency::from_iter(samples).p50))
+    }
+
+    async fn time_commits_to_listener(&self) -> Result<f64> {
+        let call_count = self.options.small_calls;
+        let (mut counts, mut samples) = (self.listen(&self.small_table).await?, Vec::new());
+        receive_rows(&mut counts, call_count).await?;
+        for index in 0..call_count {
+            let started_at = Instant::now();
+            self.commit_small(&self.small_table, index).await?;
+            receive_rows(&mut counts, 1).await?;
+            samples.push(Some(started_at.elapsed()));
+        }
+        Ok(Latency::from_iter(samples).p50)
     }
 
     async fn time_large_calls(&self) -> Result<BTreeMap<String, f64>> {
@@ -179,8 +250,9 @@ impl Caller<'_> {
         let counts = [self.count_rows(&self.large_collection, None, earlier).await?, row_count];
         let expected = [0, large_mib * (PART_BYTES / row_bytes)];
         ensure!(counts == expected, "not atomic: row_counts={counts:?}, expected={expected:?}");
-        let names = ["large_write_mib_per_sec", "large_read_mib_per_sec"].map(String::from);
-        Ok(names.into_iter().zip([write_rate, read_rate]).collect())
+        let started_at = Instant::now();
+        receive_rows(&mut self.listen(&self.large_collection).await?, row_count).await?;
+        Ok(name_large_rates([write_rate, read_rate, get_rate(started_at)]))
     }
 
     async fn run_python(&self, size: &str) -> Result<BTreeMap<String, f64>> {
@@ -193,117 +265,27 @@ impl Caller<'_> {
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         Ok(serde_json::from_slice(&output.stdout)?)
     }
-
-    async fn post(&self, call: &str, body: impl Into<Body>) -> Result<Body> {
-        let request = Request::post(format!("http://{}/v1/{call}", self.address));
-        let (head, body) = self.http.request(request.body(body.into())?).await?.into_parts();
-        ensure!(head.status.is_success(), "{call} failed: {:?}", read_body(Body::new(body)).await?);
-        Ok(Body::new(body))
-    }
-
-    async fn commit_small(&self, request: api::CommitRequest) -> Result<()> {
-        match self.options.interface {
-            Interface::Grpc => drop(self.grpc.clone().commit(request).await?),
-            Interface::Http => {
-                read_body(self.post("commit", serde_json::to_vec(&request)?).await?).await?;
-            }
-            _ => {
-                let mut transaction = self.lease.begin_transaction();
-                let write = &request.writes[0];
-                transaction.write(&self.small_table, &write.key, &write.value, 1);
-                transaction.commit().await?;
-            }
-        }
-        Ok(())
-    }
-
-    async fn write_large(&self) -> Result<Timestamp> {
-        let parts = generate_parts(self.options);
-        let get_writes =
-            |request: api::CommitStreamRequest| request.part.unwrap_or_default().writes;
-        match self.options.interface {
-            Interface::Grpc => {
-                let response =
-                    self.grpc.clone().commit_stream(futures::stream::iter(parts)).await?;
-                Ok(Timestamp(response.get_ref().timestamp))
-            }
-            Interface::Http => {
-                let lines = parts.map(|part| serde_json::to_string(&part).map(|line| line + "\n"));
-                let body = Body::from_stream(futures::stream::iter(lines));
-                let response = read_body(self.post("commit-stream", body).await?).await?;
-                Ok(Timestamp(serde_json::from_slice::<api::CommitResponse>(&response)?.timestamp))
-            }
-            Interface::Append => {
-                let writer = self.lease.open_writer(&self.large_collection).await?;
-                let timestamp = self.lease.client().get_timestamp().await?;
-                let mut batch = writer.begin_append();
-                for write in parts.flat_map(get_writes) {
-                    batch.write(timestamp, &write.key, &write.value, 1);
-                    batch.stage().await?;
-                }
-                let append = batch.compare_and_append(writer.upper(), timestamp.next());
-                append.await.map_err(jovial_client::Error::from)?;
-                Ok(timestamp)
-            }
-            _ => {
-                let mut transaction = self.lease.begin_transaction();
-                for write in parts.flat_map(get_writes) {
-                    transaction.write(&self.large_collection, &write.key, &write.value, 1);
-                    transaction.stage().await?;
-                }
-                Ok(transaction.commit().await?)
-            }
-        }
-    }
-
-    async fn count_rows(
-        &self,
-        collection: &Collection,
-        key: Option<String>,
-        timestamp: Option<Timestamp>,
-    ) -> Result<usize> {
-        let target = api::Target {
-            collection: collection.name().into(),
-            key: key.clone().map(Into::into),
-            ..Default::default()
-        };
-        let mut request = api::ReadRequest { targets: vec![target], ..Default::default() };
-        request.timestamp = timestamp.map(|timestamp| timestamp.0);
-        let mut counts = match self.options.interface {
-            Interface::Grpc => {
-                let pages = self.grpc.clone().read(request).await?.into_inner();
-                pages.map_ok(|page| page.rows.len()).err_into::<anyhow::Error>().boxed()
-            }
-            Interface::Http => {
-                // No value has a brace, so each row opens one, and so does the document.
-                let body = self.post("read", serde_json::to_vec(&request)?).await?;
-                let mut skipped_count = 1;
-                let counts = body.into_data_stream().map_ok(move |bytes| {
-                    let count = bytes.iter().filter(|byte| **byte == b'{').count();
-                    count - std::mem::take(&mut skipped_count)
-                });
-                counts.err_into().boxed()
-            }
-            _ => {
-                let target = key.map_or(ReadTarget::all(collection), |key| {
-                    ReadTarget::key(collection, key.as_bytes())
-                });
-                let time = timestamp.map_or(ReadTime::Latest, ReadTime::At);
-                let scan = self.lease.client().scan(&[target], time).await?;
-                let counts = futures::stream::try_unfold(scan, async |mut scan| {
-                    Ok(scan.next_chunk().await?.map(|chunk| (chunk.rows.iter().count(), scan)))
-                });
-                counts.boxed()
-            }
-        };
-        let mut row_count = 0;
-        while let Some(count) = counts.try_next().await? {
-            row_count += count;
-        }
-        Ok(row_count)
-    }
 }
 
-async fn read_body(body: Body) -> Result<Bytes> {
-    Ok(axum::body::to_bytes(body, usize::MAX).await?)
+/// Waits until `counts` has added up to `expected`.
+async fn receive_rows(counts: &mut BoxStream<'_, Result<usize>>, expected: usize) -> Result<()> {
+    let mut row_count = 0;
+    while row_count < expected {
+        row_count += counts.try_next().await?.context("the listen has ended")?;
+    }
+    ensure!(row_count == expected, "a listen is wrong: row_count={row_count}, expected={expected}");
+    Ok(())
+}
+
+fn name_large_rates(rates: [f64; 3]) -> BTreeMap<String, f64> {
+    let names = ["write", "read", "listen"].map(|call| format!("large_{call}_mib_per_sec"));
+    names.into_iter().zip(rates).collect()
+}
+
+fn list_bulk_names() -> Vec<String> {
+    (0..BULK_TABLE_COUNT).map(|index| format!("bulk{}/table{index}", index / 25)).collect()
+}
+
+fn to_milliseconds(duration: Duration) -> f64 {
+    duration.as_secs_f64() * 1000.0
 }

@@ -3,6 +3,8 @@
 //! A read is served at `t` only if `since <= t < upper` for every target, and, if any target is a
 //! table, `t` is published. Both hold on a deposed leader too, so serving needs no quorum.
 
+mod writers;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -11,6 +13,7 @@ use jovial_proto::data::DataResponse;
 use jovial_proto::read::{Query, ReadPage, ReadRequest, ReadTime};
 use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, GroupId, Timestamp};
 
+use self::writers::{WaitingWriter, WaitingWriters};
 use super::Context;
 use crate::data::outbox::Outgoing;
 use crate::partition::{Collection, Partition};
@@ -19,6 +22,9 @@ use crate::{Caller, Monotonic, Output};
 const MAX_WAIT: Duration = Duration::from_secs(5);
 /// How often a read of a table at a future time checks whether the present has reached it.
 const FUTURE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// A read further ahead of the present is not reported to writers, who cannot hasten it. A lesser
+/// lead may be a difference between the nodes' estimates.
+const MAX_REPORTED_LEAD: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 struct WaitingRead {
@@ -28,6 +34,8 @@ struct WaitingRead {
     floor: Timestamp,
     query: Query,
     deadline: Monotonic,
+    /// The timestamp that it waits for a source to reach, if writers are told of it.
+    awaited: Option<Timestamp>,
 }
 
 enum Step {
@@ -38,6 +46,8 @@ enum Step {
     AwaitClosed(Timestamp),
     /// Wait for a write to a target.
     AwaitWrite,
+    /// Wait for appends that make this time readable.
+    AwaitSource(Timestamp),
 }
 
 /// The frontiers of all targets of a read together.
@@ -135,6 +145,7 @@ impl WaitingRead {
                 Step::ReportProgress(timestamp)
             }
             (_, true) => Step::Serve(timestamp),
+            (None, false) if timestamp >= window.source_upper => Step::AwaitSource(timestamp),
             (_, false) if timestamp >= window.source_upper => Step::AwaitWrite,
             (_, false) => Step::AwaitClosed(timestamp),
         })
@@ -168,6 +179,9 @@ pub struct Reads {
     parked_by_collection: BTreeSet<(CollectionId, u64)>,
     parked_by_deadline: BTreeSet<(Monotonic, u64)>,
     next_check_at: Option<Monotonic>,
+    /// Writers that are checked on the next poll.
+    new_writers: Vec<WaitingWriter>,
+    writers: WaitingWriters,
 }
 
 impl Reads {
@@ -185,7 +199,21 @@ impl Reads {
             floor,
             query,
             deadline: now + max_wait.min(MAX_WAIT),
+            awaited: None,
         });
+    }
+
+    /// Answers `caller` when a read waits for `source` to reach a timestamp above `above`.
+    pub fn add_writer(
+        &mut self,
+        now: Monotonic,
+        caller: Caller,
+        source: CollectionId,
+        above: Timestamp,
+        max_wait: Duration,
+    ) {
+        let deadline = now + max_wait.min(MAX_WAIT);
+        self.new_writers.push(WaitingWriter { caller, source, above, deadline });
     }
 
     pub fn has_parked(&self) -> bool {
@@ -198,6 +226,7 @@ impl Reads {
             .map(|(deadline, _)| *deadline)
             .into_iter()
             .chain(self.next_check_at)
+            .chain(self.writers.get_deadline())
             .min()
     }
 
@@ -271,6 +300,9 @@ impl Reads {
                     context.outbox.reject(read.caller, read.describe_delay(partition))
                 }
                 Ok(Step::AwaitWrite) => self.park_read(read),
+                Ok(Step::AwaitSource(timestamp)) => {
+                    self.await_sources(context, partition, read, timestamp);
+                }
                 Ok(Step::AwaitClosed(timestamp)) => {
                     let mut check_at = read.deadline;
                     if timestamp > context.present {
@@ -287,14 +319,50 @@ impl Reads {
                 }
             }
         }
+        self.serve_writers(context, partition);
         required_closed
     }
 
+    fn await_sources(
+        &mut self,
+        context: &mut Context<'_>,
+        partition: &Partition,
+        mut read: WaitingRead,
+        timestamp: Timestamp,
+    ) {
+        read.awaited = (timestamp <= context.present + MAX_REPORTED_LEAD).then_some(timestamp);
+        for target in read.query.targets.iter().filter(|_| read.awaited.is_some()) {
+            let state = partition.get_served(target.collection);
+            if state.is_ok_and(|state| state.source_upper <= timestamp) {
+                self.writers.report_reader(context.outbox, target.collection, timestamp);
+            }
+        }
+        self.park_read(read);
+    }
+
+    fn serve_writers(&mut self, context: &mut Context<'_>, partition: &Partition) {
+        for writer in std::mem::take(&mut self.new_writers) {
+            let source = writer.source;
+            let readers = self.parked_by_collection.range((source, 0)..=(source, u64::MAX));
+            let awaited = readers.filter_map(|(_, id)| self.parked[id].awaited).max();
+            match (partition.get_served(source), awaited.filter(|it| *it > writer.above)) {
+                (Err(refusal), _) => {
+                    context.outbox.reject(writer.caller, Rejection::Refused(refusal))
+                }
+                (Ok(_), Some(timestamp)) => writer.answer(context.outbox, timestamp),
+                (Ok(_), None) => self.writers.insert(writer),
+            }
+        }
+        self.writers.answer_expired(context.outbox, context.now);
+    }
+
     pub fn into_callers(self) -> impl Iterator<Item = Caller> {
+        let writers = self.new_writers.into_iter().chain(self.writers.into_values());
         self.active
             .into_iter()
             .chain(self.awaiting_closed)
             .chain(self.parked.into_values())
             .map(|read| read.caller)
+            .chain(writers.map(|writer| writer.caller))
     }
 }
