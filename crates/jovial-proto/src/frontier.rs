@@ -39,8 +39,8 @@ pub struct PartitionFrontier {
     pub partition: GroupId,
     /// The partition's applied log index, which is comparable across nodes.
     pub version: u64,
-    /// Set by a follower, which reports table uppers only. Ignore them unless a leader's frontier
-    /// has reached this version, and do not present their `version` in a subscription.
+    /// Set by a follower, which reports table uppers only. They count only once a leader's
+    /// frontier has reached this version.
     pub required_version: Option<u64>,
     /// The upper of every subscribed table that is in neither `held_tables` nor `departed`.
     pub table_upper: Timestamp,
@@ -53,4 +53,16 @@ pub struct PartitionFrontier {
     pub departed: Vec<CollectionId>,
     /// Current sinces, about once a second, if `include_sinces`.
     pub sinces: CollectionTimes,
+}
+
+impl PartitionFrontier {
+    /// Returns the subscriber's version after this frontier, or `None` if it must be ignored.
+    /// `version` is the highest that a leader has sent for the subscription.
+    pub fn advance_version(&self, version: u64) -> Option<u64> {
+        match self.required_version {
+            None => Some(version.max(self.version)),
+            // A follower does not know which of the subscribed tables have departed.
+            Some(required) => (required..=self.version).contains(&version).then_some(version),
+        }
+    }
 }

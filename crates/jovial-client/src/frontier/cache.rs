@@ -194,13 +194,8 @@ impl FrontierCache {
             }
         }
         let Some(partition) = self.partitions.get_mut(&group) else { return };
-        match frontier.required_version {
-            None => partition.version = partition.version.max(frontier.version),
-            // A follower does not know which of the subscribed tables have departed.
-            Some(required) if (required..=frontier.version).contains(&partition.version) => {}
-            Some(_) => return,
-        }
-        partition.received_at = Some(now);
+        let Some(version) = frontier.advance_version(partition.version) else { return };
+        (partition.version, partition.received_at) = (version, Some(now));
         // A frame with a lower shared upper is from a deposed leader.
         if frontier.table_upper >= partition.table_upper {
             partition.apply_table_uppers(frontier, &mut self.entries);

@@ -91,15 +91,13 @@ impl Client {
 
     /// Returns the presumed leader of `group`, or else one of its replicas.
     pub(super) fn choose_node(&self, group: GroupId) -> NodeId {
-        let replicas = self
-            .simulation
-            .world()
-            .environment
-            .topology
-            .get_group(group)
-            .map(|it| it.replicas.clone());
         let hint = self.leader_hints.borrow().get(&group).copied();
-        hint.or_else(|| self.simulation.choose(&replicas?)).unwrap_or(NodeId(1))
+        hint.or_else(|| self.simulation.choose(&self.list_replicas(group))).unwrap_or(NodeId(1))
+    }
+
+    pub(super) fn list_replicas(&self, group: GroupId) -> Vec<NodeId> {
+        let topology = &self.simulation.world().environment.topology;
+        topology.get_group(group).map(|it| it.replicas.clone()).unwrap_or_default()
     }
 
     /// Runs one attempt. `build_request` makes each send.

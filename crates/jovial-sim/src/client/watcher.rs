@@ -1,14 +1,17 @@
 //! Subscribes to frontiers and to the membership, and records what they reveal.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use jovial_check::history::Observation;
 use jovial_proto::control::{AuthorityRequest, ControlResponse, MemberFilter, MembershipFilter};
 use jovial_proto::frontier::{FrontierRequest, PartitionFrontier, PartitionSubscription};
 use jovial_proto::{Request, Response};
 use jovial_types::{CollectionId, CollectionKind, Timestamp};
+use rand::Rng;
 
 use super::Client;
 use super::transport::MAX_WAIT;
@@ -16,39 +19,42 @@ use super::transport::MAX_WAIT;
 const FRAME_TIMEOUT: Duration = Duration::from_millis(500);
 const SUBSCRIPTION_DURATION: Duration = Duration::from_secs(1);
 
-/// Watches the partition of one collection after another, on any replica.
+/// Watches the partition of one collection after another, on all its replicas.
 pub async fn watch_frontiers(client: Rc<Client>) {
     let (simulation, mut uppers) = (&client.simulation, BTreeMap::new());
     while simulation.is_fault_phase() {
         let partition = client.get_partition(client.choose_collection(None));
         let mut collections = client.list_collections(None);
         collections.retain(|collection| client.get_partition(*collection) == partition);
-        let partitions = vec![PartitionSubscription {
-            partition,
-            version: 0,
-            collections: collections.clone(),
-            seed: None,
-        }];
-        let (node, end) = (client.choose_node(partition), simulation.now() + SUBSCRIPTION_DURATION);
-        let request =
-            Request::Frontier(FrontierRequest::Subscribe { partitions, include_sinces: true });
-        if let Some(mut exchange) = client.send_request(node, request) {
+        let seed =
+            simulation.draw_bool(0.8).then(|| simulation.world().environment.random.random());
+        let subscription =
+            PartitionSubscription { partition, version: 0, collections: collections.clone(), seed };
+        let request = Request::Frontier(FrontierRequest::Subscribe {
+            partitions: vec![subscription],
+            include_sinces: true,
+        });
+        let (state, end) =
+            (RefCell::new((0, collections, &mut uppers)), simulation.now() + SUBSCRIPTION_DURATION);
+        let receive_frames = async |node| {
+            let Some(mut exchange) = client.send_request(node, request.clone()) else { return };
             while simulation.now() < end
                 && let Some(Ok(Response::Frontier(frame))) =
                     exchange.receive_reply(FRAME_TIMEOUT).await
-                && frame.not_led.is_empty()
             {
+                let (version, collections, uppers) = &mut *state.borrow_mut();
                 for frontier in frame.partitions {
-                    collections.retain(|collection| !frontier.departed.contains(collection));
-                    client.record_frontier(&frontier, &collections, &mut uppers);
+                    if let Some(new_version) = frontier.advance_version(*version) {
+                        *version = new_version;
+                        collections.retain(|collection| !frontier.departed.contains(collection));
+                        client.record_frontier(&frontier, collections, uppers);
+                    }
                 }
             }
-            let subscription = exchange.request_id;
-            drop(client.send_request(
-                node,
-                Request::Frontier(FrontierRequest::Unsubscribe { subscription }),
-            ));
-        }
+            let request = FrontierRequest::Unsubscribe { subscription: exchange.request_id };
+            drop(client.send_request(node, Request::Frontier(request)));
+        };
+        join_all(client.list_replicas(partition).into_iter().map(&receive_frames)).await;
         if simulation.draw_bool(0.3) {
             client.resolve_collections().await;
         }
