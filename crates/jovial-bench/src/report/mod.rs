@@ -194,8 +194,10 @@ fn find_sample_second(run: &RunData, sample: &NodeSample) -> Option<usize> {
     run.find_second(sample.time.checked_sub(SECOND / 2)?)
 }
 
+/// The run may end before the sample of its last second is taken.
 fn count_sampled_secs(run: &RunData) -> f64 {
-    run.record.workload.duration_secs.round().max(1.0)
+    let seconds = run.record.node_samples.iter().filter_map(|s| find_sample_second(run, s));
+    seconds.max().map_or(1.0, |last_second| (last_second + 1) as f64)
 }
 
 fn build_timeline(
