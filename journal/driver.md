@@ -60,15 +60,68 @@ coincide. With mimalloc:
 | 4 ms | 2.49, 2.54, 2.54 | 4.5 | 8.5, 8.6, 8.8 | 10.7, 10.9, 11.2 |
 | 2 ms, 10,000 frames/s | 2.74, 2.93, 2.95 | 3.1 | 5.8, 6.0, 6.2 | 10.2, 10.4, 10.5 |
 
-The default is 3 ms. Lowering the frontier budget is a worse trade than a longer tick. The gain of
-aligning the ticks was not measured by itself.
+Release 0.1.0 had 3 ms. Lowering the frontier budget is a worse trade than a longer tick.
 
 A node paces only while 12 or more connections are active. A client that sends one request at a time
 would otherwise be held to one per tick.
 
-Frontier frames are now the largest single cost, 0.9 cores, because each subscriber hears from every
-node. One relay node per subscriber would cut that to a third. It was not built: a frozen relay would
-hide every partition's progress from its subscribers, and not only its own.
+**The CPU figures above are too low, by up to an eighth.** The benchmark often missed the sample of a
+run's last second, and still divided by the whole duration. Summing the threads' times from `/proc` showed it.
+
+## Where a round's time goes
+
+A trace of every loop of every thread, at 2 ms ticks, gave these medians:
+
+| Stage | µs | Must cost |
+|---|---|---|
+| From the tick until the data thread has the batch | 230 to 400 | |
+| Floor | 250 | 100, one round trip |
+| Encoding the entry, and its way to a follower | 130 | 50 |
+| Waiting for a sync in progress, and the sync | 200 + 350 | 200 on an idle disk. The three nodes share one queue |
+| Back to the leader | 160 | 50 |
+| Applying, and the replies | 250 | 30 |
+| The client's timer, send and receive | 400 | 100 |
+| 40 frames | 1,100 | |
+
+A commit passes through 12 wake-ups. Each takes 35 to 45 µs until the thread runs, and then its caches are
+cold. A send that wakes its receiver costs the sender 25 µs. So before any replication, 10,800 replies, as many
+receives, 20,000 frames and applying every entry three times take about 1.5 cores. Half of etcd's CPU is 1.8,
+and half of its latency needs at least 1,000 rounds a second at 1.2 ms of CPU each. Both together are
+out of reach on this machine, so the default goes for latency.
+
+## Cheaper rounds
+
+One run of 6 s each, with TLS. CPU is the sum of the threads' times. Only rows of one group were run in one
+sitting. The prototypes are in `experiments/rounds`.
+
+| Design | Tick | Store cores | Commit p50 / p99 | Visible p99 | Kept |
+|---|---|---|---|---|---|
+| Leaders spread, 40,000 frames/s per node, no downgrades | 2 ms | 3.4 | 3.1 / 5.8 | 7.2 | |
+| The same without cross-tenant and conditional transactions | 2 ms | 3.3 | 3.2 / 5.1 | 6.0 | |
+| One node leads everything | 1 ms | 3.0 | 2.8 / 5.8 | 7.5 | No |
+| | | | | | |
+| [Pushes from followers](fan-out.md) | 2 ms | 3.2 | 3.1 / 5.7 | 7.7 | |
+| With a barrier before the sync | 2 ms | 3.1 | 3.2 / 6.1 | 8.0 | No |
+| Without it | 1 ms | 3.9 | 2.2 / 4.4 | 6.3 | |
+| With it | 1 ms | 3.8 | 2.5 / 5.0 | 6.9 | No |
+| | | | | | |
+| Pushes from followers, historical reads only | None | 4.8 | 1.7 / 3.9 | 6.0 | |
+| Empty appends and downgrades wait for a write | None | 4.1 | 1.9 / 3.9 | 6.1 | Yes |
+| That, and only one follower gets appends at once | None | 3.9, 4.1 | 2.0 / 4.3, 4.5 | 6.6, 6.8 | No |
+| The same three | 1 ms | 4.0; 3.7; 3.5 | p99 4.5; 4.6; 4.8 | 6.5; 6.3; 7.1 | |
+
+- **One leader for everything** was expected to halve the CPU, since it has a third of the messages and frames.
+  It saved a tenth: one thread then sends all replies and frames in turn. It would also make one frozen process
+  stall every tenant.
+- **The barrier** made a node wait for all three leaders' entries and sync once per tick. It removed only a
+  quarter of the syncs, since transactions on several partitions and the authority cause rounds between ticks,
+  and every commit waited for the slowest node.
+- **A spare follower** that gets its appends in batches of 10 ms saves a third of the messages and syncs on
+  paper. But a commit then needs two particular disks instead of any two of three, and that tail costs more
+  than the shorter queue saves.
+- **Deferring empty appends** had gained nothing at first, when they rode on any next request. Making them wait
+  for a write saves 0.7 cores, and adds about 1 ms to their median.
+- **Sending peer messages before the storage commands, and commits' replies before others,** changed nothing measurable.
 
 ## Congestion on small machines
 

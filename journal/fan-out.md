@@ -29,11 +29,39 @@ The first two rows are three runs each ([driver.md](driver.md)); the last two ar
 spare, pushing wins. On small machines each frame takes packets from commits, and fewer frames make
 commits visible sooner. So the default budget follows the number of cores.
 
-## Not built
+## From leaders or from followers
 
-Frames from followers would not lower the number of frames, since each node of three already leads a
-third. A follower also learns of a commit one message later. They could let a subscriber use one node
-instead of three, at the price that one frozen node hides everything from it.
+With three nodes, each subscriber heard from all three after every round, and sending 40 frames took a node
+1.1 ms. If a subscriber heard from one node, there would be a third of the frames. The objection was that a
+frozen node would then hide every partition from its subscribers. These options were considered:
 
-The stream per node is what limits the largest topology: 400 subscribers on a 2-core node get a frame
-every 160 ms ([small-machines.md](small-machines.md)).
+| Option | Problem |
+|---|---|
+| The client picks one node, which relays | Only the client can detect that it is frozen, after 250 ms or more |
+| A follower derives the uppers from its own log | It learns of a commit only with the next append, and does not know what is published |
+| The leader announces each commit to the followers that keep up, and all share the pushes | Two more messages per round. Chosen |
+
+Each announcement lists its announcers, and rendezvous hashing on the subscriber's seed selects one, so nothing
+is negotiated. A follower that misses three entries leaves the list. Sources, sinces and departures still come
+from the leader every 50 ms, which also bounds the delay if an announcement is lost.
+
+A follower does not know which of a subscriber's tables have moved away, and the shared upper must not be
+applied to those. So an announcement names the version of the last departure, and the client ignores it until
+the leader's stream has reached that version.
+
+One run of 6 s each, on 3 nodes with TLS:
+
+| Pushes | Tick | Frames/s | `frontier` and `data` threads, cores | Commit p99 | Visible p50 / p99 |
+|---|---|---|---|---|---|
+| Leaders, 15,000/s per node | None | 40,000 | 1.08 + 2.23 | 4.9 | 4.0 / 8.1 |
+| Followers too | None | 31,000 | 1.08 + 2.27 | 3.8 | 2.9 / 6.0 |
+| Leaders, 40,000/s per node | 2 ms | 50,000 | 1.12 + 1.40 | 6.3 | 3.8 / 8.0 |
+| Followers too, 15,000/s | 2 ms | 27,000 | 0.97 + 1.45 | 6.1 | 3.9 / 8.0 |
+| The same, waiting 600 µs for the other leaders | 2 ms | 23,000 | 0.79 + 1.48 | 5.9 | 4.0 / 7.8 |
+
+The delay from commit to visible falls by 1 ms on the same CPU. The guess that the CPU would halve was wrong:
+each announcement wakes two more threads on two more nodes. Waiting for the other leaders helps only with
+ticks, which are off by default, so it was removed.
+
+Subscribers with equal lists of collections now share one list, because each lookup in a private one missed the
+cache. They also take turns to be last in a round. Neither was measured by itself.
