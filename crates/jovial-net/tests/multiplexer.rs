@@ -47,7 +47,7 @@ async fn read_to_end(mut channel: Channel) -> Vec<u8> {
 #[tokio::test]
 async fn deliver_every_byte_through_spliced_channels() {
     let (mut first, mut second) = (Pair::connect().await, Pair::connect().await);
-    second.acceptor.request_send_interval(Duration::from_millis(5));
+    second.acceptor.share_send_interval(Duration::from_millis(5));
     let mut transfers = tokio::task::JoinSet::new();
     for seed in 0..16 {
         let ((client, downstream), (upstream, server)) =

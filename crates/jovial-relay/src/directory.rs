@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use jovial_net::{Connection, Hello, Purpose};
-use jovial_types::{Error, ErrorKind, Result};
+use jovial_types::Result;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
@@ -30,12 +30,12 @@ impl NodeDirectory {
         Self { config, addresses: Mutex::default(), refreshed_at: tokio::sync::Mutex::default() }
     }
 
-    /// Fails with `NotFound` unless `address` is a seed or a node, by a list from after this call.
-    pub async fn check_address(&self, address: &String) -> Result<()> {
+    /// Returns whether `address` is a seed or a node. Asks the store before it returns `false`.
+    pub async fn is_known(&self, address: &String) -> bool {
         let is_known =
             || self.config.store.contains(address) || self.addresses.lock().contains(address);
         if is_known() {
-            return Ok(());
+            return true;
         }
         let called_at = Instant::now();
         let mut refreshed_at = self.refreshed_at.lock().await;
@@ -46,8 +46,7 @@ impl NodeDirectory {
             *refreshed_at = Some(Instant::now());
             self.refresh_addresses().await;
         }
-        let describe = || format!("the relay knows no store node at {address:?}");
-        if is_known() { Ok(()) } else { Err(Error::new(ErrorKind::NotFound, describe())) }
+        is_known()
     }
 
     pub async fn connect(&self, address: &str, purpose: Purpose) -> Result<Connection> {

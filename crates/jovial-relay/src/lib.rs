@@ -9,16 +9,18 @@ mod directory;
 mod links;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::ensure;
-use jovial_net::relay::{MAX_CLIENT_CHANNELS, route_channel};
+use jovial_net::relay::{MAX_CLIENT_CHANNELS, answer_route, send_greeting};
 use jovial_net::{AddressMap, Channel, Connection, Multiplexer, Purpose, Role, Security, Welcome};
 use jovial_types::{Error, ErrorKind, Result};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
+use tokio_util::task::AbortOnDropHandle;
 
 use self::directory::NodeDirectory;
 use self::links::NodeLinks;
@@ -26,6 +28,7 @@ use self::links::NodeLinks;
 /// Merges what many nodes send to one client, which then wakes once for all of it.
 const CLIENT_SEND_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_CLIENT_CONNECTIONS: usize = 16_384;
+const MAX_DATA_THREAD_COUNT: usize = 4;
 
 /// The settings of a relay.
 #[derive(Clone, Debug)]
@@ -38,14 +41,18 @@ pub struct RelayConfig {
     pub address_map: AddressMap,
 }
 
-/// A thread and its links to the nodes. Heartbeats have their own, so that load cannot delay them.
+/// Threads and their links to the nodes. Heartbeats have their own, so that load cannot delay them.
 struct Lane {
-    runtime: Handle,
+    /// Clients are spread over them. A link is served by the thread whose client first needed it.
+    runtimes: Vec<Handle>,
+    next_runtime_index: AtomicUsize,
     links: NodeLinks,
 }
 
 struct Relay {
     security: Security,
+    /// Runs the handshakes, so that a backlog of them delays no greeting.
+    handshake_runtime: Handle,
     data: Arc<Lane>,
     heartbeat: Arc<Lane>,
     client_permits: Arc<Semaphore>,
@@ -66,14 +73,13 @@ pub async fn run_relay(config: RelayConfig) -> anyhow::Result<()> {
 
     let security = config.security.clone();
     let directory = Arc::new(NodeDirectory::new(config));
-    let start_lane = |name, is_heartbeat| {
-        let links = NodeLinks::new(directory.clone(), is_heartbeat);
-        jovial_net::start_runtime(name).map(|runtime| Arc::new(Lane { runtime, links }))
-    };
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let thread_count = (core_count / 2).clamp(1, MAX_DATA_THREAD_COUNT);
     let relay = Arc::new(Relay {
         security,
-        data: start_lane("data", false)?,
-        heartbeat: start_lane("heartbeat", true)?,
+        handshake_runtime: jovial_net::start_runtime("handshake")?,
+        data: Lane::start("data", thread_count, NodeLinks::new(directory.clone(), false))?,
+        heartbeat: Lane::start("heartbeat", 1, NodeLinks::new(directory, true))?,
         client_permits: Arc::new(Semaphore::new(MAX_CLIENT_CONNECTIONS)),
     });
     jovial_net::accept_sockets(socket, |socket| relay.clone().accept_client(socket)).await;
@@ -81,7 +87,15 @@ pub async fn run_relay(config: RelayConfig) -> anyhow::Result<()> {
 }
 
 impl Relay {
-    async fn accept_client(self: Arc<Self>, socket: TcpStream) -> Result<()> {
+    async fn accept_client(self: Arc<Self>, mut socket: TcpStream) -> Result<()> {
+        send_greeting(&mut socket).await?;
+        let handshake = self.handshake_runtime.spawn(self.clone().complete_handshake(socket));
+        AbortOnDropHandle::new(handshake)
+            .await
+            .expect("the handshake neither panics nor is aborted")
+    }
+
+    async fn complete_handshake(self: Arc<Self>, socket: TcpStream) -> Result<()> {
         let incoming = jovial_net::accept(socket, &self.security).await?;
         let admit = || {
             let lane = match incoming.hello.purpose {
@@ -103,7 +117,7 @@ impl Relay {
             }
         };
         let connection = incoming.welcome(Welcome::default()).await?;
-        jovial_net::serve_on(&lane.runtime.clone(), connection, async move |connection| {
+        jovial_net::serve_on(&lane.choose_runtime(), connection, async move |connection| {
             lane.serve_client(connection).await;
             drop(permit);
         });
@@ -112,12 +126,23 @@ impl Relay {
 }
 
 impl Lane {
+    fn start(name: &str, thread_count: usize, links: NodeLinks) -> std::io::Result<Arc<Self>> {
+        let runtimes = (0..thread_count).map(|_| jovial_net::start_runtime(name));
+        let runtimes = runtimes.collect::<Result<_, _>>()?;
+        Ok(Arc::new(Self { runtimes, next_runtime_index: AtomicUsize::new(0), links }))
+    }
+
+    fn choose_runtime(&self) -> Handle {
+        let index = self.next_runtime_index.fetch_add(1, Ordering::Relaxed);
+        self.runtimes[index % self.runtimes.len()].clone()
+    }
+
     async fn serve_client(self: Arc<Self>, mut connection: Connection) {
         if connection.enable_keepalive().is_err() {
             return;
         }
         let (client, demultiplexer) =
-            Multiplexer::start(connection, MAX_CLIENT_CHANNELS, &self.runtime);
+            Multiplexer::start(connection, MAX_CLIENT_CHANNELS, &Handle::current());
         client.set_send_interval(CLIENT_SEND_INTERVAL);
         let accept = |channel| drop(tokio::spawn(self.clone().serve_channel(channel)));
         let error = demultiplexer.accept_channels(accept).await;
@@ -125,7 +150,7 @@ impl Lane {
     }
 
     async fn serve_channel(self: Arc<Self>, mut channel: Channel) {
-        let route = route_channel(&mut channel, |address| self.links.open_channel(address));
+        let route = answer_route(&mut channel, |address| self.links.open_channel(address));
         if let Some(upstream) = jovial_net::run_handshake("a client", Box::pin(route)).await {
             channel.splice(upstream).await;
         }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jovial_net::relay::MAX_RELAY_CHANNELS;
+use jovial_net::relay::{MAX_RELAY_CHANNELS, RouteFailure};
 use jovial_net::{Channel, Demultiplexer, Multiplexer, Purpose};
-use jovial_types::{Error, ErrorKind, Result};
+use jovial_types::Result;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -36,10 +36,25 @@ impl NodeLinks {
     }
 
     /// Opens a channel to the node at `address`.
-    pub async fn open_channel(&self, address: String) -> Result<Channel> {
-        self.directory.check_address(&address).await?;
-        let link = self.get_link(&address).await?;
-        link.open_channel().map_err(|error| Error::new(ErrorKind::Unavailable, error.to_string()))
+    pub async fn open_channel(&self, address: String) -> Result<Channel, RouteFailure> {
+        if !self.directory.is_known(&address).await {
+            return Err(RouteFailure::UnknownNode);
+        }
+        let channel = self.get_link(&address).await.map_err(|error| error.message);
+        let channel =
+            channel.and_then(|link| link.open_channel().map_err(|error| error.to_string()));
+        channel.map_err(|cause| match self.has_open_link() {
+            true => RouteFailure::Unreachable { cause },
+            false => RouteFailure::CutOff { cause },
+        })
+    }
+
+    fn has_open_link(&self) -> bool {
+        let is_open = |slot: &Arc<LinkSlot>| {
+            slot.try_lock()
+                .is_ok_and(|slot| matches!(&*slot, Some((Ok(link), _)) if !link.is_closed()))
+        };
+        self.slots.lock().values().any(is_open)
     }
 
     async fn get_link(&self, address: &str) -> Result<Multiplexer> {

@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use jovial_core::ConnectionId;
+use parking_lot::Mutex;
 
 use crate::mailbox::Mailbox;
 use crate::plane::Event;
@@ -30,15 +31,22 @@ pub struct Pace {
     min_interval: Duration,
     /// A power of two, so that a slower node's ticks are among a faster one's.
     multiplier: AtomicU32,
+    round_trip: Mutex<Duration>,
 }
 
 impl Pace {
     pub fn new(min_interval: Duration) -> Self {
-        Self { min_interval, multiplier: AtomicU32::new(1) }
+        Self { min_interval, multiplier: AtomicU32::new(1), round_trip: Mutex::default() }
+    }
+
+    /// Returns the latest round trip between nodes.
+    pub fn get_round_trip(&self) -> Duration {
+        *self.round_trip.lock()
     }
 
     /// Stretches the interval up to `round_trip`, of which a commit takes two anyway.
     pub fn adapt_to_round_trip(&self, round_trip: Duration) {
+        *self.round_trip.lock() = round_trip;
         let ratio = round_trip.div_duration_f64(self.min_interval) as u32;
         self.multiplier
             .store(1 << ratio.clamp(1, MAX_INTERVAL_MULTIPLIER).ilog2(), Ordering::Relaxed);

@@ -10,7 +10,7 @@ use jovial_client::{
     ReadTarget, ReadTime,
 };
 use jovial_cluster::Signal;
-use jovial_net::relay::{connect_through_relay, connect_to_relay};
+use jovial_net::relay::{connect_on_route, connect_to_relay, open_route, reach_relay};
 use jovial_net::{Hello, Purpose, Role, Security};
 use jovial_types::{ErrorKind, NodeId, Result};
 
@@ -30,7 +30,7 @@ impl Fixture {
             cluster
                 .spawn_service(&format!("relay-{index}"), &Role::Relay, None, arguments)
                 .unwrap();
-            wait_for("the relay to listen", || std::net::TcpStream::connect(&address).ok());
+            wait_until_listening(&address);
             address
         };
         Self { relays: (0..relay_count).map(start_relay).collect(), cluster }
@@ -65,13 +65,20 @@ impl Fixture {
     /// Returns why a holder of `role` cannot connect to `address` through the first relay.
     async fn get_refusal(&self, role: &str, address: &str, purpose: Purpose) -> Option<ErrorKind> {
         let security = self.issue_credential(role);
-        let (relay, reader) =
-            connect_to_relay(&self.relays[0], &security, Purpose::Client).await.unwrap();
+        let socket = reach_relay(&self.relays[0]).await.unwrap();
+        let (relay, reader) = connect_to_relay(socket, &security, Purpose::Client).await.unwrap();
         tokio::spawn(reader.serve_opened_channels());
         let hello =
             Hello { purpose, cluster_id: self.cluster.get_node_status(0).unwrap().cluster_id };
-        get_error_kind(connect_through_relay(&relay, address, &security, &hello).await)
+        let connect = async {
+            connect_on_route(open_route(&relay, address).await?, address, &security, &hello).await
+        };
+        get_error_kind(connect.await)
     }
+}
+
+fn wait_until_listening(address: &str) {
+    wait_for("the relay to listen", || std::net::TcpStream::connect(address).ok());
 }
 
 fn get_error_kind<T>(result: Result<T>) -> Option<ErrorKind> {
@@ -106,6 +113,20 @@ async fn fail_over_to_next_relay_then_to_direct_connections_and_return() {
     commit_and_observe("returned").await;
     assert_ne!(lease.state(), LeaseState::Fenced);
     assert_eq!(fixture.cluster.read_keys("acme/orders").len(), 4);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leave_relay_that_reaches_no_node() {
+    let mut fixture = Fixture::start(1, 2);
+    let (node, unused) =
+        (fixture.cluster.addresses()[0].clone(), fixture.cluster.allocate_address().unwrap());
+    let relay = &mut fixture.cluster.services[0];
+    relay.spec.argv.push(format!("--address-map={node}={unused}"));
+    relay.restart().unwrap();
+    wait_until_listening(&fixture.relays[0]);
+    let client = fixture.connect("session").await;
+    client.open_lease(LeaseOptions::new(OwnerKind::Session, "test")).await.unwrap();
+    fixture.wait_until_all_relayed();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -177,14 +198,18 @@ async fn confine_relay_credential_to_relaying() {
         assert_eq!(fixture.get_refusal(role, node, purpose).await, expected, "{role}: {purpose:?}");
     }
 
-    // A relay cannot pass for a node, nor a node for a relay.
+    // A relay's credential cannot pass for a node's, nor a node's for a relay's.
     let (security, purpose) = (fixture.issue_credential("worker"), Purpose::Client);
-    let hello = Hello { purpose, cluster_id };
-    assert_eq!(
-        get_error_kind(jovial_net::connect(&fixture.relays[0], &security, &hello).await),
-        denied
-    );
-    assert_eq!(get_error_kind(connect_to_relay(node, &security, purpose).await), denied);
+    let impostor = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, hello) =
+        (impostor.local_addr().unwrap().to_string(), Hello { purpose, cluster_id });
+    let (result, _) = tokio::join!(jovial_net::connect(&address, &security, &hello), async {
+        let socket = impostor.accept().await.unwrap().0;
+        jovial_net::accept(socket, &fixture.issue_credential("relay")).await
+    });
+    assert_eq!(get_error_kind(result), denied);
+    let socket = tokio::net::TcpStream::connect(node).await.unwrap();
+    assert_eq!(get_error_kind(connect_to_relay(socket, &security, purpose).await), denied);
     let message = fixture.cluster.run_with_input(&["relay"], "").expect_error("invalid");
     assert!(message.contains("role relay"), "{message}");
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use jovial_cluster::{Process, ProcessSpec, ReservedPort, Signal};
-use jovial_net::{Purpose, Role};
+use jovial_net::Role;
 use nix::time::{clock_getcpuclockid, clock_gettime};
 use nix::unistd::Pid;
 
@@ -41,7 +41,7 @@ impl Relays {
         let mut relays = Vec::new();
         for index in (options.part.number - 1) * count..options.part.number * count {
             let mut relay = Relay::spawn(index, options, store, output_directory)?;
-            tokio::time::timeout(START_TIMEOUT, relay.wait_until_listening(store))
+            tokio::time::timeout(START_TIMEOUT, relay.wait_until_listening())
                 .await
                 .with_context(|| format!("{} does not listen", Target::Relay(index)))??;
             relays.push(relay);
@@ -132,12 +132,8 @@ impl Relay {
         Ok(Self { index, process, port, is_killed: false, sampled_cpu_time: Duration::ZERO })
     }
 
-    async fn wait_until_listening(&mut self, store: &Store) -> Result<()> {
-        let (address, security) = (self.port.get_address(), &store.config.security);
-        while jovial_net::relay::connect_to_relay(&address, security, Purpose::Client)
-            .await
-            .is_err()
-        {
+    async fn wait_until_listening(&mut self) -> Result<()> {
+        while jovial_net::relay::reach_relay(&self.port.get_address()).await.is_err() {
             self.process.ensure_running()?;
             tokio::time::sleep(POLL_INTERVAL).await;
         }

@@ -7,9 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use jovial_net::relay::{connect_through_relay, connect_to_relay};
+use jovial_net::relay::{
+    RouteFailure, connect_on_route, connect_to_relay, open_route, reach_relay,
+};
 use jovial_net::{Connection, Hello, Multiplexer, Purpose};
-use jovial_types::{ErrorKind, Result};
+use jovial_types::{Error, ErrorKind, Result};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
@@ -18,14 +20,20 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::ClientConfig;
 use crate::backoff::add_jitter;
 
-/// A relay that leaves a ping unanswered for `PROBE_TICK_COUNT` ticks is abandoned.
-const PROBE_TICK: Duration = Duration::from_millis(50);
-const PROBE_TICK_COUNT: u32 = 8;
-/// How long links wait for the handshake with one relay.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(750);
-/// Nothing waits for a handshake in the background, so a busy relay gets longer.
-const BACKGROUND_CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Time is counted in ticks, so that a pause of this process is not held against a relay.
+const TICK: Duration = Duration::from_millis(50);
+/// A relay is frozen if it answers no ping for `PING_TICKS`, and then accepts no socket for
+/// `LIVENESS_TICKS`. One that accepts sockets is only busy, and has `BUSY_TICKS` to answer, because
+/// direct connections would add to the load.
+const PING_TICKS: u32 = 2;
+const LIVENESS_TICKS: u32 = 8;
+const BUSY_TICKS: u32 = 80;
+/// How long a relay may take to accept the first socket.
+const GREETING_TICKS: u32 = 15;
+const HANDSHAKE_TICKS: u32 = 160;
+const DIRECT_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(2);
+const CUT_OFF_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the previous relay stays connected while the links move.
 const RETIREMENT_DELAY: Duration = Duration::from_secs(5);
 
@@ -36,9 +44,17 @@ enum Selection {
     Direct,
 }
 
+/// What the links tell the task that selects.
+#[derive(Default)]
+struct Reports {
+    silence: Notify,
+    /// The latest node for which a relay answered that it is cut off.
+    unreached_node: watch::Sender<Option<String>>,
+}
+
 pub(crate) struct RelaySelector {
     selection: watch::Receiver<Selection>,
-    silence: Arc<Notify>,
+    reports: Arc<Reports>,
     _task: Option<AbortOnDropHandle<()>>,
 }
 
@@ -47,18 +63,18 @@ impl RelaySelector {
         let has_relays = !config.relays.is_empty();
         let (sender, selection) =
             watch::channel(if has_relays { Selection::Pending } else { Selection::Direct });
-        let silence = Arc::<Notify>::default();
+        let reports = Arc::<Reports>::default();
         let task = has_relays.then(|| {
-            let (config, silence) = (config.clone(), silence.clone());
-            let task = SelectorTask { config, purpose, selection: sender, silence };
+            let (config, reports) = (config.clone(), reports.clone());
+            let task = SelectorTask { config, purpose, selection: sender, reports };
             AbortOnDropHandle::new(runtime.spawn(task.run()))
         });
-        Self { selection, silence, _task: task }
+        Self { selection, reports, _task: task }
     }
 
     /// Reports that a node has not answered for a while, which may be the relay's fault.
     pub fn report_silence(&self) {
-        self.silence.notify_waiters();
+        self.reports.silence.notify_waiters();
     }
 
     /// Waits for a selection. The returned future completes when a later one names a relay.
@@ -90,19 +106,41 @@ impl RelaySelector {
         {
             let report_delay = async {
                 loop {
-                    tokio::time::sleep(2 * PROBE_TICK).await;
+                    tokio::time::sleep(2 * TICK).await;
                     self.report_silence();
                 }
             };
             let result = tokio::select! {
-                result = connect_through_relay(&relay, address, &config.security, hello) => result,
+                result = self.connect_through(&relay, address, config, hello) => result,
                 never = report_delay => never,
             };
-            if !matches!(&result, Err(error) if error.kind == ErrorKind::NotFound) {
-                return result;
+            if let Some(connection) = result? {
+                return Ok(connection);
             }
         }
         Ok(jovial_net::connect(direct_address, &config.security, hello).await?.0)
+    }
+
+    /// Returns `None` if `relay` does not know `address`.
+    async fn connect_through(
+        &self,
+        relay: &Multiplexer,
+        address: &str,
+        config: &ClientConfig,
+        hello: &Hello,
+    ) -> Result<Option<Connection>> {
+        match open_route(relay, address).await {
+            Ok(channel) => {
+                connect_on_route(channel, address, &config.security, hello).await.map(Some)
+            }
+            Err(RouteFailure::UnknownNode) => Ok(None),
+            Err(failure) => {
+                if matches!(failure, RouteFailure::CutOff { .. }) {
+                    self.reports.unreached_node.send_replace(Some(address.into()));
+                }
+                Err(failure.into())
+            }
+        }
     }
 }
 
@@ -110,7 +148,7 @@ struct SelectorTask {
     config: ClientConfig,
     purpose: Purpose,
     selection: watch::Sender<Selection>,
-    silence: Arc<Notify>,
+    reports: Arc<Reports>,
 }
 
 /// A connection to `config.relays[index]`, which ends when this is dropped.
@@ -132,6 +170,7 @@ impl SelectorTask {
             tokio::select! {
                 better = self.reconnect_to_any(better_count) => {
                     tracing::info!(relay = self.config.relays[better.index], "returning to a relay");
+                    self.reports.unreached_node.send_replace(None);
                     let previous = current.replace(better);
                     while retirements.try_join_next().is_some() {}
                     retirements.spawn(tokio::time::sleep(RETIREMENT_DELAY).map(|()| drop(previous)));
@@ -146,26 +185,66 @@ impl SelectorTask {
         }
     }
 
-    /// Returns the relay's index once it has closed the connection or is silent.
+    /// Returns the relay's index once it has closed the connection, is silent or is cut off.
     async fn wait_for_failure(&self, relay: &ConnectedRelay) -> usize {
         let wait_for_silence = async {
-            self.silence.notified().await;
-            while relay.multiplexer.probe(PROBE_TICK, PROBE_TICK_COUNT).await {
-                self.silence.notified().await;
+            self.reports.silence.notified().await;
+            while self.is_responsive(relay).await {
+                self.reports.silence.notified().await;
+            }
+        };
+        let wait_until_cut_off = async {
+            let mut unreached_node = self.reports.unreached_node.subscribe();
+            while unreached_node.changed().await.is_ok() && !self.is_cut_off(relay).await {
+                tokio::time::sleep(add_jitter(CUT_OFF_CHECK_INTERVAL)).await;
+                unreached_node.mark_unchanged();
             }
         };
         tokio::select! {
             () = relay.multiplexer.wait_until_closed() => {}
+            () = wait_until_cut_off => {}
             () = wait_for_silence => {}
         }
         relay.index
     }
 
+    async fn is_responsive(&self, relay: &ConnectedRelay) -> bool {
+        let wait_until_frozen = async {
+            for _ in 0..=PING_TICKS {
+                tokio::time::sleep(TICK).await;
+            }
+            let address = self.get_address(relay.index);
+            while run_within(LIVENESS_TICKS, reach_relay(address)).await.is_ok() {
+                tokio::time::sleep(TICK * LIVENESS_TICKS).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            has_input = relay.multiplexer.probe(TICK, BUSY_TICKS) => has_input,
+            () = wait_until_frozen => false,
+        }
+    }
+
+    /// Returns whether this process reaches a node while `relay` reaches none. If neither does, the
+    /// relay stays, so that the end of a partition brings no storm of direct connections.
+    async fn is_cut_off(&self, relay: &ConnectedRelay) -> bool {
+        let Some(address) = self.reports.unreached_node.borrow().clone() else { return false };
+        let hello = Hello { purpose: self.purpose, cluster_id: None };
+        let connect = jovial_net::connect(&address, &self.config.security, &hello);
+        matches!(tokio::time::timeout(DIRECT_PROBE_TIMEOUT, connect).await, Ok(Ok(_)))
+            && matches!(
+                open_route(&relay.multiplexer, &address).await,
+                Err(RouteFailure::CutOff { .. })
+            )
+    }
+
     async fn connect_to_first(&self, failed_index: Option<usize>) -> Option<ConnectedRelay> {
         for index in (0..self.config.relays.len()).filter(|index| Some(*index) != failed_index) {
-            match self.connect(index, CONNECT_TIMEOUT).await {
+            match self.connect(index).await {
                 Ok(relay) => return Some(relay),
-                Err(error) => tracing::warn!(%error, "cannot use a relay"),
+                Err(error) => {
+                    tracing::warn!(relay = self.config.relays[index], %error, "cannot use a relay")
+                }
             }
         }
         None
@@ -175,7 +254,9 @@ impl SelectorTask {
     async fn reconnect_to_any(&self, relay_count: usize) -> ConnectedRelay {
         let reconnect = async |index| loop {
             tokio::time::sleep(add_jitter(RECONNECT_INTERVAL)).await;
-            if let Ok(relay) = self.connect(index, BACKGROUND_CONNECT_TIMEOUT).await {
+            if let Ok(relay) = self.connect(index).await
+                && !self.is_cut_off(&relay).await
+            {
                 return relay;
             }
         };
@@ -187,15 +268,25 @@ impl SelectorTask {
             .0
     }
 
-    async fn connect(&self, index: usize, timeout: Duration) -> Result<ConnectedRelay> {
-        let address = self.config.address_map.translate(&self.config.relays[index]);
-        let connect = connect_to_relay(address, &self.config.security, self.purpose);
-        let (multiplexer, demultiplexer) =
-            tokio::time::timeout(timeout, connect).await.map_err(|_| {
-                let message = format!("{address} does not respond: timeout={timeout:?}");
-                jovial_types::Error::new(ErrorKind::Unavailable, message)
-            })??;
+    async fn connect(&self, index: usize) -> Result<ConnectedRelay> {
+        let socket = run_within(GREETING_TICKS, reach_relay(self.get_address(index))).await?;
+        let connect = connect_to_relay(socket, &self.config.security, self.purpose);
+        let (multiplexer, demultiplexer) = run_within(HANDSHAKE_TICKS, connect).await?;
         let reader = AbortOnDropHandle::new(tokio::spawn(demultiplexer.serve_opened_channels()));
         Ok(ConnectedRelay { index, multiplexer, _reader: reader })
     }
+
+    fn get_address(&self, index: usize) -> &str {
+        self.config.address_map.translate(&self.config.relays[index])
+    }
+}
+
+async fn run_within<T>(tick_count: u32, future: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut future = std::pin::pin!(future);
+    for _ in 0..tick_count {
+        if let Ok(result) = tokio::time::timeout(TICK, &mut future).await {
+            return result;
+        }
+    }
+    Err(Error::new(ErrorKind::Unavailable, format!("no answer within {:?}", TICK * tick_count)))
 }

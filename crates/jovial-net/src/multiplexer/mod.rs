@@ -87,9 +87,10 @@ impl Multiplexer {
         self.update(|state| state.send_interval = interval.min(MAX_SEND_INTERVAL));
     }
 
-    /// Asks the side that opens channels to call [`Self::set_send_interval`].
-    pub fn request_send_interval(&self, interval: Duration) {
-        self.update(|state| state.request_send_interval(interval));
+    /// Calls [`Self::set_send_interval`], and has the side that opens channels do the same.
+    pub fn share_send_interval(&self, interval: Duration) {
+        self.set_send_interval(interval);
+        self.update(State::announce_send_interval);
     }
 
     /// Returns whether anything arrives within `tick_count` ticks after a ping. Sends no ping if

@@ -82,7 +82,7 @@ pub struct State {
     has_credit: bool,
     is_ping_pending: bool,
     is_pong_pending: bool,
-    requested_interval: Option<Duration>,
+    is_interval_pending: bool,
     is_closed: bool,
 }
 
@@ -109,7 +109,7 @@ impl State {
         !self.ready.is_empty()
             || self.is_ping_pending
             || self.is_pong_pending
-            || self.requested_interval.is_some()
+            || self.is_interval_pending
     }
 
     /// Returns whether waiting for the send interval would limit the throughput.
@@ -121,8 +121,8 @@ impl State {
         self.is_ping_pending = true;
     }
 
-    pub fn request_send_interval(&mut self, interval: Duration) {
-        self.requested_interval = Some(interval);
+    pub fn announce_send_interval(&mut self) {
+        self.is_interval_pending = true;
     }
 
     pub fn close(&mut self) {
@@ -243,7 +243,7 @@ impl State {
                 channel.writer.take().into_iter().for_each(Waker::wake);
             }
             Frame::Close { channel } => {
-                drop(self.channels.get_mut(&channel).map(ChannelState::end))
+                self.channels.get_mut(&channel).into_iter().for_each(ChannelState::end);
             }
             Frame::Ping => self.is_pong_pending = true,
             Frame::Pong => {}
@@ -258,7 +258,8 @@ impl State {
     pub fn take_batch(&mut self, frames: &mut Vec<Frame>) {
         frames.extend(std::mem::take(&mut self.is_ping_pending).then_some(Frame::Ping));
         frames.extend(std::mem::take(&mut self.is_pong_pending).then_some(Frame::Pong));
-        frames.extend(self.requested_interval.take().map(Frame::SendInterval));
+        let interval = Frame::SendInterval(self.send_interval);
+        frames.extend(std::mem::take(&mut self.is_interval_pending).then_some(interval));
         let remaining_bytes = self.outgoing_bytes.checked_sub(BATCH_BYTES);
         while Some(self.outgoing_bytes) > remaining_bytes
             && let Some(id) = self.ready.pop_front()

@@ -34,10 +34,7 @@ struct Listener {
 /// Runs until the process exits. Clients get at most `max_descriptor_count` connections.
 pub async fn accept_connections(node: Arc<Node>, socket: TcpListener, max_descriptor_count: u64) {
     let listener = Arc::new(Listener {
-        relay_links: RelayLinks::new(
-            node.runtimes.relay_writer.clone(),
-            node.config.relay_packet_rate,
-        ),
+        relay_links: RelayLinks::default(),
         node,
         max_client_count: max_descriptor_count.min(MAX_CLIENT_CONNECTIONS),
         last_connection_id: AtomicU64::new(0),
@@ -115,7 +112,7 @@ async fn complete_handshake(
         (Purpose::NodeAddresses, Some(member)) => send_node_addresses(connection, &member),
         (Purpose::Relay { is_heartbeat }, _) => {
             let accept = |channel| accept_channel(&listener, channel, thread_index);
-            listener.relay_links.serve_link(connection, is_heartbeat, accept).await;
+            listener.relay_links.serve_link(&node, connection, is_heartbeat, accept).await;
         }
         (Purpose::Client | Purpose::Heartbeat, _) => {
             let id = ConnectionId(listener.last_connection_id.fetch_add(1, Ordering::Relaxed) + 1);
@@ -192,7 +189,8 @@ fn check_hello(
             }
             return Ok(());
         }
-        (Purpose::Relay { .. }, _) | (Purpose::NodeAddresses, Some(_)) => return Ok(()),
+        // A starting node refuses one handshake of a relay, instead of one of each of its clients.
+        (Purpose::Relay { .. } | Purpose::NodeAddresses, Some(_)) => return Ok(()),
         (_, None) => {}
     }
     Err(Error::new(ErrorKind::Unavailable, node.describe_absent_member()))

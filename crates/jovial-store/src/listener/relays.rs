@@ -1,34 +1,33 @@
 //! The links from relays. Each channel of a link is a client's connection, with its own handshake.
 //!
-//! The links share one budget of packets, so a node's packets do not grow with its clients.
+//! The links share one budget of packets, so a node's packets do not grow with its clients. A long
+//! round trip between nodes shows that packets are scarce, so the links then write less often still.
 
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use jovial_net::relay::MAX_RELAY_CHANNELS;
 use jovial_net::{Channel, Connection, Multiplexer};
-use tokio::runtime::Handle;
-use tokio::sync::watch;
+
+use crate::node::Node;
 
 /// Heartbeats have seconds to spare, so their links get this fraction of the data links' budget.
 const HEARTBEAT_BUDGET_DIVISOR: u32 = 4;
+/// A longer round trip is from a failure, not from load.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(16);
+const ADJUSTMENT_INTERVAL: Duration = Duration::from_secs(1);
 
+#[derive(Default)]
 pub struct RelayLinks {
-    writer_runtime: Handle,
-    /// The share of the budget that one write uses.
-    write_cost: Duration,
     /// The numbers of data links and of heartbeat links.
-    link_counts: [watch::Sender<u32>; 2],
+    link_counts: [AtomicU32; 2],
 }
 
 impl RelayLinks {
-    pub fn new(writer_runtime: Handle, max_writes_per_sec: u32) -> Self {
-        let write_cost = Duration::from_secs(1) / max_writes_per_sec;
-        Self { writer_runtime, write_cost, link_counts: Default::default() }
-    }
-
     /// Passes each channel of `connection` to `accept`, until the connection ends.
     pub async fn serve_link(
         &self,
+        node: &Node,
         mut connection: Connection,
         is_heartbeat: bool,
         accept: impl FnMut(Channel),
@@ -37,25 +36,26 @@ impl RelayLinks {
             return;
         }
         let (link, demultiplexer) =
-            Multiplexer::start(connection, MAX_RELAY_CHANNELS, &self.writer_runtime);
+            Multiplexer::start(connection, MAX_RELAY_CHANNELS, &node.runtimes.relay_writer);
         let link_count = &self.link_counts[usize::from(is_heartbeat)];
-        let write_cost = self.write_cost * if is_heartbeat { HEARTBEAT_BUDGET_DIVISOR } else { 1 };
-        link_count.send_modify(|count| *count += 1);
-        let share_budget = async {
-            let mut link_count = link_count.subscribe();
+        let divisor = if is_heartbeat { HEARTBEAT_BUDGET_DIVISOR } else { 1 };
+        let write_cost = Duration::from_secs(1) * divisor / node.config.relay_packet_rate;
+        link_count.fetch_add(1, Ordering::Relaxed);
+        let adjust_interval = async {
             loop {
-                let interval = write_cost * *link_count.borrow_and_update();
-                link.set_send_interval(interval);
-                link.request_send_interval(interval);
-                let _ = link_count.changed().await;
+                let min_interval = node.pace.get_round_trip().min(MAX_ROUND_TRIP) / 2;
+                link.share_send_interval(
+                    min_interval.max(write_cost * link_count.load(Ordering::Relaxed)),
+                );
+                tokio::time::sleep(ADJUSTMENT_INTERVAL).await;
             }
         };
         tokio::select! {
             error = demultiplexer.accept_channels(accept) => {
                 tracing::debug!(%error, "a relay's link ended")
             }
-            () = share_budget => {}
+            () = adjust_interval => {}
         }
-        link_count.send_modify(|count| *count -= 1);
+        link_count.fetch_sub(1, Ordering::Relaxed);
     }
 }
