@@ -23,7 +23,7 @@ pub enum Command {
     Issue {
         /// Who holds the credential, as logs and leases show it
         name: String,
-        /// operator, store, session, worker, controller:CLUSTER or tenant:TENANT
+        /// operator, store, relay, session, worker, controller:CLUSTER or tenant:TENANT
         #[arg(long, value_parser = parse_role)]
         role: Role,
         #[arg(long, value_name = "DIR")]
