@@ -10,7 +10,7 @@ use jovial_types::{GroupId, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::control::{ControlMessage, ControlOutput};
-use crate::data::{DataMessage, FrontierUpdate};
+use crate::data::{DataMessage, FrontierUpdate, PartitionRequest};
 use crate::replica::{LogCommand, LogEvent, ReplicaMessage};
 use crate::storage::{StorageCommand, StorageEvent};
 use crate::timeline::TimelineMessage;
@@ -62,6 +62,16 @@ pub enum PeerMessage {
     Timeline(TimelineMessage),
     Control(ControlMessage),
     Data(DataMessage),
+}
+
+impl PeerMessage {
+    /// Returns whether the message may wait up to a second for another one to the same node.
+    pub fn is_deferrable(&self) -> bool {
+        matches!(
+            self,
+            Self::Data(DataMessage::Request { request: PartitionRequest::Settle(_), .. })
+        )
+    }
 }
 
 #[derive(Debug)]

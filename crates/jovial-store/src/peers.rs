@@ -105,9 +105,10 @@ impl PeerLinks {
         Self { plane, dialer, mailboxes, links: FxHashMap::default(), unflushed: Vec::new() }
     }
 
-    /// Queues `message` until the next [`Self::flush`].
+    /// Queues `message` until the next [`Self::flush`], or a deferrable one until the next
+    /// other message or keepalive.
     pub fn send(&mut self, peer: NodeId, plane: PlaneKind, message: PeerMessage) {
-        let link = self.links.entry(peer).or_default();
+        let (link, is_deferrable) = (self.links.entry(peer).or_default(), message.is_deferrable());
         let Some(LinkConnection { sender, .. }) = link.connections.last() else {
             if link.waiting.len() < MAX_WAITING_MESSAGES {
                 link.waiting.push((plane, message));
@@ -117,7 +118,7 @@ impl PeerLinks {
         if link.queued_bytes < MAX_QUEUED_BYTES {
             link.queued_bytes += sender.enqueue::<PeerFrame>(&Some((plane, message))).unwrap_or(0);
         }
-        if !self.unflushed.contains(&peer) {
+        if !is_deferrable && !self.unflushed.contains(&peer) {
             self.unflushed.push(peer);
         }
     }

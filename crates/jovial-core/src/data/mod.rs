@@ -17,6 +17,7 @@ mod outbox;
 mod peers;
 mod publisher;
 mod requests;
+mod rounds;
 mod router;
 mod validation;
 
@@ -34,6 +35,7 @@ use self::leader::{Context, Exports, Leader};
 pub use self::message::{DataMessage, PartitionRequest, PartitionResponse, Pull};
 use self::outbox::Outbox;
 pub use self::publisher::{FrontierChange, FrontierUpdate, Publisher};
+use self::rounds::Rounds;
 use self::router::Router;
 pub use self::validation::validate_request;
 use crate::control::{
@@ -74,6 +76,7 @@ pub struct DataPlane {
     partitions: BTreeMap<GroupId, PartitionReplica>,
     floor_queue: FloorQueue,
     outbox: Outbox,
+    rounds: Rounds,
     router: Router,
     coordinator: Coordinator,
     coordinator_actions: Vec<CoordinatorAction>,
@@ -114,6 +117,7 @@ impl DataPlane {
             partitions: BTreeMap::new(),
             floor_queue: FloorQueue::default(),
             outbox: Outbox::default(),
+            rounds: Rounds::default(),
             router: Router::default(),
             coordinator: Coordinator::default(),
             coordinator_actions: Vec::new(),
@@ -270,6 +274,12 @@ impl DataPlane {
                 self.replicas.set_target(placement.group, placement.into());
             }
         }
+        let timeline = self.link.timeline();
+        let wait_deadline = self.rounds.get_wait_deadline(
+            now.monotonic,
+            timeline.completed_floor(),
+            timeline.get_congestion_interval(),
+        );
         let (mut deadline, mut unpublished) =
             (Monotonic::MAX, self.outbox.get_awaited_timestamp().unwrap_or_default());
         let mut context = create_context(now, &self.link, &mut self.outbox, outputs);
@@ -283,6 +293,10 @@ impl DataPlane {
                 &mut leader.proposals,
             );
             deadline = deadline.min(leader.poll(&mut context, state, *applied_index, &self.link));
+            if let Some(wait_deadline) = wait_deadline {
+                deadline = deadline.min(wait_deadline);
+                continue;
+            }
             let propose = |entry| self.replicas.propose(*id, entry).ok();
             unpublished = unpublished
                 .max(leader.proposals.propose_entries(&mut context, state, propose))

@@ -27,6 +27,12 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// See journal/small-machines.md.
 const PACING_PER_NODE: Duration = Duration::from_micros(200);
 
+/// The range of the least time between two exchanges while they queue on their way.
+const CONGESTION_INTERVALS: (Duration, Duration) =
+    (Duration::from_millis(2), Duration::from_millis(10));
+/// The lowest round-trip time rises by this part with each sample, so that it follows a slower route.
+const MIN_ROUND_TRIP_DRIFT_DIVISOR: u32 = 4096;
+
 /// Names an exchange. Later exchanges have higher tickets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FloorTicket(pub u64);
@@ -46,6 +52,7 @@ struct ReplicaProgress {
     unanswered: Option<(u64, Monotonic)>,
     latest_sent: (u64, Monotonic),
     round_trip: Duration,
+    min_round_trip: Option<Duration>,
 }
 
 impl ReplicaProgress {
@@ -68,6 +75,8 @@ impl ReplicaProgress {
             let sample = now.saturating_sub(sent_at).min(RETRY_INTERVAL);
             let previous = if self.round_trip.is_zero() { sample } else { self.round_trip };
             self.round_trip = (previous * 3 + sample) / 4;
+            let drifted = self.min_round_trip.map(|it| it + it / MIN_ROUND_TRIP_DRIFT_DIVISOR);
+            self.min_round_trip = Some(drifted.unwrap_or(sample).min(sample));
             self.unanswered = Some(self.latest_sent).filter(|(latest, _)| *latest > exchange);
         }
     }
@@ -100,6 +109,8 @@ pub struct TimelineClient {
     /// The number of nodes that share the replicas.
     node_count: usize,
     next_start_at: Monotonic,
+    /// A moving average of the time that an exchange spends in queues.
+    queueing_delay: Duration,
 }
 
 impl TimelineClient {
@@ -124,6 +135,7 @@ impl TimelineClient {
             broadcast: (0, Monotonic::ZERO),
             node_count: 0,
             next_start_at: Monotonic::ZERO,
+            queueing_delay: Duration::ZERO,
         }
     }
 
@@ -182,6 +194,19 @@ impl TimelineClient {
     pub fn get_round_trip(&self) -> Duration {
         let round_trips = self.replicas.iter().map(|it| std::cmp::Reverse(it.round_trip));
         get_majority_value(round_trips, self.get_majority()).unwrap_or_default().0
+    }
+
+    /// Returns how long to collect work before sending it, which is zero unless messages queue.
+    ///
+    /// Where each packet costs much CPU, more rounds make every round slower. Waiting as long as a
+    /// message queues anyway costs little, and the wait shrinks with the queues. A long round trip
+    /// without queues does not count. See `journal/small-machines.md`.
+    pub fn get_congestion_interval(&self) -> Duration {
+        let (min_interval, max_interval) = CONGESTION_INTERVALS;
+        if self.queueing_delay < min_interval {
+            return Duration::ZERO;
+        }
+        self.queueing_delay.min(max_interval)
     }
 
     /// Returns whether an exchange has completed. Before that, `present` is far in the past.
@@ -263,7 +288,9 @@ impl TimelineClient {
             self.start_times.push_back(now.monotonic);
             self.publish_started = self.create_request().value;
             let other_count = self.node_count.saturating_sub(self.replicas.len());
-            self.next_start_at = now.monotonic + PACING_PER_NODE * other_count as u32;
+            let interval = PACING_PER_NODE * other_count as u32;
+            self.update_queueing_delay();
+            self.next_start_at = now.monotonic + interval.max(self.get_congestion_interval());
         }
         if is_starting || is_broadcast_due {
             if let Some(local) = &mut local {
@@ -274,6 +301,14 @@ impl TimelineClient {
         let start_deadline =
             if is_requested && !is_starting { self.next_start_at } else { Monotonic::MAX };
         self.get_broadcast_deadline().min(start_deadline)
+    }
+
+    fn update_queueing_delay(&mut self) {
+        let get_delay = |it: &ReplicaProgress| {
+            std::cmp::Reverse(it.round_trip.saturating_sub(it.min_round_trip.unwrap_or_default()))
+        };
+        let delay = get_majority_value(self.replicas.iter().map(get_delay), self.get_majority());
+        self.queueing_delay = (self.queueing_delay * 15 + delay.unwrap_or_default().0) / 16;
     }
 
     fn get_majority(&self) -> usize {

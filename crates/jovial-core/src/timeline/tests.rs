@@ -243,6 +243,22 @@ fn pace_exchanges_in_a_large_cluster() {
 }
 
 #[test]
+fn pace_exchanges_only_while_messages_queue() {
+    let mut network = Network::new(1, 6, 5);
+    let mut get_interval = |delay: f64| {
+        network.delay = delay;
+        for _ in 0..20_000 {
+            network.nodes[5].client.request_floor();
+            network.step(STEP);
+        }
+        network.nodes[5].client.get_congestion_interval()
+    };
+    assert_eq!(get_interval(0.0), Duration::ZERO);
+    assert!(get_interval(0.99) >= Duration::from_millis(2));
+    assert_eq!(get_interval(0.0), Duration::ZERO);
+}
+
+#[test]
 fn avoid_a_paused_replica_after_one_hedge() {
     for paused in [1, 2] {
         let mut network = Network::new(1, 3, 3);
