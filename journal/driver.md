@@ -40,10 +40,10 @@ None of these was measured against its alternative.
 | That, with half the frontier budget instead | 3.65, 3.76, 3.80 | 4.0, 4.6, 4.7 | 9.9, 10.5, 10.8 | No |
 | That, with mimalloc instead | 3.79, 3.86, 3.89 | 3.3, 3.6, 3.8 | 6.7, 7.0, 7.3 | mimalloc |
 
-- **Holding back empty appends was a wrong guess.** They are over half of the requests, so most rounds
+- **Holding back empty appends seemed a wrong guess.** They are over half of the requests, so most rounds
   should have gone. But the data plane already deferred them, and commits and reads alone kept each log
   syncing back to back. The system batches only as much as it must, so it spends what it saves on more
-  and smaller rounds. Only a limit on the rate of rounds lowers the CPU.
+  and smaller rounds. A [later attempt](#cheaper-rounds) did gain.
 - **mimalloc** raised the largest node's memory from 203 to 335 MiB.
 - **Clients on the data thread** saved one hop, but pacing saves more, and needs a thread that can sleep.
 
@@ -119,8 +119,8 @@ sitting. The prototypes are in `experiments/rounds`.
 - **A spare follower** that gets its appends in batches of 10 ms saves a third of the messages and syncs on
   paper. But a commit then needs two particular disks instead of any two of three, and that tail costs more
   than the shorter queue saves.
-- **Deferring empty appends** had gained nothing at first, when they rode on any next request. Making them wait
-  for a write saves 0.7 cores, and adds about 1 ms to their median.
+- **Deferring empty appends** saves 0.7 cores, and adds about 1 ms to their median. The first attempt had shown
+  no gain. Its CPU figures had the sampling error, which is as large, and its latest reads still caused rounds.
 - **Sending peer messages before the storage commands, and commits' replies before others,** changed nothing measurable.
 
 ## Congestion on small machines

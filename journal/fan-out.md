@@ -49,14 +49,15 @@ A follower does not know which of a subscriber's tables have moved away, and the
 applied to those. So an announcement names the version of the last departure, and the client ignores it until
 the leader's stream has reached that version.
 
-One run of 6 s each, on 3 nodes with TLS:
+One run of 6 s each, on 3 nodes with TLS. The frames of the first four are corrected for a
+[missed sample](driver.md#pacing), by a factor of 6/5.
 
 | Pushes | Tick | Frames/s | `frontier` and `data` threads, cores | Commit p99 | Visible p50 / p99 |
 |---|---|---|---|---|---|
 | Leaders, 15,000/s per node | None | 40,000 | 1.08 + 2.23 | 4.9 | 4.0 / 8.1 |
 | Followers too | None | 31,000 | 1.08 + 2.27 | 3.8 | 2.9 / 6.0 |
 | Leaders, 40,000/s per node | 2 ms | 50,000 | 1.12 + 1.40 | 6.3 | 3.8 / 8.0 |
-| Followers too, 15,000/s | 2 ms | 27,000 | 0.97 + 1.45 | 6.1 | 3.9 / 8.0 |
+| Followers too, 15,000/s | 2 ms | 32,000 | 0.97 + 1.45 | 6.1 | 3.9 / 8.0 |
 | The same, waiting 600 µs for the other leaders | 2 ms | 23,000 | 0.79 + 1.48 | 5.9 | 4.0 / 7.8 |
 
 The delay from commit to visible falls by 1 ms on the same CPU. The guess that the CPU would halve was wrong:

@@ -38,7 +38,9 @@ pub struct StoreConfig {
     pub frontier_rate: u32,
     /// The most small packets per second to all relays together, and from them. More lowers latency.
     pub relay_packet_rate: u32,
-    /// The interval at which a node with many active clients takes their requests. 0 is at once.
+    /// The least interval at which a node with many active clients takes their requests. 3 ms saves
+    /// a third of the CPU at a moderate load and doubles the latency, so it is off: set it where
+    /// CPU matters more. See `journal/driver.md`.
     #[serde(with = "humantime_serde")]
     pub batch_interval: Duration,
     /// The most table writes in flight, which bounds queueing delay under overload.
@@ -63,7 +65,7 @@ impl Default for StoreConfig {
             rebuild_delay: jovial_core::catalog::DEFAULT_REBUILD_DELAY,
             frontier_rate: 1000 * core_count.min(15) as u32,
             relay_packet_rate: 1500 * core_count.min(16) as u32,
-            batch_interval: Duration::from_millis(3),
+            batch_interval: Duration::ZERO,
             admission_limit: 2048 * core_count.min(8) as u64,
             client_threads: 1,
         }

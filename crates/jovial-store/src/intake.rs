@@ -1,57 +1,31 @@
-//! Passes a client thread's requests to the data plane, in paced batches when many clients are active.
+//! Passes a client thread's requests to the data plane, in batches when many clients are active.
 //!
 //! A replication round costs a dozen thread wake-ups across the cluster and a sync on each replica,
-//! whatever it carries. So under load the client thread sleeps between ticks, instead of waking for
-//! each request. Ticks are multiples of the interval on the wall clock, so that the nodes' rounds
-//! coincide and share messages and syncs; skewed clocks lose only that saving.
+//! whatever it carries. So requests that only move a frontier wait for a write, and share its round.
+//! If the [`Pace`] has an interval, the client thread also sleeps between ticks, instead of waking
+//! for each request.
 //!
-//! When round trips between nodes grow, packets are the scarce resource, so the interval grows too.
-//!
-//! A few clients, who may each be waiting for one request at a time, are never paced. Neither are
-//! batches that are already large. See `journal/driver.md`.
+//! A few clients, who may each be waiting for one request at a time, never wait. Neither do batches
+//! that are already large. See `journal/driver.md`.
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use jovial_core::ConnectionId;
-use parking_lot::Mutex;
+use jovial_proto::data::DataRequest;
 
 use crate::mailbox::Mailbox;
+use crate::pace::{Pace, get_time_to_next_tick};
 use crate::plane::Event;
 
 const ACTIVITY_WINDOW: Duration = Duration::from_millis(100);
 const MIN_PACED_CLIENT_COUNT: u32 = 12;
-const MAX_PACED_BATCH_LENGTH: usize = 256;
-const MAX_INTERVAL_MULTIPLIER: u32 = 16;
-
-/// The interval between ticks, which all client threads share.
-pub struct Pace {
-    min_interval: Duration,
-    /// A power of two, so that a slower node's ticks are among a faster one's.
-    multiplier: AtomicU32,
-    round_trip: Mutex<Duration>,
-}
-
-impl Pace {
-    pub fn new(min_interval: Duration) -> Self {
-        Self { min_interval, multiplier: AtomicU32::new(1), round_trip: Mutex::default() }
-    }
-
-    /// Returns the latest round trip between nodes.
-    pub fn get_round_trip(&self) -> Duration {
-        *self.round_trip.lock()
-    }
-
-    /// Stretches the interval up to `round_trip`, of which a commit takes two anyway.
-    pub fn adapt_to_round_trip(&self, round_trip: Duration) {
-        *self.round_trip.lock() = round_trip;
-        let ratio = round_trip.div_duration_f64(self.min_interval) as u32;
-        self.multiplier
-            .store(1 << ratio.clamp(1, MAX_INTERVAL_MULTIPLIER).ilog2(), Ordering::Relaxed);
-    }
-}
+/// A batch is large with this many requests for each `LARGE_BATCH_INTERVAL` between ticks.
+const LARGE_BATCH_LENGTH: usize = 256;
+const LARGE_BATCH_INTERVAL: Duration = Duration::from_millis(3);
+/// The longest that a deferrable request waits for a write.
+const MAX_DEFERRAL: Duration = Duration::from_millis(5);
 
 /// Estimates how many connections have sent requests lately.
 struct Activity {
@@ -78,32 +52,45 @@ impl Activity {
     }
 }
 
+fn is_deferrable(event: &Event) -> bool {
+    matches!(event, Event::DataRequest(_, DataRequest::Mutate { mutation, .. }) if mutation.is_deferrable())
+}
+
+fn is_read(event: &Event) -> bool {
+    matches!(event, Event::DataRequest(_, DataRequest::Read(_)))
+}
+
 /// Runs on a client thread, after the connections that were ready, and blocks that thread to pace it.
 pub async fn forward_requests(intake: Mailbox<Event>, data_plane: Mailbox<Event>, pace: Arc<Pace>) {
     let mut activity = Activity { window_end: Instant::now(), connections: 0, previous_count: 0 };
-    let mut batch = Vec::new();
+    let (mut batch, mut deferred, mut deferred_until) = (Vec::new(), Vec::new(), Instant::now());
     loop {
-        poll_fn(|context| intake.poll_nonempty(context)).await;
+        let arrival = poll_fn(|context| intake.poll_nonempty(context));
+        if deferred.is_empty() {
+            arrival.await;
+            deferred_until = Instant::now() + MAX_DEFERRAL;
+        } else {
+            let _ = tokio::time::timeout_at(deferred_until.into(), arrival).await;
+        }
         intake.take_all(&mut batch);
         let connections = batch.iter().filter_map(|event| match event {
             Event::DataRequest(responder, _) => Some(responder.client.requester.connection),
             _ => None,
         });
-        let client_count = activity.record_batch(Instant::now(), connections);
-        let multiplier = pace.multiplier.load(Ordering::Relaxed);
-        let is_paced = client_count >= MIN_PACED_CLIENT_COUNT
-            && batch.len() < MAX_PACED_BATCH_LENGTH * multiplier as usize;
+        let (now, interval) = (Instant::now(), pace.get_interval());
+        let large_length =
+            LARGE_BATCH_LENGTH * (interval.div_duration_f64(LARGE_BATCH_INTERVAL) as usize).max(1);
+        let is_paced = activity.record_batch(now, connections) >= MIN_PACED_CLIENT_COUNT
+            && batch.len() + deferred.len() < large_length;
+        deferred.extend(batch.extract_if(.., |event| is_deferrable(event)));
+        if !is_paced || now + interval >= deferred_until || !batch.iter().all(is_read) {
+            batch.append(&mut deferred);
+        }
         data_plane.extend(batch.drain(..));
-        if is_paced {
-            std::thread::sleep(get_time_to_next_tick(pace.min_interval * multiplier));
+        if is_paced && !interval.is_zero() {
+            std::thread::sleep(get_time_to_next_tick(interval));
         }
     }
-}
-
-fn get_time_to_next_tick(interval: Duration) -> Duration {
-    let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    let phase = since_epoch.as_nanos().checked_rem(interval.as_nanos()).unwrap_or(0);
-    interval - Duration::from_nanos_u128(phase)
 }
 
 #[cfg(test)]

@@ -31,6 +31,7 @@ mod log_writer;
 mod mailbox;
 mod member;
 mod node;
+mod pace;
 mod peers;
 mod plane;
 mod reads;

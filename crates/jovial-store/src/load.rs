@@ -8,8 +8,8 @@ use jovial_core::control::{NodeUsage, REPORT_INTERVAL};
 use jovial_core::data::DataPlane;
 use tokio::runtime::RuntimeMetrics;
 
-use crate::intake::Pace;
 use crate::member::Member;
+use crate::pace::Pace;
 
 /// The partitions' sizes are measured in one report of this many.
 const SIZE_REPORT_PERIOD: u64 = 10;

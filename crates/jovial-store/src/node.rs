@@ -13,10 +13,11 @@ use tokio::runtime::Handle;
 use crate::clock::Clock;
 use crate::counters::Counters;
 use crate::directory::DataDirectory;
-use crate::intake::{Pace, forward_requests};
+use crate::intake::forward_requests;
 use crate::join::{self, Initializer};
 use crate::mailbox::Mailbox;
 use crate::member::Member;
+use crate::pace::Pace;
 use crate::plane::{Event, PlaneMailboxes};
 use crate::{StoreConfig, listener};
 

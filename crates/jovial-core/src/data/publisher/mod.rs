@@ -30,8 +30,6 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
 const RELAYED_COST_DIVISOR: u32 = 16;
 /// Paced frames use at most this fraction of the budget.
 const PACED_BUDGET_DIVISOR: u32 = 8;
-/// How long a push waits for the other announcers' commits of the same round, to share its frames.
-const GATHER_TIMEOUT: Duration = Duration::from_micros(300);
 
 /// What happened to one collection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,9 +78,6 @@ pub struct Publisher {
     partitions: Partitions,
     subscribers: BTreeMap<Caller, Subscriber>,
     has_urgent_change: bool,
-    /// The announcers that have announced no commit since the latest push. `None` if none has.
-    awaited_announcers: Option<Vec<NodeId>>,
-    gather_deadline: Option<Monotonic>,
     round_count: usize,
     budget_available_at: Monotonic,
     next_paced_round_at: Monotonic,
@@ -97,8 +92,7 @@ impl Publisher {
             partitions: Partitions::default(),
             subscribers: BTreeMap::new(),
             has_urgent_change: false,
-            awaited_announcers: None,
-            gather_deadline: None,
+
             round_count: 0,
             budget_available_at: Monotonic::ZERO,
             next_paced_round_at: Monotonic::ZERO,
@@ -134,9 +128,6 @@ impl Publisher {
                     .for_each(|(collection, change)| partition.record_change(collection, change));
             }
             FrontierUpdate::Announce { node, announcement } => {
-                let awaited =
-                    self.awaited_announcers.get_or_insert_with(|| announcement.announcers.clone());
-                awaited.retain(|announcer| Some(announcer) != announcement.announcers.first());
                 self.has_urgent_change = true;
                 self.partitions.apply_announcement(revision, node, announcement);
             }
@@ -222,12 +213,6 @@ impl Publisher {
     /// Adds the frames that are due to `frames`. Each must be delivered, or its connection closed.
     /// Returns the latest time for the next call.
     pub fn poll(&mut self, now: Monotonic, frames: &mut Vec<(Caller, FrontierFrame)>) -> Monotonic {
-        if self.awaited_announcers.as_ref().is_some_and(|awaited| !awaited.is_empty()) {
-            let deadline = *self.gather_deadline.get_or_insert(now + GATHER_TIMEOUT);
-            if now < deadline {
-                return deadline;
-            }
-        }
         let is_paced_round = now >= self.next_paced_round_at;
         if now >= self.budget_available_at && (self.has_urgent_change || is_paced_round) {
             let costs = [self.frame_cost, self.frame_cost / RELAYED_COST_DIVISOR];
@@ -251,8 +236,7 @@ impl Publisher {
             self.round_count += 1;
             let offset = self.round_count.checked_rem(frames.len() - start).unwrap_or(0);
             frames[start..].rotate_left(offset);
-            (self.has_urgent_change, self.awaited_announcers, self.gather_deadline) =
-                (false, None, None);
+            self.has_urgent_change = false;
             if is_paced_round {
                 self.next_paced_round_at = now + interval;
             }

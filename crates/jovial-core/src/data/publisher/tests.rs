@@ -132,9 +132,7 @@ fn exactly_one_announcer_pushes_to_each_subscriber() {
         }
         publisher
             .apply_update(FrontierUpdate::Announce { node, announcement: announcement.clone() });
-        let deadline = publisher.poll(Duration::from_millis(1), &mut frames);
-        assert!(frames.is_empty(), "the push waits for the other leaders");
-        publisher.poll(deadline, &mut frames);
+        publisher.poll(Duration::from_millis(1), &mut frames);
         assert!(frames.len() >= 5, "the subscribers are shared unevenly");
         for (_, frame) in &frames {
             assert_eq!(frame.partitions[0].table_upper, Timestamp(11));

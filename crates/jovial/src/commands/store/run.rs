@@ -57,7 +57,8 @@ pub struct StoreArgs {
     /// [default: 1500 per core, at most 24000]
     #[arg(long, value_name = "COUNT")]
     relay_packet_rate: Option<u32>,
-    /// The interval at which a node with many active clients takes their requests [default: 3ms]
+    /// The least interval at which a node with many active clients takes their requests, to save
+    /// CPU at the cost of latency [default: 0s]
     #[arg(long, value_name = "DURATION")]
     batch_interval: Option<String>,
     /// The most table writes in flight, beyond which busy tenants are refused
