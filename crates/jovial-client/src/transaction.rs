@@ -74,7 +74,10 @@ impl Lease {
             if conflict_count >= CONFLICTS_BEFORE_RESERVING {
                 transaction.use_reservation(limit_to_deadline().reserve(targets).await?);
             }
-            let snapshot = limit_to_deadline().client().read_latest(targets, previous).await?;
+            let snapshot = limit_to_deadline()
+                .client()
+                .read_latest(targets, previous, transaction.reservation.is_some())
+                .await?;
             let value = plan(&snapshot, &mut transaction)?;
             if transaction.rows.is_empty() && transaction.metadata_versions.is_empty() {
                 return Ok((snapshot.timestamp(), value));

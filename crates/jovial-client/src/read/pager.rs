@@ -114,7 +114,11 @@ impl Pager {
 
     fn get_flow(&self) -> FlowKey {
         let is_scan = self.targets.iter().any(|(_, target)| target.range.end.is_none());
-        let class = if is_scan { CallClass::Scan } else { CallClass::RangeRead };
+        let class = match (self.after, is_scan) {
+            (Some(_), _) => CallClass::UpdateRead,
+            (None, true) => CallClass::Scan,
+            (None, false) => CallClass::RangeRead,
+        };
         FlowKey::new(self.partition, class, &self.targets[0].1.collection)
     }
 

@@ -13,16 +13,18 @@ const MIN_REFRESHED_BYTES: usize = 32 << 10;
 
 impl Client {
     /// Reads `targets` at the latest time. `previous` is an earlier read of the same targets.
+    /// A read of updates is not subject to its tenant's share of reads, so a turn always uses one.
     pub(crate) async fn read_latest(
         &self,
         targets: &[ReadTarget],
         previous: Option<Snapshot>,
+        has_turn: bool,
     ) -> Result<Snapshot> {
         let is_large = |snapshot: &Snapshot| {
             let chunks = snapshot.rows_by_target.iter().flatten();
             chunks.map(Rows::byte_count).sum::<usize>() >= MIN_REFRESHED_BYTES
         };
-        if let Some(previous) = previous.filter(is_large) {
+        if let Some(previous) = previous.filter(|previous| has_turn || is_large(previous)) {
             match Box::pin(self.refresh_snapshot(targets, previous)).await {
                 Err(error) if error.kind == ErrorKind::Compacted => {}
                 result => return result,

@@ -38,6 +38,7 @@ pub(crate) enum CallClass {
     ReservedCommit,
     RangeRead,
     Scan,
+    UpdateRead,
 }
 
 #[derive(Clone, Copy, Debug)]

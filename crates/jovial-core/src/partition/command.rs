@@ -78,7 +78,7 @@ pub struct Transaction {
     pub part: TransactionPart,
     /// Every participant, or none if this partition is the only one.
     pub participants: Vec<GroupId>,
-    /// Whether any part has a precondition. Such a transaction never waits, so none deadlocks.
+    /// Whether any part has a precondition. It then never waits for a guard, so none deadlocks.
     pub is_conditional: bool,
     /// The leader's finding that a precondition fails. Only the leader keeps the recent writes;
     /// it can check for all replicas because it knows every entry that precedes this one.

@@ -91,7 +91,7 @@ impl Responder {
 struct Proposal {
     command: Command,
     responder: Responder,
-    /// It has waited through one turn, so a chain of reservations cannot starve it.
+    /// It has waited once, and waits for no further turn.
     ignores_reservations: bool,
 }
 
@@ -122,9 +122,8 @@ pub struct Proposals {
     /// Commands that join the next entry but do not cause one.
     lazy_commands: Vec<Command>,
     awaiting_decision: Vec<Proposal>,
-    awaiting_turn: Vec<Proposal>,
     in_flight: VecDeque<InFlight>,
-    reservations: ReservationQueue,
+    reservations: ReservationQueue<Responder>,
     pub recent_writes: RecentWrites,
     /// The next entry's stamp is at least this, and one is proposed to reach it.
     required_stamp: Timestamp,
@@ -140,7 +139,6 @@ impl Proposals {
             queue: VecDeque::new(),
             lazy_commands: Vec::new(),
             awaiting_decision: Vec::new(),
-            awaiting_turn: Vec::new(),
             in_flight: VecDeque::new(),
             reservations: ReservationQueue::default(),
             recent_writes: RecentWrites::new(closed),
@@ -177,8 +175,7 @@ impl Proposals {
     /// Ends the turns of a closed connection, so that others do not wait for their timeouts.
     /// Returns its callers that were still waiting.
     pub fn cancel_turns(&mut self, connection: ConnectionId) -> Vec<Caller> {
-        self.end_turns(|active| active.connection == connection);
-        self.reservations.remove_waiting(connection)
+        self.reservations.cancel_turns(connection)
     }
 
     pub fn get_deadline(&self) -> Option<Monotonic> {
@@ -189,21 +186,13 @@ impl Proposals {
         self.queue.extend(self.awaiting_decision.drain(..));
     }
 
-    fn expire_turns(&mut self, now: Monotonic) {
-        let has_delayed_writes = |reservation: &Reservation| {
-            self.awaiting_turn.iter().any(|proposal| {
-matches!(&proposal.command, Command::Transaction(blind) if reservation.is_written_by(&blind.part))
-})
-        };
-        if self.reservations.expire_turns(now, has_delayed_writes) {
-            self.queue.extend(self.awaiting_turn.drain(..));
-        }
-    }
-
-    fn end_turns(&mut self, should_end: impl Fn(&Reservation) -> bool) {
-        if self.reservations.end_turns(should_end) {
-            self.queue.extend(self.awaiting_turn.drain(..));
-        }
+    fn release_writes(&mut self, now: Monotonic) {
+        let released = self.reservations.release_writes(now).into_iter();
+        self.queue.extend(released.map(|(transaction, responder)| Proposal {
+            command: Command::Transaction(transaction),
+            responder,
+            ignores_reservations: true,
+        }));
     }
 
     /// Checks the preconditions against the applied writes and against every proposed one, of
@@ -215,7 +204,7 @@ matches!(&proposal.command, Command::Transaction(blind) if reservation.is_writte
         batch: &[Command],
     ) -> Result<(), Refusal> {
         let conflict = |message| Err(Refusal::Error(Error::new(ErrorKind::Conflict, message)));
-        if self.reservations.is_reserved_against(transaction.id().lease, &transaction.part) {
+        if self.reservations.is_out_of_turn(transaction) {
             return conflict("it is another transaction's turn on these keys".to_owned());
         }
         let proposed =
@@ -247,6 +236,35 @@ matches!(&proposal.command, Command::Transaction(blind) if reservation.is_writte
         Ok(())
     }
 
+    /// Returns the next proposal that need not wait for a turn to end.
+    fn take_proposal(&mut self, now: Monotonic) -> Option<Proposal> {
+        loop {
+            if self.queue.is_empty() {
+                self.release_writes(now);
+            }
+            if self.queue.is_empty() {
+                // A turn starts after the writes that precede it, so the owner's read sees them.
+                for caller in self.reservations.grant_turns(now) {
+                    self.submit_command(Command::Barrier, Responder::Reserved(caller));
+                }
+            }
+            match self.queue.pop_front()? {
+                Proposal {
+                    command: Command::Transaction(transaction),
+                    responder,
+                    ignores_reservations: false,
+                } if self.reservations.must_yield(&transaction) => {
+                    if let Some((command, responder)) =
+                        self.reservations.yield_write(now, transaction, responder)
+                    {
+                        return Some(Proposal { command, responder, ignores_reservations: true });
+                    }
+                }
+                proposal => return Some(proposal),
+            }
+        }
+    }
+
     /// Takes queued commands for one entry, with their responders and their size.
     fn take_batch(
         &mut self,
@@ -256,31 +274,13 @@ matches!(&proposal.command, Command::Transaction(blind) if reservation.is_writte
         let (mut commands, mut responders, mut byte_count) = (Vec::new(), Vec::new(), 0);
 
         while byte_count < MAX_ENTRY_BYTES {
-            let Some(mut proposal) = self.queue.pop_front() else {
-                // A turn starts after the writes that precede it, so the owner's read sees them.
-                let granted = self.reservations.grant_turns(now);
-                if granted.is_empty() {
-                    break;
-                }
-                granted.into_iter().for_each(|caller| {
-                    self.submit_command(Command::Barrier, Responder::Reserved(caller))
-                });
-                continue;
-            };
+            let Some(mut proposal) = self.take_proposal(now) else { break };
             if let Command::Transaction(transaction) = &mut proposal.command {
-                let lease = transaction.id().lease;
                 if transaction.is_conditional {
                     transaction.conflict =
                         self.find_conflict(transaction, partition, &commands).err().map(Box::new);
-                } else if !proposal.ignores_reservations
-                    && self.reservations.is_reserved_against(lease, &transaction.part)
-                {
-                    self.awaiting_turn.push(Proposal { ignores_reservations: true, ..proposal });
-                    continue;
                 }
-                if let Some(reservation) = transaction.part.reservation {
-                    self.end_turns(|active| active.id == (lease, reservation));
-                }
+                self.reservations.finish_turn(now, transaction);
             }
             byte_count += estimate_bytes(&proposal.command);
             commands.push(proposal.command);
@@ -297,7 +297,7 @@ matches!(&proposal.command, Command::Transaction(blind) if reservation.is_writte
         partition: &Partition,
         mut propose: impl FnMut(Bytes) -> Option<u64>,
     ) -> Timestamp {
-        self.expire_turns(context.now);
+        self.release_writes(context.now);
         while self.in_flight.len() < MAX_IN_FLIGHT_ENTRIES
             && self.in_flight.iter().map(|in_flight| in_flight.byte_count).sum::<usize>()
                 < MAX_IN_FLIGHT_BYTES
@@ -365,9 +365,9 @@ matches!(&proposal.command, Command::Transaction(blind) if reservation.is_writte
     }
 
     pub fn abandon(self, partition: GroupId, leader: Option<NodeId>, outbox: &mut Outbox) {
-        let waiting =
-            self.queue.into_iter().chain(self.awaiting_decision).chain(self.awaiting_turn);
-        let turns = self.reservations.into_waiting_callers().map(Responder::Reserved);
+        let waiting = self.queue.into_iter().chain(self.awaiting_decision);
+        let (callers, writers) = self.reservations.into_waiters();
+        let turns = writers.chain(callers.map(Responder::Reserved));
         for responder in waiting.map(|proposal| proposal.responder).chain(turns) {
             responder.abandon(partition, leader, false, outbox);
         }

@@ -1,0 +1,271 @@
+//! Turns on contended key ranges, first come first served. They affect liveness only: a commit is
+//! checked in the same way with or without one.
+//!
+//! A write waits while a range that it writes has another's turn, and no new turn starts on the keys
+//! of a write that waits. So turns and writes alternate, and neither spoils the other's work.
+//!
+//! A transaction with several participants does not wait, because its other votes would hold back
+//! their tables and the reads of other turns. It is aborted, and its client tries again. The ranges
+//! then have no turn for as long as that turn took, so that the retries can succeed.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use jovial_proto::data::TransactionPart;
+use jovial_types::{CollectionId, KeyRange, LeaseId};
+
+use crate::partition::{Command, Transaction, is_range_written};
+use crate::{Caller, ConnectionId, Monotonic};
+
+/// How long a stuck owner can delay other writers of its ranges.
+const TURN_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// After a turn ran out while blind writes waited, its ranges have none for this long. Owners that
+/// are too slow to finish a turn can then stop those writes for at most a quarter of the time.
+const COOLDOWN: Duration = Duration::from_millis(750);
+
+#[derive(Debug)]
+pub struct Reservation {
+    pub id: (LeaseId, u64),
+    pub connection: ConnectionId,
+    pub ranges: Vec<(CollectionId, KeyRange)>,
+}
+
+impl Reservation {
+    fn is_used_by(&self, transaction: &Transaction) -> bool {
+        transaction.part.reservation.map(|id| (transaction.id().lease, id)) == Some(self.id)
+    }
+
+    fn is_written_by(&self, part: &TransactionPart) -> bool {
+        self.ranges.iter().any(|(table, range)| is_range_written(part, *table, range))
+    }
+
+    fn overlaps_range(&self, table: CollectionId, range: &KeyRange) -> bool {
+        self.ranges.iter().any(|(own_table, own)| *own_table == table && own.overlaps(range))
+    }
+
+    fn overlaps(&self, other: &Self) -> bool {
+        self.id != other.id
+            && other.ranges.iter().any(|(table, range)| self.overlaps_range(*table, range))
+    }
+}
+
+#[derive(Debug)]
+struct Turn {
+    reservation: Reservation,
+    started_at: Monotonic,
+    /// The owner's commit waits for another turn.
+    is_owner_waiting: bool,
+    has_refused_write: bool,
+}
+
+impl Turn {
+    fn blocks(&self, transaction: &Transaction) -> bool {
+        !self.reservation.is_used_by(transaction)
+            && self.reservation.is_written_by(&transaction.part)
+    }
+}
+
+#[derive(Debug)]
+struct TurnRequest {
+    reservation: Reservation,
+    caller: Caller,
+    /// Set once only waiting writes precede it. They then do so until this time at most.
+    yields_until: Option<Monotonic>,
+}
+
+#[derive(Debug)]
+struct WaitingWrite<R> {
+    transaction: Transaction,
+    responder: R,
+    deadline: Monotonic,
+}
+
+/// `R` is what answers a waiting write.
+#[derive(Debug)]
+pub struct ReservationQueue<R> {
+    /// In the order in which they end.
+    active: Vec<Turn>,
+    /// Past turns that delayed writes, with the time until which they keep others from starting.
+    pauses: Vec<(Reservation, Monotonic)>,
+    requests: VecDeque<TurnRequest>,
+    /// In order of deadline.
+    writes: Vec<WaitingWrite<R>>,
+    /// When `writes` must be checked again.
+    check_writes_at: Option<Monotonic>,
+    may_grant: bool,
+}
+
+impl<R> Default for ReservationQueue<R> {
+    fn default() -> Self {
+        let (active, pauses, requests, writes) = Default::default();
+        Self { active, pauses, requests, writes, check_writes_at: None, may_grant: false }
+    }
+}
+
+impl<R> ReservationQueue<R> {
+    pub fn request_turn(&mut self, reservation: Reservation, caller: Caller) {
+        self.requests.push_back(TurnRequest { reservation, caller, yields_until: None });
+        self.may_grant = true;
+    }
+
+    /// Ends the turns of `connection`, removes its requests, and returns their callers.
+    pub fn cancel_turns(&mut self, connection: ConnectionId) -> Vec<Caller> {
+        while let Some(index) =
+            self.active.iter().position(|turn| turn.reservation.connection == connection)
+        {
+            self.remove_turn(index);
+        }
+        let (removed, remaining): (VecDeque<_>, _) =
+            self.requests.drain(..).partition(|request| request.caller.connection == connection);
+        self.requests = remaining;
+        self.may_grant |= !removed.is_empty();
+        removed.into_iter().map(|request| request.caller).collect()
+    }
+
+    /// Ends the turn that `transaction` uses, if it has one.
+    pub fn finish_turn(&mut self, now: Monotonic, transaction: &Transaction) {
+        if let Some(index) = self.find_own_turn(transaction) {
+            let turn = self.remove_turn(index);
+            if turn.has_refused_write {
+                self.pauses.push((turn.reservation, now + (now - turn.started_at)));
+            }
+        }
+    }
+
+    fn remove_turn(&mut self, index: usize) -> Turn {
+        self.may_grant = true;
+        self.check_writes_at = self.check_writes_at.and(Some(Monotonic::ZERO));
+        self.active.remove(index)
+    }
+
+    fn expire_turns(&mut self, now: Monotonic) {
+        self.may_grant |= self.pauses.extract_if(.., |(_, ends_at)| now >= *ends_at).count() > 0;
+        while self.active.first().is_some_and(|turn| now >= turn.started_at + TURN_TIMEOUT) {
+            let Turn { reservation, has_refused_write, .. } = self.remove_turn(0);
+            let mut blind = self.writes.iter().filter(|write| !write.transaction.is_conditional);
+            if has_refused_write
+                || blind.any(|write| reservation.is_written_by(&write.transaction.part))
+            {
+                self.pauses.push((reservation, now + COOLDOWN));
+            }
+        }
+    }
+
+    /// Starts each turn that overlaps no active or earlier one and no waiting write, and returns
+    /// the callers.
+    pub fn grant_turns(&mut self, now: Monotonic) -> Vec<Caller> {
+        let mut granted = Vec::new();
+        if std::mem::take(&mut self.may_grant) {
+            for mut request in std::mem::take(&mut self.requests) {
+                let is_blocked = self.follows_other_turn(&request.reservation)
+                    || (now < *request.yields_until.get_or_insert(now + TURN_TIMEOUT)
+                        && self.writes.iter().any(|write| {
+                            request.reservation.is_written_by(&write.transaction.part)
+                        }));
+                if is_blocked {
+                    self.requests.push_back(request);
+                } else {
+                    self.active.push(Turn {
+                        reservation: request.reservation,
+                        started_at: now,
+                        is_owner_waiting: false,
+                        has_refused_write: false,
+                    });
+                    granted.push(request.caller);
+                }
+            }
+        }
+        granted
+    }
+
+    fn follows_other_turn(&self, reservation: &Reservation) -> bool {
+        let active = self.active.iter().map(|turn| &turn.reservation);
+        let paused = self.pauses.iter().map(|(other, _)| other);
+        let requested = self.requests.iter().map(|request| &request.reservation);
+        active.chain(paused).chain(requested).any(|other| other.overlaps(reservation))
+    }
+
+    fn find_own_turn(&self, transaction: &Transaction) -> Option<usize> {
+        transaction.part.reservation?;
+        self.active.iter().position(|turn| turn.reservation.is_used_by(transaction))
+    }
+
+    /// Returns whether `transaction` has no turn, and writes a range that has another's.
+    pub fn is_out_of_turn(&self, transaction: &Transaction) -> bool {
+        self.find_own_turn(transaction).is_none()
+            && self.active.iter().any(|turn| turn.blocks(transaction))
+    }
+
+    /// Returns whether `transaction` should give way to another's turn, and be tried after it.
+    pub fn must_yield(&self, transaction: &Transaction) -> bool {
+        let mut blockers = self.active.iter().filter(|turn| turn.blocks(transaction));
+        if self.find_own_turn(transaction).is_some() {
+            // No owner waits for one that waits, so there is no deadlock.
+            return transaction.participants.is_empty()
+                && blockers.any(|turn| !turn.is_owner_waiting);
+        }
+        // The owner is about to change what such a transaction has read.
+        let is_read = |turn: &Turn| {
+            let mut reads = transaction.part.preconditions.iter();
+            reads.any(|read| turn.reservation.overlaps_range(read.collection, &read.range))
+        };
+        blockers.map(is_read).max() == Some(false)
+    }
+
+    /// Makes a transaction that must yield wait, or returns the command that votes no on it.
+    pub fn yield_write(
+        &mut self,
+        now: Monotonic,
+        transaction: Transaction,
+        responder: R,
+    ) -> Option<(Command, R)> {
+        if !transaction.participants.is_empty() {
+            let blockers = self.active.iter_mut().filter(|turn| turn.blocks(&transaction));
+            blockers.for_each(|turn| turn.has_refused_write = true);
+            let (id, expiry) = (transaction.id(), transaction.attempt.certificate.expiry);
+            return Some((Command::ForceVote { id, expiry }, responder));
+        }
+        if let Some(index) = self.find_own_turn(&transaction) {
+            self.active[index].is_owner_waiting = true;
+        }
+        let deadline = now + TURN_TIMEOUT;
+        self.check_writes_at.get_or_insert(deadline);
+        self.writes.push(WaitingWrite { transaction, responder, deadline });
+        None
+    }
+
+    /// Ends the turns that have run out. Returns the writes that wait no longer, which must be
+    /// proposed before the next call of `grant_turns`.
+    pub fn release_writes(&mut self, now: Monotonic) -> Vec<(Transaction, R)> {
+        self.expire_turns(now);
+        let mut released = Vec::new();
+        if self.check_writes_at.is_some_and(|check_at| now >= check_at) {
+            for write in std::mem::take(&mut self.writes) {
+                if now < write.deadline && self.must_yield(&write.transaction) {
+                    self.writes.push(write);
+                } else {
+                    released.push((write.transaction, write.responder));
+                }
+            }
+            self.may_grant |= !released.is_empty();
+            self.check_writes_at = self.writes.first().map(|write| write.deadline);
+        }
+        released
+    }
+
+    pub fn get_deadline(&self) -> Option<Monotonic> {
+        let turn_end = self.active.first().map(|turn| turn.started_at + TURN_TIMEOUT);
+        let pause_ends = self.pauses.iter().map(|(_, ends_at)| *ends_at);
+        pause_ends.chain(turn_end).chain(self.check_writes_at).min()
+    }
+
+    /// Returns who waits for a turn, and who waits to write.
+    pub fn into_waiters(self) -> (impl Iterator<Item = Caller>, impl Iterator<Item = R>) {
+        let callers = self.requests.into_iter().map(|request| request.caller);
+        (callers, self.writes.into_iter().map(|write| write.responder))
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,126 @@
+use jovial_proto::Certificate;
+use jovial_proto::data::{Attempt, Precondition};
+use jovial_types::{GroupId, Row, Rows, Timestamp};
+
+use super::*;
+
+const TABLE: CollectionId = CollectionId(1);
+const START: Monotonic = Monotonic::ZERO;
+
+/// A waiting write is answered with its name.
+type Queue = ReservationQueue<&'static str>;
+
+fn request_turn(queue: &mut Queue, owner: u64, key: &'static str) {
+    let (connection, ranges) = (ConnectionId(owner), vec![(TABLE, KeyRange::single(key))]);
+    let reservation = Reservation { id: (LeaseId(owner), 1), connection, ranges };
+    queue.request_turn(reservation, Caller { connection, request_id: 1 });
+}
+
+fn grant_turns(queue: &mut Queue, now: Monotonic) -> Vec<u64> {
+    queue.grant_turns(now).iter().map(|caller| caller.connection.0).collect()
+}
+
+fn start_turns(keys: &[&'static str]) -> Queue {
+    let mut queue = Queue::default();
+    (1..).zip(keys).for_each(|(owner, key)| request_turn(&mut queue, owner, key));
+    queue.grant_turns(START);
+    queue
+}
+
+fn end_turn(queue: &mut Queue, owner: u64) {
+    queue.finish_turn(START, &build_write(owner, &[]));
+}
+
+fn release_writes(queue: &mut Queue, now: Monotonic) -> Vec<&'static str> {
+    queue.release_writes(now).into_iter().map(|(_, name)| name).collect()
+}
+
+/// The transaction uses the turn of `owner`, if that has one.
+fn build_write(owner: u64, keys: &[&str]) -> Transaction {
+    let rows: Rows =
+        keys.iter().map(|key| Row { key: key.as_bytes(), value: b"", diff: 1 }).collect();
+    let certificate =
+        Certificate { lease: LeaseId(owner), expiry: Timestamp::MAX, signature: [0; 16] };
+    Transaction {
+        attempt: Attempt { certificate, sequence: 1, watermark: 1 },
+        part: TransactionPart {
+            writes: vec![(TABLE, rows)],
+            reservation: Some(1),
+            ..Default::default()
+        },
+        participants: Vec::new(),
+        is_conditional: false,
+        conflict: None,
+    }
+}
+
+#[test]
+fn skip_waiting_turn_of_closed_connection() {
+    let mut queue = start_turns(&["a", "a", "a"]);
+    assert_eq!(queue.cancel_turns(ConnectionId(2)).len(), 1);
+    assert!(queue.cancel_turns(ConnectionId(1)).is_empty());
+    assert_eq!(grant_turns(&mut queue, START), [3]);
+}
+
+#[test]
+fn alternate_turns_and_writes_that_span_them() {
+    let mut queue = start_turns(&["a", "b", "a", "c"]);
+    queue.yield_write(START, build_write(9, &["a", "b"]), "write");
+    for unrelated_or_first in [4, 1] {
+        end_turn(&mut queue, unrelated_or_first);
+        assert!(release_writes(&mut queue, START).is_empty());
+        assert!(grant_turns(&mut queue, START).is_empty());
+    }
+    end_turn(&mut queue, 2);
+    assert_eq!(release_writes(&mut queue, START), ["write"]);
+    assert_eq!(grant_turns(&mut queue, START), [3]);
+}
+
+#[test]
+fn let_owner_wait_for_another_without_deadlock() {
+    let mut queue = start_turns(&["a", "b"]);
+    let [first, second] = [1, 2].map(|owner| build_write(owner, &["a", "b"]));
+    assert!(queue.must_yield(&first));
+    queue.yield_write(START, first, "first");
+    assert!(!queue.must_yield(&second) && !queue.is_out_of_turn(&second));
+    end_turn(&mut queue, 2);
+    assert_eq!(release_writes(&mut queue, START), ["first"]);
+}
+
+#[test]
+fn refuse_at_once_only_what_has_read_a_reserved_range() {
+    let queue = start_turns(&["a"]);
+    for (read_key, must_yield) in [("a", false), ("b", true)] {
+        let mut write = build_write(9, &["a"]);
+        let (range, read_timestamp) = (KeyRange::single(read_key), Timestamp::MIN);
+        write.part.preconditions.push(Precondition { collection: TABLE, range, read_timestamp });
+        assert_eq!((queue.must_yield(&write), queue.is_out_of_turn(&write)), (must_yield, true));
+    }
+}
+
+#[test]
+fn abort_participant_and_pause_for_its_retry() {
+    let mut queue = start_turns(&["a", "a"]);
+    let share =
+        Transaction { participants: vec![GroupId(2), GroupId(3)], ..build_write(8, &["a"]) };
+    let vote = queue.yield_write(START, share, "share");
+    assert!(matches!(vote, Some((Command::ForceVote { .. }, "share"))), "{vote:?}");
+    let duration = Duration::from_millis(10);
+    queue.finish_turn(START + duration, &build_write(1, &["a"]));
+    assert!(grant_turns(&mut queue, START + duration).is_empty());
+    let resume_at = START + 2 * duration;
+    assert_eq!(queue.get_deadline(), Some(resume_at));
+    assert!(release_writes(&mut queue, resume_at).is_empty());
+    assert_eq!(grant_turns(&mut queue, resume_at), [2]);
+}
+
+#[test]
+fn bound_wait_for_stuck_owner() {
+    let mut queue = start_turns(&["a", "a"]);
+    queue.yield_write(START, build_write(9, &["a"]), "write");
+    let expired_at = START + TURN_TIMEOUT;
+    assert_eq!(release_writes(&mut queue, expired_at), ["write"]);
+    assert!(grant_turns(&mut queue, expired_at).is_empty());
+    assert!(release_writes(&mut queue, expired_at + COOLDOWN).is_empty());
+    assert_eq!(grant_turns(&mut queue, expired_at + COOLDOWN), [2]);
+}
