@@ -22,13 +22,18 @@ spec:
     metadata:
       labels: {app: jovial-relay}
     spec:
-      securityContext: {runAsNonRoot: true, fsGroup: 10001}
+      automountServiceAccountToken: false
+      securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       containers:
         - name: relay
           image: jovial:0.1.0
           args: [relay, "--listen=0.0.0.0:7399"]
           envFrom:
             - configMapRef: {name: jovial}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: tls, mountPath: /etc/jovial/tls, readOnly: true}
           readinessProbe:

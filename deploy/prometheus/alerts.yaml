@@ -79,6 +79,13 @@ groups:
         annotations:
           summary: A client keeps sending requests that its role does not allow
           runbook: docs/runbook.md#jovialrequestsdenied
+      - alert: JovialCertificateExpiring
+        expr: jovial_certificate_validity_seconds < 14 * 24 * 3600
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A credential expires within two weeks
+          runbook: docs/runbook.md#jovialcertificateexpiring
   - name: jovial-services
     rules:
       - alert: JovialServiceDown

@@ -110,6 +110,15 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="JovialRequestsDenied",alertstate="firing"})
         eval_time: 25m
         exp_samples: [{labels: '{instance="bad"}', value: 1}]
+  - name: JovialCertificateExpiring
+    interval: 1m
+    input_series:
+      - {series: 'jovial_certificate_validity_seconds{job="jovial",instance="bad"}', values: 86400-60x30}
+      - {series: 'jovial_certificate_validity_seconds{job="jovial",instance="good"}', values: 8640000-60x30}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="JovialCertificateExpiring",alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{labels: '{instance="bad"}', value: 1}]
   - name: JovialServiceDown
     interval: 1m
     input_series:

@@ -61,7 +61,7 @@ impl CertificateAuthority {
     }
 
     /// Writes `ca.crt`, `tls.crt` and `tls.key` to `output_directory`, replacing earlier ones.
-    /// `hosts` are the DNS names and IP addresses at which a session serves its callers.
+    /// `hosts` are the DNS names and IP addresses at which HTTP and gRPC callers reach the holder.
     pub fn issue(
         &self,
         name: &str,
@@ -71,15 +71,17 @@ impl CertificateAuthority {
         output_directory: &Path,
     ) -> Result<()> {
         ensure!(!name.is_empty(), "the name of a credential must not be empty");
-        let mut hosts = hosts.to_vec();
-        if *role == Role::Store {
-            hosts.push(Security::STORE_DNS_NAME.into());
-        }
-        if *role == Role::Relay {
-            hosts.push(Security::RELAY_DNS_NAME.into());
-        }
-        let is_server = matches!(role, Role::Store | Role::Relay | Role::Session);
+        let role_dns_name = match role {
+            Role::Store => Some(Security::STORE_DNS_NAME),
+            Role::Relay => Some(Security::RELAY_DNS_NAME),
+            Role::Session | Role::Controller { .. } | Role::Worker => {
+                Some(Security::MONITORING_DNS_NAME)
+            }
+            Role::Local | Role::Operator | Role::Tenant { .. } => None,
+        };
+        let is_server = role_dns_name.is_some();
         ensure!(is_server || hosts.is_empty(), "role {role} is no server, so it takes no hosts");
+        let hosts = hosts.iter().cloned().chain(role_dns_name.map(String::from)).collect();
         let mut parameters = build_parameters(name, hosts, validity)?;
         parameters.distinguished_name.push(DnType::OrganizationalUnitName, role.to_string());
         parameters.use_authority_key_identifier_extension = true;

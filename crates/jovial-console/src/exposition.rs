@@ -2,6 +2,7 @@
 
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
+use jovial_net::Security;
 use procfs::Current;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -11,11 +12,20 @@ const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset
 
 /// Returns the metrics of the process, and those that `register_metrics` adds.
 pub fn respond_with_metrics(
+    security: &Security,
     is_ready: bool,
     register_metrics: impl FnOnce(&mut Registry),
 ) -> Response {
     let (mut registry, mut text) = (Registry::with_prefix("jovial"), String::new());
     registry.register("ready", "1 if /readyz succeeds", ConstGauge::new(i64::from(is_ready)));
+    if let Some(validity) = security.get_remaining_validity() {
+        let help = "Time until the credential expires";
+        registry.register(
+            "certificate_validity_seconds",
+            help,
+            ConstGauge::new(validity.as_secs_f64()),
+        );
+    }
     if let Err(error) = register_usage(&mut registry) {
         tracing::warn!(%error, "cannot measure the process");
     }

@@ -7,6 +7,7 @@
 
 mod exposition;
 mod metrics;
+mod probe;
 mod reports;
 mod server;
 mod service;
@@ -22,6 +23,7 @@ use jovial_cluster::AdminClient;
 use jovial_types::Result;
 pub use prometheus_client::registry::Registry;
 
+pub use crate::probe::check_service_readiness;
 use crate::reports::Reports;
 pub use crate::service::start_service_monitoring;
 

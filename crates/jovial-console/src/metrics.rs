@@ -21,7 +21,7 @@ pub async fn get_metrics(State(console): State<Arc<Console>>) -> Response {
         Ok(status) => status,
         Err(error) => return (StatusCode::SERVICE_UNAVAILABLE, error.to_string()).into_response(),
     };
-    respond_with_metrics(status.unready_reason.is_none(), |registry| {
+    respond_with_metrics(&console.admin.security, status.unready_reason.is_none(), |registry| {
         registry.register_collector(Box::new(StatusCollector(status)));
     })
 }
@@ -77,6 +77,11 @@ impl StatusCollector {
                 "client_connections",
                 "Open client connections",
                 status.client_connection_count as f64,
+            ),
+            (
+                "relayed_connections",
+                "Client connections that pass through a relay",
+                status.relayed_connection_count as f64,
             ),
             ("replicas", "Replicas on the node", status.replicas.len() as f64),
             ("leaderships", "Groups that the node leads", status.led_groups.len() as f64),

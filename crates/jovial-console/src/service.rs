@@ -16,8 +16,10 @@ pub fn start_service_monitoring(
     security: Security,
     register_metrics: fn(&mut Registry),
 ) -> Result<()> {
-    let metrics =
-        async move || respond_with_metrics(get_unready_reason().is_none(), register_metrics);
+    let credentials = security.clone();
+    let metrics = async move || {
+        respond_with_metrics(&credentials, get_unready_reason().is_none(), register_metrics)
+    };
     let readiness = async || format_readiness(get_unready_reason());
     start_server(address, security, Router::new().route("/metrics", get(metrics)), get(readiness))
 }

@@ -44,6 +44,8 @@ pub enum Purpose {
     Relay { is_heartbeat: bool },
     /// One frame for a relay, with the addresses of the cluster's nodes.
     NodeAddresses,
+    /// The bytes of a client's connection to node `to`. See [`tunnel`](crate::tunnel).
+    Tunnel { to: NodeId },
 }
 
 /// The first frame of the side that connects.
@@ -81,19 +83,20 @@ pub(crate) async fn dial(
     security: &Security,
     hello: &Hello,
 ) -> Result<(Connection, Welcome)> {
-    let open = async {
-        let connect = tokio::time::timeout(TCP_CONNECT_TIMEOUT, TcpStream::connect(address));
-        let socket = connect
-            .await
-            .unwrap_or_else(|elapsed| Err(elapsed.into()))
-            .map_err(convert_io_error)?;
-        socket.set_nodelay(true).map_err(convert_io_error)?;
-        greet(socket.into(), role, security, hello).await
-    };
+    let open = async { greet(open_socket(address).await?.into(), role, security, hello).await };
     open.await.map_err(|error| Error {
         message: format!("cannot connect to {address}: {}", error.message),
         ..error
     })
+}
+
+/// Opens a TCP connection that sends without delay.
+pub async fn open_socket(address: &str) -> Result<TcpStream> {
+    let connect = tokio::time::timeout(TCP_CONNECT_TIMEOUT, TcpStream::connect(address));
+    let socket =
+        connect.await.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(convert_io_error)?;
+    socket.set_nodelay(true).map_err(convert_io_error)?;
+    Ok(socket)
 }
 
 /// Runs the connecting side of the handshake. The other side must have `role`.
@@ -107,14 +110,7 @@ pub(crate) async fn greet(
         Role::Relay => (Security::RELAY_DNS_NAME, "a relay"),
         _ => (Security::STORE_DNS_NAME, "a store node"),
     };
-    let mut stream = match security.get_client_config() {
-        None => Stream::Left(transport.0),
-        Some(config) => {
-            let name = ServerName::try_from(name).expect("a DNS name");
-            let tls = TlsConnector::from(config).connect(name, transport.0).await;
-            Stream::Right(Box::new(TlsStream::from(tls.map_err(convert_io_error)?)))
-        }
-    };
+    let mut stream = connect_tls(transport, security, name).await?;
     let principal = get_peer_principal(&stream)?;
     if principal.role != *role && principal.role != Role::Local {
         return Err(Error::new(ErrorKind::Denied, format!("{principal} is not {description}")));
@@ -122,6 +118,26 @@ pub(crate) async fn greet(
     write_handshake(&mut stream, hello).await?;
     let welcome = read_handshake::<Result<Welcome>>(&mut stream).await??;
     Ok((Connection(stream), welcome))
+}
+
+/// Connects to the monitoring port of a service, under the same rules.
+pub async fn connect_to_monitoring_port(
+    address: &str,
+    security: &Security,
+) -> Result<impl AsyncRead + AsyncWrite + Send + Unpin + use<>> {
+    connect_tls(open_socket(address).await?.into(), security, Security::MONITORING_DNS_NAME).await
+}
+
+/// Leaves `transport` as it is in plaintext.
+async fn connect_tls(
+    transport: Transport,
+    security: &Security,
+    dns_name: &'static str,
+) -> Result<Stream> {
+    let Some(config) = security.get_client_config() else { return Ok(Stream::Left(transport.0)) };
+    let name = ServerName::try_from(dns_name).expect("a DNS name");
+    let tls = TlsConnector::from(config).connect(name, transport.0).await;
+    Ok(Stream::Right(Box::new(TlsStream::from(tls.map_err(convert_io_error)?))))
 }
 
 /// An authenticated connection whose [`Hello`] awaits an answer.

@@ -27,9 +27,13 @@ pub mod relay;
 mod security;
 mod sender;
 mod stream;
+pub mod tunnel;
 
 pub use address_map::AddressMap;
-pub use handshake::{Hello, Incoming, Purpose, Welcome, accept, accept_foreign_protocol, connect};
+pub use handshake::{
+    Hello, Incoming, Purpose, Welcome, accept, accept_foreign_protocol, connect,
+    connect_to_monitoring_port, open_socket,
+};
 pub use listener::{accept_sockets, run_handshake, serve_on, start_runtime};
 pub use multiplexer::{Channel, Demultiplexer, Multiplexer};
 pub use principal::{Principal, Role};

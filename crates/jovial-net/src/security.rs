@@ -4,6 +4,7 @@ use std::fmt::{self, Display};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use jovial_types::{Error, Result};
 use parking_lot::Mutex;
@@ -12,6 +13,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::net::TcpListener;
+use x509_parser::prelude::{FromDer, X509Certificate};
 
 use crate::Principal;
 
@@ -52,6 +54,7 @@ struct Credentials {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     principal: Principal,
+    expiry: SystemTime,
 }
 
 impl Security {
@@ -65,6 +68,8 @@ impl Security {
     pub const STORE_DNS_NAME: &str = "store.jovial.internal";
     /// The DNS name that the certificate of every relay has.
     pub const RELAY_DNS_NAME: &str = "relay.jovial.internal";
+    /// The DNS name that the certificate of every session, controller and worker has.
+    pub const MONITORING_DNS_NAME: &str = "monitoring.jovial.internal";
 
     /// Returns no encryption and no authentication, which can listen on loopback only.
     pub fn plaintext() -> Self {
@@ -88,6 +93,11 @@ impl Security {
     /// Returns this process's own identity.
     pub fn get_principal(&self) -> Principal {
         self.get_credentials().map_or_else(Principal::local, |credentials| credentials.principal)
+    }
+
+    /// Returns the time until the certificate or all the authorities expire, or `None` for plaintext.
+    pub fn get_remaining_validity(&self) -> Option<Duration> {
+        Some(self.get_credentials()?.expiry.duration_since(SystemTime::now()).unwrap_or_default())
     }
 
     /// Returns the configuration for accepting one connection, or `None` for plaintext.
@@ -152,6 +162,12 @@ fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(4096)
 }
 
+fn get_expiry(certificate: &CertificateDer<'_>) -> SystemTime {
+    X509Certificate::from_der(certificate).map_or(SystemTime::UNIX_EPOCH, |(_, parsed)| {
+        parsed.validity().not_after.to_datetime().into()
+    })
+}
+
 fn describe_file_error(directory: &Path, name: &str, error: &dyn Display) -> Error {
     Error::invalid(format!("cannot use {}: {error}", directory.join(name).display()))
 }
@@ -180,13 +196,16 @@ impl CredentialFiles {
             result => result.map_err(|error| fail(name, &error)),
         };
         let mut roots = RootCertStore::empty();
-        for authority in parse_certificates(Security::AUTHORITY_FILE, &self.authorities)? {
+        let authorities = parse_certificates(Security::AUTHORITY_FILE, &self.authorities)?;
+        let authority_expiry = authorities.iter().map(get_expiry).max();
+        for authority in authorities {
             roots.add(authority).map_err(|error| fail(Security::AUTHORITY_FILE, &error))?;
         }
         let roots = Arc::new(roots);
         let chain = parse_certificates(Security::CERTIFICATE_FILE, &self.certificate)?;
         let principal = Principal::from_certificate(&chain[0])
             .map_err(|error| fail(Security::CERTIFICATE_FILE, &error.message))?;
+        let expiry = authority_expiry.into_iter().fold(get_expiry(&chain[0]), SystemTime::min);
         let key = PrivateKeyDer::from_pem_slice(&self.key)
             .map_err(|error| fail(Security::KEY_FILE, &error))?;
 
@@ -212,6 +231,6 @@ impl CredentialFiles {
                 builder.with_root_certificates(roots).with_client_auth_cert(chain, key)
             })
             .map_err(|error| fail(Security::KEY_FILE, &error))?;
-        Ok(Credentials { client: Arc::new(client), server: Arc::new(server), principal })
+        Ok(Credentials { client: Arc::new(client), server: Arc::new(server), principal, expiry })
     }
 }

@@ -48,6 +48,17 @@ impl Connection {
         matches!(transport, Either::Right(_))
     }
 
+    /// Leaves the TLS session, without telling the other side.
+    pub(crate) fn into_transport(self) -> Transport {
+        Transport(match self.0 {
+            Stream::Left(transport) => transport,
+            Stream::Right(tls) => match *tls {
+                TlsStream::Client(tls) => tls.into_inner().0,
+                TlsStream::Server(tls) => tls.into_inner().0,
+            },
+        })
+    }
+
     /// Returns `None` if a channel carries the connection.
     fn get_socket(&mut self) -> Option<&mut TcpStream> {
         let transport = match &mut self.0 {

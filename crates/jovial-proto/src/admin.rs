@@ -66,6 +66,8 @@ pub struct NodeStatus {
     /// Why the node refuses new rows, if it does.
     pub write_refusal: Option<String>,
     pub client_connection_count: u64,
+    /// The time until its credential expires, or `None` without TLS.
+    pub certificate_validity: Option<Duration>,
     /// The client connections that pass through a relay.
     pub relayed_connection_count: u64,
     pub counters: NodeCounters,

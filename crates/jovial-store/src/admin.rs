@@ -88,6 +88,7 @@ pub async fn get_node_status(node: &Arc<Node>) -> NodeStatus {
         unready_reason: Some(node.describe_absent_member().into()),
         client_connection_count: node.client_connection_count.load(Ordering::Relaxed),
         relayed_connection_count: node.relayed_connection_count.load(Ordering::Relaxed),
+        certificate_validity: node.seed_client.security.get_remaining_validity(),
         counters: node.counters.read(),
         latencies: node.counters.read_latencies(),
         ..NodeStatus::default()

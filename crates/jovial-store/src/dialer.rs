@@ -17,12 +17,16 @@ pub struct Dialer {
 impl Dialer {
     /// Has no timeout of its own.
     pub async fn dial(&self, peer: NodeId, purpose: Purpose) -> Result<Connection> {
-        let address = self.topology.borrow().get_node(peer).map(|entry| entry.address.clone());
-        let address = address.ok_or_else(|| {
+        let hello = Hello { purpose, cluster_id: Some(self.cluster_id) };
+        Ok(jovial_net::connect(&self.get_address(peer)?, &self.security, &hello).await?.0)
+    }
+
+    /// Returns the address to dial for `peer`.
+    pub fn get_address(&self, peer: NodeId) -> Result<String> {
+        let topology = self.topology.borrow();
+        let entry = topology.get_node(peer).ok_or_else(|| {
             Error::new(ErrorKind::Unavailable, format!("the address of node {peer} is unknown"))
         })?;
-        let hello = Hello { purpose, cluster_id: Some(self.cluster_id) };
-        let dialled = self.address_map.translate(&address);
-        Ok(jovial_net::connect(dialled, &self.security, &hello).await?.0)
+        Ok(self.address_map.translate(&entry.address).into())
     }
 }

@@ -19,7 +19,10 @@ use jovial_types::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-const FORMAT_VERSION: u32 = 1;
+/// The version of the `identity` file stands for the whole directory. It rises with every release
+/// that stores something that the previous one cannot read, which then refuses to start.
+const FORMAT_VERSION: u32 = 2;
+const OLDEST_FORMAT_VERSION: u32 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
@@ -68,7 +71,7 @@ impl DataDirectory {
 
     /// Returns `None` for a blank node.
     pub fn read_identity(&self) -> Result<Option<Identity>> {
-        let identity = self.read_record("identity")?;
+        let identity = self.read_record("identity")?.map(|(_, identity)| identity);
         ensure!(
             identity.is_some()
                 || !(self.get_log_path().exists() || self.get_engine_path().exists()),
@@ -78,12 +81,18 @@ impl DataDirectory {
         Ok(identity)
     }
 
+    /// Returns whether an earlier release wrote the identity. [`Self::write_identity`] ends that.
+    pub fn is_outdated(&self) -> Result<bool> {
+        let record = self.read_record::<Identity>("identity")?;
+        Ok(record.is_some_and(|(version, _)| version < FORMAT_VERSION))
+    }
+
     pub fn write_identity(&self, identity: &Identity) -> Result<()> {
         self.write_record("identity", identity)
     }
 
     pub fn read_topology(&self) -> Result<Option<Topology>> {
-        self.read_record("topology")
+        Ok(self.read_record("topology")?.map(|(_, topology)| topology))
     }
 
     pub fn write_topology(&self, topology: &Topology) -> Result<()> {
@@ -97,8 +106,8 @@ impl DataDirectory {
         (measure_tree(&self.path), available)
     }
 
-    /// Reads a header line `jovial VERSION CRC32`, followed by JSON.
-    fn read_record<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+    /// Reads a header line `jovial VERSION CRC32`, followed by JSON. Also returns the version.
+    fn read_record<T: DeserializeOwned>(&self, name: &str) -> Result<Option<(u32, T)>> {
         let path = self.path.join(name);
         let read = || {
             let text = match std::fs::read_to_string(&path) {
@@ -109,12 +118,12 @@ impl DataDirectory {
             let ["jovial", version, ..] = header.split(' ').collect::<Vec<_>>()[..] else {
                 bail!("the header is corrupt")
             };
-            ensure!(
-                version == FORMAT_VERSION.to_string(),
-                "unsupported format version: found={version:?}, supported={FORMAT_VERSION}"
-            );
-            ensure!(header == format_header(body), "the checksum does not match");
-            Ok(Some(serde_json::from_str(body)?))
+            let supported = OLDEST_FORMAT_VERSION..=FORMAT_VERSION;
+            let Some(version) = version.parse().ok().filter(|it| supported.contains(it)) else {
+                bail!("unsupported format version: found={version:?}, supported={supported:?}")
+            };
+            ensure!(header == format_header(version, body), "the checksum does not match");
+            Ok(Some((version, serde_json::from_str(body)?)))
         };
         read().with_context(|| format!("cannot read {}", path.display()))
     }
@@ -125,7 +134,7 @@ impl DataDirectory {
         let body = serde_json::to_string(record)? + "\n";
         let write = || {
             let mut file = File::create(&temporary_path)?;
-            file.write_all(format!("{}\n{body}", format_header(&body)).as_bytes())?;
+            file.write_all(format!("{}\n{body}", format_header(FORMAT_VERSION, &body)).as_bytes())?;
             file.sync_all()?;
             std::fs::rename(&temporary_path, &path)?;
             File::open(&self.path)?.sync_all()
@@ -134,8 +143,8 @@ impl DataDirectory {
     }
 }
 
-fn format_header(body: &str) -> String {
-    format!("jovial {FORMAT_VERSION} {:08x}", crc32fast::hash(body.as_bytes()))
+fn format_header(version: u32, body: &str) -> String {
+    format!("jovial {version} {:08x}", crc32fast::hash(body.as_bytes()))
 }
 
 /// Skips files that are deleted meanwhile.
@@ -183,7 +192,7 @@ mod tests {
         let path = root.path().join("identity");
         let text = std::fs::read_to_string(&path).unwrap();
         for (from, to, expected) in
-            [("a:1", "a:2", "checksum"), ("jovial 1", "jovial 9", "version")]
+            [("a:1", "a:2", "checksum"), ("jovial 2", "jovial 9", "version")]
         {
             std::fs::write(&path, text.replace(from, to)).unwrap();
             let error = format!("{:#}", directory.read_identity().unwrap_err());

@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::future::join_all;
 use jovial_core::catalog::create_initial_topology;
 use jovial_proto::control::{
@@ -134,6 +134,9 @@ pub async fn establish_identity(node: &Node) -> anyhow::Result<(Identity, Topolo
         tracing::warn!("{error:#}");
         None
     });
+    if node.directory.is_outdated()? {
+        upgrade_directory(node, &identity, saved.as_ref()).await?;
+    }
     let mut topology = saved;
     loop {
         if let Some(topology) =
@@ -145,6 +148,29 @@ pub async fn establish_identity(node: &Node) -> anyhow::Result<(Identity, Topolo
         topology =
             fetch_topology(node).await.or(identity.bootstrap.as_ref().map(create_initial_topology));
     }
+}
+
+/// Marks the directory, after which the earlier release refuses it. Leaves it as it is while another
+/// node runs that release, so that an attempt at a rolling upgrade can be undone.
+async fn upgrade_directory(
+    node: &Node,
+    identity: &Identity,
+    topology: Option<&Topology>,
+) -> anyhow::Result<()> {
+    let peers = topology.iter().flat_map(|topology| &topology.nodes);
+    let checks = peers.filter(|peer| peer.id != identity.node).map(async |peer| {
+        match node.seed_client.get_node_status(&peer.address).await {
+            Err(error) if error.kind == ErrorKind::Invalid => Err(error),
+            _ => Ok(()),
+        }
+    });
+    futures::future::try_join_all(checks).await.context(
+        "another node runs an earlier release: stop all nodes before you start this one on any. \
+         The data directory is unchanged",
+    )?;
+    node.directory.write_identity(identity)?;
+    tracing::info!("upgraded the data directory, which earlier releases now refuse");
+    Ok(())
 }
 
 async fn create_identity(node: &Node) -> anyhow::Result<(Identity, Topology)> {

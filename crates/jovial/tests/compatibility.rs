@@ -114,6 +114,8 @@ fn check_archive(archive: &Path) {
     let node = Node::start(directory.path());
 
     assert_eq!(node.read_keys(&["acme/orders"]), ["flushed", "logged"]);
+    let identity = std::fs::read_to_string(directory.path().join("node/identity")).unwrap();
+    assert!(identity.starts_with("jovial 2 "), "an earlier release would open the directory");
     let history_timestamp = expected["history_timestamp"].to_string();
     let history = node.read_keys(&["acme/orders", "--at", &history_timestamp]);
     assert_eq!(history, ["flushed", "retracted"]);

@@ -122,6 +122,36 @@ async fn report_service_as_ready_only_while_lease_is_renewed() {
 }
 
 #[tokio::test]
+async fn probe_service_and_report_expiring_credential_with_tls() {
+    let (mut cluster, address) = start_cluster(1, true);
+    let worker = start_service(&mut cluster, "worker", &["worker", "--cluster", "c1"]);
+    cluster.run(&["ready", "--service", &worker]);
+
+    let (authority, credential) =
+        (cluster.directory().join("tls/ca"), cluster.directory().join("tls/store-1"));
+    let mut issue = common::create_command(&[
+        "cert",
+        "issue",
+        "store-1",
+        "--role=store",
+        "--valid-for=2days",
+        "--host=localhost",
+    ]);
+    issue.arg("--ca-dir").arg(authority).arg("--output-dir").arg(credential);
+    common::run_command(issue, "").expect_success();
+    let attention = cluster.run(&["status"])[0]["attention"].to_string();
+    assert!(attention.contains("has a credential that expires in 1day 23h"), "{attention}");
+    let (_, metrics) = get_path(&cluster.admin().security, &address, &address, "/metrics").await;
+    assert!(metrics.contains("jovial_certificate_validity_seconds 172"), "{metrics}");
+
+    cluster.nodes[0].kill();
+    wait_until("the lease to run out", || {
+        let finished = cluster.run_with_input(&["ready", "--service", &worker, "--timeout=1s"], "");
+        finished.get_stderr().contains("its lease has not been renewed")
+    });
+}
+
+#[tokio::test]
 async fn export_every_metric_that_alerts_use() {
     let (mut cluster, address) = start_cluster(1, false);
     let (code, mut metrics) =
@@ -137,7 +167,8 @@ async fn export_every_metric_that_alerts_use() {
         include_str!("../../../docs/runbook.md"),
     );
     let words = rules.split(|character: char| !character.is_alphanumeric() && character != '_');
-    for name in words.filter(|word| word.starts_with("jovial_")) {
+    // Only a process with TLS has the metric of its certificate.
+    for name in words.filter(|word| word.starts_with("jovial_") && !word.contains("certificate")) {
         assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "{name}");
     }
     for alert in rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {

@@ -228,3 +228,20 @@ fn restart_with_up_and_with_argv() {
     let _node = Running::spawn(command);
     assert_eq!(run(&["collection", "list"]).expect_success()[0]["name"], "acme/orders");
 }
+
+#[test]
+fn reach_each_leader_through_tunnel_with_tls() {
+    let cluster = TestCluster::start_with(3, |options| options.is_tls_enabled = true);
+    cluster.run(&["collection", "create", "acme/orders"]);
+    let closed_port = ReservedPort::new().unwrap();
+    for address in cluster.addresses() {
+        let unreachable = format!("--address-map={address}={}", closed_port.get_address());
+        let line =
+            serde_json::json!({"writes": [{"table": "acme/orders", "key": address, "value": ""}]});
+        cluster.run_with_input(&["commit", &unreachable], line.to_string()).expect_success();
+        wait_until("the status", || {
+            cluster.run(&["status", &unreachable])[0]["health"] == "degraded"
+        });
+    }
+    assert_eq!(cluster.read_keys("acme/orders").len(), 3);
+}

@@ -23,6 +23,8 @@ const STUCK_HOLD_LAG: Duration = Duration::from_secs(60);
 const SILENT_LEASE_DURATION: Duration = Duration::from_secs(5);
 /// A node with less free space needs attention.
 const LOW_DISK_BYTES: u64 = 2 << 30;
+/// A node whose credential expires sooner needs attention.
+const LOW_CERTIFICATE_VALIDITY: Duration = Duration::from_secs(14 * 24 * 3600);
 /// The most holds in a report, and the most items of one kind that need attention.
 const MAX_LISTED_ITEMS: usize = 5;
 
@@ -308,10 +310,11 @@ impl GroupReport {
         };
         let mut replicas: BTreeMap<NodeId, ReplicaStatus> =
             answers.iter().filter_map(find_replica).collect();
-        // A node with one stuck plane reports no replica, but may still lead on its other plane.
+        // A node with one stuck plane reports no replica, and one that only its peers reach reports
+        // nothing. Either may still lead.
         let reports_nothing = |node| {
-            answers.iter().any(|(entry, status)| {
-                entry.id == node && status.as_ref().is_ok_and(|status| status.replicas.is_empty())
+            !answers.iter().any(|(entry, status)| {
+                entry.id == node && status.as_ref().is_ok_and(|status| !status.replicas.is_empty())
             })
         };
         if let Some(follower) = replicas.values().max_by_key(|replica| replica.term)
@@ -405,6 +408,11 @@ fn list_node_problems((entry, answer): &NodeAnswer) -> Vec<String> {
             (status.node.is_some() && status.disk_available_bytes < LOW_DISK_BYTES).then(|| {
                 format!("is low on disk space: available_bytes={}", status.disk_available_bytes)
             }),
+            status.certificate_validity.filter(|it| *it < LOW_CERTIFICATE_VALIDITY).map(
+                |validity| {
+                    format!("has a credential that expires in {}", format_duration(validity))
+                },
+            ),
         ],
     };
     problems

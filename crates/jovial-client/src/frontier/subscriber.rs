@@ -34,6 +34,7 @@ pub(super) async fn run(client: Client, shared: Arc<Shared>, options: FrontierOp
         options,
         seed: rand::random(),
         subscriptions: BTreeMap::new(),
+        probe_demands: Vec::new(),
     };
     let subscribe = async {
         loop {
@@ -58,6 +59,8 @@ struct Subscriber<'a> {
     options: FrontierOptions,
     seed: u64,
     subscriptions: BTreeMap<NodeId, (Generations, Subscription)>,
+    /// For the silent partitions whose leader may need a tunnel, which a probe finds out.
+    probe_demands: Vec<Arc<()>>,
 }
 
 impl Subscriber<'_> {
@@ -65,9 +68,13 @@ impl Subscriber<'_> {
         let router = self.client.router();
         let partitions = self.shared.cache.lock().list_partitions();
         let mut desired = BTreeMap::<NodeId, (Arc<Link>, Generations)>::new();
+        self.probe_demands.clear();
         for (group, generation, received_at) in partitions {
             if received_at.is_none_or(|received_at| received_at.elapsed() > SILENCE_TIMEOUT) {
                 router.schedule_refresh();
+                if router.list_replicas(group).iter().any(|(_, link)| link.has_failed()) {
+                    self.probe_demands.push(router.demand_probes(group));
+                }
             }
             for (node, link) in router.list_replicas(group) {
                 desired.entry(node).or_insert((link, Vec::new())).1.push((group, generation));

@@ -11,12 +11,13 @@ use jovial_types::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::coalescing::{Coalescer, is_answered_promptly};
 use super::relay::RelaySelector;
+use super::tunnel::{self, TunnelHint};
 use crate::ClientConfig;
 use crate::backoff::{Backoff, align_instant};
 
@@ -53,6 +54,12 @@ pub(crate) struct Dialer {
     pub changed: Notify,
 }
 
+impl Dialer {
+    pub fn build_hello(&self) -> Hello {
+        Hello { purpose: self.purpose, cluster_id: self.cluster_id.get().copied() }
+    }
+}
+
 pub(crate) struct Link {
     shared: Arc<Shared>,
     _task: AbortOnDropHandle<()>,
@@ -66,6 +73,7 @@ struct Shared {
     demand: Notify,
     /// Tells the task that a response is expected.
     expectation: Notify,
+    tunnel_hints: watch::Sender<Option<TunnelHint>>,
 }
 
 #[derive(Default)]
@@ -73,6 +81,8 @@ struct State {
     sender: Option<FrameSender>,
     /// Why the latest connection or attempt to connect failed, or why the node is suspect.
     failure: Option<Error>,
+    /// Since when there has been a `failure` without interruption.
+    failed_at: Option<Instant>,
     last_id: u64,
     /// An entry stays until its response arrives or the connection closes, even if cancelled.
     /// It has the time of the send if the latency of the reply shows the load.
@@ -95,8 +105,14 @@ impl State {
 impl Link {
     pub fn new(address: String, dialer: Arc<Dialer>) -> Self {
         let (demand, expectation) = (Notify::new(), Notify::new());
-        let shared =
-            Arc::new(Shared { address, dialer, state: Mutex::default(), demand, expectation });
+        let shared = Arc::new(Shared {
+            address,
+            dialer,
+            state: Mutex::default(),
+            demand,
+            expectation,
+            tunnel_hints: watch::Sender::default(),
+        });
         let task = shared.dialer.runtime.spawn(shared.clone().maintain_connection());
         Self { shared, _task: AbortOnDropHandle::new(task) }
     }
@@ -125,6 +141,14 @@ impl Link {
 
     pub fn has_failed(&self) -> bool {
         self.shared.state.lock().failure.is_some()
+    }
+
+    /// Reports that another node still follows this one, which may make the link use a tunnel.
+    pub fn suggest_tunnel(&self, hint: TunnelHint) {
+        let failed_at = self.shared.state.lock().failed_at;
+        if failed_at.is_some_and(|at| at.elapsed() >= tunnel::MIN_FAILURE_DURATION) {
+            self.shared.tunnel_hints.send_replace(Some(hint));
+        }
     }
 
     /// Queues `request`, or returns `None` if none of it was sent. The receiver fails if the
@@ -219,11 +243,58 @@ impl Shared {
     }
 
     fn set_failure(&self, failure: Option<Error>) {
-        self.state.lock().failure = failure;
+        let mut state = self.state.lock();
+        state.failed_at = failure.as_ref().map(|_| state.failed_at.unwrap_or_else(Instant::now));
+        state.failure = failure;
+        drop(state);
         self.dialer.changed.notify_waiters();
     }
 
+    /// A tunnel replaces a failed connection, also one in a tunnel whose follower has failed.
     async fn maintain_connection(self: Arc<Self>) {
+        let mut connection = None;
+        loop {
+            let serve = async {
+                if let Some(connection) = connection.take() {
+                    self.serve_tunnel(connection).await;
+                }
+                self.reconnect_on_demand().await
+            };
+            connection = tokio::select! {
+                never = serve => match never {},
+                replacement = self.replace_failed_connection() => Some(replacement),
+            };
+            tracing::warn!(node = self.address, "reaching a leader through another node");
+            self.close_connection(None);
+        }
+    }
+
+    /// Serves `connection` until the usual path works, and then the connection that showed so, on
+    /// which a new fault is noticed sooner than in a handshake.
+    async fn serve_tunnel(&self, connection: Connection) {
+        let mut usual_connection = None;
+        let usual_path = async {
+            usual_connection =
+                Some(tunnel::reconnect_without_tunnel(&self.dialer, &self.address).await);
+        };
+        self.set_failure(self.serve_connection(connection, usual_path).await);
+        if let Some(connection) = usual_connection {
+            let better_relay = self.dialer.relays.watch_for_better_relay().await;
+            self.set_failure(self.serve_connection(connection, better_relay).await);
+        }
+    }
+
+    /// Returns a tunnel that has opened while the link is still failed.
+    async fn replace_failed_connection(&self) -> Connection {
+        loop {
+            let connection = tunnel::open_tunnel(&self.dialer, self.tunnel_hints.subscribe()).await;
+            if self.state.lock().failure.is_some() {
+                return connection;
+            }
+        }
+    }
+
+    async fn reconnect_on_demand(&self) -> std::convert::Infallible {
         let mut backoff = None;
         loop {
             self.demand.notified().await;
@@ -250,9 +321,8 @@ impl Shared {
     }
 
     async fn open_connection(&self) -> Result<Connection> {
-        let Dialer { config, purpose, relays, cluster_id, .. } = &*self.dialer;
-        let hello = Hello { purpose: *purpose, cluster_id: cluster_id.get().copied() };
-        let connect = relays.connect(&self.address, config, &hello);
+        let hello = self.dialer.build_hello();
+        let connect = self.dialer.relays.connect(&self.address, &self.dialer.config, &hello);
         let mut connect = std::pin::pin!(tokio::time::timeout(CONNECT_TIMEOUT, connect));
         let result = match tokio::time::timeout(SLOW_CONNECT_DURATION, &mut connect).await {
             Ok(result) => result,
@@ -265,11 +335,11 @@ impl Shared {
     }
 
     /// Returns why the connection ended, after failing its requests and subscriptions, or `None` if
-    /// it was closed because `better_relay` completed.
+    /// it was closed because `better_path` completed.
     async fn serve_connection(
         &self,
         connection: Connection,
-        better_relay: impl Future<Output = ()>,
+        better_path: impl Future<Output = ()>,
     ) -> Option<Error> {
         let (mut reader, sender) = connection.split(MAX_RESPONSE_BYTES);
         self.state.lock().sender = Some(sender.clone());
@@ -279,12 +349,18 @@ impl Shared {
                 let message = format!("lost the connection to {}: {error}", self.address);
                 Some(Error::new(ErrorKind::Unavailable, message))
             }
-            () = async { better_relay.await; self.drain_requests().await } => None,
+            () = async { better_path.await; self.drain_requests().await } => None,
         };
-        sender.close();
-        let mut state = self.state.lock();
-        *state = State { last_id: state.last_id, failure: failure.clone(), ..State::default() };
+        self.close_connection(failure.clone());
         failure
+    }
+
+    /// Fails the requests and the subscriptions of the connection, if there is one.
+    fn close_connection(&self, failure: Option<Error>) {
+        let mut state = self.state.lock();
+        state.sender.as_ref().inspect(|sender| sender.close());
+        let State { last_id, failed_at, .. } = *state;
+        *state = State { last_id, failure, failed_at, ..State::default() };
     }
 
     /// Waits briefly for a moment at which no request would have to be sent again.

@@ -10,6 +10,7 @@ mod link;
 mod probe;
 mod relay;
 mod router;
+mod tunnel;
 
 pub(crate) use call::{Call, Failure, extract_response};
 pub(crate) use link::{Dialer, Link, Reply, Subscription};

@@ -12,6 +12,7 @@ use jovial_proto::{Rejection, Request};
 use jovial_types::{ErrorKind, GroupId};
 
 use super::Router;
+use super::tunnel::TunnelHint;
 use crate::backoff::Backoff;
 
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(30);
@@ -41,15 +42,22 @@ async fn probe_replicas(router: &Arc<Router>, group: GroupId, timeout: Duration)
     replicas.retain(|(_, link)| link.ensure_ready() || !link.has_failed());
     let mut probes: FuturesUnordered<_> = replicas
         .iter()
-        .map(|(node, link)| async move { (*node, link.exchange_once(request, timeout).await) })
+        .map(|(node, link)| async move {
+            (*node, link.address(), link.exchange_once(request, timeout).await)
+        })
         .collect();
-    while let Some((node, reply)) = probes.next().await {
+    while let Some((node, address, reply)) = probes.next().await {
         match reply {
             Ok(Ok(_)) => return router.set_leader(group, node),
             Ok(Err(Rejection::NotLeader { leader: Some(leader), .. })) => {
                 match router.get_link(leader) {
                     None => router.schedule_refresh(),
-                    Some(link) if link.has_failed() => {}
+                    Some(link) if link.has_failed() => {
+                        link.suggest_tunnel(TunnelHint {
+                            leader,
+                            follower_address: address.into(),
+                        });
+                    }
                     Some(_) => router.set_leader(group, leader),
                 }
             }

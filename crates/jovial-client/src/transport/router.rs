@@ -147,7 +147,7 @@ impl Router {
     }
 
     /// Keeps a probe task running for `group` while the returned value lives.
-    fn demand_probes(self: &Arc<Self>, group: GroupId) -> Arc<()> {
+    pub fn demand_probes(self: &Arc<Self>, group: GroupId) -> Arc<()> {
         let mut state = self.state.lock();
         let demand = state.probes.entry(group).or_insert_with(|| {
             self.runtime().spawn(probe::probe_while_demanded(self.clone(), group));

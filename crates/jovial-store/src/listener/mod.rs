@@ -3,6 +3,7 @@
 //! Handshakes run on the main thread, so a reconnect storm delays only other new connections.
 
 mod relays;
+mod tunnels;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -77,6 +78,9 @@ async fn complete_handshake(
         return Err(error);
     }
     let (principal, purpose) = (incoming.principal.clone(), incoming.hello.purpose);
+    if let (Purpose::Tunnel { to }, Some(dialer)) = (purpose, dialer) {
+        return tunnels::start_tunnel(node.clone(), dialer, incoming, welcome, to).await;
+    }
     let connection = incoming.welcome(welcome).await?;
 
     let runtimes = &node.runtimes;
@@ -90,7 +94,9 @@ async fn complete_handshake(
             &runtimes.control
         }
         Purpose::DataPeer { .. } => &runtimes.data,
-        Purpose::Snapshot { .. } | Purpose::NodeAddresses => &runtimes.main,
+        Purpose::Snapshot { .. } | Purpose::NodeAddresses | Purpose::Tunnel { .. } => {
+            &runtimes.main
+        }
     };
     let (node, listener) = (node.clone(), listener.clone());
     jovial_net::serve_on(runtime, connection, async move |connection| match (purpose, member) {
@@ -122,7 +128,7 @@ async fn complete_handshake(
             client::serve_client(node, connection, id, principal, intake, is_heartbeat).await;
             listener.node.relayed_connection_count.fetch_sub(relayed_count, Ordering::Relaxed);
         }
-        (_, None) => {}
+        (Purpose::Tunnel { .. }, _) | (_, None) => {}
     });
     Ok(())
 }
@@ -139,6 +145,7 @@ fn authorize_purpose(incoming: &Incoming, is_relayed: bool) -> Result<()> {
     let (is_allowed, action) = match incoming.hello.purpose {
         Purpose::Client | Purpose::Heartbeat => (*role != Role::Relay, "act as a client"),
         _ if is_relayed => (false, "open anything but a client connection through a relay"),
+        Purpose::Tunnel { .. } => (*role != Role::Relay, "open a tunnel"),
         Purpose::Relay { .. } | Purpose::NodeAddresses => {
             (matches!(role, Role::Relay | Role::Local), "act as a relay")
         }
@@ -166,7 +173,7 @@ fn check_hello(
         )));
     }
     match (incoming.hello.purpose, own.node) {
-        (Purpose::Client | Purpose::Heartbeat, _) => {
+        (Purpose::Client | Purpose::Heartbeat, _) | (Purpose::Tunnel { .. }, Some(_)) => {
             if node.client_connection_count.load(Ordering::Relaxed) >= max_client_count {
                 let message = format!("too many client connections: limit={max_client_count}");
                 return Err(Error::overloaded(message, Duration::from_secs(1)));

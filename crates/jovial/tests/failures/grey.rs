@@ -1,8 +1,10 @@
 //! Failures in which a node stays up.
 
-use jovial_bench::Target;
-use jovial_bench::workload::Direction;
-use jovial_client::GroupId;
+use std::time::Duration;
+
+use jovial_bench::workload::{Direction, Role};
+use jovial_bench::{Network, Slot, Target};
+use jovial_client::{AddressMap, FrontierOptions, GroupId};
 
 use crate::load::Load;
 use crate::store::*;
@@ -24,8 +26,6 @@ async fn make_progress_through_one_way_partitions() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn make_progress_with_node_that_runs_a_tenth_of_the_time() {
-    use std::time::Duration;
-
     use jovial_cluster::Signal;
 
     let mut store = Store::start().await;
@@ -56,7 +56,7 @@ async fn ignore_one_clock_stepped_by_an_hour() {
     let leader = store.find_leader(GroupId::AUTHORITY, &[]).await;
     for offset_secs in [3600, -3600, 0] {
         store.set_fault(leader, Fault::ClockOffsetSecs, offset_secs);
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
         load.wait_for_progress().await;
     }
     let elapsed = store.client.get_timestamp().await.unwrap().duration_since(start);
@@ -82,5 +82,37 @@ async fn keep_leases_and_release_on_time_when_all_clocks_step_by_an_hour() {
     store.set_fault_on_all(Fault::ClockOffsetSecs, -3600);
     store.wait_for_release().await;
     assert!(silenced_at.elapsed() < RELEASE_DEADLINE);
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_leases_and_progress_while_no_client_reaches_leader() {
+    let mut store = Store::start().await;
+    let mut client_network = Network::default();
+    let (source, direct) =
+        (Target::Client(Slot { role: Role::Session, index: 0 }), AddressMap::default());
+    let links =
+        client_network.open_links(source, store.cluster.addresses(), &direct).await.unwrap();
+    store.client = connect_client(store.cluster.addresses(), links.clone()).await;
+    let load = Load::start(&store).await;
+    let short_lease = open_short_lease(&store.client).await;
+    // It sends no request, so only its subscription can find the fault.
+    let watcher = connect_client(store.cluster.addresses(), links).await;
+    let watch = watcher.watch_frontiers(load.tables(), FrontierOptions::default());
+
+    for group in [GroupId::AUTHORITY, load.tables()[0].partition()] {
+        let leader = store.find_leader(group, &[]).await;
+        client_network.cut(0, vec![Target::Store(leader as u32)], Direction::Both);
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        load.wait_for_progress().await;
+        let timestamp =
+            commit_key(&short_lease, &store.create_table_pair(&format!("g{group}")).await, 1)
+                .await
+                .unwrap();
+        for table in load.tables() {
+            watch.wait_for_upper(table, timestamp).await.unwrap();
+        }
+        client_network.heal(0);
+    }
     load.finish().await;
 }

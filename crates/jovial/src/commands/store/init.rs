@@ -1,15 +1,17 @@
 //! `jovial init` and `jovial ready`.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
 use jovial_backup::{Backup, compute_floors};
 use jovial_cluster::{AdminClient, initialize_cluster};
+use jovial_console::check_service_readiness;
 use jovial_proto::control::Floors;
 use jovial_types::{Error, ErrorKind, Timestamp};
 use serde_json::json;
+use tokio::time::Instant;
 
 use super::create_admin_client;
 use crate::options::GlobalOptions;
@@ -56,9 +58,28 @@ pub fn initialize_nodes(arguments: &InitArgs, options: &GlobalOptions) -> Result
     Ok(options.output().print(&json!({"cluster_id": cluster_id, "nodes": addresses}), text)?)
 }
 
-pub fn wait_until_ready(address: String, options: &GlobalOptions) -> Result<()> {
+#[derive(Debug, Args)]
+pub struct ReadyArgs {
+    /// The node's address
+    #[arg(value_name = "HOST:PORT")]
+    address: String,
+    /// The address is instead the --http of a session, a controller or a worker
+    #[arg(long)]
+    service: bool,
+}
+
+pub fn wait_until_ready(
+    ReadyArgs { address, service }: ReadyArgs,
+    options: &GlobalOptions,
+) -> Result<()> {
     let client = create_admin_client(options)?;
     runtime::block_on(async {
+        if service {
+            let check = async || check_service_readiness(&address, &client.security).await;
+            return Ok(
+                retry_while_unavailable(&address, Instant::now() + client.timeout, check).await?
+            );
+        }
         Ok(wait_for_nodes(&client, std::slice::from_ref(&address), true).await?)
     })?;
     Ok(options
@@ -74,20 +95,32 @@ async fn wait_for_nodes(
 ) -> Result<(), Error> {
     let deadline = Instant::now() + client.timeout;
     for address in addresses {
-        loop {
-            let error =
-                match client.get_node_status(address).await.map(|status| status.unready_reason) {
-                    Ok(Some(reason)) if requires_ready => {
-                        Error::new(ErrorKind::Unavailable, format!("{address}: {reason}"))
-                    }
-                    Ok(_) => break,
-                    Err(error) => error,
-                };
-            if error.kind != ErrorKind::Unavailable || Instant::now() > deadline {
-                return Err(error);
+        let check = async || match client.get_node_status(address).await?.unready_reason {
+            Some(reason) if requires_ready => {
+                Err(Error::new(ErrorKind::Unavailable, format!("{address}: {reason}")))
             }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
+            _ => Ok(()),
+        };
+        retry_while_unavailable(address, deadline, check).await?;
     }
     Ok(())
+}
+
+/// Returns the latest failure of `check` if it has not succeeded by `deadline`.
+async fn retry_while_unavailable(
+    address: &str,
+    deadline: Instant,
+    check: impl AsyncFn() -> Result<(), Error>,
+) -> Result<(), Error> {
+    let mut failure = Error::new(ErrorKind::Unavailable, format!("{address} does not respond"));
+    while let Ok(result) = tokio::time::timeout_at(deadline, check()).await {
+        match result {
+            Err(error) if error.kind == ErrorKind::Unavailable && Instant::now() < deadline => {
+                failure = error
+            }
+            result => return result,
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Err(failure)
 }

@@ -22,12 +22,8 @@ pub enum Command {
     Relay(relay::RelayArgs),
     /// Make the blank nodes in --store a new cluster, once
     Init(init::InitArgs),
-    /// Wait until a store node has caught up and serves. Fails after --timeout
-    Ready {
-        /// The node's address
-        #[arg(value_name = "HOST:PORT")]
-        node: String,
-    },
+    /// Wait until a store node has caught up, or a service has a lease. Fails after --timeout
+    Ready(init::ReadyArgs),
     /// Create a certificate authority and credentials for mutual TLS
     #[command(subcommand)]
     Cert(cert::Command),
@@ -43,7 +39,7 @@ impl Command {
             Self::Store(arguments) => run::run_node(*arguments, options),
             Self::Relay(arguments) => relay::run_relay(&arguments, options),
             Self::Init(arguments) => init::initialize_nodes(&arguments, options),
-            Self::Ready { node } => init::wait_until_ready(node, options),
+            Self::Ready(arguments) => init::wait_until_ready(arguments, options),
             Self::Cert(command) => command.run(options),
             Self::Recover(command) => command.run(options),
         }

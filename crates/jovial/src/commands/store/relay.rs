@@ -22,7 +22,7 @@ pub fn run_relay(arguments: &RelayArgs, options: &GlobalOptions) -> Result<()> {
         address_map: options.address_map.clone(),
     };
     runtime::block_on(async {
-        let stop = runtime::catch_stop_signals()?;
+        let stop = runtime::catch_server_signals()?;
         tokio::select! {
             result = jovial_relay::run_relay(config) => result,
             () = stop => Ok(()),
