@@ -17,4 +17,5 @@ pub mod timeline;
 mod transaction;
 
 pub use io::{Caller, ConnectionId, Input, Output, PeerMessage, Plane, PlaneKind};
+pub use partition::list_decided_timestamps;
 pub use time::{Monotonic, Now};

@@ -8,6 +8,7 @@
 //! one register in all but `timeline`.
 #![cfg(test)]
 
+mod closing;
 mod commit;
 mod conditional;
 mod disk_recovery;

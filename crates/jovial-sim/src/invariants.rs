@@ -4,7 +4,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use jovial_core::replica::{GroupLog, GroupWrite, Position};
+use jovial_core::list_decided_timestamps;
+use jovial_core::replica::{EntryKind, GroupLog, GroupWrite, Position};
 use jovial_types::{CollectionId, GroupId, NodeId, Rows, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -16,6 +17,8 @@ pub struct Invariants {
     committed_terms: FxHashMap<(GroupId, u64), u64>,
     /// The highest upper of each collection that a client has seen.
     revealed_uppers: FxHashMap<CollectionId, Timestamp>,
+    /// `revealed_uppers` when a partition first proposed a commit decision with this timestamp.
+    uppers_at_decision: FxHashMap<(GroupId, Timestamp), FxHashMap<CollectionId, Timestamp>>,
     /// The value and diff of each update that some replica has applied. Clients never repeat a pair.
     applied_updates: FxHashSet<(Vec<u8>, i64)>,
     pub ledger: Rc<RefCell<Ledger>>,
@@ -61,9 +64,28 @@ impl Invariants {
         *revealed = upper.max(*revealed);
     }
 
-    /// Checks that no update is added below an upper that was revealed.
-    pub fn check_write(&mut self, collection: CollectionId, timestamp: Timestamp, rows: &Rows) {
-        let upper = self.revealed_uppers.get(&collection).copied().unwrap_or_default();
+    /// Must see each write to a partition's log when it is issued, before it is synced.
+    pub fn record_decisions(&mut self, write: &GroupWrite) {
+        let commands = write.entries.iter().filter(|entry| entry.kind == EntryKind::Command);
+        for timestamp in commands.flat_map(|entry| list_decided_timestamps(&entry.data)) {
+            let uppers = self.uppers_at_decision.entry((write.group, timestamp));
+            uppers.or_insert_with(|| self.revealed_uppers.clone());
+        }
+    }
+
+    /// Checks that no update is added below an upper that was revealed. An update of a transaction
+    /// with several participants is added when its decision is first proposed, since the votes are
+    /// durable by then, and any other when it is first applied.
+    pub fn check_write(
+        &mut self,
+        group: GroupId,
+        collection: CollectionId,
+        timestamp: Timestamp,
+        rows: &Rows,
+    ) {
+        let uppers =
+            self.uppers_at_decision.get(&(group, timestamp)).unwrap_or(&self.revealed_uppers);
+        let upper = uppers.get(&collection).copied().unwrap_or_default();
         for row in rows.iter() {
             let is_new = self.applied_updates.insert((row.value.to_vec(), row.diff));
             assert!(

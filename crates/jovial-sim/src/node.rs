@@ -430,6 +430,11 @@ impl Node {
                 }
             }
             Output::Log(command) => {
+                let has_partitions = command.plane == PlaneKind::Data
+                    && environment.scenario.profile != Profile::Replica;
+                for write in command.writes.iter().filter(|_| has_partitions) {
+                    environment.invariants.record_decisions(write);
+                }
                 process.queued_commands.push(command);
                 self.start_log_sync(environment);
             }
@@ -443,7 +448,7 @@ impl Node {
             Output::Storage { group, command } => {
                 let invariants = &mut environment.invariants;
                 process.engine.execute(group, command, |id, timestamp, rows| {
-                    invariants.check_write(id, timestamp, rows)
+                    invariants.check_write(group, id, timestamp, rows)
                 });
                 self.start_storage_sync(environment);
             }

@@ -9,7 +9,7 @@ use super::outbox::Outgoing;
 use super::{
     DataMessage, DataPlane, FrontierUpdate, PartitionRequest, PartitionResponse, create_context,
 };
-use crate::partition::Command;
+use crate::partition::{Command, Decision};
 use crate::transaction::CoordinatorAction;
 use crate::{Monotonic, Now, Output, PeerMessage, PlaneKind};
 
@@ -59,8 +59,14 @@ impl DataPlane {
             }
             PartitionRequest::ForceVote { id, expiry } => proposals
                 .submit_command(Command::ForceVote { id, expiry }, Responder::Vote(from, id)),
-            PartitionRequest::Decide { id, decision } => proposals
-                .submit_command(Command::Decide { id, decision }, Responder::Decision(from, id)),
+            PartitionRequest::Decide { id, decision } => {
+                if let Decision::Commit(timestamp) = decision {
+                    // A vote is sent only when its proposal is published.
+                    self.link.timeline_mut().observe_published(now, timestamp);
+                }
+                proposals
+                    .submit_command(Command::Decide { id, decision }, Responder::Decision(from, id))
+            }
             PartitionRequest::Settle(id) => proposals.submit_lazily(Command::Settle(id)),
             PartitionRequest::FindLeader => self.outbox.send(Outgoing::respond(
                 from,

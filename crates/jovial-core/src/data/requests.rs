@@ -11,7 +11,7 @@ use super::DataPlane;
 use super::floor_queue::QueuedRequest;
 use super::leader::{Leader, Responder};
 use super::outbox::Outgoing;
-use crate::partition::{Command, Transaction};
+use crate::partition::{Command, Partition, Transaction};
 use crate::transaction::Reservation;
 use crate::{Caller, Now};
 
@@ -56,12 +56,21 @@ fn adds_rows(request: &DataRequest) -> bool {
 
 impl DataPlane {
     fn get_leader(&mut self, partition: GroupId) -> Result<&mut Leader, Rejection> {
-        let leader =
-            self.partitions.get_mut(&partition).and_then(|replica| replica.leader.as_mut());
-        leader.ok_or_else(|| {
-            let leader = self.replicas.get_leader(partition).filter(|leader| *leader != self.node);
-            Rejection::NotLeader { group: partition, leader }
-        })
+        Ok(self.get_led_partition(partition)?.1)
+    }
+
+    fn get_led_partition(
+        &mut self,
+        partition: GroupId,
+    ) -> Result<(&Partition, &mut Leader), Rejection> {
+        let replica = self.partitions.get_mut(&partition);
+        replica.and_then(|replica| Some((&replica.state, replica.leader.as_mut()?))).ok_or_else(
+            || {
+                let leader =
+                    self.replicas.get_leader(partition).filter(|leader| *leader != self.node);
+                Rejection::NotLeader { group: partition, leader }
+            },
+        )
     }
 
     pub(super) fn admit_request(
@@ -124,11 +133,8 @@ impl DataPlane {
                 reads.add_writer(now.monotonic, caller, source, above, max_wait);
             }
             DataRequest::Describe { partition, collections, catalog_version } => {
-                self.get_leader(partition)?.catalog_sync.describe_at(
-                    catalog_version,
-                    caller,
-                    collections,
-                );
+                let (state, leader) = self.get_led_partition(partition)?;
+                leader.catalog_sync.describe_at(state, catalog_version, caller, collections)?;
             }
             DataRequest::ListHolds { partition, collections } => {
                 let responder = Responder::Holds(caller, collections);

@@ -29,6 +29,15 @@ impl Entry {
     }
 }
 
+/// Returns the timestamps of the commit decisions in an encoded entry, for checkers of the log.
+pub fn list_decided_timestamps(encoded_entry: &Bytes) -> Vec<Timestamp> {
+    let find_timestamp = |command| match command {
+        Command::Decide { decision: Decision::Commit(timestamp), .. } => Some(timestamp),
+        _ => None,
+    };
+    Entry::decode(encoded_entry).commands.into_iter().filter_map(find_timestamp).collect()
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Command {
     /// Commits a transaction with one participant, or votes on one with several.

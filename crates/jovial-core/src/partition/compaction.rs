@@ -10,7 +10,7 @@ impl Partition {
     pub(super) fn advance_sinces(&mut self, effects: &mut Vec<Effect>) {
         let mut lowest_holds: Vec<_> = self.collections.keys().map(|id| (*id, None)).collect();
         self.holds.fill_lowest(&mut lowest_holds);
-        let held_tables = self.list_held_tables();
+        let held_tables = self.list_held_tables(|_| false);
         let (mut consolidations, mut unheld_dropped) = (Vec::new(), Vec::new());
         for ((id, state), (_, lowest_hold)) in self.collections.iter_mut().zip(lowest_holds) {
             if state.export.is_some() {

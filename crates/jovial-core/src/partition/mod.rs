@@ -32,6 +32,7 @@ pub use self::collection::{Collection, Export};
 pub use self::collection_table::CollectionTable;
 pub use self::command::{
     Applied, Command, Decision, Effect, Entry, Transaction, TransactionId, Vote,
+    list_decided_timestamps,
 };
 use self::holds::HoldTable;
 pub use self::placement::{Import, ImportPage, ImportProgress, Placement, PlacementRole};
@@ -249,11 +250,7 @@ impl Partition {
     pub fn get_upper(&self, collection: CollectionId, state: &Collection) -> Timestamp {
         match state.kind {
             CollectionKind::Source => state.source_upper,
-            CollectionKind::Table => {
-                let upper = state.dropped_at.unwrap_or(self.closed).next();
-                self.find_lowest_undecided(collection)
-                    .map_or(upper, |undecided| undecided.proposal.min(upper))
-            }
+            CollectionKind::Table => self.get_table_upper(collection, state, self.closed),
         }
     }
 

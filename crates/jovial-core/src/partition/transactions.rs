@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use super::attempts::AttemptResult;
 use super::undecided::{Undecided, iter_written};
-use super::{Applied, Decision, Effect, Partition, Transaction, TransactionId, Vote, refuse};
+use super::{
+    Applied, Collection, Decision, Effect, Partition, Transaction, TransactionId, Vote, refuse,
+};
 use crate::storage::StageId;
 
 /// A commit that some participant may not have logged. It is kept whatever the client does,
@@ -215,10 +217,31 @@ impl Partition {
         self.undecided.iter_writers(table).next()
     }
 
+    /// Iterates over the tables that `id` writes, if it is undecided.
+    pub fn iter_undecided_tables(&self, id: TransactionId) -> impl Iterator<Item = CollectionId> {
+        let undecided = self.undecided().get(&id).into_iter();
+        undecided.flat_map(|undecided| iter_written(&undecided.transaction.part))
+    }
+
+    /// Returns the upper that a table has once `closed` is closed.
+    pub fn get_table_upper(
+        &self,
+        table: CollectionId,
+        state: &Collection,
+        closed: Timestamp,
+    ) -> Timestamp {
+        let upper = state.dropped_at.unwrap_or(closed).next();
+        self.find_lowest_undecided(table).map_or(upper, |undecided| undecided.proposal.min(upper))
+    }
+
     /// Returns the upper of each table that is dropped or that an undecided transaction writes.
-    pub fn list_held_tables(&self) -> BTreeMap<CollectionId, Timestamp> {
+    /// `is_decided` selects the transactions whose outcome the caller knows.
+    pub fn list_held_tables(
+        &self,
+        is_decided: impl Fn(TransactionId) -> bool,
+    ) -> BTreeMap<CollectionId, Timestamp> {
         let mut held_tables = self.dropped_tables.clone();
-        for (table, proposal) in self.undecided.iter_lowest_proposals() {
+        for (table, proposal) in self.undecided.iter_lowest_proposals(is_decided) {
             let upper = held_tables.entry(table).or_insert(proposal);
             *upper = (*upper).min(proposal);
         }

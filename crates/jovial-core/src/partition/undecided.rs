@@ -83,8 +83,13 @@ impl UndecidedTable {
         self.guards.iter().map(|id| &self.transactions[id].transaction.part)
     }
 
-    /// Iterates over the written tables, each with its lowest proposal.
-    pub fn iter_lowest_proposals(&self) -> impl Iterator<Item = (CollectionId, Timestamp)> {
-        self.writers.iter().filter_map(|(table, writers)| Some((*table, *writers.keys().next()?)))
+    /// Iterates over the written tables, each with its lowest proposal apart from `is_decided` ones.
+    pub fn iter_lowest_proposals(
+        &self,
+        is_decided: impl Fn(TransactionId) -> bool,
+    ) -> impl Iterator<Item = (CollectionId, Timestamp)> {
+        self.writers.iter().filter_map(move |(table, writers)| {
+            Some((*table, *writers.iter().find(|(_, id)| !is_decided(**id))?.0))
+        })
     }
 }

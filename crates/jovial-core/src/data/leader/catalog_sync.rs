@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use jovial_proto::Rejection;
 use jovial_proto::control::CollectionEntry;
 use jovial_types::{CollectionId, GroupId};
 
+use super::closing::InheritedVotes;
 use super::proposals::{Proposals, Responder};
 use crate::Caller;
 use crate::catalog::CatalogView;
@@ -28,7 +30,7 @@ fn find_placement(partition: GroupId, entry: &CollectionEntry) -> Option<Placeme
     })
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct CatalogSync {
     /// The catalog version through which changes are submitted. `None` before the first full pass.
     version: Option<u64>,
@@ -36,14 +38,34 @@ pub struct CatalogSync {
     assigned: BTreeSet<CollectionId>,
     /// `Describe` requests, each with the catalog version that it waits for.
     waiting: Vec<(u64, Caller, Vec<CollectionId>)>,
+    inherited_votes: InheritedVotes,
     pub removed: BTreeSet<CollectionId>,
     /// With the id of each move.
     pub imported: BTreeMap<CollectionId, u32>,
 }
 
 impl CatalogSync {
-    pub fn describe_at(&mut self, version: u64, caller: Caller, collections: Vec<CollectionId>) {
+    pub fn new(partition: &Partition) -> Self {
+        Self {
+            version: None,
+            assigned: BTreeSet::new(),
+            waiting: Vec::new(),
+            inherited_votes: InheritedVotes::new(partition),
+            removed: BTreeSet::new(),
+            imported: BTreeMap::new(),
+        }
+    }
+
+    pub fn describe_at(
+        &mut self,
+        partition: &Partition,
+        version: u64,
+        caller: Caller,
+        collections: Vec<CollectionId>,
+    ) -> Result<(), Rejection> {
+        self.inherited_votes.check_uppers(partition, &collections)?;
         self.waiting.push((version, caller, collections));
+        Ok(())
     }
 
     pub fn follow_catalog(

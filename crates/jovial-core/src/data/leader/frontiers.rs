@@ -1,11 +1,13 @@
 //! Tells the publisher which frontiers may be announced.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use jovial_proto::CollectionTimes;
 use jovial_types::{CollectionId, CollectionKind, GroupId, Timestamp};
 
 use super::Context;
+use super::closing::ProposedDecisions;
 use crate::data::{FrontierChange, FrontierUpdate};
 use crate::partition::Partition;
 use crate::{Monotonic, Output};
@@ -18,6 +20,8 @@ pub struct Frontiers {
     changes: Vec<(CollectionId, FrontierChange)>,
     /// Commits that their table's announced upper has not passed.
     unannounced: Vec<(CollectionId, Timestamp)>,
+    /// Commits that were added to `unannounced` with their decision, and are not applied yet.
+    unapplied: BTreeSet<(CollectionId, Timestamp)>,
     sinces: Option<CollectionTimes>,
     /// The log index and the table upper of the latest check and of the latest update.
     checked: (u64, Timestamp),
@@ -48,7 +52,9 @@ impl Frontiers {
     }
 
     pub fn record_commit(&mut self, table: CollectionId, timestamp: Timestamp) {
-        self.unannounced.push((table, timestamp));
+        if !self.unapplied.remove(&(table, timestamp)) {
+            self.unannounced.push((table, timestamp));
+        }
     }
 
     pub fn record_sinces(&mut self, sinces: CollectionTimes) {
@@ -64,22 +70,30 @@ impl Frontiers {
         (self.checked != self.announced).then_some(self.next_paced_at)
     }
 
+    /// `current` has the applied log index and the shared upper of the tables.
     pub fn announce_frontiers(
         &mut self,
         context: &mut Context<'_>,
         id: GroupId,
         partition: &Partition,
-        version: u64,
+        current @ (version, table_upper): (u64, Timestamp),
+        decisions: &mut ProposedDecisions,
     ) {
-        let table_upper = partition.closed().min(context.published).next();
-        let current = (version, table_upper);
+        let decided_commits = decisions.take_commits();
+        let has_progressed =
+            std::mem::replace(&mut self.checked, current) != current || !decided_commits.is_empty();
+        if decisions.is_empty() {
+            self.unapplied.clear();
+        } else {
+            self.unapplied.extend(&decided_commits);
+        }
+        self.unannounced.extend(decided_commits);
         let is_paced_update_due = context.now >= self.next_paced_at && current != self.announced;
-        let may_announce_commit = std::mem::replace(&mut self.checked, current) != current
-            && !self.unannounced.is_empty();
+        let may_announce_commit = has_progressed && !self.unannounced.is_empty();
         if !is_paced_update_due && !may_announce_commit {
             return;
         }
-        let mut held_tables = partition.list_held_tables();
+        let mut held_tables = partition.list_held_tables(|id| decisions.contains(id));
         held_tables.retain(|_, upper| *upper < table_upper);
         let change_count = self.changes.len();
         self.unannounced.retain(|(table, timestamp)| {

@@ -2,6 +2,7 @@
 
 mod announcements;
 mod catalog_sync;
+mod closing;
 mod frontiers;
 mod moves;
 mod proposals;
@@ -76,7 +77,7 @@ impl Leader {
             term,
             proposals: Proposals::new(partition.closed()),
             reads: Reads::default(),
-            catalog_sync: CatalogSync::default(),
+            catalog_sync: CatalogSync::new(partition),
             imports: Imports::default(),
             frontiers: Frontiers::new(partition),
             announcements: Announcements::default(),
@@ -156,9 +157,17 @@ impl Leader {
         version: u64,
         link: &ControlLink,
     ) -> Monotonic {
-        let required_closed = self.reads.serve_reads(context, self.id, partition, version);
-        self.proposals.require_stamp(required_closed);
-        self.frontiers.announce_frontiers(context, self.id, partition, version);
+        let closed = self.proposals.get_revealed_closed(partition, context.published);
+        let required_closed = self.reads.serve_reads(context, self.id, partition, version, closed);
+        self.proposals.close_timestamp(required_closed);
+        let decisions = &mut self.proposals.decisions;
+        self.frontiers.announce_frontiers(
+            context,
+            self.id,
+            partition,
+            (version, closed.next()),
+            decisions,
+        );
         if context.now >= self.next_maintenance_at {
             self.next_maintenance_at = context.now + MAINTENANCE_INTERVAL;
             self.submit_maintenance(context, partition, link);

@@ -8,6 +8,7 @@ use jovial_proto::{Refusal, Rejection};
 use jovial_types::{CollectionId, Error, ErrorKind, GroupId, NodeId, Timestamp};
 
 use super::Context;
+use super::closing::{CLOSING_MARGIN, ProposedDecisions, StartBarrier, get_revealed_closed};
 use crate::data::PartitionResponse;
 use crate::data::outbox::{Outbox, Outgoing};
 use crate::partition::{
@@ -125,6 +126,10 @@ pub struct Proposals {
     in_flight: VecDeque<InFlight>,
     reservations: ReservationQueue<Responder>,
     pub recent_writes: RecentWrites,
+    pub decisions: ProposedDecisions,
+    start_barrier: StartBarrier,
+    /// When `start_barrier` opens, until it has.
+    starts_at: Option<Monotonic>,
     /// The next entry's stamp is at least this, and one is proposed to reach it.
     required_stamp: Timestamp,
     proposed_stamp: Timestamp,
@@ -135,6 +140,7 @@ pub struct Proposals {
 
 impl Proposals {
     pub fn new(closed: Timestamp) -> Self {
+        let start_barrier = StartBarrier::new(closed);
         Self {
             queue: VecDeque::new(),
             lazy_commands: Vec::new(),
@@ -142,7 +148,10 @@ impl Proposals {
             in_flight: VecDeque::new(),
             reservations: ReservationQueue::default(),
             recent_writes: RecentWrites::new(closed),
-            required_stamp: closed,
+            decisions: ProposedDecisions::default(),
+            required_stamp: start_barrier.first_stamp(),
+            start_barrier,
+            starts_at: None,
             proposed_stamp: closed,
             predicted_closed: closed,
             last_proposed_at: Monotonic::ZERO,
@@ -163,6 +172,20 @@ impl Proposals {
         self.required_stamp = self.required_stamp.max(stamp);
     }
 
+    /// Raises `get_revealed_closed` to at least `timestamp`, without an entry if it can.
+    pub fn close_timestamp(&mut self, timestamp: Timestamp) {
+        if timestamp <= self.proposed_stamp + CLOSING_MARGIN {
+            self.predicted_closed = self.predicted_closed.max(timestamp);
+        } else {
+            self.require_stamp(timestamp);
+        }
+    }
+
+    /// Returns the highest published timestamp at or below which no further command takes a stamp.
+    pub fn get_revealed_closed(&self, partition: &Partition, published: Timestamp) -> Timestamp {
+        get_revealed_closed(partition, self.in_flight.front().map(|it| &it.entry), published)
+    }
+
     /// Returns whether the previous round of maintenance is still to be proposed.
     pub fn is_stalled(&self) -> bool {
         self.lazy_commands.iter().any(|command| matches!(command, Command::AdvanceSinces))
@@ -179,7 +202,7 @@ impl Proposals {
     }
 
     pub fn get_deadline(&self) -> Option<Monotonic> {
-        self.reservations.get_deadline()
+        self.starts_at.or(self.reservations.get_deadline())
     }
 
     pub fn retry_blocked(&mut self) {
@@ -298,7 +321,9 @@ impl Proposals {
         mut propose: impl FnMut(Bytes) -> Option<u64>,
     ) -> Timestamp {
         self.release_writes(context.now);
-        while self.in_flight.len() < MAX_IN_FLIGHT_ENTRIES
+        self.starts_at = self.start_barrier.get_opening_time(context.now, context.present);
+        while self.starts_at.is_none()
+            && self.in_flight.len() < MAX_IN_FLIGHT_ENTRIES
             && self.in_flight.iter().map(|in_flight| in_flight.byte_count).sum::<usize>()
                 < MAX_IN_FLIGHT_BYTES
         {
@@ -328,6 +353,7 @@ impl Proposals {
                 predict_closed(self.predicted_closed.max(partition.closed()), &entry);
             (self.proposed_stamp, self.last_proposed_at) =
                 (self.proposed_stamp.max(entry.stamp), context.now);
+            self.decisions.record_proposed(partition, &entry);
             self.in_flight.push_back(InFlight { index, entry, responders, byte_count });
         }
         self.predicted_closed
@@ -337,6 +363,7 @@ impl Proposals {
     pub fn take_committed(&mut self, index: u64) -> (Entry, Vec<Responder>) {
         let oldest = self.in_flight.pop_front().expect("a leader applies only its own proposals");
         assert_eq!(oldest.index, index, "a leader's entries commit in order");
+        self.decisions.record_committed(&oldest.entry);
         (oldest.entry, oldest.responders)
     }
 

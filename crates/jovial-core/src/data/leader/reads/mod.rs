@@ -2,6 +2,7 @@
 //!
 //! A read is served at `t` only if `since <= t < upper` for every target, and, if any target is a
 //! table, `t` is published. Both hold on a deposed leader too, so serving needs no quorum.
+//! `revealed_closed` is the leader's closed timestamp, which is published and may be ahead of the log.
 
 mod writers;
 
@@ -65,7 +66,7 @@ impl<'a> Window<'a> {
     fn new(
         partition: &'a Partition,
         query: &Query,
-        published: Timestamp,
+        revealed_closed: Timestamp,
     ) -> Result<Self, Rejection> {
         let (mut since, mut last_write) = (Timestamp::MIN, Timestamp::MIN);
         let (mut source_upper, mut table_upper, mut revealed_upper) =
@@ -73,12 +74,13 @@ impl<'a> Window<'a> {
         let mut targets = Vec::with_capacity(query.targets.len());
         for target in &query.targets {
             let state = partition.get_served(target.collection).map_err(Rejection::Refused)?;
-            let upper = partition.get_upper(target.collection, state);
             match state.kind {
-                CollectionKind::Source => source_upper = source_upper.min(upper),
+                CollectionKind::Source => source_upper = source_upper.min(state.source_upper),
                 CollectionKind::Table => {
+                    let closed = partition.closed().max(revealed_closed);
+                    let upper = partition.get_table_upper(target.collection, state, closed);
                     table_upper = table_upper.min(upper);
-                    revealed_upper = table_upper.min(published.next());
+                    revealed_upper = table_upper.min(revealed_closed.next());
                 }
             }
             (since, last_write) = (since.max(state.since), last_write.max(state.last_write));
@@ -116,9 +118,10 @@ impl WaitingRead {
         &self,
         partition: &Partition,
         published: Timestamp,
+        revealed_closed: Timestamp,
         is_expired: bool,
     ) -> Result<Step, Rejection> {
-        let window = Window::new(partition, &self.query, published)?;
+        let window = Window::new(partition, &self.query, revealed_closed)?;
         let after = self.query.updates_after;
         let freshest = window.source_upper.min(window.revealed_upper).previous();
         let timestamp = match (self.time, after) {
@@ -172,7 +175,7 @@ pub struct Reads {
     active: Vec<WaitingRead>,
     /// Reads that are checked when `progress` changes, or at `next_check_at`.
     awaiting_closed: Vec<WaitingRead>,
-    /// The applied log index and the published timestamp at the latest poll.
+    /// The applied log index and `revealed_closed` at the latest poll.
     progress: (u64, Timestamp),
     /// Reads that are checked only after a write to one of their targets, or at their deadline.
     parked: BTreeMap<u64, WaitingRead>,
@@ -262,6 +265,7 @@ impl Reads {
         group: GroupId,
         partition: &Partition,
         version: u64,
+        revealed_closed: Timestamp,
     ) -> Timestamp {
         while let Some(&(_, id)) =
             self.parked_by_deadline.first().filter(|(deadline, _)| context.now >= *deadline)
@@ -269,7 +273,7 @@ impl Reads {
             self.unpark_read(id);
         }
         let mut required_closed = Timestamp::MIN;
-        let progress = (version, context.published.min(partition.closed()));
+        let progress = (version, revealed_closed);
         if std::mem::replace(&mut self.progress, progress) != progress
             || self.next_check_at.is_some_and(|check_at| context.now >= check_at)
         {
@@ -278,7 +282,7 @@ impl Reads {
         }
         for read in std::mem::take(&mut self.active) {
             let is_expired = context.now >= read.deadline;
-            let step = read.choose_step(partition, context.published, is_expired);
+            let step = read.choose_step(partition, context.published, revealed_closed, is_expired);
             if let Ok(Step::AwaitClosed(timestamp)) = step
                 && timestamp <= context.present
             {
