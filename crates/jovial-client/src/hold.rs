@@ -9,6 +9,9 @@
 //!
 //! So after such a batch, an acquire or a release first waits until the lease's watermark has
 //! passed it, which makes the partition ignore the delayed send.
+//!
+//! The store logs a set's downgrades once in `LOGGING_INTERVAL`. In between only the partitions'
+//! leaders keep them, so a last downgrade is sent again, to be logged, in case a leader has changed.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +32,10 @@ use crate::{Collection, Lease};
 const COALESCING_DELAY: Duration = Duration::from_millis(200);
 /// Bounds how long an unavailable partition delays the next background batch for the others.
 const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds how far a change of leader can set a hold back. See `journal/holds.md`.
+const LOGGING_INTERVAL: Duration = Duration::from_secs(5);
+/// How long after `LOGGING_INTERVAL` the owner's own next downgrade may still do the logging.
+const LOGGING_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 /// What to do when a collection's since is already above the requested timestamp.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +67,10 @@ struct State {
     pending_releases: Vec<Collection>,
     /// A background task will send the changes made so far.
     is_flush_scheduled: bool,
+    /// Until this time, downgrades are not logged.
+    unlogged_until: Option<Instant>,
+    /// A timer will start a flush after `unlogged_until`.
+    is_logging_scheduled: bool,
 }
 
 struct Hold {
@@ -67,6 +78,8 @@ struct Hold {
     since: Timestamp,
     /// What the store has accepted. It is at most `since`.
     confirmed_since: Timestamp,
+    /// Whether `confirmed_since` survives a change of leader.
+    is_logged: bool,
 }
 
 impl Lease {
@@ -163,6 +176,7 @@ impl ReadHold {
     }
 
     /// Sends the pending downgrades and releases now, and waits until the store has accepted them.
+    /// If a change of leader then undoes a downgrade, it is repeated in the background within 8 s.
     pub async fn flush(&self) -> Result<()> {
         self.0.flush(self.0.lease.client().get_deadline()).await
     }
@@ -182,7 +196,7 @@ impl ReadHold {
         *has_unresolved_batch = false;
         let holds = acquisition.collections.drain(..).zip(granted);
         let holds = holds.map(|(collection, since)| {
-            (collection.id(), Hold { collection, since, confirmed_since: since })
+            (collection.id(), Hold { collection, since, confirmed_since: since, is_logged: true })
         });
         set.state.lock().holds.extend(holds);
         Ok(())
@@ -227,7 +241,19 @@ impl std::fmt::Debug for ReadHold {
     }
 }
 
+impl Hold {
+    /// Returns whether a batch of downgrades must include this hold.
+    fn is_due(&self, is_batch_logged: bool) -> bool {
+        self.confirmed_since < self.since || is_batch_logged && !self.is_logged
+    }
+}
+
 impl State {
+    /// Returns `None` if a downgrade that is sent now must be logged.
+    fn get_unlogged_until(&self) -> Option<Instant> {
+        self.unlogged_until.filter(|until| Instant::now() < *until)
+    }
+
     fn remove_all(&mut self) {
         self.pending_releases.extend(self.holds.drain().map(|(_, hold)| hold.collection));
     }
@@ -263,8 +289,9 @@ impl HoldSet {
             tokio::time::sleep(add_jitter(std::mem::replace(&mut delay, COALESCING_DELAY))).await;
             let result = self.flush(Instant::now() + BACKGROUND_TIMEOUT).await;
             let mut state = self.state.lock();
+            let is_logging_due = state.get_unlogged_until().is_none();
             let is_confirmed = state.pending_releases.is_empty()
-                && state.holds.values().all(|hold| hold.confirmed_since == hold.since);
+                && !state.holds.values().any(|hold| hold.is_due(is_logging_due));
             if is_confirmed || result.is_err() {
                 // The caller repeats this function after a transient error.
                 state.is_flush_scheduled = result.as_ref().is_err_and(crate::backoff::is_transient);
@@ -294,7 +321,7 @@ impl HoldSet {
         Ok(())
     }
 
-    async fn flush(&self, deadline: Instant) -> Result<()> {
+    async fn flush(self: &Arc<Self>, deadline: Instant) -> Result<()> {
         let mut has_unresolved_batch = self.lock_batches(deadline).await?;
         let downgraded = self.send_downgrades(&mut has_unresolved_batch, deadline).await;
         let released = self.send_releases(&mut has_unresolved_batch, deadline).await;
@@ -349,30 +376,60 @@ impl HoldSet {
         )
     }
 
+    /// Starts a flush when the downgrades that were not logged are due to be.
+    fn schedule_logging(self: &Arc<Self>, state: &mut State, unlogged_until: Instant) {
+        if std::mem::replace(&mut state.is_logging_scheduled, true) {
+            return;
+        }
+        let set = Arc::downgrade(self);
+        tokio::spawn(async move {
+            tokio::time::sleep_until(unlogged_until + LOGGING_GRACE_PERIOD).await;
+            let Some(set) = set.upgrade() else { return };
+            let mut state = set.state.lock();
+            if state.unlogged_until == Some(unlogged_until) {
+                set.schedule_flush(&mut state, Duration::ZERO);
+            }
+        });
+    }
+
     async fn send_downgrades(
-        &self,
+        self: &Arc<Self>,
         has_unresolved_batch: &mut bool,
         deadline: Instant,
     ) -> Result<()> {
+        let unlogged_until = self.state.lock().get_unlogged_until();
+        let is_logged = unlogged_until.is_none();
         let (collections, sinces): (Vec<_>, Vec<_>) = {
             let state = self.state.lock();
-            let changed = state.holds.values().filter(|hold| hold.confirmed_since < hold.since);
+            let changed = state.holds.values().filter(|hold| hold.is_due(is_logged));
             changed.map(|hold| (hold.collection.clone(), hold.since)).unzip()
         };
+        if collections.is_empty() {
+            return Ok(());
+        }
         let was_unresolved = std::mem::replace(has_unresolved_batch, true);
-        self.change_holds(&collections, deadline, |indexes| Mutation::DowngradeHolds {
-            hold: self.id,
-            sinces: indexes
-                .iter()
-                .map(|index| (collections[*index].id(), sinces[*index]))
-                .collect(),
+        self.change_holds(&collections, deadline, |indexes| {
+            let sinces =
+                indexes.iter().map(|index| (collections[*index].id(), sinces[*index])).collect();
+            if is_logged {
+                Mutation::DowngradeHolds { hold: self.id, sinces }
+            } else {
+                Mutation::DowngradeHoldsUnlogged { hold: self.id, sinces }
+            }
         })
         .await?;
         *has_unresolved_batch = was_unresolved;
         let mut state = self.state.lock();
         for (collection, since) in collections.iter().zip(sinces) {
             if let Some(hold) = state.holds.get_mut(&collection.id()) {
-                hold.confirmed_since = since;
+                (hold.confirmed_since, hold.is_logged) = (since, is_logged);
+            }
+        }
+        match unlogged_until {
+            Some(unlogged_until) => self.schedule_logging(&mut state, unlogged_until),
+            None => {
+                state.unlogged_until = Some(Instant::now() + LOGGING_INTERVAL);
+                state.is_logging_scheduled = false;
             }
         }
         Ok(())

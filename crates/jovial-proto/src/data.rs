@@ -117,13 +117,18 @@ pub enum Mutation {
     Stage { collection: CollectionId, stage: u64, rows: Rows },
     /// Drops an uncommitted stage. Returns `Done`.
     DropStage { stage: u64 },
+    /// Like `DowngradeHolds`, and fenced in the same way, but only the leader keeps `sinces`. A change
+    /// of leader or a move may undo it, which delays compaction, so send `DowngradeHolds` in the end.
+    DowngradeHoldsUnlogged { hold: u64, sinces: CollectionTimes },
 }
 
 impl Mutation {
     /// Returns whether the mutation only moves a frontier, so that it may wait to join a batch.
     pub fn is_deferrable(&self) -> bool {
         match self {
-            Self::DowngradeHolds { .. } | Self::ReleaseHolds { .. } => true,
+            Self::DowngradeHolds { .. }
+            | Self::DowngradeHoldsUnlogged { .. }
+            | Self::ReleaseHolds { .. } => true,
             Self::Append(append) => append.updates.is_empty() && append.staged_updates.is_empty(),
             _ => false,
         }

@@ -287,8 +287,11 @@ impl Node {
         let caller = Caller { connection: ConnectionId(request_id), request_id };
         match request {
             Request::Data(request) => {
-                if let DataRequest::Mutate { mutation: Mutation::DowngradeHolds { .. }, .. } =
-                    request
+                if let DataRequest::Mutate {
+                    mutation:
+                        Mutation::DowngradeHolds { .. } | Mutation::DowngradeHoldsUnlogged { .. },
+                    ..
+                } = request
                 {
                     environment.fire_trigger(Trigger::Downgrade, self.id);
                 }

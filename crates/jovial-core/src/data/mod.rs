@@ -256,7 +256,7 @@ impl DataPlane {
         leader.proposals.answer_entry(
             &mut context,
             group,
-            &replica.state,
+            &mut replica.state,
             entry,
             responders,
             results,

@@ -117,6 +117,17 @@ impl DataPlane {
             DataRequest::Commit { attempt, parts } => {
                 self.start_commit(now, caller, attempt, parts)?
             }
+            DataRequest::Mutate {
+                partition,
+                attempt,
+                mutation: Mutation::DowngradeHoldsUnlogged { hold, sinces },
+            } => {
+                let responder =
+                    Responder::Downgrade(caller, (attempt.certificate.lease, hold), sinces);
+                self.get_leader(partition)?
+                    .proposals
+                    .submit_command(Command::AdmitDowngrade(attempt), responder);
+            }
             DataRequest::Mutate { partition, attempt, mutation } => {
                 let command = Command::Mutate(attempt, mutation);
                 self.get_leader(partition)?

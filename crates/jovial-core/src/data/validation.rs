@@ -102,6 +102,7 @@ fn validate_mutation(mutation: &Mutation) -> Result<()> {
         Mutation::Stage { rows, .. } => validate_rows([rows].into_iter()),
         Mutation::AcquireHolds { .. }
         | Mutation::DowngradeHolds { .. }
+        | Mutation::DowngradeHoldsUnlogged { .. }
         | Mutation::ReleaseHolds { .. }
         | Mutation::DropStage { .. } => Ok(()),
     }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use jovial_proto::data::{Attempt, Mutation, Outcome, TransactionPart};
-use jovial_proto::{Refusal, Rejection};
+use jovial_proto::{CollectionTimes, Refusal, Rejection};
 use jovial_types::{CollectionId, GroupId, LeaseId, Rows, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -72,6 +72,11 @@ pub enum Command {
     Import(Box<ImportPage>),
     /// Does nothing. Its commit proves that the proposer led the partition after the request.
     Barrier,
+    /// The attempt of a downgrade whose timestamps stay with the leader. Its result is `Done` when
+    /// the leader must apply them, and otherwise the attempt's outcome.
+    AdmitDowngrade(Attempt),
+    /// Like `AdvanceSinces`, with the leader's finding of the lowest hold on each held collection.
+    AdvanceSincesBelow(CollectionTimes),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

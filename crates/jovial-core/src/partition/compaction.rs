@@ -1,18 +1,55 @@
 //! Advances sinces, and removes dropped collections that nothing holds.
 
-use jovial_types::CollectionKind;
+use jovial_proto::CollectionTimes;
+use jovial_proto::data::Mutation;
+use jovial_types::{CollectionId, CollectionKind, Timestamp};
 
-use super::{Effect, Partition};
+use super::holds::{Durability, MergeCursor};
+use super::{Command, Effect, Partition};
 use crate::storage::StorageCommand;
 
+/// Lists the holds that `command` may add, at or below the timestamps that they get.
+fn list_new_holds(command: &Command) -> Vec<(CollectionId, Timestamp)> {
+    match command {
+        Command::Mutate(_, Mutation::AcquireHolds { sinces, .. }) => sinces.to_vec(),
+        Command::Import(page) => {
+            let sets = page.moved.iter().flat_map(|moved| &moved.holds);
+            sets.flat_map(|set| set.sinces.iter().copied()).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
 impl Partition {
+    /// Returns the command that advances the sinces. `preceding` must have every command that is
+    /// applied before it and is not applied yet.
+    pub fn build_since_command<'a>(&self, preceding: impl Iterator<Item = &'a Command>) -> Command {
+        if !self.holds.has_unlogged() {
+            return Command::AdvanceSinces;
+        }
+        let mut lowest_holds = self.list_lowest_holds(Durability::Unlogged).into_vec();
+        lowest_holds.extend(preceding.flat_map(list_new_holds));
+        Command::AdvanceSincesBelow(CollectionTimes::new(lowest_holds))
+    }
+
+    pub(super) fn list_lowest_holds(&self, durability: Durability) -> CollectionTimes {
+        let mut lowest: Vec<_> = self.collections.keys().map(|id| (*id, None)).collect();
+        self.holds.fill_lowest(&mut lowest, durability);
+        lowest.into_iter().filter_map(|(id, hold)| Some((id, hold?.1))).collect()
+    }
+
     /// Raises each since to the lowest of its holds, its retention window and its last readable time.
-    pub(super) fn advance_sinces(&mut self, effects: &mut Vec<Effect>) {
-        let mut lowest_holds: Vec<_> = self.collections.keys().map(|id| (*id, None)).collect();
-        self.holds.fill_lowest(&mut lowest_holds);
+    pub(super) fn advance_sinces(
+        &mut self,
+        lowest_holds: &CollectionTimes,
+        effects: &mut Vec<Effect>,
+    ) {
+        let mut cursor = MergeCursor::default();
         let held_tables = self.list_held_tables(|_| false);
         let (mut consolidations, mut unheld_dropped) = (Vec::new(), Vec::new());
-        for ((id, state), (_, lowest_hold)) in self.collections.iter_mut().zip(lowest_holds) {
+        for (id, state) in self.collections.iter_mut() {
+            let lowest_hold =
+                cursor.find_index(lowest_holds, *id).map(|index| lowest_holds[index].1);
             if state.export.is_some() {
                 continue;
             }
@@ -24,8 +61,7 @@ impl Partition {
                 CollectionKind::Table => held_tables.get(id).copied().unwrap_or(self.closed.next()),
             };
             let retained_from = upper.previous().min(self.closed) - state.retention;
-            let since =
-                lowest_hold.map_or(retained_from, |(_, held_at)| held_at.min(retained_from));
+            let since = lowest_hold.map_or(retained_from, |held_at| held_at.min(retained_from));
             if since > state.since {
                 state.since = since;
                 state.gaps.retain(|(_, end)| *end > since);

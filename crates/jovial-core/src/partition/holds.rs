@@ -1,4 +1,7 @@
 //! Read holds, as one sorted array per hold set: 16 bytes per hold, updated by a linear merge.
+//!
+//! Most downgrades are not logged. The leader keeps them in 8 more bytes per hold, and logs only the
+//! lowest hold on each collection. Losing them delays compaction until the owner's next downgrade.
 
 use std::collections::BTreeMap;
 
@@ -10,11 +13,57 @@ use serde::{Deserialize, Serialize};
 /// Identifies a hold set: its owner, and the number that the owner chose.
 pub type HoldSetId = (LeaseId, u64);
 
-#[derive(Debug, Serialize, Deserialize)]
+/// Whether a timestamp of a hold is in the replicated state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Durability {
+    Logged,
+    /// Only this replica may know it, so applying an entry must not depend on it.
+    Unlogged,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
 struct HoldSet {
     acquired_at: Timestamp,
     /// Never empty.
     sinces: CollectionTimes,
+    /// Empty, or for each of `sinces` a timestamp that is at least as high.
+    #[serde(skip)]
+    unlogged: Vec<Timestamp>,
+}
+
+impl HoldSet {
+    fn get_hold(&self, index: usize, durability: Durability) -> (CollectionId, Timestamp) {
+        let (collection, logged) = self.sinces[index];
+        let unlogged = self.unlogged.get(index).filter(|_| durability == Durability::Unlogged);
+        (collection, unlogged.copied().unwrap_or(logged))
+    }
+
+    fn iter_holds(
+        &self,
+        durability: Durability,
+    ) -> impl Iterator<Item = (CollectionId, Timestamp)> {
+        (0..self.sinces.len()).map(move |index| self.get_hold(index, durability))
+    }
+
+    fn add_holds(&mut self, sinces: &[(CollectionId, Timestamp)]) {
+        let merge = |durability| -> CollectionTimes {
+            let mut merged = Vec::with_capacity(self.sinces.len() + sinces.len());
+            merged.extend(self.iter_holds(durability).chain(sinces.iter().copied()));
+            CollectionTimes::new(merged)
+        };
+        let unlogged = if self.unlogged.is_empty() {
+            Vec::new()
+        } else {
+            merge(Durability::Unlogged).iter().map(|(_, since)| *since).collect()
+        };
+        (self.sinces, self.unlogged) = (merge(Durability::Logged), unlogged);
+    }
+
+    fn retain_holds(&mut self, should_keep: impl Fn(CollectionId) -> bool) {
+        let mut holds = self.sinces.iter();
+        self.unlogged.retain(|_| holds.next().is_some_and(|(id, _)| should_keep(*id)));
+        self.sinces.retain(should_keep);
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -24,10 +73,10 @@ pub struct HoldTable {
 
 /// Finds increasing collections in a sorted slice. A lookup is O(1) when the next entry matches.
 #[derive(Default)]
-struct MergeCursor(usize);
+pub struct MergeCursor(usize);
 
 impl MergeCursor {
-    fn find_index<T>(
+    pub fn find_index<T>(
         &mut self,
         entries: &[(CollectionId, T)],
         collection: CollectionId,
@@ -53,11 +102,8 @@ impl HoldTable {
         acquired_at: Timestamp,
     ) {
         if !sinces.is_empty() {
-            let set = self
-                .sets
-                .entry(id)
-                .or_insert(HoldSet { acquired_at, sinces: CollectionTimes::default() });
-            set.sinces = CollectionTimes::new([&set.sinces, sinces].concat());
+            let set = self.sets.entry(id).or_insert(HoldSet { acquired_at, ..HoldSet::default() });
+            set.add_holds(sinces);
         }
     }
 
@@ -66,17 +112,31 @@ impl HoldTable {
         &mut self,
         id: HoldSetId,
         sinces: &CollectionTimes,
+        durability: Durability,
         is_frozen: impl Fn(CollectionId) -> bool,
     ) -> Vec<CollectionId> {
         let Some(set) = self.sets.get_mut(&id) else {
             return sinces.iter().map(|(collection, _)| *collection).collect();
         };
+        if durability == Durability::Unlogged && set.unlogged.is_empty() {
+            set.unlogged = set.sinces.iter().map(|(_, since)| *since).collect();
+        }
         let (mut cursor, mut absent) = (MergeCursor::default(), Vec::new());
         for (collection, since) in sinces.iter().copied() {
             match cursor.find_index(&set.sinces, collection) {
-                Some(index) if !is_frozen(collection) => set.sinces.raise_timestamp(index, since),
+                Some(index) if !is_frozen(collection) => {
+                    if durability == Durability::Logged {
+                        set.sinces.raise_timestamp(index, since);
+                    }
+                    if let Some(unlogged) = set.unlogged.get_mut(index) {
+                        *unlogged = since.max(*unlogged);
+                    }
+                }
                 _ => absent.push(collection),
             }
+        }
+        if set.sinces.iter().zip(&set.unlogged).all(|((_, logged), unlogged)| logged == unlogged) {
+            set.unlogged = Vec::new();
         }
         absent
     }
@@ -84,7 +144,7 @@ impl HoldTable {
     /// Removes `collections`, which is sorted, from a set.
     pub fn release_holds(&mut self, id: HoldSetId, collections: &[CollectionId]) {
         if let Some(set) = self.sets.get_mut(&id) {
-            set.sinces.retain(|collection| collections.binary_search(&collection).is_err());
+            set.retain_holds(|collection| collections.binary_search(&collection).is_err());
             if set.sinces.is_empty() {
                 self.sets.remove(&id);
             }
@@ -97,16 +157,20 @@ impl HoldTable {
 
     pub fn remove_collection(&mut self, removed: CollectionId) {
         self.sets.retain(|_, set| {
-            set.sinces.retain(|collection| collection != removed);
+            set.retain_holds(|collection| collection != removed);
             !set.sinces.is_empty()
         });
     }
 
     /// Sets each entry of `lowest`, which is sorted by collection, to the lowest hold on it.
-    pub fn fill_lowest(&self, lowest: &mut [(CollectionId, Option<(LeaseId, Timestamp)>)]) {
+    pub fn fill_lowest(
+        &self,
+        lowest: &mut [(CollectionId, Option<(LeaseId, Timestamp)>)],
+        durability: Durability,
+    ) {
         for ((lease, _), set) in &self.sets {
             let mut cursor = MergeCursor::default();
-            for (collection, since) in set.sinces.iter().copied() {
+            for (collection, since) in set.iter_holds(durability) {
                 if let Some(index) = cursor.find_index(lowest, collection)
                     && lowest[index].1.is_none_or(|(_, current)| since < current)
                 {
@@ -121,7 +185,7 @@ impl HoldTable {
         let mut lowest: Vec<_> = collections.iter().map(|collection| (*collection, None)).collect();
         lowest.sort_unstable();
         lowest.dedup();
-        self.fill_lowest(&mut lowest);
+        self.fill_lowest(&mut lowest, Durability::Unlogged);
         let find = |collection: &CollectionId| {
             lowest[lowest.partition_point(|(other, _)| other < collection)].1
         };
@@ -134,10 +198,10 @@ impl HoldTable {
             let find = |collection: &CollectionId| {
                 let index =
                     set.sinces.binary_search_by_key(collection, |(other, _)| *other).ok()?;
-                Some(set.sinces[index])
+                Some(set.get_hold(index, Durability::Unlogged))
             };
-            let sinces = if collections.is_empty() {
-                set.sinces.clone()
+            let sinces: CollectionTimes = if collections.is_empty() {
+                set.iter_holds(Durability::Unlogged).collect()
             } else {
                 collections.iter().filter_map(find).collect()
             };
@@ -149,6 +213,10 @@ impl HoldTable {
             })
         };
         self.sets.iter().filter_map(describe).collect()
+    }
+
+    pub fn has_unlogged(&self) -> bool {
+        self.sets.values().any(|set| !set.unlogged.is_empty())
     }
 
     pub fn count_holds(&self) -> usize {

@@ -34,7 +34,8 @@ pub use self::command::{
     Applied, Command, Decision, Effect, Entry, Transaction, TransactionId, Vote,
     list_decided_timestamps,
 };
-use self::holds::HoldTable;
+pub use self::holds::HoldSetId;
+use self::holds::{Durability, HoldTable};
 pub use self::placement::{Import, ImportPage, ImportProgress, Placement, PlacementRole};
 use self::stages::StageTable;
 use self::transactions::Unsettled;
@@ -129,7 +130,11 @@ impl Partition {
             Command::ReleaseLeases { leases, expiry } => {
                 self.release_leases(leases, *expiry, effects)
             }
-            Command::AdvanceSinces => self.advance_sinces(effects),
+            Command::AdmitDowngrade(attempt) => return self.admit_downgrade(attempt),
+            Command::AdvanceSinces => {
+                self.advance_sinces(&self.list_lowest_holds(Durability::Logged), effects)
+            }
+            Command::AdvanceSincesBelow(lowest_holds) => self.advance_sinces(lowest_holds, effects),
             Command::ApplyCatalog { version, placements } => {
                 self.apply_catalog(*version, placements, effects)
             }

@@ -4,7 +4,7 @@ use jovial_proto::data::{Append, Attempt, Mutation, Outcome};
 use jovial_proto::{CollectionTimes, Refusal};
 use jovial_types::{CollectionId, CollectionKind, ErrorKind, LeaseId, Timestamp};
 
-use super::holds::HoldSetId;
+use super::holds::{Durability, HoldSetId};
 use super::{Applied, Collection, Effect, Partition, TransactionId, refuse};
 use crate::storage::StageId;
 
@@ -33,6 +33,38 @@ impl Partition {
         )
     }
 
+    /// Returns `Done` only once for an attempt, so that a duplicate cannot raise a hold that was
+    /// released and acquired again.
+    pub(super) fn admit_downgrade(&mut self, attempt: &Attempt) -> Applied {
+        if let Some(result) = self.attempts.begin_attempt(attempt) {
+            return Applied::Outcome(result);
+        }
+        let id = TransactionId { lease: attempt.certificate.lease, sequence: attempt.sequence };
+        let result = self.take_lease_stamp(attempt).map(|_| Outcome::Missing(Vec::new()));
+        match self.attempts.record_result(id, result) {
+            Ok(_) => Applied::Done,
+            refused => Applied::Outcome(refused),
+        }
+    }
+
+    /// Applies an admitted downgrade to this replica alone. The replicated state does not change.
+    pub fn downgrade_unlogged(&mut self, id: HoldSetId, sinces: &CollectionTimes) -> Outcome {
+        self.downgrade_holds(id, sinces, Durability::Unlogged)
+    }
+
+    fn downgrade_holds(
+        &mut self,
+        id: HoldSetId,
+        sinces: &CollectionTimes,
+        durability: Durability,
+    ) -> Outcome {
+        let frozen = &self.frozen;
+        let mut absent =
+            self.holds.downgrade_holds(id, sinces, durability, |id| frozen.contains(&id));
+        absent.retain(|collection| self.get_served(*collection).is_err());
+        Outcome::Missing(absent)
+    }
+
     /// Takes a stamp, and refuses it unless it is below the certificate's expiry. This is the fence.
     pub(super) fn take_lease_stamp(&mut self, attempt: &Attempt) -> Result<Timestamp, Refusal> {
         let stamp = self.take_stamp();
@@ -51,12 +83,9 @@ impl Partition {
             Mutation::AcquireHolds { hold, sinces, is_exact } => {
                 return self.acquire_holds((lease, *hold), sinces, *is_exact, stamp);
             }
-            Mutation::DowngradeHolds { hold, sinces } => {
-                let frozen = &self.frozen;
-                let mut absent =
-                    self.holds.downgrade_holds((lease, *hold), sinces, |id| frozen.contains(&id));
-                absent.retain(|collection| self.get_served(*collection).is_err());
-                return Ok(Outcome::Missing(absent));
+            Mutation::DowngradeHolds { hold, sinces }
+            | Mutation::DowngradeHoldsUnlogged { hold, sinces } => {
+                return Ok(self.downgrade_holds((lease, *hold), sinces, Durability::Logged));
             }
             Mutation::ReleaseHolds { hold, collections } => {
                 let (mut served, missing): (Vec<_>, _) =

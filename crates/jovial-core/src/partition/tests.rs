@@ -56,6 +56,20 @@ impl Fixture {
         self.apply(stamp, Command::Mutate(create_attempt(stamp), mutation))
     }
 
+    /// Downgrades the set of `create_hold` as a leader does. Returns whether it was admitted.
+    fn downgrade_unlogged(&mut self, stamp: u64, collection: CollectionId, since: u64) -> bool {
+        let applied = self.apply(stamp, Command::AdmitDowngrade(create_attempt(stamp)));
+        if applied == Applied::Done {
+            let sinces = [(collection, Timestamp(since))].into_iter().collect();
+            self.partition.downgrade_unlogged((LEASE, 1), &sinces);
+        }
+        applied == Applied::Done
+    }
+
+    fn advance_sinces(&mut self, stamp: u64) {
+        self.apply(stamp, self.partition.build_since_command([].iter()));
+    }
+
     fn decide(&mut self, sequence: u64, decision: Decision) {
         self.apply(0, Command::Decide { id: TransactionId { lease: LEASE, sequence }, decision });
     }
@@ -276,6 +290,45 @@ fn since_stops_at_a_hold_until_its_lease_is_released() {
     fixture.release_lease();
     fixture.apply(0, Command::AdvanceSinces);
     assert_eq!(fixture.get_frontiers(TABLE).0, 990);
+}
+
+#[test]
+fn unlogged_downgrade_survives_other_changes_to_its_set() {
+    let mut fixture = Fixture::new();
+    fixture.mutate(100, create_hold(OTHER_TABLE, 50));
+    assert!(fixture.downgrade_unlogged(101, OTHER_TABLE, 70));
+    fixture.mutate(102, create_hold(TABLE, 60));
+    fixture.advance_sinces(200);
+    assert_eq!((fixture.get_frontiers(TABLE).0, fixture.get_frontiers(OTHER_TABLE).0), (60, 70));
+    assert!(fixture.downgrade_unlogged(201, OTHER_TABLE, 80));
+    fixture.mutate(202, Mutation::ReleaseHolds { hold: 1, collections: vec![TABLE] });
+    fixture.advance_sinces(300);
+    assert_eq!((fixture.get_frontiers(TABLE).0, fixture.get_frontiers(OTHER_TABLE).0), (289, 80));
+}
+
+#[test]
+fn unlogged_downgrade_is_admitted_once_and_only_before_the_expiry() {
+    let mut fixture = Fixture::new();
+    fixture.mutate(100, create_hold(TABLE, 50));
+    assert!(fixture.downgrade_unlogged(101, TABLE, 90));
+    fixture.mutate(102, Mutation::ReleaseHolds { hold: 1, collections: vec![TABLE] });
+    fixture.mutate(103, create_hold(TABLE, 60));
+    assert!(!fixture.downgrade_unlogged(101, TABLE, 90));
+    assert!(!fixture.downgrade_unlogged(EXPIRY.0, TABLE, 90));
+    fixture.advance_sinces(0);
+    assert_eq!(fixture.get_frontiers(TABLE).0, 60);
+}
+
+#[test]
+fn since_stops_at_a_hold_that_was_in_flight() {
+    let mut fixture = Fixture::new();
+    fixture.mutate(100, create_hold(OTHER_TABLE, 50));
+    assert!(fixture.downgrade_unlogged(101, OTHER_TABLE, 90));
+    let acquire = Command::Mutate(create_attempt(102), create_hold(TABLE, 60));
+    let advance = fixture.partition.build_since_command([&acquire].into_iter());
+    fixture.apply(102, acquire);
+    fixture.apply(200, advance);
+    assert_eq!((fixture.get_frontiers(TABLE).0, fixture.get_frontiers(OTHER_TABLE).0), (60, 90));
 }
 
 #[test]

@@ -64,7 +64,11 @@ impl Client {
     ) -> Result<Outcome, Failure> {
         let call =
             Call::DowngradeHolds { lease: lease.id().0, hold: hold.id, sinces: hold.to_history() };
-        let mutation = Mutation::DowngradeHolds { hold: hold.id, sinces: hold.to_sinces() };
+        let mutation = if self.simulation.draw_bool(0.3) {
+            Mutation::DowngradeHolds { hold: hold.id, sinces: hold.to_sinces() }
+        } else {
+            Mutation::DowngradeHoldsUnlogged { hold: hold.id, sinces: hold.to_sinces() }
+        };
         self.record_operation(call, self.mutate(lease, hold.collection, mutation), build_reply)
             .await
     }

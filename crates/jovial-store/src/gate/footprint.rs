@@ -79,6 +79,7 @@ impl Footprint<'_> {
                 }
                 // These change only what the lease already has.
                 Mutation::DowngradeHolds { .. }
+                | Mutation::DowngradeHoldsUnlogged { .. }
                 | Mutation::ReleaseHolds { .. }
                 | Mutation::DropStage { .. } => Ok(()),
             },

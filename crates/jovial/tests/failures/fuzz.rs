@@ -63,6 +63,7 @@ fn list_mutations(table: CollectionId, source: CollectionId, now: Timestamp) -> 
         Mutation::OpenWriters(vec![(source, Some(0))]),
         Mutation::Append(append),
         Mutation::AcquireHolds { hold: 1, sinces: sinces.clone(), is_exact: false },
+        Mutation::DowngradeHoldsUnlogged { hold: 1, sinces: sinces.clone() },
         Mutation::DowngradeHolds { hold: 1, sinces },
         Mutation::ReleaseHolds { hold: 1, collections: vec![table, source] },
         Mutation::SetMetadata { collection: table, expected_version: 0, metadata: "m".into() },

@@ -122,6 +122,26 @@ async fn keep_revealed_since_through_crash_after_downgrade() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn repeat_last_downgrade_that_a_crash_undid() {
+    let mut store = Store::start().await;
+    let [table, _] = store.create_table_pair("t").await;
+    let lease = open_lease(&store.client, "owner").await;
+    let hold = hold_history(&lease, from_ref(&table)).await;
+    // Keeps the since from recording the downgrades before the crash.
+    let lowest_hold = hold_history(&lease, from_ref(&table)).await;
+    let mut timestamp = Timestamp::MIN;
+    for key in 0..2 {
+        timestamp = commit_key(&lease, from_ref(&table), key).await.unwrap();
+        hold.downgrade_all(timestamp);
+        hold.flush().await.unwrap();
+    }
+    store.restart_all();
+    lowest_hold.release().await.unwrap();
+    store.wait_for_since(&table, timestamp).await;
+    assert_eq!(store.get_since(&table).await, timestamp);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn treat_each_boundary_of_since_and_upper_exactly() {
     let store = Store::start().await;
     let spec = CollectionSpec::source("t/source").with_retention(Duration::ZERO);

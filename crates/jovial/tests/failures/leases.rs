@@ -125,6 +125,7 @@ async fn refuse_every_mutation_of_replaced_leader_on_untouched_partitions() {
         open_writer,
         acquire(2),
         Mutation::DowngradeHolds { hold: 1, sinces: at(9) },
+        Mutation::DowngradeHoldsUnlogged { hold: 1, sinces: at(9) },
         Mutation::ReleaseHolds { hold: 1, collections: vec![source.id()] },
         Mutation::SetMetadata {
             collection: source.id(),

@@ -203,7 +203,7 @@ impl Leader {
         if let Some(expiry) = expiries.into_iter().max() {
             self.proposals.submit_lazily(Command::ReleaseLeases { leases, expiry });
         }
-        self.proposals.submit_lazily(Command::AdvanceSinces);
+        self.proposals.request_compaction();
     }
 
     /// Returns the partition's report, apart from its replicas and its tenants' sizes.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use jovial_proto::data::DataResponse;
-use jovial_proto::{Refusal, Rejection};
+use jovial_proto::{CollectionTimes, Refusal, Rejection};
 use jovial_types::{CollectionId, Error, ErrorKind, GroupId, NodeId, Timestamp};
 
 use super::Context;
@@ -12,7 +12,8 @@ use super::closing::{CLOSING_MARGIN, ProposedDecisions, StartBarrier, get_reveal
 use crate::data::PartitionResponse;
 use crate::data::outbox::{Outbox, Outgoing};
 use crate::partition::{
-    Applied, Command, Decision, Entry, Partition, Transaction, TransactionId, is_range_written,
+    Applied, Command, Decision, Entry, HoldSetId, Partition, Transaction, TransactionId,
+    is_range_written,
 };
 use crate::transaction::{RecentWrites, Reservation, ReservationQueue};
 use crate::{Caller, ConnectionId, Monotonic};
@@ -27,6 +28,8 @@ const MAX_IN_FLIGHT_ENTRIES: usize = 4;
 pub enum Responder {
     Nobody,
     Outcome(Caller),
+    /// With the timestamps that the log does not get.
+    Downgrade(Caller, HoldSetId, CollectionTimes),
     Vote(NodeId, TransactionId),
     Decision(NodeId, TransactionId),
     Descriptions(Caller, Vec<CollectionId>),
@@ -38,11 +41,15 @@ impl Responder {
     fn build_answer(
         self,
         id: GroupId,
-        partition: &Partition,
+        partition: &mut Partition,
         applied: Applied,
     ) -> Option<Outgoing> {
         Some(match (self, applied) {
-            (Self::Outcome(caller), Applied::Outcome(result)) => {
+            (Self::Downgrade(caller, set, sinces), Applied::Done) => Outgoing::Reply(
+                caller,
+                Ok(DataResponse::Outcome(partition.downgrade_unlogged(set, &sinces))),
+            ),
+            (Self::Outcome(caller) | Self::Downgrade(caller, ..), Applied::Outcome(result)) => {
                 Outgoing::Reply(caller, result.map(DataResponse::Outcome))
             }
             (Self::Vote(node, transaction), Applied::Vote(vote)) => {
@@ -74,8 +81,11 @@ impl Responder {
     ) {
         match self {
             Self::Nobody => {}
-            Self::Outcome(caller) if is_proposed => outbox.reject(caller, Rejection::Unknown),
+            Self::Outcome(caller) | Self::Downgrade(caller, ..) if is_proposed => {
+                outbox.reject(caller, Rejection::Unknown)
+            }
             Self::Outcome(caller)
+            | Self::Downgrade(caller, ..)
             | Self::Descriptions(caller, _)
             | Self::Holds(caller, _)
             | Self::Reserved(caller) => {
@@ -122,6 +132,8 @@ pub struct Proposals {
     queue: VecDeque<Proposal>,
     /// Commands that join the next entry but do not cause one.
     lazy_commands: Vec<Command>,
+    /// The next entry also advances the sinces.
+    is_compaction_due: bool,
     awaiting_decision: Vec<Proposal>,
     in_flight: VecDeque<InFlight>,
     reservations: ReservationQueue<Responder>,
@@ -144,6 +156,7 @@ impl Proposals {
         Self {
             queue: VecDeque::new(),
             lazy_commands: Vec::new(),
+            is_compaction_due: false,
             awaiting_decision: Vec::new(),
             in_flight: VecDeque::new(),
             reservations: ReservationQueue::default(),
@@ -167,6 +180,10 @@ impl Proposals {
         self.lazy_commands.push(command);
     }
 
+    pub fn request_compaction(&mut self) {
+        self.is_compaction_due = true;
+    }
+
     /// Raises the closed timestamp to at least `stamp`.
     pub fn require_stamp(&mut self, stamp: Timestamp) {
         self.required_stamp = self.required_stamp.max(stamp);
@@ -188,7 +205,7 @@ impl Proposals {
 
     /// Returns whether the previous round of maintenance is still to be proposed.
     pub fn is_stalled(&self) -> bool {
-        self.lazy_commands.iter().any(|command| matches!(command, Command::AdvanceSinces))
+        self.is_compaction_due
     }
 
     pub fn request_turn(&mut self, reservation: Reservation, caller: Caller) {
@@ -218,6 +235,14 @@ impl Proposals {
         }));
     }
 
+    /// Iterates over the commands in flight, and then over `batch`.
+    fn iter_proposed<'a>(
+        &'a self,
+        batch: &'a [Command],
+    ) -> impl Iterator<Item = &'a Command> + Clone {
+        self.in_flight.iter().flat_map(|in_flight| &in_flight.entry.commands).chain(batch)
+    }
+
     /// Checks the preconditions against the applied writes and against every proposed one, of
     /// which `batch` has those in the same entry. The state machine checks the undecided ones.
     fn find_conflict(
@@ -230,8 +255,7 @@ impl Proposals {
         if self.reservations.is_out_of_turn(transaction) {
             return conflict("it is another transaction's turn on these keys".to_owned());
         }
-        let proposed =
-            self.in_flight.iter().flat_map(|in_flight| &in_flight.entry.commands).chain(batch);
+        let proposed = self.iter_proposed(batch);
         for read in &transaction.part.preconditions {
             // The refusal stands even if the collection arrives before the entry is applied.
             let last_write = partition.get_served(read.collection)?.last_write;
@@ -333,6 +357,10 @@ impl Proposals {
                 break;
             }
             commands.append(&mut self.lazy_commands);
+            if std::mem::take(&mut self.is_compaction_due) {
+                let preceding = self.iter_proposed(&commands);
+                commands.push(partition.build_since_command(preceding));
+            }
             responders.resize_with(commands.len(), || Responder::Nobody);
             let entry = Entry { stamp: context.present.max(self.required_stamp), commands };
             let encoded = entry.encode();
@@ -371,7 +399,7 @@ impl Proposals {
         &mut self,
         context: &mut Context<'_>,
         id: GroupId,
-        partition: &Partition,
+        partition: &mut Partition,
         entry: Entry,
         responders: Vec<Responder>,
         results: Vec<Applied>,
@@ -406,7 +434,7 @@ impl Proposals {
 
 fn predict_closed(closed: Timestamp, entry: &Entry) -> Timestamp {
     let apply_command = |closed: Timestamp, command: &Command| match command {
-        Command::Transaction(_) | Command::Mutate(..) => closed.next(),
+        Command::Transaction(_) | Command::Mutate(..) | Command::AdmitDowngrade(_) => closed.next(),
         Command::Decide { decision: Decision::Commit(timestamp), .. } => closed.max(*timestamp),
         _ => closed,
     };
