@@ -243,14 +243,6 @@ impl Proposals {
         self.in_flight.iter().flat_map(|in_flight| &in_flight.entry.commands).chain(batch)
     }
 
-    /// Iterates over the commands in flight, and then over `batch`.
-    fn iter_proposed<'a>(
-        &'a self,
-        batch: &'a [Command],
-    ) -> impl Iterator<Item = &'a Command> + Clone {
-        self.in_flight.iter().flat_map(|in_flight| &in_flight.entry.commands).chain(batch)
-    }
-
     /// Checks the preconditions against the applied writes and against every proposed one, of
     /// which `batch` has those in the same entry. The state machine checks the undecided ones.
     fn find_conflict(
