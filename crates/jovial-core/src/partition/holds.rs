@@ -170,11 +170,23 @@ impl HoldTable {
     ) {
         for ((lease, _), set) in &self.sets {
             let mut cursor = MergeCursor::default();
-            for (collection, since) in set.iter_holds(durability) {
-                if let Some(index) = cursor.find_index(lowest, collection)
-                    && lowest[index].1.is_none_or(|(_, current)| since < current)
-                {
-                    lowest[index].1 = Some((*lease, since));
+            let lower = |current: &mut Option<(LeaseId, Timestamp)>, since| {
+                if current.is_none_or(|(_, current)| since < current) {
+                    *current = Some((*lease, since));
+                }
+            };
+            // Iterates over the shorter list, and searches the longer one.
+            if lowest.len() < set.sinces.len() {
+                for (collection, current) in lowest.iter_mut() {
+                    if let Some(index) = cursor.find_index(&set.sinces, *collection) {
+                        lower(current, set.get_hold(index, durability).1);
+                    }
+                }
+            } else {
+                for (collection, since) in set.iter_holds(durability) {
+                    if let Some(index) = cursor.find_index(lowest, collection) {
+                        lower(&mut lowest[index].1, since);
+                    }
                 }
             }
         }
