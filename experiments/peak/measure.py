@@ -11,8 +11,10 @@ import collections
 import json
 import os
 import pathlib
+import re
 import subprocess
 import sys
+import tempfile
 import time
 
 
@@ -65,13 +67,23 @@ def print_report(report):
         print(f"{fault['action']}: stall {fault['longest_stall_ms']}, on return {fault['return_stall_ms']}")
 
 
-def main():
-    binary, workload, rate, *settings = sys.argv[1:]
+def print_failures(output_directory):
+    """Prints the most frequent logged failures, snapshots and dropped archives."""
+    counts = collections.Counter()
+    for log in pathlib.Path(output_directory, "logs").glob("*"):
+        for message in re.findall(r"(?:operation failed|sent a snapshot|dropped the log).*", log.read_text()):
+            counts[re.sub(r"\d+|operation failed ", "", message)[:140]] += 1
+    for message, count in counts.most_common(3):
+        print(count, message)
+
+
+def run_benchmark(output_directory, binary, workload, rate, *settings):
     binary = os.path.realpath(binary)
     command = [binary, "bench", workload, "--json"]
     for setting in ["topology.tls=true", f"transactions.table_writes_per_sec={rate}", *settings]:
         command += ["--set", setting]
     samples, errors = [], []
+    command += ["--output-dir", output_directory]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as bench:
         for line in bench.stdout:
             if "running:" in line:
@@ -81,9 +93,11 @@ def main():
                 print_report(json.loads(line))
             else:
                 errors.append(line)
+    print_failures(output_directory)
     if bench.returncode != 0:
         sys.exit("".join(errors[-5:]))
 
 
 if __name__ == "__main__":
-    main()
+    with tempfile.TemporaryDirectory() as directory:
+        run_benchmark(f"{directory}/output", *sys.argv[1:])

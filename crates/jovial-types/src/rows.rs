@@ -8,6 +8,9 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::limits::{MAX_KEY_BYTES, MAX_ROW_BYTES};
 use crate::{Error, Result};
 
+/// The two lengths and the diff of an encoded row that is within the size limits.
+const MAX_ROW_OVERHEAD_BYTES: usize = 20;
+
 /// One row of a [`Rows`] batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Row<'a> {
@@ -152,6 +155,7 @@ pub struct RowsBuilder(Vec<u8>);
 impl RowsBuilder {
     /// Appends a row.
     pub fn push(&mut self, key: &[u8], value: &[u8], diff: i64) {
+        self.0.reserve(key.len() + value.len() + MAX_ROW_OVERHEAD_BYTES);
         postcard::to_io(&Row { key, value, diff }, &mut self.0).expect("a Vec accepts every write");
     }
 

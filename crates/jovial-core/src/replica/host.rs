@@ -414,6 +414,12 @@ impl ReplicaHost {
 
     fn tick(&mut self) {
         self.node_state.tick();
+        // The groups of the control plane can wait, since no commit calls them.
+        if self.plane == PlaneKind::Data {
+            for node in self.node_state.list_overdue_peers() {
+                self.handle_disconnect(node);
+            }
+        }
         let is_sync_stalled = self.sync_queue.tick();
         if is_sync_stalled && !self.node_state.is_sync_stalled {
             tracing::warn!(plane = ?self.plane, "a sync of the write-ahead log has stalled: transferring leaderships");

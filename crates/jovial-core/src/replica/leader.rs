@@ -143,10 +143,15 @@ impl Replica {
         is_trusted && is_close && follower.is_active() && !follower.is_corrupt
     }
 
-    /// Returns whether an active follower still needs entries up to `index`.
+    /// Returns the active followers that still need entries up to `index`.
+    pub(super) fn list_followers_behind(&self, index: u64) -> impl Iterator<Item = NodeId> {
+        let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
+        let active = followers.filter(|(_, follower)| follower.is_active()).map(|(node, _)| *node);
+        active.filter(move |node| self.get_matched(*node) < index)
+    }
+
     pub(super) fn has_follower_behind(&self, index: u64) -> bool {
-        let mut followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
-        followers.any(|(node, follower)| follower.is_active() && self.get_matched(*node) < index)
+        self.list_followers_behind(index).next().is_some()
     }
 
     fn get_ready_leadership(&mut self) -> Result<&mut Leadership, NotLeader> {
@@ -167,6 +172,7 @@ impl Replica {
 
     /// Appends to the leader's log. The next poll sends all new entries together.
     pub(super) fn append_entry(&mut self, kind: EntryKind, data: Bytes) -> u64 {
+        self.raft.mut_store().catch_up.record_new_entry(data.len());
         let is_appended =
             self.raft.append_entry(&mut [Entry { index: 0, term: 0, kind, data }.into_raft()]);
         assert!(is_appended, "raft limits no uncommitted size: group={}", self.group);
@@ -341,6 +347,7 @@ impl Replica {
 
     pub(super) fn tick_leader(&mut self, node_state: &mut NodeState) {
         let Some(leadership) = &mut self.leadership else { return };
+        let recent_commit = leadership.recent_commits[0];
         leadership.age_ticks = leadership.age_ticks.saturating_add(1);
         leadership.transfer_ticks = leadership.transfer_ticks.saturating_add(1);
         for follower in leadership.followers.values_mut() {
@@ -352,8 +359,9 @@ impl Replica {
             return self.resign();
         }
         if node_state.is_heartbeat_tick() {
-            self.prepare_heartbeat(node_state);
+            self.prepare_heartbeat();
         }
+        self.tick_catch_up(recent_commit, node_state);
         self.tick_snapshots();
         self.reconcile_placement(node_state);
     }
@@ -375,7 +383,7 @@ impl Replica {
     }
 
     /// Requests a heartbeat, and sets each follower's window by its lag.
-    fn prepare_heartbeat(&mut self, node_state: &mut NodeState) {
+    fn prepare_heartbeat(&mut self) {
         let last_index = self.raft.raft_log.last_index();
         let Some(leadership) = &mut self.leadership else { return };
         leadership.needs_heartbeat = true;
@@ -385,9 +393,6 @@ impl Replica {
                 self.raft.mut_prs().get_mut(to_raft_id(*node)).expect("raft tracks every member");
             follower.needs_probe = progress.matched < last_index;
             let is_close = progress.matched >= leadership.recent_commits[0];
-            if !is_close && follower.is_active() && self.membership.voters.contains(node) {
-                node_state.record_lag(*node);
-            }
             let is_prompt = follower.acknowledged_sequence == leadership.sequence;
             let window = follower.catch_up_window;
             let window = if is_prompt && !is_close { window + 1 } else { window / 2 };

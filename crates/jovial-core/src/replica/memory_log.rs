@@ -8,6 +8,7 @@ use raft::eraftpb::{self, ConfState, EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
 use super::archive::Archive;
+use super::catch_up::CatchUpBudget;
 use super::{Entry, EntryKind, Position};
 
 /// The allocator's overhead for an entry's data, and the count of its references.
@@ -33,6 +34,7 @@ pub struct MemoryLog {
     pub checkpoint_index: u64,
     /// Discarded entries that `raft` may still send to followers.
     pub archive: Archive,
+    pub catch_up: CatchUpBudget,
 }
 
 impl MemoryLog {
@@ -50,6 +52,7 @@ impl MemoryLog {
             initial_state,
             checkpoint_index,
             archive: Archive::default(),
+            catch_up: CatchUpBudget::default(),
         }
     }
 
@@ -83,10 +86,7 @@ impl MemoryLog {
     pub fn append(&mut self, entry: Entry) {
         self.slots.truncate(self.count_through(entry.index - 1));
         assert_eq!(entry.index, self.last().index + 1, "the log would have a gap");
-        let end_offset = self.get_offset(u64::MAX)
-            + size_of::<Slot>()
-            + ALLOCATION_OVERHEAD_BYTES
-            + entry.data.len();
+        let end_offset = self.get_offset(u64::MAX) + count_memory(&entry);
         self.slots.push_back(Slot { entry, end_offset });
     }
 
@@ -105,26 +105,13 @@ impl MemoryLog {
         }
     }
 
-    /// Returns archived entries in `low..high`: the first, and others up to `max_bytes`.
-    fn read_archive(
-        &self,
-        low: u64,
-        high: u64,
-        max_bytes: u64,
-    ) -> raft::Result<Vec<eraftpb::Entry>> {
-        if self.archive.start().is_none_or(|start| low <= start.index) {
-            return Err(StorageError::Compacted.into());
+    /// Returns one or more archived entries from `index` on.
+    fn read_archive(&self, index: u64) -> Result<&[Entry], StorageError> {
+        if self.archive.start().is_none_or(|start| index <= start.index) {
+            return Err(StorageError::Compacted);
         }
-        let loaded = self.archive.get_loaded(low);
-        if loaded.is_empty() {
-            return Err(StorageError::LogTemporarilyUnavailable.into());
-        }
-        let mut byte_count = 0;
-        let is_included = |entry: &&Entry| {
-            byte_count += (size_of::<Slot>() + entry.data.len()) as u64;
-            entry.index == low || (entry.index < high && byte_count <= max_bytes)
-        };
-        Ok(loaded.iter().take_while(is_included).cloned().map(Entry::into_raft).collect())
+        let loaded = Some(self.archive.get_loaded(index)).filter(|loaded| !loaded.is_empty());
+        loaded.ok_or(StorageError::LogTemporarilyUnavailable)
     }
 
     fn count_through(&self, index: u64) -> usize {
@@ -138,6 +125,25 @@ impl MemoryLog {
     }
 }
 
+/// Returns those of `entries` that are below index `high`: the first, and others up to `max_bytes`.
+fn select_entries<'a>(
+    entries: impl Iterator<Item = &'a Entry>,
+    high: u64,
+    max_bytes: u64,
+) -> Vec<eraftpb::Entry> {
+    let mut byte_count = 0;
+    let is_included = |entry: &&Entry| {
+        let is_first = byte_count == 0;
+        byte_count += count_memory(entry) as u64;
+        entry.index < high && (is_first || byte_count <= max_bytes)
+    };
+    entries.take_while(is_included).cloned().map(Entry::into_raft).collect()
+}
+
+fn count_memory(entry: &Entry) -> usize {
+    size_of::<Slot>() + ALLOCATION_OVERHEAD_BYTES + entry.data.len()
+}
+
 impl raft::Storage for MemoryLog {
     fn initial_state(&self) -> raft::Result<RaftState> {
         Ok(self.initial_state.clone())
@@ -148,20 +154,23 @@ impl raft::Storage for MemoryLog {
         low: u64,
         high: u64,
         max_size: impl Into<Option<u64>>,
-        _: GetEntriesContext,
+        context: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
         let max_bytes = max_size.into().unwrap_or(u64::MAX);
-        if low <= self.truncated.index {
-            return self.read_archive(low, high, max_bytes);
+        // Only the reads for an append can be repeated later.
+        let is_append = context.can_async();
+        if is_append && !self.catch_up.allows(low) {
+            return Err(StorageError::LogTemporarilyUnavailable.into());
         }
-        let start_offset = self.get_offset(low - 1);
-        let slots = self.slots.range(self.count_through(low - 1)..self.count_through(high - 1));
-        Ok(slots
-            .take_while(|slot| {
-                slot.entry.index == low || (slot.end_offset - start_offset) as u64 <= max_bytes
-            })
-            .map(|slot| slot.entry.clone().into_raft())
-            .collect())
+        let entries = if low <= self.truncated.index {
+            select_entries(self.read_archive(low)?.iter(), high, max_bytes)
+        } else {
+            select_entries(self.entries_after(low - 1), high, max_bytes)
+        };
+        if is_append {
+            self.catch_up.record_append(low, entries.iter().map(|entry| entry.data.len()).sum());
+        }
+        Ok(entries)
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {

@@ -25,6 +25,7 @@
 //!    harmless: that candidate lacks the rejoin entry, so the entry's quorum refuses it.
 
 mod archive;
+mod catch_up;
 mod checkpoint;
 mod durable;
 mod election;

@@ -7,7 +7,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::message::{Incarnation, ReplicaMessage};
-use super::timing::{FAILURE_TICKS, HEARTBEAT_TICKS, STABLE_TICKS};
+use super::timing::{
+    EARLY_FAILURE_TICKS, FAILURE_TICKS, HEARTBEAT_TICKS, PUNCTUAL_TICKS, STABLE_TICKS,
+};
 
 #[derive(Default)]
 struct Peer {
@@ -21,6 +23,8 @@ struct Peer {
     healthy_ticks: u32,
     /// The ticks for which it still counts as catching up on a group that this node leads.
     lagging_ticks: u32,
+    /// How long it has gone without missing a heartbeat. Only its next message ends that.
+    punctual_ticks: u32,
 }
 
 impl Peer {
@@ -41,6 +45,8 @@ pub struct NodeState {
     /// Leadership transfers that may still start in this tick, which spreads their elections out.
     pub transfer_budget: u32,
     tick_count: u64,
+    /// The calls of `record_lag` in the previous tick and in this one.
+    lagging_counts: [usize; 2],
     peers: BTreeMap<NodeId, Peer>,
 }
 
@@ -53,6 +59,7 @@ impl NodeState {
             is_sync_stalled: false,
             transfer_budget: 0,
             tick_count: 0,
+            lagging_counts: [0; 2],
             peers: BTreeMap::new(),
         }
     }
@@ -96,13 +103,38 @@ impl NodeState {
         self.peers.get(&node).is_some_and(|peer| peer.lagging_ticks > 0)
     }
 
-    pub fn record_lag(&mut self, node: NodeId) {
-        self.peers.entry(node).or_default().lagging_ticks = FAILURE_TICKS;
+    /// Returns the punctual nodes that have just been silent for `EARLY_FAILURE_TICKS`. On a slow
+    /// network or a loaded machine none is punctual, so the full timeout applies.
+    pub fn list_overdue_peers(&self) -> Vec<NodeId> {
+        let is_overdue = |peer: &Peer| {
+            peer.is_shared
+                && peer.silent_ticks == EARLY_FAILURE_TICKS
+                && peer.punctual_ticks >= PUNCTUAL_TICKS
+        };
+        self.peers.iter().filter(|(_, peer)| is_overdue(peer)).map(|(node, _)| *node).collect()
+    }
+
+    /// Records, once in each tick, that `node` lags in a group that this node leads.
+    pub fn record_lag(&mut self, node: NodeId, is_voter: bool) {
+        self.lagging_counts[1] += 1;
+        if is_voter {
+            self.peers.entry(node).or_default().lagging_ticks = FAILURE_TICKS;
+        }
+    }
+
+    /// Returns the number of lagging followers in the groups that this node leads, at least 1.
+    pub fn lagging_count(&self) -> usize {
+        self.lagging_counts[0].max(self.lagging_counts[1]).max(1)
     }
 
     pub fn record_message(&mut self, from: NodeId, message: &ReplicaMessage) {
         let peer = self.peers.entry(from).or_default();
-        peer.silent_ticks = 0;
+        let silent_ticks = std::mem::take(&mut peer.silent_ticks);
+        peer.punctual_ticks = if silent_ticks > 2 * HEARTBEAT_TICKS {
+            0
+        } else {
+            peer.punctual_ticks.saturating_add(silent_ticks)
+        };
         peer.is_cut_off = !message.hears_recipient;
         peer.is_healthy = message.is_healthy;
     }
@@ -132,6 +164,7 @@ impl NodeState {
 
     pub fn tick(&mut self) {
         self.tick_count += 1;
+        self.lagging_counts = [self.lagging_counts[1], 0];
         self.transfer_budget = 2;
         // No heartbeat would ever clear a disconnect of a node that shares no group, so it expires.
         self.peers.retain(|_, peer| {
@@ -141,5 +174,35 @@ impl NodeState {
             peer.healthy_ticks = if is_good { peer.healthy_ticks.saturating_add(1) } else { 0 };
             peer.is_shared || peer.silent_ticks < FAILURE_TICKS
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PEER: NodeId = NodeId(2);
+
+    /// Returns the ticks at which `PEER` was overdue, in silences of `silence_ticks` each.
+    fn run_silences(state: &mut NodeState, count: u32, silence_ticks: u32) -> Vec<u32> {
+        let message = ReplicaMessage { is_healthy: true, hears_recipient: true, messages: vec![] };
+        let mut overdue_ticks = Vec::new();
+        for _ in 0..count {
+            for tick in 1..=silence_ticks {
+                state.tick();
+                overdue_ticks.extend(state.list_overdue_peers().iter().map(|_| tick));
+            }
+            state.record_message(PEER, &message);
+        }
+        overdue_ticks
+    }
+
+    #[test]
+    fn suspect_early_only_a_punctual_peer() {
+        let mut state = NodeState::new(NodeId(1), 0);
+        state.set_shared_peers(&[PEER].into());
+        assert_eq!(run_silences(&mut state, 1, FAILURE_TICKS), []);
+        assert_eq!(run_silences(&mut state, PUNCTUAL_TICKS, HEARTBEAT_TICKS), []);
+        assert_eq!(run_silences(&mut state, 20, FAILURE_TICKS), [EARLY_FAILURE_TICKS]);
     }
 }

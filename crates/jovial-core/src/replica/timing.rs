@@ -11,6 +11,10 @@ pub const HEARTBEAT_TICKS: u32 = 2;
 pub const VOTE_LEASE_TICKS: u32 = 7;
 /// The silence after which a leader, a follower or a node is considered to have failed.
 pub const FAILURE_TICKS: u32 = 10;
+/// The same for the leader of a partition whose node has been punctual for `PUNCTUAL_TICKS`.
+pub const EARLY_FAILURE_TICKS: u32 = 6;
+/// A node is punctual after this long without a missed heartbeat.
+pub const PUNCTUAL_TICKS: u32 = 60;
 /// The interval between the campaigns of successive voters, which avoids split votes.
 pub const CAMPAIGN_STAGGER_TICKS: u32 = 2;
 /// A sync that takes this long makes the node unhealthy.
