@@ -22,10 +22,13 @@ use crate::transport::Failure;
 /// It follows the collection when that moves to another partition. It does not follow the name: a
 /// collection that is dropped and created again has another id.
 #[derive(Clone)]
-pub struct Collection(Arc<Identity>);
+pub struct Collection {
+    /// Outside `identity`, so that a pass over many handles has no cache miss for each.
+    id: CollectionId,
+    identity: Arc<Identity>,
+}
 
 struct Identity {
-    id: CollectionId,
     name: Arc<str>,
     kind: CollectionKind,
     partition: AtomicU32,
@@ -38,31 +41,32 @@ impl Collection {
         kind: CollectionKind,
         partition: GroupId,
     ) -> Self {
-        Self(Arc::new(Identity { id, name, kind, partition: partition.0.into() }))
+        Self { id, identity: Arc::new(Identity { name, kind, partition: partition.0.into() }) }
     }
 
     /// Returns the id, which is never reused.
+    #[inline]
     pub fn id(&self) -> CollectionId {
-        self.0.id
+        self.id
     }
 
     /// Returns `TENANT/NAME`.
     pub fn name(&self) -> &str {
-        &self.0.name
+        &self.identity.name
     }
 
     /// Returns how the collection is written.
     pub fn kind(&self) -> CollectionKind {
-        self.0.kind
+        self.identity.kind
     }
 
     /// Returns the last known partition.
     pub fn partition(&self) -> GroupId {
-        GroupId(self.0.partition.load(Ordering::Relaxed))
+        GroupId(self.identity.partition.load(Ordering::Relaxed))
     }
 
     pub(crate) fn set_partition(&self, partition: GroupId) {
-        self.0.partition.store(partition.0, Ordering::Relaxed);
+        self.identity.partition.store(partition.0, Ordering::Relaxed);
     }
 
     pub(crate) fn build_dropped_error(&self) -> Error {

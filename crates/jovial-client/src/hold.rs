@@ -13,6 +13,7 @@
 //! The store logs a set's downgrades once in `LOGGING_INTERVAL`. In between only the partitions'
 //! leaders keep them, so a last downgrade is sent again, to be logged, in case a leader has changed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use jovial_proto::data::{Mutation, Outcome};
 use jovial_proto::read::ReadTime;
 use jovial_types::{CollectionId, Error, ErrorKind, Result, Timestamp};
 use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
 use crate::backoff::add_jitter;
@@ -62,7 +63,8 @@ struct HoldSet {
 
 #[derive(Default)]
 struct State {
-    holds: FxHashMap<CollectionId, Hold>,
+    /// In the order of a request, so that building one is a sequential pass with nothing to sort.
+    holds: BTreeMap<CollectionId, Hold>,
     /// Collections that the store may hold, and that the owner does not want held.
     pending_releases: Vec<Collection>,
     /// A background task will send the changes made so far.
@@ -134,16 +136,8 @@ impl ReadHold {
 
     /// Returns every hold, in order of collection.
     pub fn list_sinces(&self) -> Vec<(Collection, Timestamp)> {
-        let mut sinces: Vec<_> = self
-            .0
-            .state
-            .lock()
-            .holds
-            .values()
-            .map(|hold| (hold.collection.clone(), hold.since))
-            .collect();
-        sinces.sort_unstable();
-        sinces
+        let state = self.0.state.lock();
+        state.holds.values().map(|hold| (hold.collection.clone(), hold.since)).collect()
     }
 
     /// Raises the hold on `collection` to `since`. Ignores a lower `since` and a collection that is
@@ -254,8 +248,24 @@ impl State {
         self.unlogged_until.filter(|until| Instant::now() < *until)
     }
 
+    /// `sent` is in order of collection.
+    fn confirm_downgrades(
+        &mut self,
+        sent: impl Iterator<Item = (CollectionId, Timestamp)>,
+        is_logged: bool,
+    ) {
+        let mut holds = self.holds.iter_mut().peekable();
+        for (collection, since) in sent {
+            while holds.next_if(|(id, _)| **id < collection).is_some() {}
+            if let Some((_, hold)) = holds.next_if(|(id, _)| **id == collection) {
+                (hold.confirmed_since, hold.is_logged) = (since, is_logged);
+            }
+        }
+    }
+
     fn remove_all(&mut self) {
-        self.pending_releases.extend(self.holds.drain().map(|(_, hold)| hold.collection));
+        self.pending_releases
+            .extend(std::mem::take(&mut self.holds).into_values().map(|hold| hold.collection));
     }
 }
 
@@ -397,6 +407,8 @@ impl HoldSet {
         has_unresolved_batch: &mut bool,
         deadline: Instant,
     ) -> Result<()> {
+        // The caller may have just passed over every hold too. Frames get a turn between the passes.
+        tokio::task::yield_now().await;
         let unlogged_until = self.state.lock().get_unlogged_until();
         let is_logged = unlogged_until.is_none();
         let (collections, sinces): (Vec<_>, Vec<_>) = {
@@ -420,11 +432,7 @@ impl HoldSet {
         .await?;
         *has_unresolved_batch = was_unresolved;
         let mut state = self.state.lock();
-        for (collection, since) in collections.iter().zip(sinces) {
-            if let Some(hold) = state.holds.get_mut(&collection.id()) {
-                (hold.confirmed_since, hold.is_logged) = (since, is_logged);
-            }
-        }
+        state.confirm_downgrades(collections.iter().map(Collection::id).zip(sinces), is_logged);
         match unlogged_until {
             Some(unlogged_until) => self.schedule_logging(&mut state, unlogged_until),
             None => {
