@@ -27,9 +27,11 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// See journal/small-machines.md.
 const PACING_PER_NODE: Duration = Duration::from_micros(200);
 
-/// The range of the least time between two exchanges while they queue on their way.
-const CONGESTION_INTERVALS: (Duration, Duration) =
-    (Duration::from_millis(2), Duration::from_millis(10));
+/// A queueing delay below this is not congestion.
+const MIN_QUEUEING_DELAY: Duration = Duration::from_millis(2);
+/// From the client, for the floor, and for replication.
+const ROUND_TRIPS_PER_COMMIT: u32 = 3;
+const MAX_CONGESTION_INTERVAL: Duration = Duration::from_millis(10);
 /// The lowest round-trip time rises by this part with each sample, so that it follows a slower route.
 const MIN_ROUND_TRIP_DRIFT_DIVISOR: u32 = 4096;
 
@@ -199,14 +201,13 @@ impl TimelineClient {
     /// Returns how long to collect work before sending it, which is zero unless messages queue.
     ///
     /// Where each packet costs much CPU, more rounds make every round slower. Waiting as long as a
-    /// message queues anyway costs little, and the wait shrinks with the queues. A long round trip
+    /// commit queues anyway costs little, and the wait shrinks with the queues. A long round trip
     /// without queues does not count. See `journal/small-machines.md`.
     pub fn get_congestion_interval(&self) -> Duration {
-        let (min_interval, max_interval) = CONGESTION_INTERVALS;
-        if self.queueing_delay < min_interval {
+        if self.queueing_delay < MIN_QUEUEING_DELAY {
             return Duration::ZERO;
         }
-        self.queueing_delay.min(max_interval)
+        (self.queueing_delay * ROUND_TRIPS_PER_COMMIT).min(MAX_CONGESTION_INTERVAL)
     }
 
     /// Returns whether an exchange has completed. Before that, `present` is far in the past.
@@ -329,7 +330,7 @@ impl TimelineClient {
             None => sent_at + PROBE_INTERVAL,
             Some(_) if exchange > self.completed => sent_at + RETRY_INTERVAL,
             Some(&started_at) => {
-                let timeout = self.get_round_trip() * 3;
+                let timeout = self.get_round_trip() * 3 + self.get_congestion_interval();
                 let hedge_at = started_at + timeout.clamp(MIN_HEDGE_TIMEOUT, RETRY_INTERVAL);
                 hedge_at.min(sent_at + PROBE_INTERVAL)
             }
