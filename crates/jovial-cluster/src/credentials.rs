@@ -11,7 +11,7 @@ use jovial_net::{Role, Security};
 use jovial_types::{Error, ErrorKind};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose,
+    Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 
 const AUTHORITY_KEY_FILE: &str = "ca.key";
@@ -40,7 +40,7 @@ impl CertificateAuthority {
         let mut parameters = build_parameters(&name, Vec::new(), validity)?;
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let certificate = parameters.self_signed(&key)?;
         write_private_file(directory, AUTHORITY_KEY_FILE, &key.serialize_pem())?;
         write_private_file(directory, Security::AUTHORITY_FILE, &certificate.pem())?;
@@ -90,12 +90,18 @@ impl CertificateAuthority {
         parameters
             .extended_key_usages
             .extend(is_server.then_some(ExtendedKeyUsagePurpose::ServerAuth));
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let certificate = parameters.signed_by(&key, &self.issuer)?;
         write_private_file(output_directory, Security::AUTHORITY_FILE, &self.bundle_pem)?;
         write_private_file(output_directory, Security::KEY_FILE, &key.serialize_pem())?;
         write_private_file(output_directory, Security::CERTIFICATE_FILE, &certificate.pem())
     }
+}
+
+/// `rcgen` defaults to P-384, whose signatures `ring` verifies many times more slowly than P-256's.
+/// A node verifies two in each handshake, and thousands of clients connect at once.
+fn generate_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
 }
 
 fn build_parameters(

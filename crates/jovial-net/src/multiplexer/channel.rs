@@ -30,8 +30,13 @@ impl Channel {
         }
     }
 
+    /// Returns whether the other side has dropped the channel, or the connection has ended.
+    pub fn is_closed(&self) -> bool {
+        self.multiplexer.update(|state| state.is_closed_by_peer(self.id))
+    }
+
     /// Returns the next byte without consuming it, or `None` at the end of the stream.
-    pub(crate) async fn peek_byte(&self) -> Option<u8> {
+    pub async fn peek_byte(&self) -> Option<u8> {
         poll_fn(|context| self.poll_input(context, |input| input.first().copied())).await
     }
 

@@ -167,6 +167,10 @@ impl State {
         }
     }
 
+    pub fn is_closed_by_peer(&mut self, id: u64) -> bool {
+        self.get_channel(id).is_closed_by_peer
+    }
+
     pub fn drop_channel(&mut self, id: u64) {
         let channel = self.get_channel(id);
         (channel.is_dropped, channel.incoming) = (true, BytesMut::new());

@@ -22,13 +22,17 @@ use crate::{client, peers, snapshot};
 
 const MAX_CLIENT_CONNECTIONS: u64 = 16_384;
 /// A further channel is closed, and its client opens another.
-const MAX_CHANNEL_HANDSHAKES: usize = 8192;
+const MAX_WAITING_CHANNELS: usize = 16_384;
+/// A handshake takes several turns on the thread. If all of a storm's took turns together, none
+/// would finish until the end, when their clients have given up. So they start in order of arrival.
+const MAX_CHANNEL_HANDSHAKES: usize = 256;
 
 struct Listener {
     node: Arc<Node>,
     relay_links: RelayLinks,
     max_client_count: u64,
     last_connection_id: AtomicU64,
+    waiting_channels: Semaphore,
     channel_handshakes: Semaphore,
 }
 
@@ -39,6 +43,7 @@ pub async fn accept_connections(node: Arc<Node>, socket: TcpListener, max_descri
         node,
         max_client_count: max_descriptor_count.min(MAX_CLIENT_CONNECTIONS),
         last_connection_id: AtomicU64::new(0),
+        waiting_channels: Semaphore::new(MAX_WAITING_CHANNELS),
         channel_handshakes: Semaphore::new(MAX_CHANNEL_HANDSHAKES),
     });
     let handshake =
@@ -50,7 +55,13 @@ pub async fn accept_connections(node: Arc<Node>, socket: TcpListener, max_descri
 fn accept_channel(listener: &Arc<Listener>, channel: Channel, link_thread_index: usize) {
     let (runtime, listener) = (&listener.node.runtimes.main, listener.clone());
     runtime.spawn(async move {
-        if let Ok(_permit) = listener.channel_handshakes.try_acquire() {
+        let Ok(_waiting_permit) = listener.waiting_channels.try_acquire() else { return };
+        // A silent channel takes no turn.
+        let first_byte = async { Ok(channel.peek_byte().await) };
+        if jovial_net::run_handshake("a relay", first_byte).await.is_some()
+            && let Ok(_permit) = listener.channel_handshakes.acquire().await
+            && !channel.is_closed()
+        {
             let handshake =
                 complete_handshake(listener.clone(), channel.into(), Some(link_thread_index));
             jovial_net::run_handshake("a relay", handshake).await;
