@@ -70,6 +70,10 @@ impl FrontierDriver {
             for (caller, frame) in frames.drain(..) {
                 self.send_frame(caller, Response::Frontier(frame));
             }
+            // A parked thread would be woken by every update that it cannot send yet.
+            std::thread::sleep(
+                self.publisher.get_next_round_time().saturating_sub(clock.read_monotonic()),
+            );
             let mut timeout = deadline.saturating_sub(clock.read_monotonic());
             if !self.congested.is_empty() {
                 timeout = timeout.min(CONGESTION_POLL_INTERVAL);

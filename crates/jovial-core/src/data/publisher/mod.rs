@@ -210,6 +210,11 @@ impl Publisher {
         self.has_urgent_change |= !is_congested;
     }
 
+    /// Returns the time before which `poll` adds no frame, whatever changes.
+    pub fn get_next_round_time(&self) -> Monotonic {
+        self.budget_available_at
+    }
+
     /// Adds the frames that are due to `frames`. Each must be delivered, or its connection closed.
     /// Returns the latest time for the next call.
     pub fn poll(&mut self, now: Monotonic, frames: &mut Vec<(Caller, FrontierFrame)>) -> Monotonic {

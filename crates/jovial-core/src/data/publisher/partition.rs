@@ -32,7 +32,8 @@ impl Partitions {
         }
         let partition =
             self.followed.entry(id).or_insert_with(|| PublishedPartition::new(revision));
-        if (version, table_upper) > (partition.version, partition.table_upper) {
+        // A proposed decision releases tables, and may change neither of these.
+        if (version, table_upper) >= (partition.version, partition.table_upper) {
             partition.set_table_uppers(revision, version, table_upper, held_tables);
             partition.required_version = Some(announcement.departure_version);
             (partition.node, partition.announcers) = (node, announcers);
