@@ -66,6 +66,13 @@ groups:
         annotations:
           summary: Table uppers have stopped advancing
           runbook: docs/runbook.md#jovialuppersbehind
+      - alert: JovialCompactionBlocked
+        expr: jovial_compaction_lag_seconds > 600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A hold has kept history for over ten minutes
+          runbook: docs/runbook.md#jovialcompactionblocked
       - alert: JovialCorruption
         expr: increase(jovial_corruptions_total[1h]) > 0
         labels: {severity: critical}

@@ -92,6 +92,15 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="JovialUppersBehind",alertstate="firing"})
         eval_time: 25m
         exp_samples: [{labels: '{instance="bad"}', value: 1}]
+  - name: JovialCompactionBlocked
+    interval: 1m
+    input_series:
+      - {series: 'jovial_compaction_lag_seconds{job="jovial",instance="bad"}', values: 0+60x30}
+      - {series: 'jovial_compaction_lag_seconds{job="jovial",instance="good"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="JovialCompactionBlocked",alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{labels: '{instance="bad"}', value: 1}]
   - name: JovialCorruption
     interval: 1m
     input_series:

@@ -26,8 +26,12 @@ def read_thread_ticks(binary):
             if (process / "cmdline").read_text().split("\0")[:2] != [binary, "store"]:
                 continue
             for thread in (process / "task").iterdir():
-                name, fields = (thread / "stat").read_text().split("(", 1)[1].rsplit(")", 1)
-                ticks[name, process.name, thread.name] = sum(map(int, fields.split()[11:13]))
+                name, fields = (
+                    (thread / "stat").read_text().split("(", 1)[1].rsplit(")", 1)
+                )
+                ticks[name, process.name, thread.name] = sum(
+                    map(int, fields.split()[11:13])
+                )
         except OSError:
             continue
     return ticks
@@ -36,22 +40,40 @@ def read_thread_ticks(binary):
 def read_machine_counters():
     """Returns the time, the idle CPU seconds and the MiB written to disk."""
     idle_ticks = sum(map(int, pathlib.Path("/proc/stat").read_text().split()[4:6]))
-    counters = dict(line.split() for line in pathlib.Path("/proc/vmstat").read_text().splitlines())
+    counters = dict(
+        line.split() for line in pathlib.Path("/proc/vmstat").read_text().splitlines()
+    )
     return time.monotonic(), idle_ticks / 100, int(counters["pgpgout"]) / 1024
 
 
 def print_usage(first, last):
-    elapsed_secs, idle_secs, written_mib = (end - start for start, end in zip(first[1], last[1]))
+    elapsed_secs, idle_secs, written_mib = (
+        end - start for start, end in zip(first[1], last[1])
+    )
     usage = collections.defaultdict(collections.Counter)
     for key, ticks in last[0].items():
         usage[key[0]][key[1]] += (ticks - first[0].get(key, 0)) / elapsed_secs
-    busy = [(name, nodes) for name, nodes in sorted(usage.items()) if sum(nodes.values()) > 6]
-    print("; ".join(f"{name} {'/'.join(f'{it:.0f}' for it in nodes.values())}" for name, nodes in busy))
-    print(f"idle cores {idle_secs / elapsed_secs:.1f}; disk {written_mib / elapsed_secs:.0f} MiB/s")
+    busy = [
+        (name, nodes)
+        for name, nodes in sorted(usage.items())
+        if sum(nodes.values()) > 6
+    ]
+    print(
+        "; ".join(
+            f"{name} {'/'.join(f'{it:.0f}' for it in nodes.values())}"
+            for name, nodes in busy
+        )
+    )
+    print(
+        f"idle cores {idle_secs / elapsed_secs:.1f}; disk {written_mib / elapsed_secs:.0f} MiB/s"
+    )
 
 
 def format_latency(latency):
-    return "/".join("inf" if latency[key] is None else f"{latency[key]:.0f}" for key in ("p50", "p99", "max"))
+    return "/".join(
+        "inf" if latency[key] is None else f"{latency[key]:.0f}"
+        for key in ("p50", "p99", "max")
+    )
 
 
 def print_report(report):
@@ -62,16 +84,26 @@ def print_report(report):
         f" RSS {report['store_rss_bytes_max'] >> 20} MiB; failures {report['failures_by_kind']};"
         f" violations {report['violations']}"
     )
-    print("p99:", *("inf" if it["p99_ms"] is None else round(it["p99_ms"]) for it in report["timeline"]))
+    print(
+        "p99:",
+        *(
+            "inf" if it["p99_ms"] is None else round(it["p99_ms"])
+            for it in report["timeline"]
+        ),
+    )
     for fault in report["faults"]:
-        print(f"{fault['action']}: stall {fault['longest_stall_ms']}, on return {fault['return_stall_ms']}")
+        print(
+            f"{fault['action']}: stall {fault['longest_stall_ms']}, on return {fault['return_stall_ms']}"
+        )
 
 
 def print_failures(output_directory):
     """Prints the most frequent logged failures, snapshots and dropped archives."""
     counts = collections.Counter()
     for log in pathlib.Path(output_directory, "logs").glob("*"):
-        for message in re.findall(r"(?:operation failed|sent a snapshot|dropped the log).*", log.read_text()):
+        for message in re.findall(
+            r"(?:operation failed|sent a snapshot|dropped the log).*", log.read_text()
+        ):
             counts[re.sub(r"\d+|operation failed ", "", message)[:140]] += 1
     for message, count in counts.most_common(3):
         print(count, message)
@@ -80,11 +112,17 @@ def print_failures(output_directory):
 def run_benchmark(output_directory, binary, workload, rate, *settings):
     binary = os.path.realpath(binary)
     command = [binary, "bench", workload, "--json"]
-    for setting in ["topology.tls=true", f"transactions.table_writes_per_sec={rate}", *settings]:
+    for setting in [
+        "topology.tls=true",
+        f"transactions.table_writes_per_sec={rate}",
+        *settings,
+    ]:
         command += ["--set", setting]
     samples, errors = [], []
     command += ["--output-dir", output_directory]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as bench:
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+    ) as bench:
         for line in bench.stdout:
             if "running:" in line:
                 samples.append((read_thread_ticks(binary), read_machine_counters()))

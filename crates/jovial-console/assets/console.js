@@ -26,6 +26,7 @@ const setNote = (id, text) => setContent(id, createElement("span", "note", text)
 const formatNumber = (value) => value.toLocaleString("en", { maximumSignificantDigits: 3 });
 const formatBytes = (count) => (count < 2 ** 30 ? `${formatNumber(count / 2 ** 20)} MiB` : `${formatNumber(count / 2 ** 30)} GiB`);
 const formatProcess = (lease) => `${lease.name} (pid ${lease.pid} on ${lease.host})`;
+const compareClusters = (left, right) => (left.cluster ?? "").localeCompare(right.cluster ?? "", "en", { numeric: true });
 
 function formatSeconds(seconds) {
   const [divisor, unit] = [[86400, "d"], [3600, "h"], [60, "min"]].find(([size]) => seconds >= 2 * size) ?? [1, "s"];
@@ -140,7 +141,7 @@ function renderOverview(overview) {
     Epoch: (role) => role.epoch,
     Leader: (role) => formatProcess(role.leader),
   });
-  renderTable("workers", leases?.filter((lease) => lease.kind === "worker" && lease.state !== "ended"), {
+  renderTable("workers", leases?.filter((lease) => lease.kind === "worker" && lease.state !== "ended").sort(compareClusters), {
     Cluster: (lease) => lease.cluster,
     Worker: formatProcess,
     Silent: (lease) => formatSeconds(lease.silence_secs),

@@ -103,6 +103,11 @@ impl StatusCollector {
                 status.data.closed_lag.as_secs_f64(),
             ),
             (
+                "compaction_lag_seconds",
+                "The furthest that holds keep a since behind its retention",
+                status.data.compaction_lag.as_secs_f64(),
+            ),
+            (
                 "timeline_round_trip_seconds",
                 "Smoothed time of an exchange with the timeline",
                 status.data.timeline_round_trip.as_secs_f64(),

@@ -104,6 +104,8 @@ pub struct DataStatus {
     pub undecided_count: u64,
     /// The furthest that a partition's closed timestamp is behind the present.
     pub closed_lag: Duration,
+    /// The furthest that holds keep a since behind its retention window.
+    pub compaction_lag: Duration,
     pub timeline_round_trip: Duration,
 }
 

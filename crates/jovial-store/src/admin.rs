@@ -149,8 +149,11 @@ fn get_unready_reason(plane: &mut DataPlane) -> Option<&'static str> {
 
 fn summarize_data(plane: &DataPlane, now: Now) -> DataStatus {
     let (timeline, partitions) = (plane.link().timeline(), plane.list_partition_stats());
-    let mut data =
-        DataStatus { timeline_round_trip: timeline.get_round_trip(), ..DataStatus::default() };
+    let mut data = DataStatus {
+        timeline_round_trip: timeline.get_round_trip(),
+        compaction_lag: plane.get_compaction_lag(),
+        ..DataStatus::default()
+    };
     for partition in partitions.iter().filter(|partition| partition.is_leader) {
         data.hold_count += partition.hold_count as u64;
         data.undecided_count += partition.undecided_count as u64;

@@ -177,6 +177,18 @@ async fn export_every_metric_that_alerts_use() {
 }
 
 #[tokio::test]
+async fn report_compaction_lag_while_hold_lasts() {
+    let (cluster, address) = start_cluster(1, false);
+    cluster.run(&["collection", "set-retention", MARKUP_NAME, "0s"]);
+    let hold = cluster.spawn(&["hold", "acquire", MARKUP_NAME]);
+    hold.read_line();
+    let get_lag = || cluster.get_node_status(0).unwrap().data.compaction_lag;
+    wait_until("the lag to grow", || get_lag() > Duration::from_secs(3));
+    hold.send_signal(jovial_cluster::Signal::SIGTERM);
+    wait_for_body(&address, "/metrics", "jovial_compaction_lag_seconds 0.").await;
+}
+
+#[tokio::test]
 async fn report_lost_quorum() {
     let (mut cluster, address) = start_cluster(3, false);
     let get = async |path| get_path(&Security::plaintext(), &address, &address, path).await;

@@ -156,6 +156,12 @@ impl DataPlane {
         self.partitions.iter().map(summarize).collect()
     }
 
+    /// Returns the longest compaction lag among the partitions that this node leads.
+    pub fn get_compaction_lag(&self) -> std::time::Duration {
+        let led = self.partitions.values().filter(|replica| replica.leader.is_some());
+        led.map(|replica| replica.state.get_compaction_lag()).max().unwrap_or_default()
+    }
+
     /// Sets the driver's measurements, for the reports to the catalog.
     pub fn set_usage(&mut self, usage: NodeUsage) {
         self.link.set_usage(usage);

@@ -1,5 +1,7 @@
 //! Advances sinces, and removes dropped collections that nothing holds.
 
+use std::time::Duration;
+
 use jovial_proto::CollectionTimes;
 use jovial_proto::data::Mutation;
 use jovial_types::{CollectionId, CollectionKind, Timestamp};
@@ -36,6 +38,18 @@ impl Partition {
         let mut lowest: Vec<_> = self.collections.keys().map(|id| (*id, None)).collect();
         self.holds.fill_lowest(&mut lowest, durability);
         lowest.into_iter().filter_map(|(id, hold)| Some((id, hold?.1))).collect()
+    }
+
+    /// Returns the furthest that holds keep a since behind its retention window.
+    pub fn get_compaction_lag(&self) -> Duration {
+        let lags = self.collections.iter().map(|(_, state)| {
+            let last_readable = match state.kind {
+                CollectionKind::Source => state.source_upper.previous().min(self.closed),
+                CollectionKind::Table => self.closed,
+            };
+            (last_readable - state.retention).duration_since(state.since)
+        });
+        lags.max().unwrap_or_default()
     }
 
     /// Raises each since to the lowest of its holds, its retention window and its last readable time.

@@ -210,6 +210,7 @@ impl ViewCommand {
                 let specs = [ViewSpec { name, cluster, plan: op, inputs: input }];
                 run_under_lease(&client, async |lease| {
                     create_views(lease, &OperatorWorkload, &specs).await?;
+                    warn_unless_controlled(&client, &specs[0].cluster).await;
                     Ok(print_result("created", &specs[0].name)?)
                 })
                 .await
@@ -226,6 +227,16 @@ impl ViewCommand {
                 .await
             }
         }
+    }
+}
+
+/// A view may be created before its cluster starts, but a mistyped name looks the same.
+async fn warn_unless_controlled(client: &Client, cluster: &str) {
+    let Ok(leases) = client.list_leases(&[]).await else { return };
+    let mut owners = leases.iter().map(|lease| &lease.owner);
+    if !owners.any(|it| it.kind == OwnerKind::Controller && it.cluster.as_deref() == Some(cluster))
+    {
+        tracing::warn!(cluster, "the cluster has no controller, so the view waits for one");
     }
 }
 
