@@ -63,7 +63,7 @@ spec:
             - --join=$(JOVIAL_STORE)
             - --data-dir=/var/lib/jovial/node
             - --marker-dir=/run/jovial
-            - --memory-limit=2GiB
+            - --memory-limit=3GiB
           envFrom:
             - configMapRef: {name: jovial}
           env:

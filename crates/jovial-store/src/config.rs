@@ -27,7 +27,8 @@ pub struct StoreConfig {
     pub zone: String,
     /// A directory on a memory file system that outlives the process and not the machine's boot.
     pub marker_dir: PathBuf,
-    /// The budget for caches, memtables, Raft logs and requests in flight.
+    /// The resident memory of the process. Caches, memtables, Raft logs and requests get fixed shares,
+    /// which leave over half to replicated state, buffers and the allocator.
     pub memory_limit: ByteSize,
     /// The bytes per second of all outgoing snapshots together.
     pub snapshot_rate: ByteSize,
@@ -43,7 +44,7 @@ pub struct StoreConfig {
     /// CPU matters more. See `journal/driver.md`.
     #[serde(with = "humantime_serde")]
     pub batch_interval: Duration,
-    /// The most table writes in flight, which bounds queueing delay under overload.
+    /// The table writes that may always be in flight. The limit grows with the measured throughput.
     pub admission_limit: u64,
     /// The threads that decode client requests.
     pub client_threads: usize,
@@ -60,7 +61,7 @@ impl Default for StoreConfig {
             data_dir: None,
             zone: String::new(),
             marker_dir: jovial_log::DEFAULT_MARKER_DIRECTORY.into(),
-            memory_limit: ByteSize::mib(512),
+            memory_limit: ByteSize::gib(1),
             snapshot_rate: ByteSize::mib(64),
             rebuild_delay: jovial_core::catalog::DEFAULT_REBUILD_DELAY,
             frontier_rate: 1000 * core_count.min(15) as u32,

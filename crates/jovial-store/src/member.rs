@@ -64,7 +64,7 @@ impl Member {
             (member.identity.subscribe(), member.topology.subscribe());
 
         let create_config = || NodeConfig {
-            log_memory_bytes: node.config.get_memory_share(4),
+            log_memory_bytes: node.config.get_memory_share(8),
             ..NodeConfig::new(identity.node, rand::random())
         };
         let (now, restored_control) = (node.clock.read(), restored.take_plane(PlaneKind::Control));
@@ -123,7 +123,7 @@ impl Member {
             topology: topology.subscribe(),
         });
         let gate = Gate::new(
-            Admission::new(config.admission_limit, config.get_memory_share(8)),
+            Admission::new(config.admission_limit, config.get_memory_share(16)),
             engine.clone(),
         );
         identity.secret.inspect(|secret| gate.set_secret(secret));
@@ -210,7 +210,7 @@ fn open_disk(
     };
     let OpenedLog { log, groups, trust } = Log::open(&log_config).context("cannot open the log")?;
     let mut options = jovial_storage::Options::default();
-    options.memory_limit_bytes = node.config.get_memory_share(2) as u64;
+    options.memory_limit_bytes = node.config.get_memory_share(4) as u64;
     let send_event = move |event: StorageEvent| {
         planes.send_input(PlaneKind::for_group(event.group()), Input::Storage(event));
     };

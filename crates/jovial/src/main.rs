@@ -1,5 +1,6 @@
 //! The `jovial` command.
 
+mod allocator;
 mod commands;
 mod options;
 mod output;
@@ -12,10 +13,6 @@ use clap::Parser;
 use crate::commands::Command;
 use crate::options::GlobalOptions;
 use crate::output::Output;
-
-/// Requests are allocated on one thread and freed on another, which is slow with glibc's allocator.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A replicated store for the control layer of a streaming warehouse.
 #[derive(Debug, Parser)]

@@ -41,7 +41,7 @@ pub struct StoreArgs {
     /// A directory that survives a restart of the process, and not a reboot [default: /dev/shm]
     #[arg(long, value_name = "DIR")]
     marker_dir: Option<PathBuf>,
-    /// The budget for caches, memtables, Raft logs and requests [default: 512MiB]
+    /// The resident memory that the node stays within [default: 1GiB]
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<String>,
     /// The bytes per second of all outgoing snapshots together [default: 64MiB]
@@ -61,7 +61,7 @@ pub struct StoreArgs {
     /// CPU at the cost of latency [default: 0s]
     #[arg(long, value_name = "DURATION")]
     batch_interval: Option<String>,
-    /// The most table writes in flight, beyond which busy tenants are refused
+    /// The table writes that may always be in flight. A faster node admits more
     /// [default: 2048 per core, at most 16384]
     #[arg(long, value_name = "COUNT")]
     admission_limit: Option<u32>,
@@ -81,6 +81,7 @@ pub fn run_node(arguments: StoreArgs, options: &GlobalOptions) -> Result<()> {
     let security = SecurityArgs { tls_dir: options.security.tls_dir.clone().or(tls_dir) }.load()?;
     settings.extend(toml::Table::try_from(&arguments)?);
     let config: StoreConfig = settings.try_into().context("invalid configuration")?;
+    crate::allocator::configure_for_store(config.memory_limit.0)?;
     if let Some(address) = &config.http {
         let (security, address_map) = (security.clone(), options.address_map.clone());
         let admin = AdminClient { security, address_map, timeout: options.timeout };

@@ -1,0 +1,66 @@
+//! The allocator, and how a store node keeps page faults off its latency-critical threads.
+//!
+//! On a virtual machine whose host backs memory lazily, the first touch of a huge page stops a thread
+//! for milliseconds. That was three quarters of the data thread's stalls while its heap grew. See
+//! journal/isolation.md.
+
+use std::ffi::c_long;
+use std::io;
+use std::time::Duration;
+
+use jovial_cluster::read_memory_field;
+use libmimalloc_sys::{mi_option_set_default, mi_option_t};
+
+/// Requests are allocated on one thread and freed on another, which is slow with glibc's allocator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// `mi_option_purge_delay` of `mimalloc.h`, for which the bindings have no constant.
+const PURGE_DELAY_OPTION: mi_option_t = 15;
+/// Huge pages raise the resident memory by a third or more, which a lower limit cannot spare.
+const MIN_HUGE_PAGE_LIMIT_BYTES: u64 = 768 << 20;
+/// Under such a limit, freed memory is returned after 1 ms for each of these.
+const LIMIT_BYTES_PER_PURGE_DELAY_MS: u64 = 16 << 20;
+/// The free memory that is kept resident ahead of the heap's growth.
+const HEADROOM_BYTES: usize = 64 << 20;
+const PREFAULT_INTERVAL: Duration = Duration::from_millis(50);
+/// A smaller node has had no real load, and gets no headroom.
+const MIN_PREFAULTED_RESIDENT_BYTES: u64 = 96 << 20;
+const MIN_PAGE_BYTES: usize = 4096;
+
+/// Configures the process for a store node that may use `limit_bytes` of memory.
+pub fn configure_for_store(limit_bytes: u64) -> io::Result<()> {
+    if limit_bytes < MIN_HUGE_PAGE_LIMIT_BYTES {
+        if let Err(error) = nix::sys::prctl::set_thp_disable(true) {
+            tracing::warn!(%error, "cannot disable huge pages, so the node may exceed its memory limit");
+        }
+        set_purge_delay_ms((limit_bytes / LIMIT_BYTES_PER_PURGE_DELAY_MS) as c_long);
+        return Ok(());
+    }
+    set_purge_delay_ms(-1);
+    let prefaulted_range = MIN_PREFAULTED_RESIDENT_BYTES..limit_bytes / 4 * 3;
+    let keep_headroom = move || {
+        while let Some(resident_bytes) = read_memory_field(std::process::id(), "VmRSS:") {
+            if prefaulted_range.contains(&resident_bytes) {
+                prefault_headroom();
+            }
+            std::thread::sleep(PREFAULT_INTERVAL);
+        }
+    };
+    std::thread::Builder::new().name("prefault".into()).spawn(keep_headroom).map(drop)
+}
+
+/// Sets how long freed memory stays resident. -1 is forever. The environment overrides it.
+fn set_purge_delay_ms(delay_ms: c_long) {
+    // SAFETY: it stores one integer, and no other thread has started.
+    unsafe { mi_option_set_default(PURGE_DELAY_OPTION, delay_ms) };
+}
+
+/// The allocator hands out its lowest free addresses, so this touches what the heap grows into next.
+fn prefault_headroom() {
+    let mut block = Vec::<u8>::with_capacity(HEADROOM_BYTES);
+    for byte in block.spare_capacity_mut().iter_mut().step_by(MIN_PAGE_BYTES) {
+        byte.write(0);
+    }
+    std::hint::black_box(block);
+}
