@@ -73,17 +73,8 @@ pub async fn connect(
     security: &Security,
     hello: &Hello,
 ) -> Result<(Connection, Welcome)> {
-    dial(address, &Role::Store, security, hello).await
-}
-
-/// Connects to the store node or the relay at `address`, as `role` says.
-pub(crate) async fn dial(
-    address: &str,
-    role: &Role,
-    security: &Security,
-    hello: &Hello,
-) -> Result<(Connection, Welcome)> {
-    let open = async { greet(open_socket(address).await?.into(), role, security, hello).await };
+    let open =
+        async { greet(open_socket(address).await?.into(), &Role::Store, security, hello).await };
     open.await.map_err(|error| Error {
         message: format!("cannot connect to {address}: {}", error.message),
         ..error

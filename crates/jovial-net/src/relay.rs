@@ -28,8 +28,7 @@ pub async fn send_greeting(socket: &mut TcpStream) -> Result<()> {
 
 /// Opens a socket to the relay at `address`, and waits until its process has accepted it.
 pub async fn reach_relay(address: &str) -> Result<TcpStream> {
-    let mut socket = TcpStream::connect(address).await.map_err(convert_io_error)?;
-    socket.set_nodelay(true).map_err(convert_io_error)?;
+    let mut socket = crate::open_socket(address).await?;
     match socket.read_u8().await.map_err(convert_io_error)? {
         GREETING_BYTE => Ok(socket),
         byte => Err(Error::invalid(format!("not a relay: first_byte={byte}"))),

@@ -25,9 +25,12 @@ use tokio_util::task::AbortOnDropHandle;
 use self::directory::NodeDirectory;
 use self::links::NodeLinks;
 
-/// Merges what many nodes send to one client, which then wakes once for all of it.
-const CLIENT_SEND_INTERVAL: Duration = Duration::from_millis(1);
+/// A client wakes once for what many nodes send in this time, or in half of their own interval.
+const MIN_CLIENT_SEND_INTERVAL: Duration = Duration::from_millis(1);
+const ADJUSTMENT_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_CLIENT_CONNECTIONS: usize = 16_384;
+/// Each further thread adds wake-ups between threads.
+const CORES_PER_DATA_THREAD: usize = 4;
 const MAX_DATA_THREAD_COUNT: usize = 4;
 
 /// The settings of a relay.
@@ -74,7 +77,7 @@ pub async fn run_relay(config: RelayConfig) -> anyhow::Result<()> {
     let security = config.security.clone();
     let directory = Arc::new(NodeDirectory::new(config));
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let thread_count = (core_count / 2).clamp(1, MAX_DATA_THREAD_COUNT);
+    let thread_count = (core_count / CORES_PER_DATA_THREAD).clamp(1, MAX_DATA_THREAD_COUNT);
     let relay = Arc::new(Relay {
         security,
         handshake_runtime: jovial_net::start_runtime("handshake")?,
@@ -143,10 +146,20 @@ impl Lane {
         }
         let (client, demultiplexer) =
             Multiplexer::start(connection, MAX_CLIENT_CHANNELS, &Handle::current());
-        client.set_send_interval(CLIENT_SEND_INTERVAL);
+        let adjust_interval = async {
+            loop {
+                let interval = self.links.compute_send_interval() / 2;
+                client.set_send_interval(interval.max(MIN_CLIENT_SEND_INTERVAL));
+                tokio::time::sleep(ADJUSTMENT_INTERVAL).await;
+            }
+        };
         let accept = |channel| drop(tokio::spawn(self.clone().serve_channel(channel)));
-        let error = demultiplexer.accept_channels(accept).await;
-        tracing::debug!(%error, "a client's connection ended");
+        tokio::select! {
+            error = demultiplexer.accept_channels(accept) => {
+                tracing::debug!(%error, "a client's connection ended")
+            }
+            () = adjust_interval => {}
+        }
     }
 
     async fn serve_channel(self: Arc<Self>, mut channel: Channel) {

@@ -43,18 +43,22 @@ impl NodeLinks {
         let channel = self.get_link(&address).await.map_err(|error| error.message);
         let channel =
             channel.and_then(|link| link.open_channel().map_err(|error| error.to_string()));
-        channel.map_err(|cause| match self.has_open_link() {
-            true => RouteFailure::Unreachable { cause },
-            false => RouteFailure::CutOff { cause },
+        channel.map_err(|cause| match self.list_open_links().is_empty() {
+            false => RouteFailure::Unreachable { cause },
+            true => RouteFailure::CutOff { cause },
         })
     }
 
-    fn has_open_link(&self) -> bool {
-        let is_open = |slot: &Arc<LinkSlot>| {
-            slot.try_lock()
-                .is_ok_and(|slot| matches!(&*slot, Some((Ok(link), _)) if !link.is_closed()))
-        };
-        self.slots.lock().values().any(is_open)
+    /// Returns the mean interval at which the nodes write to their links.
+    pub fn compute_send_interval(&self) -> Duration {
+        let links = self.list_open_links();
+        let sum: Duration = links.iter().map(Multiplexer::send_interval).sum();
+        sum.checked_div(links.len() as u32).unwrap_or_default()
+    }
+
+    fn list_open_links(&self) -> Vec<Multiplexer> {
+        let get_link = |slot: &Arc<LinkSlot>| slot.try_lock().ok()?.as_ref()?.0.clone().ok();
+        self.slots.lock().values().filter_map(get_link).filter(|link| !link.is_closed()).collect()
     }
 
     async fn get_link(&self, address: &str) -> Result<Multiplexer> {

@@ -146,7 +146,11 @@ impl Link {
     /// Reports that another node still follows this one, which may make the link use a tunnel.
     pub fn suggest_tunnel(&self, hint: TunnelHint) {
         let failed_at = self.shared.state.lock().failed_at;
-        if failed_at.is_some_and(|at| at.elapsed() >= tunnel::MIN_FAILURE_DURATION) {
+        let min_duration = match self.shared.dialer.relays.get_relay() {
+            Some(_) => tunnel::MIN_RELAYED_FAILURE_DURATION,
+            None => tunnel::MIN_FAILURE_DURATION,
+        };
+        if failed_at.is_some_and(|at| at.elapsed() >= min_duration) {
             self.shared.tunnel_hints.send_replace(Some(hint));
         }
     }
@@ -300,18 +304,19 @@ impl Shared {
             self.demand.notified().await;
             let started_at = Instant::now();
             let better_relay = self.dialer.relays.watch_for_better_relay().await;
+            let relay = self.dialer.relays.get_relay();
             let failure = match self.open_connection().await {
                 Ok(connection) => {
                     backoff = None;
-                    match self.serve_connection(connection, better_relay).await {
-                        Some(failure) => failure,
-                        None => {
-                            self.set_failure(None);
-                            continue;
-                        }
-                    }
+                    self.serve_connection(connection, better_relay).await
                 }
-                Err(error) => error,
+                Err(error) => Some(error),
+            };
+            // A lost relay says nothing about the node, so it starts no search for other leaders.
+            let Some(failure) = failure.filter(|_| !relay.is_some_and(|relay| relay.is_closed()))
+            else {
+                self.set_failure(None);
+                continue;
             };
             tracing::debug!(%failure, "link failed");
             self.set_failure(Some(failure));

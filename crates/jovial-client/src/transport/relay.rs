@@ -44,6 +44,16 @@ enum Selection {
     Direct,
 }
 
+impl Selection {
+    fn is_usable(&self) -> bool {
+        match self {
+            Self::Pending => false,
+            Self::Relay(relay) => !relay.is_closed(),
+            Self::Direct => true,
+        }
+    }
+}
+
 /// What the links tell the task that selects.
 #[derive(Default)]
 struct Reports {
@@ -77,10 +87,18 @@ impl RelaySelector {
         self.reports.silence.notify_waiters();
     }
 
+    /// Returns the connection to the selected relay, if there is one.
+    pub fn get_relay(&self) -> Option<Multiplexer> {
+        match &*self.selection.borrow() {
+            Selection::Relay(relay) => Some(relay.clone()),
+            Selection::Pending | Selection::Direct => None,
+        }
+    }
+
     /// Waits for a selection. The returned future completes when a later one names a relay.
     pub async fn watch_for_better_relay(&self) -> impl Future<Output = ()> + use<> {
         let mut selection = self.selection.clone();
-        let _ = selection.wait_for(|selection| !matches!(selection, Selection::Pending)).await;
+        let _ = selection.wait_for(Selection::is_usable).await;
         async move {
             while selection.changed().await.is_ok() {
                 if matches!(*selection.borrow_and_update(), Selection::Relay(_)) {
@@ -99,9 +117,8 @@ impl RelaySelector {
         config: &ClientConfig,
         hello: &Hello,
     ) -> Result<Connection> {
-        let (selection, direct_address) =
-            (self.selection.borrow().clone(), config.address_map.translate(address));
-        if let Selection::Relay(relay) = selection
+        let direct_address = config.address_map.translate(address);
+        if let Some(relay) = self.get_relay()
             && direct_address == address
         {
             let report_delay = async {

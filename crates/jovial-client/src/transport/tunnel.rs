@@ -17,6 +17,8 @@ use crate::backoff::add_jitter;
 /// Longer than followers take to give up a silent leader, which is 500 to 700 ms, together with
 /// the 250 ms of silence that precede a link's failure.
 pub const MIN_FAILURE_DURATION: Duration = Duration::from_millis(600);
+/// Behind relays a node has thousands of clients, whose tunnels would overload a node that is only busy.
+pub const MIN_RELAYED_FAILURE_DURATION: Duration = Duration::from_secs(5);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// How often a link in a tunnel tries its usual path.

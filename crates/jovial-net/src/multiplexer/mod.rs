@@ -82,6 +82,10 @@ impl Multiplexer {
         self.0.state.lock().channel_count()
     }
 
+    pub fn send_interval(&self) -> Duration {
+        self.0.state.lock().send_interval
+    }
+
     /// Sets the least average time between this side's writes, which is 0 at first.
     pub fn set_send_interval(&self, interval: Duration) {
         self.update(|state| state.send_interval = interval.min(MAX_SEND_INTERVAL));
@@ -111,8 +115,8 @@ impl Multiplexer {
 
     /// Ends the connection and every channel.
     pub fn close(&self) {
-        self.0.state.lock().close();
         self.0.sender.close();
+        self.0.state.lock().close();
     }
 
     pub fn is_closed(&self) -> bool {
