@@ -231,7 +231,7 @@ impl Controller {
 
     /// Tries a write and a hold change under an epoch that has ended. The checker requires both
     /// to be refused.
-    async fn probe_fence(&self, leadership: &Leadership, holds: &Holds) {
+    async fn probe_fence(&self, leadership: &Leadership, holds: &Arc<Holds>) {
         let write = self.write_under_epoch(leadership).await.map(drop);
         let results = [("write", write), ("hold change", holds.downgrade().await)];
         for (call, result) in results {

@@ -99,8 +99,11 @@ impl Holds {
     }
 
     /// Raises each hold to its collection's upper less its lag, and waits until the store accepts.
-    pub async fn downgrade(&self) -> Result<()> {
-        let call_id = self.request_downgrade();
+    pub async fn downgrade(self: &Arc<Self>) -> Result<()> {
+        // Computing and recording 15,000 sinces takes milliseconds, during which frames must be received.
+        let holds = self.clone();
+        let request = tokio::task::spawn_blocking(move || holds.request_downgrade());
+        let call_id = request.await.expect("requesting a downgrade does not panic");
         let result = self.handle.flush().await;
         let reply = result.as_ref().map(|()| Reply::Done).map_err(|error| error.kind);
         self.context.history.record_reply(call_id, reply);

@@ -3,20 +3,24 @@
 //! A table's upper is its partition's shared upper, unless a frame holds it back. So a frame costs
 //! time in proportion to its size, not to the number of tables.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque, hash_map};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
+use indexmap::IndexMap;
 use jovial_proto::frontier::{PartitionFrontier, PartitionSubscription};
 use jovial_types::{CollectionId, CollectionKind, GroupId, Timestamp};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::FrontierChange;
 use crate::Collection;
 
+/// In order of insertion, so that a pass over the watched collections reads memory in sequence.
+type Entries = IndexMap<CollectionId, Entry, FxBuildHasher>;
+
 #[derive(Default)]
 pub(super) struct FrontierCache {
-    entries: FxHashMap<CollectionId, Entry>,
+    entries: Entries,
     partitions: BTreeMap<GroupId, Partition>,
     /// The partitions with an unreported change, each once.
     changed_partitions: VecDeque<GroupId>,
@@ -81,7 +85,7 @@ impl FrontierCache {
     }
 
     pub fn add_collection(&mut self, collection: &Collection) {
-        if let hash_map::Entry::Vacant(vacancy) = self.entries.entry(collection.id()) {
+        if let indexmap::map::Entry::Vacant(vacancy) = self.entries.entry(collection.id()) {
             let (upper, since) = (Timestamp::MIN, Timestamp::MIN);
             let entry = Entry {
                 collection: collection.clone(),
@@ -98,7 +102,7 @@ impl FrontierCache {
 
     pub fn remove_collection(&mut self, id: CollectionId) {
         self.leave_partition(id);
-        self.entries.remove(&id);
+        self.entries.swap_remove(&id);
         self.departed.remove(&id);
     }
 
@@ -238,11 +242,7 @@ impl FrontierCache {
 }
 
 impl Partition {
-    fn apply_table_uppers(
-        &mut self,
-        frontier: &PartitionFrontier,
-        entries: &mut FxHashMap<CollectionId, Entry>,
-    ) {
+    fn apply_table_uppers(&mut self, frontier: &PartitionFrontier, entries: &mut Entries) {
         let previously_held = std::mem::take(&mut self.held_tables);
         for (id, upper) in &frontier.held_tables {
             if let Some(entry) =
