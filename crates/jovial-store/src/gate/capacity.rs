@@ -10,6 +10,8 @@ const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(150);
 const EXTRA_SHARE_DIVISOR: u64 = 32;
 /// A dominant key may add this much to the others' mean latency, or half of it if that is more.
 const MIN_ADDED_LATENCY: Duration = Duration::from_millis(2);
+/// A dominant key at its least extra share does not explain a mean latency above this.
+const MAX_LATENCY_OF_LEAST_SHARE: Duration = Duration::from_millis(15);
 
 /// What happened since the last update.
 #[derive(Default)]
@@ -25,7 +27,7 @@ pub struct Capacity {
     min_limit: u64,
     limit: u64,
     extra_share: u64,
-    /// The mean latency while no dominant key was at its share.
+    /// The mean latency while no dominant key slowed the others.
     base_latency: Option<Duration>,
     interval: Interval,
     updated_at: Instant,
@@ -85,6 +87,15 @@ impl Capacity {
         let latency = interval.latency_sum.checked_div(interval.latency_count);
         let share = self.extra_share;
         let share = match (interval.has_refused_dominant_key, latency, self.base_latency) {
+            // The node is slow for another reason, and the least share would starve the key.
+            (true, Some(latency), base)
+                if share == self.min_extra_share()
+                    && latency > MAX_LATENCY_OF_LEAST_SHARE
+                    && base.is_none_or(|base| latency > base + base / 2) =>
+            {
+                self.base_latency = Some(base.map_or(latency, |base| (base * 3 + latency) / 4));
+                share
+            }
             (true, Some(latency), Some(base))
                 if latency > base + MIN_ADDED_LATENCY.max(base / 2) =>
             {
@@ -126,11 +137,19 @@ mod tests {
     #[test]
     fn widen_dominant_share_only_while_others_are_not_slowed() {
         let mut capacity = Capacity::new(3200, Instant::now());
-        run_intervals(&mut capacity, 100, 40, false);
+        run_intervals(&mut capacity, 100, 8, false);
         assert_eq!(capacity.extra_share(), 100);
-        run_intervals(&mut capacity, 100, 55, true);
+        run_intervals(&mut capacity, 100, 11, true);
         assert_eq!(capacity.extra_share(), 3200);
-        run_intervals(&mut capacity, 100, 65, true);
+        run_intervals(&mut capacity, 100, 13, true);
         assert_eq!(capacity.extra_share(), 100);
+    }
+
+    #[test]
+    fn widen_dominant_share_again_if_least_share_does_not_help_others() {
+        let mut capacity = Capacity::new(3200, Instant::now());
+        run_intervals(&mut capacity, 100, 5, false);
+        run_intervals(&mut capacity, 100, 40, true);
+        assert_eq!(capacity.extra_share(), 3200);
     }
 }
