@@ -19,8 +19,9 @@ const TARGET_PERCENT: u64 = 60;
 /// split only if its leader's node is this busy, or it has `HOT_LOAD_PER_SEC`.
 const BUSY_PERCENT: u64 = 50;
 const HOT_LOAD_PER_SEC: u64 = 50_000;
-/// A partition with less load is not the reason that its node is busy.
-const MIN_LOAD_PER_SEC: u64 = 4000;
+/// A partition with less load is not the reason that its node is busy, even on two cores. Other
+/// partitions then leave the node instead. See `journal/balancer.md`.
+const MIN_LOAD_PER_SEC: u64 = 16_000;
 /// How long after a move a partition's load is measured before its next one.
 const MOVE_COOLDOWN: Duration = Duration::from_secs(3);
 /// Moves that together take less than one part in this many off a partition are not made.
