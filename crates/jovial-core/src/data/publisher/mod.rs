@@ -27,7 +27,7 @@ const MIN_PACED_INTERVAL: Duration = Duration::from_millis(50);
 /// The longest interval between frames, so that a subscriber can detect a dead node.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
 /// A frame that takes no packet and no system call of its own costs this fraction of one that does.
-const RELAYED_COST_DIVISOR: u32 = 16;
+const RELAYED_COST_DIVISOR: u32 = 4;
 /// Paced frames use at most this fraction of the budget.
 const PACED_BUDGET_DIVISOR: u32 = 8;
 

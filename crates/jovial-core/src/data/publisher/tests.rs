@@ -147,17 +147,17 @@ fn exactly_one_announcer_pushes_to_each_subscriber() {
 
 #[test]
 fn relayed_frame_uses_less_of_the_budget() {
-    let is_pushed_after_20_us = |is_relayed| {
+    let is_pushed_after_30_us = |is_relayed| {
         let (mut publisher, _) = create_publisher(0);
         if is_relayed {
             publisher.mark_relayed(CALLER);
         }
         let mut frames = Vec::new();
-        for (version, now_us) in [(11, 1000), (12, 1020)] {
+        for (version, now_us) in [(11, 1000), (12, 1030)] {
             advance(&mut publisher, version, &[(TABLE, FrontierChange::TableCommitted)]);
             publisher.poll(Duration::from_micros(now_us), &mut frames);
         }
         frames.len() == 2
     };
-    assert!(is_pushed_after_20_us(true) && !is_pushed_after_20_us(false));
+    assert!(is_pushed_after_30_us(true) && !is_pushed_after_30_us(false));
 }
