@@ -27,6 +27,7 @@ pub mod relay;
 mod security;
 mod sender;
 mod stream;
+mod ticks;
 pub mod tunnel;
 
 pub use address_map::AddressMap;
@@ -41,3 +42,4 @@ pub use reader::FrameReader;
 pub use security::{Security, SecurityArgs};
 pub use sender::{FrameSender, encode_frame};
 pub use stream::{Connection, Transport};
+pub use ticks::get_time_to_next_tick;

@@ -13,10 +13,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use jovial_core::ConnectionId;
+use jovial_net::get_time_to_next_tick;
 use jovial_proto::data::DataRequest;
 
 use crate::mailbox::Mailbox;
-use crate::pace::{Pace, get_time_to_next_tick};
+use crate::pace::Pace;
 use crate::plane::Event;
 
 const ACTIVITY_WINDOW: Duration = Duration::from_millis(100);

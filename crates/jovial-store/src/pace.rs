@@ -4,7 +4,7 @@
 //! tick and share a round. Ticks are multiples of the interval on the wall clock, so that the nodes'
 //! rounds coincide and share messages and syncs; skewed clocks lose only that saving.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -38,12 +38,6 @@ impl Pace {
         let exponent = ratio.min(MAX_INTERVAL_MULTIPLIER).checked_ilog2();
         self.min_interval.max(BASE_INTERVAL * exponent.map_or(0, |exponent| 1 << exponent))
     }
-}
-
-pub fn get_time_to_next_tick(interval: Duration) -> Duration {
-    let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    let phase = since_epoch.as_nanos().checked_rem(interval.as_nanos()).unwrap_or(0);
-    interval - Duration::from_nanos_u128(phase)
 }
 
 #[cfg(test)]

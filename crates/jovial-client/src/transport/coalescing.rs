@@ -23,12 +23,18 @@ const MAX_SAMPLE_AGE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Coalescer {
+    /// A relay bounds the node's packets already, so an urgent request would wait for nothing.
+    is_relayed: bool,
     /// Follows the quicker replies, so that calls that wait for something else do not count.
     latency: Duration,
     sampled_at: Option<Instant>,
 }
 
 impl Coalescer {
+    pub fn new(is_relayed: bool) -> Self {
+        Self { is_relayed, ..Self::default() }
+    }
+
     /// Records the time from the send of a request, other than a long poll, to its reply.
     pub fn record_latency(&mut self, sample: Duration) {
         self.sampled_at = Some(Instant::now());
@@ -46,6 +52,7 @@ impl Coalescer {
             Request::Data(DataRequest::Mutate { mutation, .. }) if mutation.is_deferrable() => {
                 self.latency.saturating_sub(DEFERRABLE_THRESHOLD) * DEFERRABLE_WINDOW_PER_EXCESS
             }
+            _ if self.is_relayed => Duration::ZERO,
             _ => self.latency.saturating_sub(URGENT_THRESHOLD),
         };
         let is_current = |sampled_at: Instant| sampled_at.elapsed() < MAX_SAMPLE_AGE;
@@ -75,6 +82,13 @@ mod tests {
     use super::*;
 
     const REQUEST: Request = Request::Data(DataRequest::GetTimestamp);
+
+    #[test]
+    fn never_delay_urgent_request_to_relay() {
+        let mut coalescer = Coalescer::new(true);
+        (0..50).for_each(|_| coalescer.record_latency(Duration::from_secs(1)));
+        assert_eq!(coalescer.get_window(&REQUEST), Duration::ZERO);
+    }
 
     #[test]
     fn open_window_only_while_most_replies_are_slow() {

@@ -346,6 +346,7 @@ impl Shared {
         connection: Connection,
         better_path: impl Future<Output = ()>,
     ) -> Option<Error> {
+        self.state.lock().coalescer = Coalescer::new(connection.is_relayed());
         let (mut reader, sender) = connection.split(MAX_RESPONSE_BYTES);
         self.state.lock().sender = Some(sender.clone());
         self.set_failure(None);

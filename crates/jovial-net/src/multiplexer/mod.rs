@@ -1,6 +1,7 @@
 //! Many byte streams, called channels, on one connection, so that they share packets.
 //!
-//! - Writes are paced: at most one per send interval, unless a full batch is waiting.
+//! - Writes are paced: at most one per send interval, unless a full batch is waiting. Busy
+//!   connections write at the same ticks, so that their senders and receivers wake once for all.
 //! - Each channel has its own flow control, so one that is not read delays no other.
 //! - Channels take turns in small chunks, so a bulk transfer delays the others only briefly.
 //!
@@ -22,7 +23,7 @@ use tokio::time::Instant;
 
 pub use self::channel::Channel;
 use self::state::{BATCH_BYTES, Frame, MAX_FRAME_BYTES, State};
-use crate::{Connection, FrameReader, FrameSender};
+use crate::{Connection, FrameReader, FrameSender, get_time_to_next_tick};
 
 /// Well below the time after which a client suspects a silent node.
 const MAX_SEND_INTERVAL: Duration = Duration::from_millis(40);
@@ -159,7 +160,8 @@ impl Multiplexer {
             sender.flush();
             // After an idle time two writes may follow each other, such as a reply and its frame.
             let now = Instant::now();
-            next_write_at = (next_write_at + interval).clamp(now, now + interval);
+            let was_idle = now > next_write_at + interval;
+            next_write_at = if was_idle { now } else { now + get_time_to_next_tick(interval) };
             sender.wait_for_capacity(0).await;
             tokio::task::coop::consume_budget().await;
         }

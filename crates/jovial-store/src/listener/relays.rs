@@ -44,9 +44,13 @@ impl RelayLinks {
         let adjust_interval = async {
             loop {
                 let min_interval = node.pace.get_round_trip().min(MAX_ROUND_TRIP) / 2;
-                link.share_send_interval(
-                    min_interval.max(write_cost * link_count.load(Ordering::Relaxed)),
-                );
+                let interval = min_interval.max(write_cost * link_count.load(Ordering::Relaxed));
+                // Whole milliseconds, so that links and nodes with similar intervals share ticks.
+                let interval_ms = (interval + Duration::from_micros(500)).as_millis() as u64;
+                link.share_send_interval(match interval_ms {
+                    0 => interval,
+                    _ => Duration::from_millis(interval_ms),
+                });
                 tokio::time::sleep(ADJUSTMENT_INTERVAL).await;
             }
         };
