@@ -68,6 +68,17 @@ and inputs of merges that were still waiting.
 | Compare 32-byte abbreviations in sorts, merges and seeks, and flush a group at 24 MiB instead of 32 | Seeks in memtable segments were the top of the profile | One hot table, two alternating runs each: read p50 under load from 783-1,119 to 345-363 microseconds, user CPU from 15.3-16.3 to 11.7-12.5 s |
 | Pace merges at 24 MiB/s plus three times the write rate, and pace deletions | On a quiet machine, commit p99 was 124 ms for the seconds after a 1.7 GB load, against 7 ms. Historical reads, which need no sync, stayed at 9 ms | The table above shows no such effect, but it is from another machine, so the cause is inferred and not proven |
 
+Later changes to reads, each found in a profile of the read threads and not timed by itself:
+
+| Change | Evidence |
+|---|---|
+| Filter an unsorted segment for the first page of a bounded range, and sort it only on the ninth read without a write | Every read after a write sorted the tail segment again |
+| Decode rows without `serde`, and load 16 rows of a segment at a time | `serde` was a third of a scan; then one cache miss per row was the top |
+| A seek in a large section compares with its second and last block first | On 10 million rows, searching index pages was the top cost of a read, in files that had none of its keys |
+
+The p99 of 14 ms on a table of 10 million rows did not recur on an idle machine, even before these changes:
+7.3 ms, against 7.0 on small tables. The memory limit is in [isolation.md](isolation.md).
+
 Wrong guesses: keeping the arriving buffer looked cheapest, since it copies nothing, but it scatters the
 rows and moves the frees to another thread. A low CPU priority looked like enough restraint for merges, but
 it does nothing for the disk.
