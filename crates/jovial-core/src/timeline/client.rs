@@ -32,6 +32,8 @@ const MIN_QUEUEING_DELAY: Duration = Duration::from_millis(2);
 /// From the client, for the floor, and for replication.
 const ROUND_TRIPS_PER_COMMIT: u32 = 3;
 const MAX_CONGESTION_INTERVAL: Duration = Duration::from_millis(10);
+/// The packets of a round cost little beside this many requests, so they wait for no more.
+const LARGE_ROUND_REQUEST_COUNT: usize = 96;
 /// The lowest round-trip time rises by this part with each sample, so that it follows a slower route.
 const MIN_ROUND_TRIP_DRIFT_DIVISOR: u32 = 4096;
 
@@ -98,7 +100,8 @@ pub struct TimelineClient {
     clock: Clock,
     floor: Timestamp,
     published: Timestamp,
-    is_floor_requested: bool,
+    /// The calls of `request_floor` since the latest exchange began.
+    floor_request_count: usize,
     /// The highest value passed to `request_publish`.
     publish_target: Timestamp,
     /// The value that the latest exchange started with.
@@ -110,7 +113,8 @@ pub struct TimelineClient {
     broadcast: (u64, Monotonic),
     /// The number of nodes that share the replicas.
     node_count: usize,
-    next_start_at: Monotonic,
+    /// When the latest exchange began.
+    started_at: Monotonic,
     /// A moving average of the time that an exchange spends in queues.
     queueing_delay: Duration,
 }
@@ -129,14 +133,14 @@ impl TimelineClient {
             clock: Clock::default(),
             floor: Timestamp::MIN,
             published: Timestamp::MIN,
-            is_floor_requested: false,
+            floor_request_count: 0,
             publish_target: Timestamp::MIN,
             publish_started: Timestamp::MIN,
             completed: 0,
             start_times: VecDeque::new(),
             broadcast: (0, Monotonic::ZERO),
             node_count: 0,
-            next_start_at: Monotonic::ZERO,
+            started_at: Monotonic::ZERO,
             queueing_delay: Duration::ZERO,
         }
     }
@@ -154,7 +158,7 @@ impl TimelineClient {
     /// Returns the ticket of an exchange that begins after this call. Once `completed_floor` has
     /// reached it, `floor` is at or above everything that was published before this call.
     pub fn request_floor(&mut self) -> FloorTicket {
-        self.is_floor_requested = true;
+        self.floor_request_count += 1;
         FloorTicket(self.get_latest_exchange() + 1)
     }
 
@@ -204,7 +208,9 @@ impl TimelineClient {
     /// commit queues anyway costs little, and the wait shrinks with the queues. A long round trip
     /// without queues does not count. See `journal/small-machines.md`.
     pub fn get_congestion_interval(&self) -> Duration {
-        if self.queueing_delay < MIN_QUEUEING_DELAY {
+        if self.queueing_delay < MIN_QUEUEING_DELAY
+            || self.floor_request_count >= LARGE_ROUND_REQUEST_COUNT
+        {
             return Duration::ZERO;
         }
         (self.queueing_delay * ROUND_TRIPS_PER_COMMIT).min(MAX_CONGESTION_INTERVAL)
@@ -280,18 +286,16 @@ impl TimelineClient {
         let is_broadcast_due = now.monotonic >= self.get_broadcast_deadline();
         let is_publish_requested = self.publish_target.min(self.ceiling.previous())
             > self.publish_started.max(self.published);
-        let is_requested = (self.is_floor_requested || is_publish_requested)
+        let is_requested = (self.floor_request_count > 0 || is_publish_requested)
             && self.start_times.len() < MAX_IN_FLIGHT;
-        let is_starting = is_requested && now.monotonic >= self.next_start_at
+        let is_starting = is_requested && now.monotonic >= self.get_next_start_time()
             || is_broadcast_due && self.start_times.is_empty();
         if is_starting {
-            self.is_floor_requested = false;
+            self.floor_request_count = 0;
             self.start_times.push_back(now.monotonic);
             self.publish_started = self.create_request().value;
-            let other_count = self.node_count.saturating_sub(self.replicas.len());
-            let interval = PACING_PER_NODE * other_count as u32;
             self.update_queueing_delay();
-            self.next_start_at = now.monotonic + interval.max(self.get_congestion_interval());
+            self.started_at = now.monotonic;
         }
         if is_starting || is_broadcast_due {
             if let Some(local) = &mut local {
@@ -300,8 +304,13 @@ impl TimelineClient {
             self.send_latest_exchange(now, is_broadcast_due, local.is_some(), outputs);
         }
         let start_deadline =
-            if is_requested && !is_starting { self.next_start_at } else { Monotonic::MAX };
+            if is_requested && !is_starting { self.get_next_start_time() } else { Monotonic::MAX };
         self.get_broadcast_deadline().min(start_deadline)
+    }
+
+    fn get_next_start_time(&self) -> Monotonic {
+        let other_count = self.node_count.saturating_sub(self.replicas.len());
+        self.started_at + (PACING_PER_NODE * other_count as u32).max(self.get_congestion_interval())
     }
 
     fn update_queueing_delay(&mut self) {

@@ -5,7 +5,9 @@
 //! - Half of what is unused. Under general overload the busiest keys are refused first, and a key
 //!   with nothing in flight is admitted unless the whole limit is used.
 //! - What all other keys have in flight, plus an extra share. One busy key therefore adds little to
-//!   the others' latency. This share does not apply while no other key is active.
+//!   the others' latency. This share does not apply while no other key is active. The extra share
+//!   is at least the others' work of a moment, so that on a busy node a key whose requests wait, as
+//!   for a turn, is not taken for the cause of the load.
 //!
 //! [`Capacity`] sets the limit and the extra share.
 //!
@@ -19,6 +21,9 @@ use rustc_hash::FxHashMap;
 use super::capacity::Capacity;
 
 const EPOCH_DURATION: Duration = Duration::from_secs(1);
+
+/// A key's extra share is at least the other keys' work of a recent epoch divided by this.
+const OTHERS_WORK_DIVISOR: u64 = 10;
 
 /// Admitted work, to pass to [`FairLimiter::release`].
 #[derive(Clone, Copy, Debug)]
@@ -36,18 +41,37 @@ struct Usage {
     by_key: FxHashMap<u64, u64>,
 }
 
+impl Usage {
+    fn add_cost(&mut self, key: u64, cost: u64) {
+        self.total += cost;
+        *self.by_key.entry(key).or_default() += cost;
+    }
+
+    fn sum_others(&self, key: u64) -> u64 {
+        self.total - self.by_key.get(&key).unwrap_or(&0)
+    }
+}
+
 pub struct FairLimiter {
     capacity: Capacity,
     epoch: u64,
     epoch_started_at: Instant,
     /// The work in flight that was admitted in epoch `e` is at index `e % 2`.
     usage: [Usage; 2],
+    /// All the work that was admitted in each of these epochs.
+    admitted: [Usage; 2],
 }
 
 impl FairLimiter {
     pub fn new(min_limit: u64, now: Instant) -> Self {
         let capacity = Capacity::new(min_limit, now);
-        Self { capacity, epoch: 0, epoch_started_at: now, usage: Default::default() }
+        Self {
+            capacity,
+            epoch: 0,
+            epoch_started_at: now,
+            usage: Default::default(),
+            admitted: Default::default(),
+        }
     }
 
     /// Returns `None` if `key` has its share in flight.
@@ -59,7 +83,9 @@ impl FairLimiter {
         let has_others =
             self.usage.iter().any(|usage| usage.by_key.keys().take(2).any(|other| *other != key));
         let used_by_others = total - used_by_key;
-        if has_others && used_by_key >= used_by_others + self.capacity.extra_share() {
+        let others_work = self.admitted[0].sum_others(key).max(self.admitted[1].sum_others(key));
+        let extra_share = self.capacity.extra_share().max(others_work / OTHERS_WORK_DIVISOR);
+        if has_others && used_by_key >= used_by_others + extra_share {
             self.capacity.record_dominant_refusal();
             return None;
         }
@@ -68,9 +94,8 @@ impl FairLimiter {
         }
         // One large request takes the least extra share, and no more.
         let cost = cost.min(self.capacity.min_extra_share());
-        let usage = &mut self.usage[self.epoch as usize % 2];
-        usage.total += cost;
-        *usage.by_key.entry(key).or_default() += cost;
+        self.usage[self.epoch as usize % 2].add_cost(key, cost);
+        self.admitted[self.epoch as usize % 2].add_cost(key, cost);
         Some(Ticket {
             key,
             cost,
@@ -94,9 +119,8 @@ impl FairLimiter {
         for _ in (1..=2).take_while(|count| elapsed >= *count * EPOCH_DURATION) {
             self.epoch += 1;
             self.epoch_started_at = now;
-            let usage = &mut self.usage[self.epoch as usize % 2];
-            usage.total = 0;
-            usage.by_key.clear();
+            self.usage[self.epoch as usize % 2] = Usage::default();
+            self.admitted[self.epoch as usize % 2] = Usage::default();
         }
     }
 }
@@ -107,6 +131,17 @@ mod tests {
 
     fn fill_share(limiter: &mut FairLimiter, now: Instant, key: u64) -> Vec<Ticket> {
         std::iter::from_fn(|| limiter.try_acquire(now, key, 1)).collect()
+    }
+
+    #[test]
+    fn widen_share_by_work_of_other_keys() {
+        let now = Instant::now();
+        let mut limiter = FairLimiter::new(3200, now);
+        for _ in 0..5000 {
+            let ticket = limiter.try_acquire(now, 2, 1).unwrap();
+            limiter.release(ticket);
+        }
+        assert_eq!(fill_share(&mut limiter, now + EPOCH_DURATION, 1).len(), 500);
     }
 
     #[test]
