@@ -84,6 +84,18 @@ impl RowBuffer {
         }
     }
 
+    fn get_builder(&mut self, collection: &Collection, timestamp: Timestamp) -> &mut RowsBuilder {
+        let create = || Buffer { collection: collection.clone(), builder: RowsBuilder::default() };
+        &mut self.buffers.entry((collection.id(), timestamp)).or_insert_with(create).builder
+    }
+
+    /// Makes room for `rows`, which the caller pushes next, unless they need more than one chunk.
+    pub fn reserve(&mut self, collection: &Collection, timestamp: Timestamp, rows: &Rows) {
+        if (1..=CHUNK_BYTES).contains(&rows.byte_count()) {
+            self.get_builder(collection, timestamp).reserve(1, rows.byte_count());
+        }
+    }
+
     pub fn push(
         &mut self,
         collection: &Collection,
@@ -95,9 +107,7 @@ impl RowBuffer {
         if self.error.is_some() {
             return;
         }
-        let create = || Buffer { collection: collection.clone(), builder: RowsBuilder::default() };
-        let builder =
-            &mut self.buffers.entry((collection.id(), timestamp)).or_insert_with(create).builder;
+        let builder = self.get_builder(collection, timestamp);
         let previous_bytes = builder.byte_count();
         builder.push(key, value, diff);
         let row_bytes = builder.byte_count() - previous_bytes;

@@ -151,6 +151,7 @@ impl Transaction {
     /// Writes each of `rows`.
     pub fn write_rows(&mut self, table: &Collection, rows: &Rows) {
         self.rows.record_result(rows.validate());
+        self.rows.reserve(table, Timestamp::MIN, rows);
         for row in rows.iter() {
             self.write(table, row.key, row.value, row.diff);
         }

@@ -153,9 +153,14 @@ impl<'a> FromIterator<Row<'a>> for Rows {
 pub struct RowsBuilder(Vec<u8>);
 
 impl RowsBuilder {
+    /// Makes room for `row_count` more rows, whose keys and values have `row_bytes` together.
+    pub fn reserve(&mut self, row_count: usize, row_bytes: usize) {
+        self.0.reserve(row_bytes + row_count * MAX_ROW_OVERHEAD_BYTES);
+    }
+
     /// Appends a row.
     pub fn push(&mut self, key: &[u8], value: &[u8], diff: i64) {
-        self.0.reserve(key.len() + value.len() + MAX_ROW_OVERHEAD_BYTES);
+        self.reserve(1, key.len() + value.len());
         postcard::to_io(&Row { key, value, diff }, &mut self.0).expect("a Vec accepts every write");
     }
 

@@ -35,7 +35,9 @@ impl GeneratedRow {
 
 /// Expands `rows` into their keys and pseudo-random values.
 pub fn encode_rows(rows: &[GeneratedRow]) -> Rows {
-    let (mut builder, mut value) = (RowsBuilder::default(), Vec::new());
+    let row_bytes = rows.iter().map(|row| KEY_BYTES + row.value_bytes as usize).sum();
+    let (mut builder, mut value) = (RowsBuilder::default(), Vec::with_capacity(row_bytes));
+    builder.reserve(rows.len(), row_bytes);
     for row in rows {
         value.resize(row.value_bytes as usize, 0);
         SmallRng::seed_from_u64(row.value_seed).fill_bytes(&mut value);

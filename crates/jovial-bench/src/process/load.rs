@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use futures::FutureExt;
 use jovial_client::{Error, ErrorKind};
 use tokio::sync::Semaphore;
 
@@ -60,10 +61,8 @@ pub async fn run_stream<F: Future<Output = ()> + Send + 'static>(
         });
         let operation =
             start(Arrival { scheduled_time, sampler: &samplers[phase_index].1, admission });
-        tokio::spawn(async move {
-            operation.await;
-            drop(permit);
-        });
+        // An async block would hold two copies of `operation`, which is several KiB.
+        tokio::spawn(operation.map(|()| drop(permit)));
     }
     drop(in_flight.acquire_many(MAX_IN_FLIGHT).await?);
     Ok(())

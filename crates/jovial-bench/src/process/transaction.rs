@@ -35,7 +35,13 @@ pub async fn commit_blind(
     let writes = add_writes(&mut transaction, collections, writes);
     let call = Call::Commit { lease: lease.id().0, writes, preconditions: Vec::new() };
     let build_reply = |timestamp: &Timestamp| Reply::Committed { timestamp: timestamp.0 };
-    context.history.record(call, transaction.commit(), build_reply).await
+    // `History::record` would hold two copies of the commit's future.
+    let call_id = context.history.record_call(call);
+    let result = transaction.commit().await;
+    context
+        .history
+        .record_reply(call_id, result.as_ref().map(build_reply).map_err(|error| error.kind));
+    result
 }
 
 /// Reads the first key of `writes`, and commits only if it is unchanged. Retries after a conflict.
