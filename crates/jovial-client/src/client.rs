@@ -75,7 +75,11 @@ impl Client {
     /// Fails with `Unavailable` if no node answers within `config.timeout`, and at once with
     /// `Denied` or `Invalid` if every node refuses the credential or the protocol.
     pub async fn connect(config: ClientConfig) -> Result<Self> {
-        check_addresses(&config.store)?;
+        if config.store.is_empty() {
+            return Err(Error::invalid("no store address is configured"));
+        }
+        check_addresses("store", &config.store)?;
+        check_addresses("relay", &config.relays)?;
         let timeout = config.timeout.min(MAX_TIMEOUT);
         let router = Router::new(config, Purpose::Client, Handle::current());
         let (deadline, backoff) =
@@ -232,10 +236,7 @@ impl std::fmt::Debug for Client {
     }
 }
 
-fn check_addresses(addresses: &[String]) -> Result<()> {
-    if addresses.is_empty() {
-        return Err(Error::invalid("no store address is configured"));
-    }
+fn check_addresses(kind: &str, addresses: &[String]) -> Result<()> {
     let is_valid = |address: &&String| {
         address
             .rsplit_once(':')
@@ -243,7 +244,7 @@ fn check_addresses(addresses: &[String]) -> Result<()> {
     };
     match addresses.iter().find(|address| !is_valid(address)) {
         Some(address) => {
-            Err(Error::invalid(format!("a store address is HOST:PORT: address={address:?}")))
+            Err(Error::invalid(format!("a {kind} address is HOST:PORT: address={address:?}")))
         }
         None => Ok(()),
     }

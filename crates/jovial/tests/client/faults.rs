@@ -75,4 +75,7 @@ async fn connect_through_any_live_seed() {
     config.timeout = Duration::from_millis(500);
     assert_error_kind(Client::connect(config).await, ErrorKind::Unavailable);
     assert_error_kind(Client::connect(ClientConfig::new(["no-port"])).await, ErrorKind::Invalid);
+    let mut config = ClientConfig::new(cluster.addresses());
+    config.relays.push("no-port".into());
+    assert_error_kind(Client::connect(config).await, ErrorKind::Invalid);
 }
