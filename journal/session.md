@@ -60,6 +60,20 @@ With large rows the interfaces are alike. The worst gaps were Python's, measured
 | Receive a stream on the calling thread | A small read went from 2.3-2.7 ms to 0.5-0.9 ms of CPU |
 | Decode rows with `map` and `attrgetter` | 1.5 to 1.3 µs per row. Python's reads of small rows remain the worst gap |
 
+### Columns for reads, and the command
+
+64 MiB of 64-byte rows, three alternated runs on one 32-core machine with a noisy host, in MiB/s:
+
+| Change | Before | After |
+|---|---|---|
+| Python reads take columns (`RowBatch`), and build rows with `zip` and `tuple.__new__` | 44, 61, 40 | 115, 112, 150 |
+| The same for the snapshot of a listen, which is kept in one list | 26, 28, 21 | 61, 47, 60 |
+| `Transaction.write` makes no function call per row | 40, 60, 39 | 66, 52, 68: within the noise |
+
+`jovial commit` of 2,000 lines takes 1.8 to 2.1 s, one round trip and sync per line. Pipelining cannot keep
+its promise to stop at the first failure, and merging lines would give them one timestamp. So the default
+stays, and `--concurrency 64` takes 70 to 80 ms.
+
 ## Bugs that tests found
 
 - After another session dropped and created a table, a session's cached name still led to the old one

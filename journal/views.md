@@ -31,7 +31,7 @@ views per worker few inputs coincide, and every batch costs one append per view 
 could save less than half of the requests. In exchange, a stuck input or a large rebuild delays one
 view only. Progress alone never wakes the dataflow thread.
 
-**Idle progress depends on readers.** A view with several inputs cannot emit an update until its idle
+**Idle progress depended on readers,** until progress on demand replaced this (see below). A view with several inputs cannot emit an update until its idle
 inputs pass that timestamp. Tables close on demand, but views do not. Advancing all 1,000 views every
 100 ms would be 10,000 appends a second. The controller instead gives 100 ms to views upstream of a
 view with several inputs and 500 ms to the rest: 3,600 a second in the test's layout. With no writes,
@@ -39,7 +39,7 @@ that layout used 1.0 core in the store and 1.1 in the workers.
 
 **Batches are paced inside the listen.** Sleeping in the worker between batches was the first plan. The
 listen prefetches up to three batches, so that would have delivered stale ones and tripled the delay.
-`ListenOptions::min_poll_interval` delays the next long poll instead. 40 ms was not tuned.
+`ListenOptions::min_poll_interval` delays the next long poll instead. Its first value, 40 ms, was not tuned.
 
 **A worker's lease is 3 s, not 10 s.** A SIGKILL stalls the worker's views for one lease. With one
 every 4 s among 200 workers, 10 s would stall 1.25% of the samples on average, which is p99 by itself.
@@ -72,6 +72,48 @@ The target is missed when the 273 processes lack CPU. Those runs had no wrong an
 The median barely changes with no load (59 ms over 56 samples), while a commit takes 3 ms. The
 subscriber sees source uppers only in paced frames, up to 70 ms late, which is the likely cause. That
 was not confirmed by an experiment.
+
+## Progress on demand, and pacing by latency
+
+Timing a commit followed by a latest read of its view showed a gap that commit-to-view hides: 39 or
+550 ms. The view had appended the commit, but the read picks a later timestamp. It waited for the paced
+poll if that was still to come, and otherwise for the next idle append.
+
+| Option | Verdict |
+|---|---|
+| A shorter idle interval | 1,000 views at 10 ms are 100,000 appends a second, almost all unread |
+| Serve the read at the view's upper if its inputs have not changed since | The store would have to know the inputs of views, on other partitions |
+| The leader tells the writer that a read waits (`AwaitReader`) | Chosen. One more long poll per view, and no log entry |
+
+A view that waits for an upstream view is such a reader too, so the controller's 100 ms intervals are
+gone. A worker goes on to the present, not only to the awaited timestamp: otherwise a busy downstream
+view would pull its upstream one forward by one timestamp per round.
+
+The fixed 40 ms between batches became four times the latency of an append. The factor was not tuned.
+
+Three alternated runs on one 32-core machine, 0.1.0 against `e773729`, which also has the store's other
+changes. The host withheld 4 to 233 vCPU-seconds per run, so the tails are noisy.
+
+| | 0.1.0 | After |
+|---|---|---|
+| Latest read of a view after a commit, Python, median ms | 39, 39, 545 | 2.1, 2.9, 2.5 |
+| `views --duration 14s`: commit-to-view p50 | 85, 58, 62 | 59, 47, 40 |
+| p99 | 301, 151, 157 | 143, 173, 77 |
+| p99.9 | 1,965, 1,644, 1,636 | 1,614, 2,252, 1,177 |
+| Cores of the store | 2.7, 2.3, 2.6 | 3.8, 4.2, 4.4 |
+| Cores of the workers | 5.1, 3.3, 3.7 | 5.9, 5.3, 5.0 |
+
+At `84309a4`, before the store stopped batching by default, one run at a quarter of the size on a shared
+machine went from p50 60 and p99 161 to 47 and 87, with 1.9 to 2.0 cores in the store and 1.5 to 1.8 in
+the workers. Demand and pacing were not measured apart.
+
+What remains:
+
+- The observer is a frontier subscriber. A leader announces source uppers every 20 ms and frames carry
+  them every 50 ms, which should be about 35 ms of the median. Reads and listens do not wait for that.
+- The p99.9 is the 3 s lease of a killed worker. A controller that suspects a silent worker sooner would
+  be the same as a shorter `--lease`, so it was not built. Ending a lease's membership when its
+  connection closes would help, but needs new replicated state in the authority.
 
 ## Bugs that tests found
 
