@@ -27,7 +27,7 @@ is ever decoded.
   disk costs nothing. A checkpoint can then be ahead of the log, which a snapshot causes anyway.
 - **Entries in memory only.** It keeps the log's read path out of the running node. The price: a
   follower needs another snapshot if the log outgrows its budget during the first. Reading old
-  entries from the segments would remove that, and is not built.
+  entries from the segments would remove that. An archive on disk now does: see `peak.md`.
 
 ## Wrong guesses
 

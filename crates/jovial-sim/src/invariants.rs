@@ -23,6 +23,7 @@ pub struct Invariants {
     applied_updates: FxHashSet<(Vec<u8>, i64)>,
     pub ledger: Rc<RefCell<Ledger>>,
     pub snapshot_count: u64,
+    pub archive_load_count: u64,
 }
 
 impl Invariants {

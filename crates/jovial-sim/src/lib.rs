@@ -54,6 +54,7 @@ pub struct Summary {
     pub simulated_time: Duration,
     pub fault_count: u64,
     pub snapshot_count: u64,
+    pub archive_load_count: u64,
     /// The longest that a client waited for a commit, in `Profile::SingleFault`.
     pub longest_commit_wait: Duration,
     pub coverage: Coverage,
@@ -144,6 +145,7 @@ pub fn run_seed(seed: u64, selection: Selection) -> Summary {
         event_count: world.event_count,
         simulated_time: world.environment.now,
         snapshot_count: world.environment.invariants.snapshot_count,
+        archive_load_count: world.environment.invariants.archive_load_count,
         coverage,
         ..summary
     }

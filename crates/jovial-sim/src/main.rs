@@ -54,6 +54,7 @@ impl Totals {
             ("simulated seconds", summary.simulated_time.as_secs()),
             ("faults", summary.fault_count),
             ("snapshots", summary.snapshot_count),
+            ("archive loads", summary.archive_load_count),
             ("acknowledged commits", coverage.acknowledged_commits),
             ("acknowledged appends", coverage.acknowledged_appends),
             ("indeterminate writes", coverage.indeterminate_writes),

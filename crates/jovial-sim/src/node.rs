@@ -446,6 +446,7 @@ impl Node {
             }
             Output::Storage { group, command: StorageCommand::LoadArchive { first_index } } => {
                 let event = process.engine.load_archive(group, first_index);
+                environment.invariants.archive_load_count += 1;
                 self.push_input(environment, PlaneKind::for_group(group), Input::Storage(event));
             }
             Output::Storage { group, command } => {
