@@ -21,7 +21,7 @@ const BUSY_PERCENT: u64 = 50;
 const HOT_LOAD_PER_SEC: u64 = 50_000;
 /// A partition with less load is not the reason that its node is busy, even on two cores. Other
 /// partitions then leave the node instead. See `journal/balancer.md`.
-const MIN_LOAD_PER_SEC: u64 = 16_000;
+const MIN_LOAD_PER_SEC: u64 = 10_000;
 /// How long after a move a partition's load is measured before its next one.
 const MOVE_COOLDOWN: Duration = Duration::from_secs(3);
 /// Moves that together take less than one part in this many off a partition are not made.
