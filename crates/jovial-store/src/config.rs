@@ -65,7 +65,7 @@ impl Default for StoreConfig {
             snapshot_rate: ByteSize::mib(64),
             rebuild_delay: jovial_core::catalog::DEFAULT_REBUILD_DELAY,
             frontier_rate: 1000 * core_count.min(15) as u32,
-            relay_packet_rate: 1500 * core_count.min(16) as u32,
+            relay_packet_rate: 750 * core_count.min(16) as u32,
             batch_interval: Duration::ZERO,
             admission_limit: 2048 * core_count.min(8) as u64,
             client_threads: 1,
