@@ -72,7 +72,10 @@ impl Lease {
         loop {
             let mut transaction = self.begin_transaction();
             if conflict_count >= CONFLICTS_BEFORE_RESERVING {
-                transaction.use_reservation(limit_to_deadline().reserve(targets).await?);
+                let lease = limit_to_deadline();
+                let turn =
+                    lease.client().refresh_until(targets, &mut previous, lease.reserve(targets));
+                transaction.use_reservation(Box::pin(turn).await?);
             }
             let snapshot = limit_to_deadline()
                 .client()

@@ -1,6 +1,7 @@
 //! Brings a snapshot to the latest time by reading only what has changed.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use jovial_proto::read::ReadTime;
 use jovial_types::{ErrorKind, Result, Row, Rows, RowsBuilder};
@@ -10,6 +11,7 @@ use crate::Client;
 
 /// A smaller snapshot is read again, because the store finds updates by time, not by key.
 const MIN_REFRESHED_BYTES: usize = 32 << 10;
+const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Client {
     /// Reads `targets` at the latest time. `previous` is an earlier read of the same targets.
@@ -31,6 +33,31 @@ impl Client {
             }
         }
         self.read(targets, ReadTime::Latest).await
+    }
+
+    /// Keeps `snapshot` recent until `event` completes, so that the next refresh is quick.
+    pub(crate) async fn refresh_until<T>(
+        &self,
+        targets: &[ReadTarget],
+        snapshot: &mut Option<Snapshot>,
+        event: impl Future<Output = T>,
+    ) -> T {
+        let refresh_periodically = async {
+            while let Some(current) = snapshot {
+                tokio::time::sleep(REFRESH_INTERVAL).await;
+                match self.refresh_snapshot(targets, current.clone()).await {
+                    Ok(refreshed) => *current = refreshed,
+                    // The next read reports the error if it persists.
+                    Err(_) => break,
+                }
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            output = event => output,
+            output = refresh_periodically => output,
+        }
     }
 
     async fn refresh_snapshot(

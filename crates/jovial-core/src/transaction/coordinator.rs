@@ -274,12 +274,25 @@ impl Coordinator {
         actions: &mut Vec<CoordinatorAction>,
     ) {
         if let Some(task) = self.tasks.get_mut(&id).filter(|task| task.outcome.is_some()) {
+            let is_aborted = task.get_decision() == Some(Decision::Abort);
             for participant in task
                 .participants
                 .iter_mut()
                 .filter(|participant| participant.partition == partition)
             {
-                participant.progress = Progress::Finished;
+                match &participant.progress {
+                    // The abort overtook a prepare that waits for a guard. A later yes would hold
+                    // back its tables until recovery, so the vote is settled now.
+                    Progress::Voting(PartitionRequest::Prepare { transaction, .. })
+                        if is_aborted =>
+                    {
+                        let expiry = transaction.attempt.certificate.expiry;
+                        let request = PartitionRequest::ForceVote { id, expiry };
+                        participant.progress = Progress::Voting(request.clone());
+                        actions.push(CoordinatorAction::Send(partition, request));
+                    }
+                    _ => participant.progress = Progress::Finished,
+                }
             }
             self.finish_task(id, actions);
         }
@@ -332,5 +345,53 @@ impl Coordinator {
             );
             true
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jovial_proto::data::{Attempt, TransactionPart};
+    use jovial_proto::{Certificate, Refusal};
+    use jovial_types::LeaseId;
+
+    use super::*;
+    use crate::ConnectionId;
+
+    #[test]
+    fn abort_vote_that_follows_its_decision() {
+        let certificate =
+            Certificate { lease: LeaseId(1), expiry: Timestamp::MAX, signature: [0; 16] };
+        let participants @ [refusing, blocked] = [GroupId(2), GroupId(3)];
+        let shares = participants.map(|partition| Transaction {
+            attempt: Attempt { certificate, sequence: 1, watermark: 1 },
+            part: TransactionPart { partition, ..TransactionPart::default() },
+            participants: participants.into(),
+            is_conditional: false,
+            conflict: None,
+        });
+        let (id, now, actions) = (shares[0].id(), Monotonic::ZERO, &mut Vec::new());
+        let caller = Caller { connection: ConnectionId(1), request_id: 1 };
+        let mut coordinator = Coordinator::default();
+        coordinator.start_commit(now, caller, Timestamp::MIN, shares.into(), actions);
+        let no = Vote::No(Rejection::Refused(Refusal::Aborted));
+        coordinator.handle_vote(now, refusing, id, no, actions);
+        actions.clear();
+        coordinator.handle_decision_logged(blocked, id, actions);
+        coordinator.handle_vote(now, blocked, id, Vote::Yes { proposal: Timestamp(5) }, actions);
+        assert!(
+            matches!(
+                actions[..],
+                [
+                    CoordinatorAction::Send(_, PartitionRequest::ForceVote { .. }),
+                    CoordinatorAction::Send(
+                        _,
+                        PartitionRequest::Decide { decision: Decision::Abort, .. }
+                    ),
+                ]
+            ),
+            "{actions:?}"
+        );
+        coordinator.handle_decision_logged(blocked, id, actions);
+        assert!(coordinator.is_idle());
     }
 }

@@ -14,8 +14,9 @@ use crate::data::{DataMessage, PartitionRequest, Pull};
 use crate::partition::{Command, ImportPage, Partition};
 use crate::{Caller, ConnectionId, Monotonic, Output};
 
-/// The imports that one partition runs at a time, which limits their share of its log.
-const MAX_CONCURRENT_IMPORTS: usize = 8;
+/// The imports that one partition runs at a time, which limits their share of its log. Each
+/// adds a page to every round, and so to the latency of all tenants on the replicas' nodes.
+const MAX_CONCURRENT_IMPORTS: usize = 2;
 const PULL_TIMEOUT: Duration = Duration::from_millis(300);
 /// The interval between pulls while the origin freezes, since commits wait for these.
 const FREEZE_PULL_TIMEOUT: Duration = Duration::from_millis(20);
