@@ -121,6 +121,7 @@ sitting. The prototypes are in `experiments/rounds`.
   than the shorter queue saves.
 - **Deferring empty appends** saves 0.7 cores, and adds about 1 ms to their median. The first attempt had shown
   no gain. Its CPU figures had the sampling error, which is as large, and its latest reads still caused rounds.
+- **Moving the plane's timer** whenever its deadline passes unused, to avoid idle wake-ups, changed nothing measurable.
 - **Sending peer messages before the storage commands, and commits' replies before others,** changed nothing measurable.
 
 ## Congestion on small machines

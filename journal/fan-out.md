@@ -66,3 +66,23 @@ ticks, which are off by default, so it was removed.
 
 Subscribers with equal lists of collections now share one list, because each lookup in a private one missed the
 cache. They also take turns to be last in a round. Neither was measured by itself.
+
+## The last 2 ms
+
+With a commit p99 of 3.4 to 3.9 ms, the visible p99 was still 6.3 to 6.8, although the medians differed by only 0.9.
+Three changes together brought it to 4.8 to 5.5. They were not measured one by one.
+
+- A follower ignored an announcement with an unchanged version and upper. A decision that is announced ahead of
+  the log is exactly that, so its subscribers waited for the next commit. Found by review.
+- A controller was blocked for about 8 ms in each second while it downgraded, which is almost 1% of the time.
+  A third of that was a cache miss for each of 15,000 uppers, so the client now keeps them in order.
+- The benchmark's controller computed and recorded its sinces on the thread that receives frames. It now uses a
+  second thread. This changes the measurement and not the store, so `baseline` has a small handicap.
+
+The publisher also sleeps until its budget allows the next round, instead of waking for each update. That saved
+1,500 wake-ups a second and 0.1 cores.
+
+| Budget per node | Frames/s | Store cores | Visible p50 / p99 |
+|---|---|---|---|
+| 15,000, three runs | 36,000 to 37,000 | 3.7 to 4.0 | 2.6 / 4.8 to 5.5 |
+| 25,000, one run | 48,000 | 4.2 | 2.4 / 5.0 |
