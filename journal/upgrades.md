@@ -10,7 +10,7 @@ archive in the `compatibility` test has one node, no view and no undecided trans
 
 **Stop all, start all.** A rolling upgrade needs both encodings of every changed message, and a cluster
 version that gates each new entry until all nodes can apply it. For a first release with one operator,
-a measured outage of 0.6 to 2.9 s was the cheaper choice.
+a measured outage of 0.6 to 3.6 s was the cheaper choice.
 
 **The identity file's version stands for the directory.** Otherwise 0.1.0 would open an upgraded
 directory, and panic at the first entry that it cannot decode.
@@ -25,4 +25,4 @@ can neither join the old ones nor go back. So a node that finds an old peer exit
 hold, a quota and a move on 0.1.0, and upgrades. It stops the old processes with SIGTERM, or with
 SIGKILL so that the logs end in undecided transactions. It checks that no acknowledged commit is lost or
 partial, that the view and a held timestamp read the same, that timestamps rise, that the old backup
-restores, and that each mistake is refused. Both variants passed at their first run.
+restores, and that each mistake is refused. All five runs passed, at `d85a133` and `cae4a79`.
