@@ -19,6 +19,8 @@ pub struct Invariants {
     revealed_uppers: FxHashMap<CollectionId, Timestamp>,
     /// `revealed_uppers` when a partition first proposed a commit decision with this timestamp.
     uppers_at_decision: FxHashMap<(GroupId, Timestamp), FxHashMap<CollectionId, Timestamp>>,
+    /// The highest timestamp at which a client has read each collection.
+    read_timestamps: FxHashMap<CollectionId, Timestamp>,
     /// The value and diff of each update that some replica has applied. Clients never repeat a pair.
     applied_updates: FxHashSet<(Vec<u8>, i64)>,
     pub ledger: Rc<RefCell<Ledger>>,
@@ -65,6 +67,11 @@ impl Invariants {
         *revealed = upper.max(*revealed);
     }
 
+    pub fn record_read(&mut self, collection: CollectionId, timestamp: Timestamp) {
+        let highest = self.read_timestamps.entry(collection).or_default();
+        *highest = timestamp.max(*highest);
+    }
+
     /// Must see each write to a partition's log when it is issued, before it is synced.
     pub fn record_decisions(&mut self, write: &GroupWrite) {
         let commands = write.entries.iter().filter(|entry| entry.kind == EntryKind::Command);
@@ -76,7 +83,8 @@ impl Invariants {
 
     /// Checks that no update is added below an upper that was revealed. An update of a transaction
     /// with several participants is added when its decision is first proposed, since the votes are
-    /// durable by then, and any other when it is first applied.
+    /// durable by then, and any other when it is first applied. Every update must be applied
+    /// before a read at or above its timestamp returns.
     pub fn check_write(
         &mut self,
         group: GroupId,
@@ -87,11 +95,16 @@ impl Invariants {
         let uppers =
             self.uppers_at_decision.get(&(group, timestamp)).unwrap_or(&self.revealed_uppers);
         let upper = uppers.get(&collection).copied().unwrap_or_default();
+        let read_timestamp = self.read_timestamps.get(&collection).copied();
         for row in rows.iter() {
             let is_new = self.applied_updates.insert((row.value.to_vec(), row.diff));
             assert!(
                 !is_new || timestamp >= upper,
                 "an update was added below a revealed upper: collection={collection}, timestamp={timestamp}, upper={upper}"
+            );
+            assert!(
+                !is_new || Some(timestamp) > read_timestamp,
+                "an update was applied after a read that covers it: collection={collection}, timestamp={timestamp}, read_timestamp={read_timestamp:?}"
             );
         }
     }

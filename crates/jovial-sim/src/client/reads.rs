@@ -52,6 +52,7 @@ impl Client {
             let DataResponse::Page(page) = self.follow_moves(read_page).await? else {
                 panic!("expected a page")
             };
+            self.simulation.world().environment.invariants.record_read(collection, page.timestamp);
             let decode = |bytes: &[u8]| {
                 u64::from_be_bytes(bytes.try_into().expect("a key or value has 8 bytes"))
             };
