@@ -71,7 +71,8 @@ of reopened write handles stalled a data thread for 100 to 250 ms (*shared*).
 | Freed memory returned after 100 ms instead of 1 s | 133-152 | 196 |
 | After 10 ms (chosen: 1 ms per 16 MiB of the limit) | 122-130 | 175 |
 
-The default limit doubled, so its budgets are unchanged.
+Five later runs peaked at 178, 184, 186, 238 and 265 MiB. Four fell back to 125-136 MiB, but the last stayed
+at 265, for a reason that was not found. The default limit doubled, so its budgets are unchanged.
 
 ## Turns on hot keys
 
@@ -88,5 +89,35 @@ The default limit doubled, so its budgets are unchanged.
   turn released every waiting write, which then ignored all turns.
 - Letting a participant wait was worse than aborting it. Its other votes hold back their tables, so the
   tenant's reads wait, among them the reads of other turns, which then last longer.
+- One read in ten inside a turn still took 300 ms. The first guess was that a long wait leaves many updates
+  to read, so a waiting transaction now refreshes its snapshot; p90 stayed at 277 ms. The cause was an abort
+  that overtook a prepare waiting for a guard: the later yes vote held back its table until recovery. With
+  the coordinator settling that vote, p90 is 56 ms (*shared*).
 
 ## Results
+
+| Workload | Result | Target |
+|---|---|---|
+| `overload`, 260,000 and then 520,000 for 6 s, *idle* | 242,000 to 412,000 acknowledged in each second, 328,000 on average; refusal p99 17 ms; 837 MiB; no false expiry | Met |
+| `store-restart`, *idle* | No failed call | Met |
+| `reconnect-storm`, *idle* | Bystander p99 30 ms | Missed |
+| `hot-tenant`, *idle* | Bystander p99 53 ms; refusal p99 9 ms | Missed |
+| `skewed-bursts`, with 7 s of bursts in 10 s, *idle*, before the last fix above | Commit p99 5.1 s; bystander p99 62 ms. It was 9.1 s and 119 ms with the client's window alone | Missed |
+| A tenth of the tables with an hour's writes each, *shared* | Range read p99 4.8 ms under an hour's hold, and 4.6 ms without | Met |
+
+The last row is `quiet` with 900 tables, 60 tenants, 8 sessions, 2 controllers and 4 workers, no conditional
+writes, 38 s of warm-up at 80,000 table writes a second, and 8 s at 8,000. The hold doubled the disk, to 6.4 GB.
+
+What remains:
+
+- **Hot tenant.** Most slow bystander commits fall in the half second in which the balancer copies the tenant's
+  tables. Two imports at a time instead of eight gave p99 57 and 51 ms against 112 and 56 (*shared*), which
+  is within the noise. The load generators also keep 18 of the 32 vCPUs busy.
+- **Skewed bursts.** The store acknowledges 33,000 to 46,000 of the 48,000 writes a second, and the rest
+  queues for seconds. Its extra share stays at the least, because the others' latency does rise. With no such
+  share, commit p99 was 1.7 s, and bystander p99 88 ms instead of 62 (*idle*). The two workloads pull this
+  limit in opposite directions.
+- **Splitting that tenant makes both worse,** since its transactions then have several participants. An unpaced
+  data thread is 55 to 70% busy at any load, so the balancer's threshold of 50% always holds. At 85% it did not
+  split: 44,000 writes a second instead of 32,000, and bystander p99 90 ms instead of 233 (*shared*). That was
+  not adopted, because it is not known whether a saturated 2-core node reports 85%.
