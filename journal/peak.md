@@ -60,9 +60,25 @@ Neither is large, but they take the machine's last idle cores. Three things then
   10 ms. Shared, at 170,000, the median was 25, 29, 30 and 35 ms with it, and 18, 20, 25 and 68 without.
   A round with 96 requests now starts at once.
 
-The commit that took 21 s was not reproduced. The same load produced conditional transactions that ended
-in `conflict` after 10 s, because turns on a hot key spoiled each other (see `isolation.md`). That is the
-probable cause.
+None of that made a run of 60 s hold. On the idle machine, with `timeout_secs=10`:
+
+| Commit | Rate | Waited for the host | p99 of each second, ms | Failed calls |
+|---|---|---|---|---|
+| `f70ca45` | 240,000 | 13 s | 31 to 437 after a start at 1,301; failures from second 36 | 80,189 |
+| `38a0375` | 245,000 | 32 s | Failures from the start | 267,447 |
+| `38a0375`, 45 s, no conditional transactions | 320,000 | 135 s | Failures from second 3 | 922,622 |
+| `e4c67c9` | 240,000 | 68 s | 41 to 121; failures from second 33 | 120,816 |
+| `e4c67c9` | 200,000 | 15 s | 20 to 68; seconds of delay from second 44 | 5,823 |
+
+**Open: three of these runs broke down after the same 9 to 10 million table writes,** warm-up included,
+which is 4 GB on each node and 35 GB of disk writes. At 240,000, the logged refusals were for a tenant's
+share. At 200,000, most said that writes are faster than the disk, with 10 cores idle. The candidates are
+the first second-tier merge of the largest partition, the 13,000 values of the hottest key, and a limit of
+the virtual disk on bursts. None is confirmed. The commit that took 21 s at 160,000 is not explained either;
+that run had 10 million table writes too. Next: log file counts, flush times and sync times around that point.
+
+**Open: overloaded sessions do not recover.** Shared, at a load average of 124, 170,000 offered gave 54,000
+acknowledged for 72 s, with the sessions taking 6 cores and the data threads 20% busy.
 
 ## A node that returns
 
@@ -95,3 +111,8 @@ The stall is the timeout, the election, and the drain of the backlog on two node
 all would cause needless elections on small machines. So only a node that has missed no heartbeat for 3 s is
 suspected after 300 ms, and one late heartbeat restores the 500 ms. Idle, at 180,000, the longest commit went
 from 1,118 to 930 ms, and the p99 of that second from 744 to 472.
+
+In that run (`38a0375`), the kill stalled commits for 217 ms. The p99 was about 20 ms before, and 31 to 61
+while the node caught up. Six seconds after its return, about when leaderships went back, it was 490 for
+two seconds, and one commit took 1,254 ms. Admission may have refused the busiest tenant on the new leader;
+that run came before the change to its share, and was not repeated.
