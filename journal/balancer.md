@@ -98,3 +98,29 @@ the source is at its busiest. The last row is a miss: the store acknowledged abo
 the split, and the shared machine had no CPU to spare for more. At 40,000 one partition was over half
 busy but still kept up, so no run shows a partition beyond its capacity on a machine that could carry the
 whole load.
+
+## With cells, and on small machines
+
+A partition now changes [cell](placement.md) as a whole, one replica at a time. The cells' costs use the same margins
+as the nodes'.
+
+**Resize, with all 270 clients** of the operator's load, on 14 cores of a shared machine, at `8cafd08`: no failed call,
+a longest stall of 638 ms, a commit-to-visible p99 of 113 ms, and 1.9 million operations with no violation (one run).
+
+**Wrong guess: a split always relieves a node.** A transaction on 4 tables of a tenant in 4 partitions still touches each
+with a chance of 68%, and now needs a vote and a decision there. A split relieves reads, appends and bytes, and adds
+transactions. A data thread is also "busy" for half the time at almost any load, so tenants of 3,000 writes a second were
+split. The least load for a split went from 4,000 to 16,000, which left a node to saturate on scans, and then to 10,000.
+On one large machine `skewed-bursts` is still split although one partition carries it: 32,000 table writes a second against
+44,000 with a threshold of 85% busy (one run each). Load should count bytes read, and busy time should be CPU time.
+
+**Hot tenant** on six 2-core machines with relays: `hot-tenant.toml` with 50,000 plus 50,000 table writes a second. The
+tenant's partition acknowledged at most 37,000 before its first split in an earlier run. That limit was admission
+control, which protects the other tenants; the partition's limit without it was not measured.
+
+| Commit | Moves, after the burst began | All 100,000 acknowledged after | Other tenants' worst 5 s p99 | Refused calls |
+|---|---|---|---|---|
+| `8cafd08` | 3 to 19 s | 16 s | 85 ms | 55,094 |
+| `e4c67c9` | 1 to 15 s, and once at 35 s | 6 s | 79 | 23,375 |
+| `e4c67c9` | 3 to 16 s, and once at 35 s | 12 s | 135 | 19,565 |
+| `e4c67c9` | 1 to 15 s, and once at 35 s | 8 s | 97 | 17,490 |

@@ -44,3 +44,11 @@ could silently lose what only those two had. The group waits for an operator ins
 
 The first statement of the guarantee was too strong, as the model check showed: one wiped disk and one
 unnoticed rollback in the same group lose data, because the wiped one uses up the discount.
+
+## A fault during a rebuild
+
+Random faults that overlapped the rebuild of a wiped disk stalled commits for up to 30 s. With one replica recovering and
+another stopped, a group of three has one trusted replica, so it must wait until the stopped node returns, and those faults
+last up to 25 s. That wait is inherent. The length of the rebuild is not: a recovering replica could log new entries, and
+count, while its snapshot is still in transit. That changes the recovery protocol and its model, and is not built. This is
+from reading the quorum rule and the workload; the run was not repeated.

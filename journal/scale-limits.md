@@ -45,9 +45,20 @@ These are calculations from the figures above, for 2-core machines with 44 MiB/s
 | 4. Reports and the balancer's rounds | Under 1% of a core | At most 22% of a core |
 | 5. Renewals | 1,350 a second for 2,700 processes, in at most 50 entries | The same: they follow clients, not nodes |
 
-The timeline is the limit. A 100 ms p99 leaves room for about 25 ms of pacing per exchange, or some 130
+Among these, the timeline is the limit. A 100 ms p99 leaves room for about 25 ms of pacing per exchange, or some 130
 nodes. Beyond that, exchanges would have to be combined
 by a tree of relays, one per rack, which costs a round trip and keeps the order. That is not built.
+
+Measurements on 2-core machines ([small-machines.md](small-machines.md)) put two limits before all of these, since
+they already bind at 48 nodes:
+
+| | At 48 store nodes, measured | At 1,000, calculated |
+|---|---|---|
+| Frontier frames: a controller hears from every node | 7,600 a second from each node, for 400 controllers at 50 ms | The same on each node, but 20,000 a second at each controller |
+| Transactions across cells | 3,200 packets a second on each node, and they set the p99 | The same packets, since none are shared already. Keepalives on links to all nodes add some 10,000 a second |
+
+With relays, a node's client packets are bounded by `--relay-packet-rate`, up to 60 relays for two cores. Beyond that each
+link still writes every 40 ms, so 1,000 client machines must share relays.
 
 Commits go on while a node waits for its catalog snapshot only if they need nothing from it; creates,
 drops and moves wait. Saving the view on each node's disk would remove item 2.
@@ -56,6 +67,6 @@ drops and moves wait. Saving the view on each node's disk would remove item 2.
 
 The control layer has no state that grows with the data. What grows is repair time. 1 TB in 192
 partitions is 5.2 GB each, and a node has 12 replicas, or 63 GB. A dead node's replicas are rebuilt from
-up to 12 leaders onto up to 12 other nodes in parallel, so the time is that of one partition: about 2
-minutes at 44 MiB/s, after the 60 s delay. On 5 nodes the same data is 600 GB per node, 4 survivors share
+the two other nodes of its [cell](placement.md), each at the default 64 MiB/s, which takes about 8 minutes
+after the 60 s delay. Independent placement took 2, with 12 sources. On 5 nodes the same data is 600 GB per node, 4 survivors share
 the work, and it takes about an hour. So small clusters with much data are exposed for longest.

@@ -89,4 +89,113 @@ a tenant skew of 0.7 and no burst:
 | Store | 22 cores in all, 521 MiB in the largest node. The median machine was 81% busy |
 
 To carry the whole topology, the design must change so that a process talks to one or two nodes, which relay for it.
-Then a node has some 60 client connections and 47 peers, all dense enough to batch. That is not built.
+Then a node has some 60 client connections and 47 peers, all dense enough to batch. The next section has that.
+
+## Second attempt: rounds, relays and cells
+
+The relay of [relay.md](relay.md) now exists, and partitions are in [cells](placement.md). "With relays" means one on
+each 8-core client machine. Packets are TCP segments in and out, counted per connection. Every run that was checked
+had 0 violations. Runs on one line of a table shared their machines unless it says otherwise.
+
+**Wrong guess: client packets are the load.** On 12 nodes at 7,000 and then 11,000 table writes a second each:
+
+| | Client packets per node | Machine busy | Commit-to-visible p99 |
+|---|---|---|---|
+| Direct | 6,400 | 77% | 161 ms |
+| Relays | 2,900 | 77% | 162 |
+| Relays, 500 packets a second | 1,100 | 75% | 135 |
+
+Six nodes at only 500 to 800 table writes a second each were still 58% busy, with 4,100 packets a second within a cell.
+The data thread waited for a core as long as it ran. A node runs as many rounds as it can, so it spends any saving
+on more and smaller rounds, whose queues are the latency.
+
+| Pacing on those 12 nodes | Direct | With relays, other machines |
+|---|---|---|
+| None (the first run on its machines, which is usually the worst) | 209 ms | |
+| Requests taken every 8 ms | 168 | |
+| Timeline exchanges every 6 ms | 162 | |
+| Exchanges and proposals every 6 ms, or 8 with relays | 152 | 93 |
+| The data thread runs every 2 ms | 140 | |
+| Exchanges and proposals at one queueing delay | | 116 |
+| Every 8 ms, and the data thread every 1.5 ms | | 98 |
+| 400 frames a second | 148 | |
+
+The fixed intervals for exchanges also hedged later. The kept design paces exchanges and proposals by three times the
+timeline's queueing delay, which is its round trip minus the lowest one seen. A fixed interval would cost a fast cluster
+latency, and the round trip itself would cost a cluster that spans zones. Pacing the data thread gained nothing on top.
+A `Settle` now waits for another packet to its node; that was not measured by itself.
+
+### Three nodes
+
+`brief.toml`, with its 270 clients on three machines, at `e4c67c9`:
+
+| Run | Commit-to-visible p50 / p99 | Store machines |
+|---|---|---|
+| Relays, three runs of 20 s | 25-26 / 63, 60, 63 ms | 70% busy; the store takes 0.65 cores of each |
+| etcd, alternated with those, 12 s | 50-100 / 545, 544, 308 | |
+| Direct, 20 s, other machines | 34 / 84 | 74% busy |
+| Relays, 40,000 table writes a second, 60 s | 40 / 128; all acknowledged | 84% busy |
+| The same for 12 s, at `8cafd08` | 40 / 98 | 82% busy |
+
+etcd sustained the rate this time, with its writers on the leader, its watchers on the followers and a fresh cluster
+for each run. What was wrong before is still unknown. With pacing at one queueing delay, on other machines, our p50 was
+17 ms and the p99 the same, so the longer interval costs three nodes some 8 ms at the median.
+
+All three nodes were killed for 2 s and lost their sync markers, as in a power loss, though the page cache survived.
+Commits resumed within 2 s of the restart in both of two runs, and the p99 was normal again after 4 and 6 s, with no
+failed call. It took 10 s before. Relays, cheaper handshakes and admission all changed, so their shares are unknown.
+
+### Scaling
+
+`experiments/scaling/uniform.toml` with relays, in steps of 8 s. Cells are the median of each second's commit-to-visible p99,
+at `e4c67c9` and, in brackets, at `8cafd08` on other machines. Every step was acknowledged in full.
+
+| Nodes | 5,000 per node | 7,000 | 9,000 | 11,000 | 13,000 | 15,000 | 17,000 |
+|---|---|---|---|---|---|---|---|
+| 6 | | | 62 (74) | 59 (87) | 64 (92) | 74 (114) | 97 (122) |
+| 12 | | 83 (74) | 96 (83) | 104 (102) | 110 (121) | 152 (119) | |
+| 24 | 89 (82) | 97 (105) | 107 (111) | 140 (172) | 139 (176) | | |
+| 48 | 101 (111) | 134 (130) | 138 (187) | 263 (220) | | | |
+
+Every size carries much more than before, but small clusters gained most. Under 100 ms the rate per node is 0.5 to 0.7 of that of
+six nodes at 12, 0.4 at 24 and about 0.3 at 48. The target of 0.8 is missed.
+
+| Packets per second on a node, over all steps | 6 nodes | 12 | 24 | 48 |
+|---|---|---|---|---|
+| Within the cell | 2,400 | 1,800 | 1,500 | 2,000 |
+| With voters: the timeline, and transactions | 1,500 | 1,600 | 1,200 | 800 |
+| With other nodes: transactions | 0 | 800 | 1,800 | 3,200 |
+| With relays (2, 3, 6 and 12 of them) | 2,100 | 1,900 | 2,900 | 3,300 |
+| All of a voter's | 7,400 | 6,900 | 10,000 | 7,100 |
+
+Replication no longer grows. The 5% of transactions that span tenants do: each sends five messages per participant, which
+share no packets among 43 nodes. They are also the slowest 5%, and wait for the slowest of four machines, so they set the p99.
+The next things to try are to let `DecisionLogged` wait for another packet too, and to give the voters' cells less load.
+Keepalives and idle timeline exchanges were not reduced.
+
+### The growth workload
+
+48 store machines and 20 to 24 client machines with relays, one run each, in order:
+
+| Change | Result |
+|---|---|
+| None | Set-up never finished. The voters spent most of a core on handshakes that all timed out |
+| P-256 keys; 256 relayed handshakes at a time, in order | Set-up took 33 s. Store machines 84% busy and client machines 80%; the largest tenants were refused; tunnels to busy nodes added handshakes |
+| A relayed frame costs 1/4, not 1/16; later tunnels; prefaulted memory | Set-up took 22 s. 76% and 63% busy. 72,000 of 80,000 acknowledged. Three tenants were split within 5 s |
+| `--admission-limit 65536`; no split below 16,000 operations a second | All 80,000 acknowledged, at a p99 of 174 to 208 ms. It rose to 760 as scans saturated the largest tenant's node |
+| Split from 10,000; default admission; 90 s (`06f9302`) | 78,500 of 80,000, and 187,000 of 250,000 in the burst, at 93% busy. 242,000 calls failed. No false expiry |
+| That with `--admission-limit 65536`, no burst, 40 s, one node killed | All acknowledged, no failed call. p50 112 ms, p99 332; 402 in the second of the kill. The longest commit took 5.0 s |
+
+**Wrong guess:** that the first collapse was a matter of queueing alone. `rcgen` had chosen P-384 keys, and a profile showed
+two thirds of the node's time in their arithmetic.
+
+In the last run the median store machine was 71% busy and the busiest 86%. The store took 30 cores and at most 896 MiB on a
+node, the clients 60 cores, and the relays 14. The p99 of 100 ms is missed, for three reasons:
+
+- A node takes 1,900 table writes a second, but also 1,400 appends, 470 reads and 7,600 frames. Those keep it as busy as 9,000
+  table writes do in the uniform workload, so the burst does not fit.
+- A round of frames to 400 controllers takes 50 ms of the budget. A larger budget saturated the machines.
+- The largest tenant must be split for its reads, which makes all its transactions distributed.
+
+The default admission limit still refuses part of that tenant's load. Its least share is 128 table writes in flight,
+less than one call for each of 300 sessions.
