@@ -148,3 +148,85 @@ operations, no violation and no false expiry. Throughput was back within 2 s of 
 and of a partition, with a commit-to-visible p99 of at most 1.3 s in any second, also under loss and clock
 steps. After a power loss of all three for 2 s, commits took about 10 s to resume. The machines had no slack to
 drain the backlog, so latency was still 6 s when the run ended 30 s later, and 10,539 calls failed.
+
+## The check of release 0.2.0
+
+This check was made by someone who wrote none of the changes since 0.1.0.
+
+### Review
+
+No history was found in which one of these changes breaks a promise.
+
+| Change | Why it holds |
+|---|---|
+| Closing ahead of the log | A leader's stamps are above what it has seen published, and a successor's are above the margin. A freeze, a drop and a lease release are entries, so their timestamps are above every revealed one. A deposed leader's closed timestamp is at most its successor's. The upgrade stops all nodes |
+| Decisions announced ahead of the log | Reads, sinces and exports use the applied state alone. A new leader refuses to describe a table with an inherited vote, and subscribers keep the maximum |
+| Unlogged downgrades | Applying an entry never reads them, and the lowest holds include the acquires and imports in flight. A downgrade takes effect after its whole entry, so it would overtake a release and an acquire in that entry. The client sends an acquire only after the release has succeeded, and the release's watermark ends the downgrade |
+| The archive of entries | It has only committed entries. A snapshot discards it, and its loss leads to a snapshot |
+| The `apply` thread | Writes, checkpoints and the pinning of reads share one queue, and a batch runs inline only while that is empty |
+| Pushes from followers | They count only once a leader's frame has passed the last departure |
+| The client's throttle | An attempt with an unanswered send never returns `overloaded`, so the queue repeats only calls with no effect |
+| Relays and tunnels | TLS and roles are end to end, and both connect only to the cluster's nodes. This was read, and no new test was written |
+
+Backup and restore were not examined again.
+
+No fault test, checker rule or workload was loosened, with one exception that the protocol requires. The
+simulator's `check_write` now dates a distributed write by its first proposed decision. It still fails an upper
+that passes an undecided vote. It no longer covers the time between the proposal and the apply, in which
+reads must still wait, so a new invariant fails any update that is first applied after a read of its
+timestamp. It has no planted bug yet. A write on one partition whose timestamp equals a decision's there is
+also dated by that decision, which needs two stamps in one microsecond.
+
+With the new invariant, 3,000 seeds from 625381600 passed at `4824339`, and 3,000 from 115416400 at `f452679`.
+
+### Runs
+
+Commit `b5b1881`, a release build without incremental compilation, one 32-core machine, one run each:
+
+```sh
+jovial bench workloads/faults/NAME.toml --set topology.tls=true --set warmup_secs=5
+```
+
+`random` (seed 29919, 200 s) and `storm` (seed 13695) kept their own warm-ups. `controller-pause` and
+`controllers-kill` ran side by side, and `storm` shared 18 cores with the test suite. The others ran alone.
+No run in this table had a violation, a false expiry or a failed call of a healthy process.
+
+| Workload | Operations | Longest commit | At the return | Untouched p99 | Other |
+|---|---|---|---|---|---|
+| `store-kill` | 1,607,371 | 100, 101 ms | 533, 464 ms | 4.4 ms | |
+| `store-pause` | 1,605,969 | 403, 364 ms | 32, 275 ms | 4.0 ms | |
+| `store-partition` | 1,628,538 | 377, 332 ms | 49, 116 ms | 8.5 ms | |
+| `store-one-way` (in, out) | 1,624,978 | 693, 371 ms | 37, 209 ms | 11.4 ms | |
+| `store-disks` (wipe, rollback) | 1,607,844 | 89, 97 ms | 457, 406 ms | 4.9 ms | |
+| `store-restart` | 820,466 | 3.8 s, with 2 s down | 1.8 s | | Current 1.56 s after the restart |
+| `authority-churn` | 1,349,632 | 554 ms | 546 ms | 13.7 ms | Holds released after 20.2 s |
+| `controller-pause` | 1,246,523 | 115 ms | 76 ms | 20.3 ms | Holds released after 21.0 s |
+| `controllers-kill` | 833,859 | 106 ms | 194 ms | 18.0 ms | 600,000 holds released after 21.1 s |
+| `clients-cut-5s` | 803,387 | | | | Current after 1.03 s |
+| `clients-cut-40s` | 883,818 | | | | All holds after 2.14 s, current after 2.39 s |
+| `relays`: a relay killed, paused | 1,945,915 | 477, 1,020 ms | 42, 143 ms | | |
+| The same run: a node killed, paused | | 61, 358 ms | 343, 276 ms | 6.8 ms | |
+| `random`, 12 faults | 5,185,135 | 411 ms | 382 ms | 27.9 ms | Holds released after 19.7 s |
+| `storm` | 246,068 | 6.0 s | | | Holds released within 20.9 s |
+
+The 21.4 million operations had 1.9 million commits, 51,062 preconditions, 3,600 indeterminate writes,
+4.4 million key ranges, 68 million frontier changes, 1,239 calls after a fence and 82 released owners.
+In the pairs of store faults, the busiest node was also the authority's leader, so both hit the same node.
+
+**Open: a node's return causes a second, short stall with TLS.** It comes 2 to 3 s after a restart, when
+leaderships go back, and the commit p99 of that second is 180 to 330 ms. One `store-kill` in plaintext had 188
+and 69 ms at the return instead of 533 and 464. Clients reconnect on demand, so their handshakes probably
+coincide with the transfer. That is not confirmed, and does not explain 275 ms after a pause.
+
+**Open: the first run of `random` failed its limits.** It had the same seed, and was pinned to 14 cores, of
+which it needs about 12. Another benchmark, at 170,000 table writes a second, and the test suite raised the load
+average to 118. With no store fault active, goodput fell to zero for about 73 s, and later for about 12 s, and
+nodes answered no status request. Store faults then overlapped both periods. Each time it recovered unaided. Of
+2,972,833 operations none was a violation, but 562,211 calls failed and one healthy lease ended.
+
+Its logs were not kept. Two diagnostic runs of the seed had no failed call: the first 100 s on the same 14
+cores (2,680,995 operations, longest commit 929 ms), and the run in the table. So the competing load was
+probably the trigger. Why goodput was zero, and not only lower, is unknown.
+
+Before the freeze, `storm` also ran for 50 s at `4824339` on a loaded machine, with 20 controllers, so that
+followers push, and `--memory-limit=160MiB`: 277,250 operations, no violation, no false expiry and 19 failed calls.
