@@ -77,6 +77,17 @@ the first second-tier merge of the largest partition, the 13,000 values of the h
 the virtual disk on bursts. None is confirmed. The commit that took 21 s at 160,000 is not explained either;
 that run had 10 million table writes too. Next: log file counts, flush times and sync times around that point.
 
+At `b5b1881` the breakdown came later, and not at a fixed size: after 12 and 14 million table writes, at 200,000 and
+240,000 a second. Another run at 200,000 took 13 million without one. Two tests followed, one run each:
+
+| Test | Result |
+|---|---|
+| Compaction at 1 times the ingest rate instead of 3, at 240,000 | The p99 of each second fell from 30-92 ms to 23-43, but it broke down after 12 million. Not kept, since merges might then fall behind |
+| `dd` with direct writes, in files of 3 GB | 1.7 to 2.0 GB/s for 12 GB, and then 450 to 610 MB/s |
+
+The nodes need about 750 MB/s together, so the disk's limit is now the likeliest cause. That does not explain why goodput
+falls so far below what 500 MB/s would carry, with latencies of seconds instead of quick refusals.
+
 **Open: overloaded sessions do not recover.** Shared, at a load average of 124, 170,000 offered gave 54,000
 acknowledged for 72 s, with the sessions taking 6 cores and the data threads 20% busy.
 
