@@ -27,7 +27,7 @@ spec:
       containers:
         - name: relay
           image: jovial:0.2.0
-          args: [relay, "--listen=0.0.0.0:7399"]
+          args: [relay, "--listen=0.0.0.0:7399", "--http=0.0.0.0:7481"]
           envFrom:
             - configMapRef: {name: jovial}
           securityContext:
@@ -36,8 +36,13 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: tls, mountPath: /etc/jovial/tls, readOnly: true}
+          ports:
+            - {name: http, containerPort: 7481}
           readinessProbe:
-            tcpSocket: {port: 7399}
+            exec:
+              command: [jovial, ready, --service, "127.0.0.1:7481", --timeout=3s]
+            periodSeconds: 5
+            timeoutSeconds: 5
       volumes:
         - name: tls
           secret: {secretName: jovial-relay-tls, defaultMode: 0440}

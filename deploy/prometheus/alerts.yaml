@@ -100,7 +100,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: A session, a controller or a worker is down or has no lease
+          summary: A session, a controller, a worker or a relay is down or not ready
           runbook: docs/runbook.md#jovialservicedown
       - alert: JovialLeasesLost
         expr: increase(jovial_fenced_leases_total[30m]) > 2
@@ -132,3 +132,10 @@ groups:
         annotations:
           summary: Over 5% of the calls to a session fail
           runbook: docs/runbook.md#jovialsessionfailing
+      - alert: JovialRelayLinkDown
+        expr: jovial_relay_links == 0 and rate(jovial_relay_link_failures_total[3m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A relay cannot connect to a node that its clients need
+          runbook: docs/runbook.md#jovialrelaylinkdown

@@ -179,3 +179,16 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="JovialSessionFailing",alertstate="firing"})
         eval_time: 25m
         exp_samples: [{labels: '{instance="bad"}', value: 1}]
+  - name: JovialRelayLinkDown
+    interval: 1m
+    input_series:
+      - {series: 'jovial_relay_links{job="jovial-services",instance="bad",node="a:7400"}', values: 0x30}
+      - {series: 'jovial_relay_links{job="jovial-services",instance="good",node="a:7400"}', values: 2x30}
+      - {series: 'jovial_relay_links{job="jovial-services",instance="idle",node="a:7400"}', values: 0x30}
+      - {series: 'jovial_relay_link_failures_total{job="jovial-services",instance="bad",node="a:7400"}', values: 0+60x30}
+      - {series: 'jovial_relay_link_failures_total{job="jovial-services",instance="good",node="a:7400"}', values: 0+1x30}
+      - {series: 'jovial_relay_link_failures_total{job="jovial-services",instance="idle",node="a:7400"}', values: 3x30}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="JovialRelayLinkDown",alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{labels: '{instance="bad"}', value: 1}]

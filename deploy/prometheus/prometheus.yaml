@@ -19,3 +19,4 @@ scrape_configs:
       server_name: monitoring.jovial.internal
     static_configs:
       - targets: ["session-1.example.com:7481", "controller-1.example.com:7482", "worker-1.example.com:7483"]
+      - targets: ["relay-1.example.com:7484"]

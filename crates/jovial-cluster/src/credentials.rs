@@ -71,17 +71,18 @@ impl CertificateAuthority {
         output_directory: &Path,
     ) -> Result<()> {
         ensure!(!name.is_empty(), "the name of a credential must not be empty");
-        let role_dns_name = match role {
-            Role::Store => Some(Security::STORE_DNS_NAME),
-            Role::Relay => Some(Security::RELAY_DNS_NAME),
+        let role_dns_names: &[&str] = match role {
+            Role::Store => &[Security::STORE_DNS_NAME],
+            Role::Relay => &[Security::RELAY_DNS_NAME, Security::MONITORING_DNS_NAME],
             Role::Session | Role::Controller { .. } | Role::Worker => {
-                Some(Security::MONITORING_DNS_NAME)
+                &[Security::MONITORING_DNS_NAME]
             }
-            Role::Local | Role::Operator | Role::Tenant { .. } => None,
+            Role::Local | Role::Operator | Role::Tenant { .. } => &[],
         };
-        let is_server = role_dns_name.is_some();
+        let is_server = !role_dns_names.is_empty();
         ensure!(is_server || hosts.is_empty(), "role {role} is no server, so it takes no hosts");
-        let hosts = hosts.iter().cloned().chain(role_dns_name.map(String::from)).collect();
+        let hosts =
+            hosts.iter().cloned().chain(role_dns_names.iter().map(ToString::to_string)).collect();
         let mut parameters = build_parameters(name, hosts, validity)?;
         parameters.distinguished_name.push(DnType::OrganizationalUnitName, role.to_string());
         parameters.use_authority_key_identifier_extension = true;

@@ -68,7 +68,7 @@ impl Security {
     pub const STORE_DNS_NAME: &str = "store.jovial.internal";
     /// The DNS name that the certificate of every relay has.
     pub const RELAY_DNS_NAME: &str = "relay.jovial.internal";
-    /// The DNS name that the certificate of every session, controller and worker has.
+    /// The DNS name that the certificate of every session, controller, worker and relay has.
     pub const MONITORING_DNS_NAME: &str = "monitoring.jovial.internal";
 
     /// Returns no encryption and no authentication, which can listen on loopback only.

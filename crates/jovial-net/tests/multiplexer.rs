@@ -52,7 +52,7 @@ async fn deliver_every_byte_through_spliced_channels() {
     for seed in 0..16 {
         let ((client, downstream), (upstream, server)) =
             (first.open_channel().await, second.open_channel().await);
-        tokio::spawn(downstream.splice(upstream));
+        tokio::spawn(downstream.splice(upstream, [drop; 2]));
         let (mut writer, reader) = if seed % 2 == 0 { (client, server) } else { (server, client) };
         let expected = build_payload(seed, seed.pow(4) * 40);
         let payload = expected.clone();

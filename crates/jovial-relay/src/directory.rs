@@ -55,7 +55,13 @@ impl NodeDirectory {
         Ok(jovial_net::connect(address, &self.config.security, &hello).await?.0)
     }
 
-    async fn refresh_addresses(&self) {
+    pub async fn is_store_reachable(&self) -> bool {
+        let _refresh_guard = self.refreshed_at.lock().await;
+        self.refresh_addresses().await
+    }
+
+    /// Returns whether a node answered.
+    async fn refresh_addresses(&self) -> bool {
         let mut candidates = [&self.config.store[..], &self.addresses.lock()].concat();
         candidates.shuffle(&mut rand::rng());
         let mut results = futures::stream::iter(candidates)
@@ -63,10 +69,14 @@ impl NodeDirectory {
             .buffer_unordered(CONCURRENT_QUERY_COUNT);
         while let Some(result) = results.next().await {
             match result.map_err(anyhow::Error::from).flatten() {
-                Ok(addresses) => return *self.addresses.lock() = addresses,
+                Ok(addresses) => {
+                    *self.addresses.lock() = addresses;
+                    return true;
+                }
                 Err(error) => tracing::warn!(%error, "cannot list the store's nodes"),
             }
         }
+        false
     }
 
     async fn query_addresses(&self, address: String) -> anyhow::Result<Vec<String>> {

@@ -7,12 +7,15 @@
 
 mod directory;
 mod links;
+mod metrics;
+mod readiness;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::ensure;
+use futures::TryFutureExt;
 use jovial_net::relay::{MAX_CLIENT_CHANNELS, answer_route, send_greeting};
 use jovial_net::{AddressMap, Channel, Connection, Multiplexer, Purpose, Role, Security, Welcome};
 use jovial_types::{Error, ErrorKind, Result};
@@ -24,6 +27,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::directory::NodeDirectory;
 use self::links::NodeLinks;
+use self::metrics::METRICS;
+pub use self::metrics::register_relay_metrics;
+pub use self::readiness::get_unready_reason;
+use self::readiness::track_readiness;
 
 /// A client wakes once for what many nodes send in this time, or in half of their own interval.
 const MIN_CLIENT_SEND_INTERVAL: Duration = Duration::from_millis(1);
@@ -82,10 +89,13 @@ pub async fn run_relay(config: RelayConfig) -> anyhow::Result<()> {
         security,
         handshake_runtime: jovial_net::start_runtime("handshake")?,
         data: Lane::start("data", thread_count, NodeLinks::new(directory.clone(), false))?,
-        heartbeat: Lane::start("heartbeat", 1, NodeLinks::new(directory, true))?,
+        heartbeat: Lane::start("heartbeat", 1, NodeLinks::new(directory.clone(), true))?,
         client_permits: Arc::new(Semaphore::new(MAX_CLIENT_CONNECTIONS)),
     });
-    jovial_net::accept_sockets(socket, |socket| relay.clone().accept_client(socket)).await;
+    tokio::join!(
+        jovial_net::accept_sockets(socket, |socket| relay.clone().accept_client(socket)),
+        track_readiness(&relay.data.links, &directory),
+    );
     Ok(())
 }
 
@@ -96,6 +106,7 @@ impl Relay {
         AbortOnDropHandle::new(handshake)
             .await
             .expect("the handshake neither panics nor is aborted")
+            .inspect_err(|error| METRICS.record_refusal(error))
     }
 
     async fn complete_handshake(self: Arc<Self>, socket: TcpStream) -> Result<()> {
@@ -154,18 +165,26 @@ impl Lane {
             }
         };
         let accept = |channel| drop(tokio::spawn(self.clone().serve_channel(channel)));
+        METRICS.client_connections.inc();
         tokio::select! {
             error = demultiplexer.accept_channels(accept) => {
                 tracing::debug!(%error, "a client's connection ended")
             }
             () = adjust_interval => {}
         }
+        METRICS.client_connections.dec();
     }
 
     async fn serve_channel(self: Arc<Self>, mut channel: Channel) {
-        let route = answer_route(&mut channel, |address| self.links.open_channel(address));
+        let route = answer_route(&mut channel, |address| self.links.open_channel(address))
+            .inspect_err(|error| METRICS.record_refusal(error));
         if let Some(upstream) = jovial_net::run_handshake("a client", Box::pin(route)).await {
-            channel.splice(upstream).await;
+            let counters = [&METRICS.client_bytes, &METRICS.node_bytes];
+            let count_input =
+                counters.map(|counter| move |byte_count| _ = counter.inc_by(byte_count));
+            METRICS.channels.inc();
+            channel.splice(upstream, count_input).await;
+            METRICS.channels.dec();
         }
     }
 }

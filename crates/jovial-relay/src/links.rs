@@ -12,6 +12,7 @@ use tokio::runtime::Handle;
 use tokio::time::Instant;
 
 use crate::directory::NodeDirectory;
+use crate::metrics::METRICS;
 
 /// A link that leaves a ping unanswered for `PROBE_TICK_COUNT` ticks is closed, so that a new one
 /// replaces TCP's exponential backoff. Clients notice a silent node much sooner by themselves.
@@ -56,7 +57,7 @@ impl NodeLinks {
         sum.checked_div(links.len() as u32).unwrap_or_default()
     }
 
-    fn list_open_links(&self) -> Vec<Multiplexer> {
+    pub fn list_open_links(&self) -> Vec<Multiplexer> {
         let get_link = |slot: &Arc<LinkSlot>| slot.try_lock().ok()?.as_ref()?.0.clone().ok();
         self.slots.lock().values().filter_map(get_link).filter(|link| !link.is_closed()).collect()
     }
@@ -74,9 +75,10 @@ impl NodeLinks {
 
     async fn connect(&self, address: &str) -> Result<Multiplexer> {
         let purpose = Purpose::Relay { is_heartbeat: self.is_heartbeat };
-        let connection = self.directory.connect(address, purpose).await?;
+        let connection = self.directory.connect(address, purpose).await;
+        METRICS.record_link_attempt(address, connection.is_ok());
         let (link, demultiplexer) =
-            Multiplexer::start(connection, MAX_RELAY_CHANNELS, &Handle::current());
+            Multiplexer::start(connection?, MAX_RELAY_CHANNELS, &Handle::current());
         tokio::spawn(serve_link(address.into(), link.clone(), demultiplexer));
         Ok(link)
     }
@@ -98,4 +100,5 @@ async fn serve_link(address: String, link: Multiplexer, demultiplexer: Demultipl
         }
         () = wait_until_idle => {}
     }
+    METRICS.record_closed_link(address);
 }

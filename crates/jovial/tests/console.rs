@@ -5,7 +5,8 @@ mod common;
 use std::time::{Duration, Instant};
 
 use common::{TIMEOUT, TestCluster, wait_until};
-use jovial_net::Security;
+use jovial_net::relay::{connect_to_relay, open_route, reach_relay};
+use jovial_net::{Purpose, Role, Security};
 use jovial_services_bench::connect_session;
 use serde_json::Value;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -26,7 +27,7 @@ fn start_cluster(node_count: usize, is_tls_enabled: bool) -> (TestCluster, Strin
     (cluster, address)
 }
 
-/// Returns the status code and the body.
+/// Returns the status code and the body. With TLS, the certificate must have the name `host`.
 async fn get_path(security: &Security, address: &str, host: &str, path: &str) -> (u16, String) {
     async fn exchange(mut stream: impl AsyncRead + AsyncWrite + Unpin, request: String) -> String {
         let mut response = String::new();
@@ -41,7 +42,7 @@ async fn get_path(security: &Security, address: &str, host: &str, path: &str) ->
         Some(config) => {
             let connector = tokio_rustls::TlsConnector::from(config);
             exchange(
-                connector.connect("localhost".try_into().unwrap(), socket).await.unwrap(),
+                connector.connect(host.to_owned().try_into().unwrap(), socket).await.unwrap(),
                 request,
             )
             .await
@@ -73,7 +74,14 @@ async fn wait_for_body(address: &str, path: &str, expected: &str) -> String {
     }
 }
 
-/// Runs a controller, a worker and a session, and returns their metrics.
+/// Returns the value of the first line of `metrics` that starts with `series`.
+fn get_count(metrics: &str, series: &str) -> u64 {
+    let line = metrics.lines().find(|line| line.starts_with(series));
+    let count = line.and_then(|line| line.rsplit_once(' ')?.1.parse().ok());
+    count.unwrap_or_else(|| panic!("expected {series} in {metrics}"))
+}
+
+/// Runs a controller, a worker behind a relay and a session, and returns their metrics.
 async fn collect_service_metrics(cluster: &mut TestCluster) -> String {
     cluster.run(&[
         "view",
@@ -85,7 +93,10 @@ async fn collect_service_metrics(cluster: &mut TestCluster) -> String {
         MARKUP_NAME,
     ]);
     let controller = start_service(cluster, "controller:c1", &["controller", "--cluster", "c1"]);
-    let worker = start_service(cluster, "worker", &["worker", "--cluster", "c1"]);
+    let relay_address = cluster.allocate_address().unwrap();
+    let relay = start_service(cluster, "relay", &["relay", "--listen", &relay_address]);
+    let worker =
+        start_service(cluster, "worker", &["worker", "--cluster=c1", "--relay", &relay_address]);
     let api_address = cluster.allocate_address().unwrap();
     let session = start_service(cluster, "session", &["session", "--listen", &api_address]);
     wait_for_body(&session, "/metrics", "jovial_ready 1").await;
@@ -100,6 +111,7 @@ async fn collect_service_metrics(cluster: &mut TestCluster) -> String {
         (&controller, "jovial_controller_views 1"),
         (&controller, "jovial_controller_workers 1"),
         (&worker, "jovial_worker_views 1"),
+        (&relay, "jovial_relay_link_failures_total{"),
         (&session, r#"calls_total{call="list_views",outcome="ok"} 1"#),
         (&session, r#"calls_total{call="drop_view",outcome="not_found"} 1"#),
         (&session, r#"calls_total{call="commit_stream",outcome="not_found"} 1"#),
@@ -141,7 +153,7 @@ async fn probe_service_and_report_expiring_credential_with_tls() {
     common::run_command(issue, "").expect_success();
     let attention = cluster.run(&["status"])[0]["attention"].to_string();
     assert!(attention.contains("has a credential that expires in 1day 23h"), "{attention}");
-    let (_, metrics) = get_path(&cluster.admin().security, &address, &address, "/metrics").await;
+    let (_, metrics) = get_path(&cluster.admin().security, &address, "localhost", "/metrics").await;
     assert!(metrics.contains("jovial_certificate_validity_seconds 172"), "{metrics}");
 
     cluster.nodes[0].kill();
@@ -149,6 +161,62 @@ async fn probe_service_and_report_expiring_credential_with_tls() {
         let finished = cluster.run_with_input(&["ready", "--service", &worker, "--timeout=1s"], "");
         finished.get_stderr().contains("its lease has not been renewed")
     });
+}
+
+#[tokio::test]
+async fn report_traffic_links_and_readiness_of_relay() {
+    let (mut cluster, _) = start_cluster(1, false);
+    let (node, address) = (cluster.addresses()[0].clone(), cluster.allocate_address().unwrap());
+    let relay = start_service(&mut cluster, "relay", &["relay", "--listen", &address]);
+    let wait_for_metric =
+        async |line: &str| wait_for_body(&relay, "/metrics", &format!("\njovial_{line}\n")).await;
+    wait_for_metric("ready 1").await;
+
+    start_service(&mut cluster, "worker", &["worker", "--cluster=c1", "--relay", &address]);
+    wait_for_metric("relay_client_connections 2").await;
+    wait_for_metric("relay_channels 2").await;
+    let metrics = wait_for_metric(&format!(r#"relay_links{{node="{node}"}} 2"#)).await;
+    assert!(get_count(&metrics, "jovial_relay_client_bytes_total") > 0);
+    assert!(get_count(&metrics, "jovial_relay_node_bytes_total") > 0);
+    assert_eq!(get_count(&metrics, "jovial_relay_link_failures_total"), 0);
+
+    cluster.nodes[0].kill();
+    wait_for_body(&relay, "/readyz", "not ready: it reaches no store node").await;
+    let metrics = wait_for_metric(&format!(r#"relay_links{{node="{node}"}} 0"#)).await;
+    assert!(get_count(&metrics, "jovial_relay_link_failures_total") > 0);
+
+    // The relay must become ready again without a client.
+    cluster.services[1].kill();
+    wait_for_metric("relay_client_connections 0").await;
+    wait_for_metric("relay_channels 0").await;
+    cluster.nodes[0].restart().unwrap();
+    wait_for_metric("ready 1").await;
+}
+
+#[tokio::test]
+async fn probe_relay_and_count_refusals_with_tls() {
+    let (mut cluster, _) = start_cluster(1, true);
+    let [address, unknown_node] = [(); 2].map(|()| cluster.allocate_address().unwrap());
+    let relay = start_service(&mut cluster, "relay", &["relay", "--listen", &address]);
+    cluster.run(&["ready", "--service", &relay]);
+
+    let operator = cluster.admin().security.clone();
+    let connect =
+        async |purpose| connect_to_relay(reach_relay(&address).await?, &operator, purpose).await;
+    assert!(connect(Purpose::NodeAddresses).await.is_err());
+    let (connection, reader) = connect(Purpose::Client).await.unwrap();
+    tokio::spawn(reader.serve_opened_channels());
+    assert!(open_route(&connection, &unknown_node).await.is_err());
+    let (_, metrics) = get_path(&operator, &relay, Security::MONITORING_DNS_NAME, "/metrics").await;
+    for reason in ["denied", "not_found"] {
+        let series = format!(r#"jovial_relay_refused_connections_total{{reason="{reason}"}}"#);
+        assert_eq!(get_count(&metrics, &series), 1, "{reason}");
+    }
+    assert!(!metrics.contains(&unknown_node), "{metrics}");
+
+    let directory = cluster.issue_credential("viewer", &Role::Worker).unwrap().unwrap();
+    let worker = Security::from_directory(&directory).unwrap();
+    assert_eq!(get_path(&worker, &relay, Security::MONITORING_DNS_NAME, "/metrics").await.0, 403);
 }
 
 #[tokio::test]
@@ -217,12 +285,12 @@ async fn show_state_to_operators_only() {
         let security = Security::from_directory(&directory).unwrap();
         for path in ["/", "/metrics", "/api/overview", "/api/frontiers"] {
             assert_eq!(
-                get_path(&security, &address, &address, path).await.0,
+                get_path(&security, &address, "localhost", path).await.0,
                 expected,
                 "{role} {path}"
             );
         }
-        assert_eq!(get_path(&security, &address, &address, "/readyz").await.0, 200);
+        assert_eq!(get_path(&security, &address, "localhost", "/readyz").await.0, 200);
     }
 }
 

@@ -22,11 +22,12 @@ impl Channel {
         Self { multiplexer, id }
     }
 
-    /// Copies each channel's input to the other, until either ends.
-    pub async fn splice(self, other: Self) {
+    /// Copies each channel's input to the other, until either ends. `count_input` receives the byte
+    /// counts of the input of `self` and of `other`.
+    pub async fn splice(self, other: Self, count_input: [impl Fn(u64); 2]) {
         tokio::select! {
-            () = self.copy_to(&other) => {}
-            () = other.copy_to(&self) => {}
+            () = self.copy_to(&other, &count_input[0]) => {}
+            () = other.copy_to(&self, &count_input[1]) => {}
         }
     }
 
@@ -41,12 +42,13 @@ impl Channel {
     }
 
     /// Discards the input once `destination` is closed, whose own input may not have ended yet.
-    async fn copy_to(&self, destination: &Self) {
+    async fn copy_to(&self, destination: &Self, count_input: impl Fn(u64)) {
         loop {
             let mut bytes = poll_fn(|context| self.poll_input(context, std::mem::take)).await;
             if bytes.is_empty() {
                 return;
             }
+            count_input(bytes.len() as u64);
             while !bytes.is_empty() {
                 let result = poll_fn(|context| destination.poll_output(context, &bytes)).await;
                 bytes.advance(result.unwrap_or(bytes.len()));

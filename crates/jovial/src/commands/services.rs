@@ -6,7 +6,9 @@ use std::time::Duration;
 use clap::{Args, Subcommand};
 use jovial_client::{Client, Error, Lease, LeaseOptions, OwnerKind};
 use jovial_console::{Registry, start_service_monitoring};
-use jovial_services::metrics::{register_controller_metrics, register_worker_metrics};
+use jovial_services::metrics::{
+    get_unready_reason, register_controller_metrics, register_worker_metrics,
+};
 use jovial_services::{
     CancellationToken, OperatorWorkload, ProcessOptions, SessionOptions, ViewSpec, create_views,
     drop_view, list_views, register_session_metrics, retry_transient, run_controller, run_session,
@@ -66,13 +68,15 @@ pub struct MonitoringArguments {
 }
 
 impl MonitoringArguments {
-    fn start_server(
+    pub fn start_server(
         &self,
         options: &GlobalOptions,
+        get_unready_reason: fn() -> Option<&'static str>,
         register_metrics: fn(&mut Registry),
     ) -> anyhow::Result<()> {
         let Some(address) = &self.http else { return Ok(()) };
-        Ok(start_service_monitoring(address, options.security.load()?, register_metrics)?)
+        let security = options.security.load()?;
+        Ok(start_service_monitoring(address, security, get_unready_reason, register_metrics)?)
     }
 }
 
@@ -125,21 +129,33 @@ impl Command {
         let workload = Arc::new(OperatorWorkload);
         match self {
             Self::Controller { process, lease } => {
-                process.monitoring.start_server(options, register_controller_metrics)?;
+                process.monitoring.start_server(
+                    options,
+                    get_unready_reason,
+                    register_controller_metrics,
+                )?;
                 let process = process.into_options("controller", *lease);
                 runtime::block_on(run_service(options, async |client, shutdown| {
                     run_controller(client, &process, workload, shutdown).await
                 }))
             }
             Self::Worker { process, lease } => {
-                process.monitoring.start_server(options, register_worker_metrics)?;
+                process.monitoring.start_server(
+                    options,
+                    get_unready_reason,
+                    register_worker_metrics,
+                )?;
                 let process = process.into_options("worker", *lease);
                 runtime::block_on(run_service(options, async |client, shutdown| {
                     run_worker(client, &process, workload, shutdown).await
                 }))
             }
             Self::Session(arguments) => {
-                arguments.monitoring.start_server(options, register_session_metrics)?;
+                arguments.monitoring.start_server(
+                    options,
+                    get_unready_reason,
+                    register_session_metrics,
+                )?;
                 let mut builder = tokio::runtime::Builder::new_multi_thread();
                 let runtime = builder.worker_threads(SESSION_THREAD_COUNT).enable_all().build()?;
                 runtime.block_on(arguments.run(options))

@@ -63,7 +63,7 @@ pub struct ReadyArgs {
     /// The node's address
     #[arg(value_name = "HOST:PORT")]
     address: String,
-    /// The address is instead the --http of a session, a controller or a worker
+    /// The address is instead the --http of a session, a controller, a worker or a relay
     #[arg(long)]
     service: bool,
 }
