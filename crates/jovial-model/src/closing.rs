@@ -6,14 +6,14 @@
 //! Properties: no write is added below an announced upper, no read misses an update, and a query
 //! for the upper returns at least what was announced before it began.
 
-use crate::explore::{Protocol, Rules, Steps, assert_rules_needed, assert_safe};
+use crate::explore::{Protocol, Rules, Steps, assert_each_rule_needed, assert_safe};
 
 const MARGIN: u8 = 1;
 const PROPOSAL: u8 = 1;
 const MAX_PUBLISHED: u8 = 4;
 const MAX_ENTRY_COUNT: u8 = 3;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, strum::VariantArray)]
 enum Rule {
     /// A leader closes at most `MARGIN` above the logged closed timestamp.
     CloseWithinMargin,
@@ -196,15 +196,5 @@ fn reveal_only_final_uppers() {
 
 #[test]
 fn fail_without_each_rule() {
-    use Rule::*;
-    let rules = [
-        CloseWithinMargin,
-        StartAboveMargin,
-        StampAbovePublished,
-        CloseBelowEntriesInFlight,
-        AnnounceProposedDecision,
-        ReadAppliedDecision,
-        RecoverBeforeQuery,
-    ];
-    assert_rules_needed(&list_scenarios(), &rules);
+    assert_each_rule_needed(&list_scenarios());
 }

@@ -5,12 +5,12 @@
 //! certificate. Coordinators fail at any time, and requests arrive arbitrarily late. A response
 //! arrives at once or never, which loses no behavior because handling one is a local step.
 
-use crate::explore::{Protocol, Rules, Steps, assert_rules_needed, assert_safe};
+use crate::explore::{Protocol, Rules, Steps, assert_each_rule_needed, assert_safe};
 
 /// The expiry of the lease's last certificate. The first one expires at 1.
 const FINAL_EXPIRY: u8 = 2;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, strum::VariantArray)]
 enum Rule {
     /// A participant that is asked before it has voted logs its no.
     LogForcedNo,
@@ -313,16 +313,5 @@ fn commit_atomically_and_once() {
 
 #[test]
 fn fail_without_each_rule() {
-    use Rule::*;
-    let rules = [
-        LogForcedNo,
-        LookUpOutcome,
-        KeepUnsettledCommit,
-        SettleAfterAllDecisions,
-        CheckWatermark,
-        CheckReleasedExpiry,
-        TrackUnansweredSends,
-        TrackRepeatedPrepares,
-    ];
-    assert_rules_needed(&[Commit::default()], &rules);
+    assert_each_rule_needed(&[Commit::default()]);
 }

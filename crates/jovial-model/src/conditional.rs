@@ -4,13 +4,13 @@
 //! transaction writes the key that it read. The leader checks applied and proposed writes when it
 //! proposes a vote, and the state machine checks undecided transactions when it applies one.
 
-use crate::explore::{Protocol, Rules, Steps, assert_rules_needed, assert_safe};
+use crate::explore::{Protocol, Rules, Steps, assert_each_rule_needed, assert_safe};
 
 const MAX_IN_FLIGHT_COMMANDS: usize = 2;
 /// How far the clock of partition 1 is ahead.
 const CLOCK_SKEW: u8 = 4;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, strum::VariantArray)]
 enum Rule {
     CheckAppliedWrites,
     CheckProposedWrites,
@@ -259,15 +259,5 @@ fn commit_only_if_unchanged() {
 
 #[test]
 fn fail_without_each_rule() {
-    use Rule::*;
-    let rules = [
-        CheckAppliedWrites,
-        CheckProposedWrites,
-        CheckProposedDecisions,
-        CheckUndecidedWrites,
-        BlockBlindWrite,
-        RefuseGuardedWrite,
-        CloseCommitTimestamp,
-    ];
-    assert_rules_needed(&list_scenarios(), &rules);
+    assert_each_rule_needed(&list_scenarios());
 }

@@ -4,12 +4,14 @@
 //! if only one voter loses writes, or if all that do know it. A message and its response are one
 //! step, but a candidate or leader may act on the response arbitrarily late.
 
-use crate::explore::{Protocol, Rules, Steps, assert_rules_needed, assert_safe, explore};
+use crate::explore::{
+    Protocol, Rules, Steps, assert_each_rule_needed, assert_rules_needed, assert_safe, explore,
+};
 
 /// Only the first nodes campaign. The others are interchangeable.
 const CANDIDATE_COUNT: usize = 2;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, strum::VariantArray)]
 enum Rule {
     /// A quorum with a recovering voter is large enough to outvote one.
     OutvoteRecoveringVoter,
@@ -337,16 +339,7 @@ fn fail_with_a_wipe_and_an_unnoticed_rollback_together() {
 
 #[test]
 fn fail_without_each_rule() {
-    use Rule::*;
-    let rules = [
-        OutvoteRecoveringVoter,
-        OutvoteEveryStaleVoter,
-        VoteOncePerTerm,
-        ResetProgress,
-        AddressIncarnation,
-        CommitRejoinEntry,
-    ];
-    assert_rules_needed(&list_three_voter_scenarios(), &rules);
+    assert_each_rule_needed(&list_three_voter_scenarios());
     let five_voters = Group::new(5, Budget { rollbacks: 1, ..NO_FAULT });
-    assert_rules_needed(&[five_voters], &[OutvoteRecoveringVoter, CommitRejoinEntry]);
+    assert_rules_needed(&[five_voters], &[Rule::OutvoteRecoveringVoter, Rule::CommitRejoinEntry]);
 }

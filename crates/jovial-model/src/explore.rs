@@ -4,13 +4,14 @@ use std::fmt::Debug;
 use std::hash::Hash;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
+use strum::VariantArray;
 
 const SAFETY: &str = "safety";
 const GOAL: &str = "goal";
 
 /// The state of a protocol, with its transitions.
 pub trait Protocol: Clone + Debug + Hash + Eq + Send + Sync + 'static {
-    type Rule: Copy + Debug + PartialEq + Send + Sync + 'static;
+    type Rule: VariantArray + Copy + Debug + PartialEq + Send + Sync + 'static;
 
     /// Adds every step that is enabled in this state.
     fn add_steps(&self, rules: Rules<Self::Rule>, steps: &mut Steps<'_, Self>);
@@ -107,6 +108,10 @@ pub fn explore<P: Protocol>(
 pub fn assert_safe<P: Protocol>(initial_states: &[P]) {
     let state_count = explore(initial_states, None).unwrap_or_else(|trace| panic!("{trace}"));
     println!("{}: safe in {state_count} states", std::any::type_name::<P>());
+}
+
+pub fn assert_each_rule_needed<P: Protocol>(initial_states: &[P]) {
+    assert_rules_needed(initial_states, P::Rule::VARIANTS);
 }
 
 pub fn assert_rules_needed<P: Protocol>(initial_states: &[P], rules: &[P::Rule]) {

@@ -4,12 +4,12 @@
 //! successor never touches; every accepted one is stamped below the successor's; and none takes a
 //! hold after its partition has applied the release. Each node's clock may read anything.
 
-use crate::explore::{Protocol, Rules, Steps, assert_rules_needed, assert_safe};
+use crate::explore::{Protocol, Rules, Steps, assert_each_rule_needed, assert_safe};
 
 const CLOCK_READINGS: [u8; 3] = [0, 2, 4];
 const LEASE_DURATION: u8 = 2;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, strum::VariantArray)]
 enum Rule {
     /// A stamp is above a floor whose read began after the mutation arrived.
     ReadFloor,
@@ -171,14 +171,5 @@ fn fence_ended_lease() {
 
 #[test]
 fn fail_without_each_rule() {
-    use Rule::*;
-    let rules = [
-        ReadFloor,
-        CheckExpiry,
-        StopRenewing,
-        KeepHighestExpiry,
-        PublishExpiry,
-        CloseExpiryOnRelease,
-    ];
-    assert_rules_needed(&[Fencing::default()], &rules);
+    assert_each_rule_needed(&[Fencing::default()]);
 }

@@ -3,12 +3,12 @@
 //! Properties: timestamps follow real time, and no update is added at or below a timestamp that a
 //! read of its partition's table has returned.
 
-use crate::explore::{Protocol, Rules, Steps, assert_rules_needed, assert_safe};
+use crate::explore::{Protocol, Rules, Steps, assert_each_rule_needed, assert_safe};
 
 /// How far a fast clock is ahead of the floor.
 const CLOCK_SKEW: u8 = 3;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, strum::VariantArray)]
 enum Rule {
     /// A stamp is above a floor whose read began after the request arrived.
     ReadFloor,
@@ -203,14 +203,5 @@ fn follow_real_time() {
 
 #[test]
 fn fail_without_each_rule() {
-    use Rule::*;
-    let rules = [
-        ReadFloor,
-        StampAboveClosed,
-        PublishBeforeVote,
-        PublishBeforeRead,
-        CommitAtHighestProposal,
-        HoldUpperWhileUndecided,
-    ];
-    assert_rules_needed(&list_scenarios(), &rules);
+    assert_each_rule_needed(&list_scenarios());
 }

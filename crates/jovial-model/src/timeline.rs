@@ -4,11 +4,11 @@
 //! Generation 0 runs on nodes 0 to 2, and generation 1 on nodes 1 to 3. Any node may restart at any
 //! time, any number of times.
 
-use crate::explore::{Protocol, Rules, Steps, assert_rules_needed, assert_safe};
+use crate::explore::{Protocol, Rules, Steps, assert_each_rule_needed, assert_safe};
 
 const MAX_NODES: usize = 4;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, strum::VariantArray)]
 enum Rule {
     PublishToMajority,
     ReadFromMajority,
@@ -230,18 +230,5 @@ fn keep_published_values_while_ceiling_and_generation_change() {
 
 #[test]
 fn fail_without_each_rule() {
-    use Rule::*;
-    let rules = [
-        PublishToMajority,
-        ReadFromMajority,
-        AcceptBelowCeiling,
-        EstimateAfterRestart,
-        ReadConfigLinearizably,
-        CommitSealFirst,
-        RefuseWhenSealed,
-        SealMajority,
-        CarryValueOver,
-        MatchGeneration,
-    ];
-    assert_rules_needed(&list_scenarios(), &rules);
+    assert_each_rule_needed(&list_scenarios());
 }
