@@ -311,7 +311,7 @@ impl Node {
                 let process = self.process.as_mut().expect("the node is running");
                 match request {
                     FrontierRequest::Subscribe { partitions, include_sinces } => {
-                        process.publisher.subscribe(caller, partitions, include_sinces)
+                        process.publisher.subscribe(caller, false, partitions, include_sinces)
                     }
                     FrontierRequest::Unsubscribe { subscription } => {
                         process.publisher.close_connection(ConnectionId(subscription))

@@ -61,7 +61,7 @@ impl FrontierDriver {
             mailbox.take_all(&mut events);
             events.drain(..).for_each(|event| self.handle_event(event));
             let should_share =
-                self.publisher.count_direct_subscribers() >= MIN_SUBSCRIBERS_TO_SHARE_PUSHES;
+                self.publisher.direct_subscriber_count() >= MIN_SUBSCRIBERS_TO_SHARE_PUSHES;
             if std::mem::replace(&mut self.is_sharing_pushes, should_share) != should_share {
                 planes.update(move |plane: &mut DataPlane| plane.set_sharing_pushes(should_share));
             }
@@ -88,10 +88,7 @@ impl FrontierDriver {
             FrontierEvent::Request { caller, sender, is_relayed, request } => match request {
                 FrontierRequest::Subscribe { partitions, include_sinces } => {
                     self.senders.insert(caller.connection, sender);
-                    self.publisher.subscribe(caller, partitions, include_sinces);
-                    if is_relayed {
-                        self.publisher.mark_relayed(caller);
-                    }
+                    self.publisher.subscribe(caller, is_relayed, partitions, include_sinces);
                     if self.congested.contains(&caller.connection) {
                         self.publisher.set_congested(caller.connection, true);
                     }

@@ -195,8 +195,8 @@ impl DataPlane {
                 let message = PeerMessage::Data(DataMessage::Announce(announcement.clone()));
                 outputs.push(Output::Send { to, plane: PlaneKind::Data, message });
             }
-            outputs
-                .push(Output::Frontier(FrontierUpdate::Announce { node: self.node, announcement }));
+            let (partition, announcers) = (announcement.partition, announcement.announcers);
+            outputs.push(Output::Frontier(FrontierUpdate::Announcers { partition, announcers }));
         }
     }
 

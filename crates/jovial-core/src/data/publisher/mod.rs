@@ -10,6 +10,7 @@ mod partition;
 mod subscriber;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -58,7 +59,12 @@ pub enum FrontierUpdate {
         partition: GroupId,
         sinces: CollectionTimes,
     },
-    /// Follows the `Advance` with the same commits if this `node` is the leader.
+    /// The replicas that push the commits of the latest `Advance`, starting with this node.
+    Announcers {
+        partition: GroupId,
+        announcers: Vec<NodeId>,
+    },
+    /// The commits of a partition that this `node` follows.
     Announce {
         node: NodeId,
         announcement: Announcement,
@@ -77,6 +83,8 @@ pub struct Publisher {
     revision: u64,
     partitions: Partitions,
     subscribers: BTreeMap<Caller, Subscriber>,
+    /// The number of `subscribers` that are not relayed.
+    direct_subscriber_count: usize,
     has_urgent_change: bool,
     round_count: usize,
     budget_available_at: Monotonic,
@@ -91,8 +99,8 @@ impl Publisher {
             revision: 0,
             partitions: Partitions::default(),
             subscribers: BTreeMap::new(),
+            direct_subscriber_count: 0,
             has_urgent_change: false,
-
             round_count: 0,
             budget_available_at: Monotonic::ZERO,
             next_paced_round_at: Monotonic::ZERO,
@@ -104,8 +112,8 @@ impl Publisher {
     }
 
     /// Returns the number of subscribers whose frames each take a packet.
-    pub fn count_direct_subscribers(&self) -> usize {
-        self.subscribers.values().filter(|subscriber| !subscriber.is_relayed).count()
+    pub fn direct_subscriber_count(&self) -> usize {
+        self.direct_subscriber_count
     }
 
     pub fn apply_update(&mut self, update: FrontierUpdate) {
@@ -127,6 +135,12 @@ impl Publisher {
                     .into_iter()
                     .for_each(|(collection, change)| partition.record_change(collection, change));
             }
+            FrontierUpdate::Announcers { partition, announcers } => {
+                self.has_urgent_change = true;
+                if let Some(partition) = self.partitions.led.get_mut(&partition) {
+                    (partition.node, partition.announcers) = (announcers[0], announcers);
+                }
+            }
             FrontierUpdate::Announce { node, announcement } => {
                 self.has_urgent_change = true;
                 self.partitions.apply_announcement(revision, node, announcement);
@@ -147,10 +161,11 @@ impl Publisher {
         }
     }
 
-    /// Starts a stream of frames for `caller`.
+    /// Starts a stream of frames for `caller`. With `is_relayed`, they use less of the budget.
     pub fn subscribe(
         &mut self,
         caller: Caller,
+        is_relayed: bool,
         partitions: Vec<PartitionSubscription>,
         include_sinces: bool,
     ) {
@@ -166,14 +181,11 @@ impl Publisher {
                 )
             },
         );
-        let subscriber = Subscriber::new(cursors.collect(), include_sinces);
+        let subscriber = Subscriber::new(cursors.collect(), include_sinces, is_relayed);
+        self.unsubscribe(caller);
         self.subscribers.insert(caller, subscriber);
+        self.direct_subscriber_count += usize::from(!is_relayed);
         self.has_urgent_change = true;
-    }
-
-    /// Records that the frames of `caller` pass through a relay, and so use less of the budget.
-    pub fn mark_relayed(&mut self, caller: Caller) {
-        self.subscribers.entry(caller).and_modify(|subscriber| subscriber.is_relayed = true);
     }
 
     /// Sorts `collections`. Subscribers with equal lists share one, which then stays in the CPU's cache.
@@ -193,18 +205,20 @@ impl Publisher {
 
     /// Ends the stream that `subscribe` started for `caller`.
     pub fn unsubscribe(&mut self, caller: Caller) {
-        self.subscribers.remove(&caller);
+        if let Some(subscriber) = self.subscribers.remove(&caller) {
+            self.direct_subscriber_count -= usize::from(!subscriber.is_relayed);
+        }
     }
 
     pub fn close_connection(&mut self, connection: ConnectionId) {
-        self.subscribers.retain(|caller, _| caller.connection != connection);
+        while let Some((&caller, _)) = self.subscribers.range(get_caller_range(connection)).next() {
+            self.unsubscribe(caller);
+        }
     }
 
     /// Stops or resumes frames to a connection whose send buffer is full.
     pub fn set_congested(&mut self, connection: ConnectionId, is_congested: bool) {
-        let callers =
-            Caller { connection, request_id: 0 }..=Caller { connection, request_id: u64::MAX };
-        for (_, subscriber) in self.subscribers.range_mut(callers) {
+        for (_, subscriber) in self.subscribers.range_mut(get_caller_range(connection)) {
             subscriber.is_congested = is_congested;
         }
         self.has_urgent_change |= !is_congested;
@@ -221,8 +235,9 @@ impl Publisher {
         let is_paced_round = now >= self.next_paced_round_at;
         if now >= self.budget_available_at && (self.has_urgent_change || is_paced_round) {
             let costs = [self.frame_cost, self.frame_cost / RELAYED_COST_DIVISOR];
-            let get_cost = |subscriber: &Subscriber| costs[usize::from(subscriber.is_relayed)];
-            let round_cost: Duration = self.subscribers.values().map(get_cost).sum();
+            let relayed_count = self.subscribers.len() - self.direct_subscriber_count;
+            let round_cost =
+                costs[0] * self.direct_subscriber_count as u32 + costs[1] * relayed_count as u32;
             let interval =
                 (round_cost * PACED_BUDGET_DIVISOR).clamp(MIN_PACED_INTERVAL, KEEPALIVE_INTERVAL);
             // Paced frames go out in rounds, so that they cost one wake-up and not one each.
@@ -234,7 +249,7 @@ impl Publisher {
                     && subscriber.is_due(now, paced_interval, &self.partitions)
                 {
                     frames.push((*caller, subscriber.build_frame(now, &self.partitions)));
-                    self.budget_available_at += get_cost(subscriber);
+                    self.budget_available_at += costs[usize::from(subscriber.is_relayed)];
                 }
             }
             // Sending takes a while, so subscribers take turns to be last.
@@ -252,6 +267,10 @@ impl Publisher {
             self.next_paced_round_at.max(self.budget_available_at)
         }
     }
+}
+
+fn get_caller_range(connection: ConnectionId) -> RangeInclusive<Caller> {
+    Caller { connection, request_id: 0 }..=Caller { connection, request_id: u64::MAX }
 }
 
 #[cfg(test)]

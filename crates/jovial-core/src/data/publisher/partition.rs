@@ -24,10 +24,7 @@ impl Partitions {
     pub fn apply_announcement(&mut self, revision: u64, node: NodeId, announcement: Announcement) {
         let Announcement { partition: id, version, table_upper, held_tables, announcers, .. } =
             announcement;
-        if let Some(partition) = self.led.get_mut(&id) {
-            if announcers.first() == Some(&node) {
-                (partition.node, partition.announcers) = (node, announcers);
-            }
+        if self.led.contains_key(&id) {
             return;
         }
         let partition =
@@ -62,8 +59,8 @@ pub struct PublishedPartition {
     pub sinces: CollectionTimes,
     pub sinces_revision: u64,
     /// This node, and the announcers of the latest commits.
-    node: NodeId,
-    announcers: Vec<NodeId>,
+    pub node: NodeId,
+    pub announcers: Vec<NodeId>,
 }
 
 impl PublishedPartition {

@@ -119,14 +119,12 @@ pub struct Subscriber {
 }
 
 impl Subscriber {
-    pub fn new(cursors: BTreeMap<GroupId, PartitionCursor>, include_sinces: bool) -> Self {
-        Self {
-            cursors,
-            include_sinces,
-            is_congested: false,
-            is_relayed: false,
-            last_frame_at: None,
-        }
+    pub fn new(
+        cursors: BTreeMap<GroupId, PartitionCursor>,
+        include_sinces: bool,
+        is_relayed: bool,
+    ) -> Self {
+        Self { cursors, include_sinces, is_congested: false, is_relayed, last_frame_at: None }
     }
 
     pub fn get_collections(&self, partition: GroupId) -> Option<&Arc<[CollectionId]>> {

@@ -26,6 +26,16 @@ fn poll_frame(publisher: &mut Publisher, now_ms: u64) -> Option<FrontierFrame> {
     frames.pop().map(|(_, frame)| frame)
 }
 
+fn subscribe_caller(publisher: &mut Publisher, caller: Caller, is_relayed: bool, version: u64) {
+    let subscription = PartitionSubscription {
+        partition: PARTITION,
+        version,
+        collections: vec![SOURCE, TABLE],
+        seed: None,
+    };
+    publisher.subscribe(caller, is_relayed, vec![subscription], false);
+}
+
 /// Returns a publisher at version 10, and the first frame of a subscriber that presents `version`.
 fn create_publisher(version: u64) -> (Publisher, PartitionFrontier) {
     let mut publisher = Publisher::new(10_000);
@@ -39,13 +49,7 @@ fn create_publisher(version: u64) -> (Publisher, PartitionFrontier) {
             (SOURCE, FrontierChange::SourceUpper(Timestamp(5))),
         ],
     );
-    let subscription = PartitionSubscription {
-        partition: PARTITION,
-        version,
-        collections: vec![SOURCE, TABLE],
-        seed: None,
-    };
-    publisher.subscribe(CALLER, vec![subscription], false);
+    subscribe_caller(&mut publisher, CALLER, false, version);
     let frontier = poll_frame(&mut publisher, 0).unwrap().partitions.remove(0);
     (publisher, frontier)
 }
@@ -120,18 +124,25 @@ fn exactly_one_announcer_pushes_to_each_subscriber() {
                 collections: vec![TABLE],
                 seed: Some(seed),
             };
-            publisher.subscribe(Caller { request_id: seed, ..CALLER }, vec![subscription], false);
+            publisher.subscribe(
+                Caller { request_id: seed, ..CALLER },
+                false,
+                vec![subscription],
+                false,
+            );
         }
         let is_leader = node == announcers[0];
         if is_leader {
             advance(&mut publisher, 10, &[(TABLE, FrontierChange::TableAdded)]);
         }
         publisher.poll(Duration::ZERO, &mut Vec::new());
-        if is_leader {
+        let update = if is_leader {
             advance(&mut publisher, 11, &[(TABLE, FrontierChange::TableCommitted)]);
-        }
-        publisher
-            .apply_update(FrontierUpdate::Announce { node, announcement: announcement.clone() });
+            FrontierUpdate::Announcers { partition: PARTITION, announcers: announcers.clone() }
+        } else {
+            FrontierUpdate::Announce { node, announcement: announcement.clone() }
+        };
+        publisher.apply_update(update);
         publisher.poll(Duration::from_millis(1), &mut frames);
         assert!(frames.len() >= 5, "the subscribers are shared unevenly");
         for (_, frame) in &frames {
@@ -149,9 +160,7 @@ fn exactly_one_announcer_pushes_to_each_subscriber() {
 fn relayed_frame_uses_less_of_the_budget() {
     let is_pushed_after_30_us = |is_relayed| {
         let (mut publisher, _) = create_publisher(0);
-        if is_relayed {
-            publisher.mark_relayed(CALLER);
-        }
+        subscribe_caller(&mut publisher, CALLER, is_relayed, 0);
         let mut frames = Vec::new();
         for (version, now_us) in [(11, 1000), (12, 1030)] {
             advance(&mut publisher, version, &[(TABLE, FrontierChange::TableCommitted)]);
@@ -160,4 +169,22 @@ fn relayed_frame_uses_less_of_the_budget() {
         frames.len() == 2
     };
     assert!(is_pushed_after_30_us(true) && !is_pushed_after_30_us(false));
+}
+
+#[test]
+fn count_direct_subscribers_as_subscriptions_change() {
+    let mut publisher = Publisher::new(10_000);
+    let second = Caller { request_id: 2, ..CALLER };
+    let other = Caller { connection: ConnectionId(2), ..CALLER };
+    for (caller, is_relayed, expected) in
+        [(CALLER, false, 1), (CALLER, false, 1), (second, true, 1), (other, false, 2)]
+    {
+        subscribe_caller(&mut publisher, caller, is_relayed, 0);
+        assert_eq!(publisher.direct_subscriber_count(), expected);
+    }
+    publisher.close_connection(CALLER.connection);
+    assert_eq!((publisher.subscriber_count(), publisher.direct_subscriber_count()), (1, 1));
+    publisher.unsubscribe(CALLER);
+    publisher.unsubscribe(other);
+    assert_eq!(publisher.direct_subscriber_count(), 0);
 }
