@@ -7,7 +7,7 @@ repository=$(git -C "$directory" rev-parse --show-toplevel)
 patches=("$@")
 [ $# -gt 0 ] || patches=("$directory"/*.patch)
 
-export CARGO_TARGET_DIR="$repository/target/planted"
+export CARGO_TARGET_DIR="${CARGO_TARGET_DIR:-$repository/target}/planted"
 source_directory="$CARGO_TARGET_DIR/source"
 rm -rf "$source_directory" && mkdir -p "$source_directory"
 git -C "$repository" archive HEAD | tar -x --touch -C "$source_directory"

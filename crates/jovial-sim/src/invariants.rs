@@ -21,11 +21,14 @@ pub struct Invariants {
     uppers_at_decision: FxHashMap<(GroupId, Timestamp), FxHashMap<CollectionId, Timestamp>>,
     /// The highest timestamp at which a client has read each collection.
     read_timestamps: FxHashMap<CollectionId, Timestamp>,
+    /// Each timestamp that a client has named in a read of a collection.
+    requested_reads: FxHashSet<(CollectionId, Timestamp)>,
     /// The value and diff of each update that some replica has applied. Clients never repeat a pair.
     applied_updates: FxHashSet<(Vec<u8>, i64)>,
     pub ledger: Rc<RefCell<Ledger>>,
     pub snapshot_count: u64,
     pub archive_load_count: u64,
+    pub reported_reader_count: u64,
 }
 
 impl Invariants {
@@ -70,6 +73,25 @@ impl Invariants {
     pub fn record_read(&mut self, collection: CollectionId, timestamp: Timestamp) {
         let highest = self.read_timestamps.entry(collection).or_default();
         *highest = timestamp.max(*highest);
+    }
+
+    pub fn record_read_request(&mut self, collection: CollectionId, timestamp: Timestamp) {
+        self.requested_reads.insert((collection, timestamp));
+    }
+
+    /// Checks that `awaited`, an answer to `AwaitReader`, is `above` or the higher timestamp of a read.
+    pub fn check_reported_reader(
+        &mut self,
+        source: CollectionId,
+        above: Timestamp,
+        awaited: Timestamp,
+    ) {
+        let is_reader = awaited > above && self.requested_reads.contains(&(source, awaited));
+        assert!(
+            is_reader || awaited == above,
+            "a writer was told of a read that does not wait: source={source}, above={above}, awaited={awaited}"
+        );
+        self.reported_reader_count += u64::from(is_reader);
     }
 
     /// Must see each write to a partition's log when it is issued, before it is synced.

@@ -55,6 +55,8 @@ pub struct Summary {
     pub fault_count: u64,
     pub snapshot_count: u64,
     pub archive_load_count: u64,
+    /// The waiting reads that a source's writer was told of.
+    pub reported_reader_count: u64,
     /// The longest that a client waited for a commit, in `Profile::SingleFault`.
     pub longest_commit_wait: Duration,
     pub coverage: Coverage,
@@ -146,6 +148,7 @@ pub fn run_seed(seed: u64, selection: Selection) -> Summary {
         simulated_time: world.environment.now,
         snapshot_count: world.environment.invariants.snapshot_count,
         archive_load_count: world.environment.invariants.archive_load_count,
+        reported_reader_count: world.environment.invariants.reported_reader_count,
         coverage,
         ..summary
     }

@@ -55,6 +55,7 @@ impl Totals {
             ("faults", summary.fault_count),
             ("snapshots", summary.snapshot_count),
             ("archive loads", summary.archive_load_count),
+            ("readers reported to writers", summary.reported_reader_count),
             ("acknowledged commits", coverage.acknowledged_commits),
             ("acknowledged appends", coverage.acknowledged_appends),
             ("indeterminate writes", coverage.indeterminate_writes),

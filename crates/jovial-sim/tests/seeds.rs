@@ -36,6 +36,7 @@ fn keep_promises_under_overlapping_faults() {
     assert!(sum_counts(&summaries, |summary| summary.coverage.indeterminate_writes) > 0);
     assert!(sum_counts(&summaries, |summary| summary.coverage.live_hold_intervals) > 0);
     assert!(sum_counts(&summaries, |summary| summary.coverage.calls_after_fence) > 0);
+    assert!(sum_counts(&summaries, |summary| summary.reported_reader_count) > 0);
 }
 
 #[test]

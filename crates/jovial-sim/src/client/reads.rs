@@ -37,6 +37,13 @@ impl Client {
         updates_after: Option<Timestamp>,
         contents: &mut Contents,
     ) -> Result<Timestamp, Failure> {
+        if let ReadTime::At(timestamp) = time {
+            self.simulation
+                .world()
+                .environment
+                .invariants
+                .record_read_request(collection, timestamp);
+        }
         let mut query = Query {
             targets: vec![ReadTarget { collection, ..ReadTarget::default() }],
             updates_after,

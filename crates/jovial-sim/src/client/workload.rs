@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, join, join_all};
+use futures::future::{LocalBoxFuture, join, join_all, try_join};
 use jovial_check::history::Observation;
 use jovial_proto::control::{AuthorityRequest, DEFAULT_LEASE_DURATION};
 use jovial_types::{CollectionId, CollectionKind, ErrorKind, Timestamp};
@@ -114,9 +114,26 @@ impl<'a> Actor<'a> {
             Some(writer) => writer,
             None => self.client.open_writer(self.lease).await?,
         };
-        self.client.append(self.lease, &mut writer, self.present.get()).await?;
+        if self.client.simulation.draw_bool(0.3) {
+            self.append_for_reader(&mut writer).await?;
+        } else {
+            self.client.append(self.lease, &mut writer, self.present.get()).await?;
+        }
         self.writer.set(Some(writer));
         Ok(())
+    }
+
+    /// Starts a read ahead of the source's upper, waits to be told of it, and appends past it.
+    async fn append_for_reader(&self, writer: &mut Writer) -> Result<(), Failure> {
+        let (client, Writer { source, upper, .. }) = (self.client, *writer);
+        let timestamp = self.present.get().max(upper);
+        // A failed append cancels the read, but not the reverse.
+        let read = async { client.read_snapshot(&[source], Some(timestamp)).map(Ok).await };
+        let append = async {
+            let awaited = client.await_reader(source, upper.previous()).await?;
+            client.append(self.lease, writer, awaited.max(timestamp).next()).await
+        };
+        try_join(read, append).await.map(drop)
     }
 
     async fn use_hold(&self) -> Result<(), Failure> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use jovial_check::history::{self, Call, Reply};
 use jovial_proto::Refusal;
 use jovial_proto::data::{
-    Append, DataRequest, Mutation, Outcome, Precondition, StagedRows, TransactionPart,
+    Append, DataRequest, DataResponse, Mutation, Outcome, Precondition, StagedRows, TransactionPart,
 };
 use jovial_types::{
     CollectionId, CollectionKind, ErrorKind, GroupId, KeyRange, Rows, RowsBuilder, Timestamp,
@@ -13,7 +13,7 @@ use jovial_types::{
 
 use super::Client;
 use super::lease::Lease;
-use super::transport::Failure;
+use super::transport::{Failure, MAX_WAIT};
 
 /// Few keys, so that conditional transactions conflict.
 pub const KEY_COUNT: u64 = 6;
@@ -56,9 +56,9 @@ pub struct Transaction {
 /// An open write handle.
 #[derive(Clone, Copy)]
 pub struct Writer {
-    source: CollectionId,
+    pub source: CollectionId,
     generation: u64,
-    upper: Timestamp,
+    pub upper: Timestamp,
 }
 
 impl Transaction {
@@ -182,6 +182,28 @@ impl Client {
             Reply::Writers(vec![(writer.generation, writer.upper.0)])
         })
         .await
+    }
+
+    /// Returns a timestamp above `above` that a read waits for `source` to reach, or else `above`.
+    pub(super) async fn await_reader(
+        &self,
+        source: CollectionId,
+        above: Timestamp,
+    ) -> Result<Timestamp, Failure> {
+        let poll = async || {
+            let partition = self.get_partition(source);
+            let request = DataRequest::AwaitReader { partition, source, above, max_wait: MAX_WAIT };
+            self.query_partition(partition, request).await
+        };
+        let DataResponse::Timestamp(awaited) = self.follow_moves(poll).await? else {
+            panic!("expected a timestamp")
+        };
+        self.simulation
+            .world()
+            .environment
+            .invariants
+            .check_reported_reader(source, above, awaited);
+        Ok(awaited)
     }
 
     /// Advances the writer's source to at least `present`, usually with an update.
