@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Builds a release archive: the binary, shell completions, the manual, workloads and deployment files.
+# Builds a release archive: the binary, shell completions, the manual, workloads, deployment files
+# and the source of the Python client.
 # Usage: deploy/package.sh [OUTPUT_DIRECTORY], which defaults to dist. Prints the archive's path.
 set -euo pipefail
 output_directory=$(realpath -m "${1:-dist}")
@@ -16,6 +17,7 @@ for shell in bash zsh fish; do
   "$binary" completions "$shell" > "$staging_directory/package/completions/jovial.$shell"
 done
 cp -r LICENSE README.md CHANGELOG.md deploy docs proto workloads "$staging_directory/package"
+tar -c --exclude '.*' --exclude __pycache__ --exclude dist clients | tar -x -C "$staging_directory/package"
 mv "$staging_directory/package" "$staging_directory/$name"
 mkdir -p "$output_directory"
 tar -C "$staging_directory" -czf "$output_directory/$name.tar.gz" "$name"
