@@ -95,3 +95,16 @@ Two were missed in 6,000 seeds:
 - A leader that keeps a restarted follower's progress. `raft` probes below the stale index by itself,
   so the follower still catches up. Whether the reset is needed for safety is shown by argument only,
   and the patch is not kept.
+
+## Writers that wait for a reader
+
+No simulated client read ahead of a source's upper, so `AwaitReader` alone would only have timed out.
+Three appends in ten now start such a read first. In 15,000 seeds, 92,766 reads were reported to a
+writer, and no seed failed. The answer is a hint, so only a wrong one fails a seed, and a missing one does not.
+
+With this workload all 25 planted bugs are found, the last by seed 1,071. Two are new:
+
+| Bug | Seed | Caught by |
+|---|---|---|
+| `read-before-decision` | 0 | An update applied after a read that covers it |
+| `report-reader-of-other-source` | 873 | A writer told of a read that no client sent to its source |
