@@ -6,6 +6,7 @@
 
 use std::ffi::c_long;
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
 use jovial_cluster::read_memory_field;
@@ -40,9 +41,10 @@ pub fn configure_for_store(limit_bytes: u64) -> io::Result<()> {
     set_purge_delay_ms(-1);
     let prefaulted_range = MIN_PREFAULTED_RESIDENT_BYTES..limit_bytes / 4 * 3;
     let keep_headroom = move || {
+        let mut touched_range = 0..0;
         while let Some(resident_bytes) = read_memory_field(std::process::id(), "VmRSS:") {
             if prefaulted_range.contains(&resident_bytes) {
-                prefault_headroom();
+                touched_range = prefault_headroom(touched_range);
             }
             std::thread::sleep(PREFAULT_INTERVAL);
         }
@@ -57,10 +59,14 @@ fn set_purge_delay_ms(delay_ms: c_long) {
 }
 
 /// The allocator hands out its lowest free addresses, so this touches what the heap grows into next.
-fn prefault_headroom() {
+/// Skips the addresses in `touched_range`, which stay resident, and returns those of the headroom.
+fn prefault_headroom(touched_range: Range<usize>) -> Range<usize> {
     let mut block = Vec::<u8>::with_capacity(HEADROOM_BYTES);
     for byte in block.spare_capacity_mut().iter_mut().step_by(MIN_PAGE_BYTES) {
-        byte.write(0);
+        if !touched_range.contains(&byte.as_ptr().addr()) {
+            byte.write(0);
+        }
     }
-    std::hint::black_box(block);
+    let start = std::hint::black_box(&block).as_ptr().addr();
+    start..start + HEADROOM_BYTES
 }
