@@ -18,6 +18,9 @@ const MAX_BURST_DURATION: Duration = Duration::from_millis(100);
 const MIN_LONG_QUEUE_LENGTH: usize = 4;
 /// New calls fail at this length even during a stall.
 const MAX_QUEUE_LENGTH: usize = 8192;
+/// A failed call's retry-after is half of the time that the queue has existed, up to this. Callers'
+/// retries thus thin out until the queue empties, instead of taking the CPU that its calls need.
+const MAX_SHEDDING_RETRY_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Queue {
@@ -72,7 +75,9 @@ impl Flow {
             && (limit.is_shedding || !is_transient || limit.waiting_count >= MAX_QUEUE_LENGTH)
         {
             limit.is_shedding |= !is_transient;
-            return Err(limit.refusal.clone());
+            let delay = ((now - limit.queued_since) / 2).min(MAX_SHEDDING_RETRY_AFTER);
+            let retry_after = limit.refusal.retry_after.max(Some(delay));
+            return Err(Error { retry_after, ..limit.refusal.clone() });
         }
         Ok(())
     }
