@@ -1,4 +1,4 @@
-//! The connection to one node. It is opened on demand, and reopened while there is demand.
+//! The connection to one node. It is opened on demand, and reopened when it is lost.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -15,17 +15,23 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::batch::SendBatch;
 use super::coalescing::{Coalescer, is_answered_promptly};
 use super::relay::RelaySelector;
 use super::tunnel::{self, TunnelHint};
 use crate::ClientConfig;
-use crate::backoff::{Backoff, align_instant};
+use crate::backoff::{Backoff, add_jitter, align_instant};
 
 /// A node is suspect once a connection has taken this long.
 const SLOW_CONNECT_DURATION: Duration = Duration::from_secs(2);
 /// A busy node is given time to finish a handshake, because a new one would add to its load.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(30);
+/// How often a lost connection that no call needs is tried. A node that returns leads again after
+/// two seconds, and its clients' handshakes would delay their calls if they all came only then.
+const IDLE_RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
+/// After this long without success, only a call makes it try.
+const IDLE_RECONNECT_DURATION: Duration = Duration::from_secs(600);
 /// Silence is counted in ticks, not elapsed time, so a pause of this process is not held against
 /// the node. The timer runs only while a response is expected.
 const TICK_INTERVAL: Duration = Duration::from_millis(125);
@@ -69,6 +75,7 @@ struct Shared {
     address: String,
     dialer: Arc<Dialer>,
     state: Mutex<State>,
+    batch: SendBatch,
     /// Asks the task to connect.
     demand: Notify,
     /// Tells the task that a response is expected.
@@ -109,6 +116,7 @@ impl Link {
             address,
             dialer,
             state: Mutex::default(),
+            batch: SendBatch::default(),
             demand,
             expectation,
             tunnel_hints: watch::Sender::default(),
@@ -166,7 +174,7 @@ impl Link {
         let window = self.shared.state.lock().coalescer.get_window(request);
         let send_at = align_instant(now, window.min(deadline.saturating_duration_since(now) / 2));
         if send_at > now {
-            tokio::time::sleep_until(send_at).await;
+            self.shared.batch.wait_for_release(send_at).await;
         }
         let sender = self.shared.state.lock().sender.clone()?;
         sender.wait_for_capacity(MAX_QUEUED_BYTES).await;
@@ -299,16 +307,17 @@ impl Shared {
     }
 
     async fn reconnect_on_demand(&self) -> std::convert::Infallible {
-        let mut backoff = None;
+        let (mut backoff, mut lost_at) = (None, None);
         loop {
-            self.demand.notified().await;
+            self.wait_for_demand(lost_at).await;
             let started_at = Instant::now();
             let better_relay = self.dialer.relays.watch_for_better_relay().await;
             let relay = self.dialer.relays.get_relay();
             let failure = match self.open_connection().await {
                 Ok(connection) => {
-                    backoff = None;
-                    self.serve_connection(connection, better_relay).await
+                    let failure = self.serve_connection(connection, better_relay).await;
+                    (backoff, lost_at) = (None, Some(Instant::now()));
+                    failure
                 }
                 Err(error) => Some(error),
             };
@@ -322,6 +331,17 @@ impl Shared {
             self.set_failure(Some(failure));
             let backoff = backoff.get_or_insert_with(|| Backoff::new(MIN_RECONNECT_DELAY));
             tokio::time::sleep_until(started_at + backoff.draw_delay()).await;
+        }
+    }
+
+    /// Waits for a reason to connect. `lost_at` is when the previous connection ended.
+    async fn wait_for_demand(&self, lost_at: Option<Instant>) {
+        // A lease has seconds of slack, so its renewal can wait for a handshake.
+        let is_eager = self.dialer.purpose == Purpose::Client
+            && lost_at.is_some_and(|lost_at| lost_at.elapsed() < IDLE_RECONNECT_DURATION);
+        tokio::select! {
+            () = self.demand.notified() => {}
+            () = tokio::time::sleep(add_jitter(IDLE_RECONNECT_INTERVAL)), if is_eager => {}
         }
     }
 

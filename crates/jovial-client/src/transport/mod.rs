@@ -4,8 +4,10 @@
 //! group's leader among its other replicas, and the request is sent again only if that finds
 //! another leader or the connection closes.
 
+mod batch;
 mod call;
 mod coalescing;
+mod leader_wait;
 mod link;
 mod probe;
 mod relay;

@@ -1,7 +1,6 @@
 //! The best known leader of each group, and the links to the nodes.
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -17,6 +16,7 @@ use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
 use tokio::time::Instant;
 
+use super::leader_wait::LeaderWaits;
 use super::relay::RelaySelector;
 use super::{Dialer, Link, probe};
 use crate::ClientConfig;
@@ -28,6 +28,7 @@ const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct Router {
     dialer: Arc<Dialer>,
     state: Mutex<State>,
+    pub(super) leader_waits: LeaderWaits,
 }
 
 #[derive(Default)]
@@ -55,7 +56,8 @@ impl Router {
         let open_link = |address: &String| Arc::new(Link::new(address.clone(), dialer.clone()));
         let links =
             dialer.config.store.iter().map(|seed| (seed.clone(), open_link(seed))).collect();
-        Arc::new(Self { dialer, state: Mutex::new(State { links, ..State::default() }) })
+        let state = Mutex::new(State { links, ..State::default() });
+        Arc::new(Self { dialer, state, leader_waits: LeaderWaits::default() })
     }
 
     /// Returns a router with the same routes and its own connections.
@@ -115,34 +117,6 @@ impl Router {
             };
             drop(state);
             self.dialer.changed.notify_waiters();
-        }
-    }
-
-    /// Waits for a responsive leader of `group` other than `excluded`. Probes the replicas while
-    /// the leader is unknown or has failed, and in any case once `probe_delay` has elapsed.
-    pub async fn wait_for_leader(
-        self: &Arc<Self>,
-        group: GroupId,
-        excluded: Option<NodeId>,
-        probe_delay: Duration,
-    ) -> Route {
-        let is_usable = |(node, link): &Route| link.ensure_ready() && Some(*node) != excluded;
-        if let Some(route) = self.get_leader(group).filter(is_usable) {
-            return route;
-        }
-        let mut probe_timer = pin!(tokio::time::sleep(probe_delay));
-        let mut is_overdue = false;
-        loop {
-            let changed = self.wait_for_change();
-            let is_in_doubt = match self.get_leader(group) {
-                Some(route) if is_usable(&route) => return route,
-                leader => is_overdue || leader.is_none_or(|(_, link)| link.has_failed()),
-            };
-            let _demand = is_in_doubt.then(|| self.demand_probes(group));
-            tokio::select! {
-                () = changed => {}
-                () = &mut probe_timer, if !is_overdue => is_overdue = true,
-            }
         }
     }
 
