@@ -195,7 +195,8 @@ impl Fleet {
         let mut children = children.iter_mut().filter(|child| !child.is_leaving);
         children.try_for_each(|child| match child.process.get_exit_status() {
             Some(status) if is_finishing && status.success() => Ok(()),
-            _ => child.process.ensure_running(),
+            Some(_) => child.process.ensure_running(),
+            None => Ok(()),
         })
     }
 
