@@ -18,21 +18,24 @@ const MIN_LEISURELY_INTERVAL: Duration = Duration::from_secs(60);
 
 /// The rate of compaction on a node without writes, which leaves most of a slow disk free.
 const MIN_COMPACTION_BYTES_PER_SEC: u64 = 24 << 20;
-/// The input that compaction must consume for each ingested byte, with some slack.
-const COMPACTION_BYTES_PER_INGESTED_BYTE: u64 = 3;
+/// The number of files in a group at which compaction also consumes one byte for each ingested byte.
+const BALANCED_FILE_COUNT: u64 = 40;
 /// The number of files in a group that tiered merges keep to when they are not behind.
 const NORMAL_FILE_COUNT: usize = 24;
 
 /// Returns the input per second for all compactions together. It follows the writes, so that the
 /// work left by a burst does not saturate the disk under the lighter load that comes after it.
+///
+/// It also grows with the square of the file count. Heavy writes therefore get steady merges of
+/// many files each, which write fewer bytes than bursts of small ones. See `journal/peak.md`.
 pub(crate) fn compute_compaction_rate(
     ingested_bytes_per_sec: u64,
     max_file_count: usize,
     is_disk_nearly_full: bool,
 ) -> u64 {
     let urgency = (max_file_count / NORMAL_FILE_COUNT).max(if is_disk_nearly_full { 4 } else { 1 });
-    (MIN_COMPACTION_BYTES_PER_SEC + COMPACTION_BYTES_PER_INGESTED_BYTE * ingested_bytes_per_sec)
-        * urgency as u64
+    MIN_COMPACTION_BYTES_PER_SEC * urgency as u64
+        + ingested_bytes_per_sec * (max_file_count as u64).pow(2) / BALANCED_FILE_COUNT.pow(2)
 }
 
 /// Returns the most files, smallest first, that make a tiered merge.
