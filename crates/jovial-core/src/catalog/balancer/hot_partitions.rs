@@ -22,6 +22,8 @@ const HOT_LOAD_PER_SEC: u64 = 50_000;
 /// A partition with less load is not the reason that its node is busy, even on two cores. Other
 /// partitions then leave the node instead. See `journal/balancer.md`.
 const MIN_LOAD_PER_SEC: u64 = 10_000;
+/// A split takes about this long, adds load meanwhile and is permanent, so a shorter burst gets none.
+const MIN_HOT_DURATION: Duration = Duration::from_secs(10);
 /// How long after a move a partition's load is measured before its next one.
 const MOVE_COOLDOWN: Duration = Duration::from_secs(3);
 /// Moves that together take less than one part in this many off a partition are not made.
@@ -65,8 +67,9 @@ impl Balancer {
             }
         }
         let mean_node_load = node_loads.values().sum::<u64>() / node_count;
+        self.update_loaded_partitions(now, view, health, mean_node_load);
         eligible.sort_by_key(|group| Reverse(get_sustained_load(group)));
-        let hot = eligible.iter().filter(|group| is_hot(group, mean_node_load, health));
+        let hot = eligible.iter().filter(|group| self.is_hot(now, group, health));
         let mut plans = hot.map(|source| {
             let others = eligible.iter().filter(|group| group.leader != source.leader);
             let destinations = others.map(|group| Destination {
@@ -79,19 +82,39 @@ impl Balancer {
         });
         plans.find(|moves| !moves.is_empty()).unwrap_or_default()
     }
+
+    fn update_loaded_partitions(
+        &mut self,
+        now: Monotonic,
+        view: &CatalogView,
+        health: &ClusterHealth,
+        mean_node_load: u64,
+    ) {
+        let min_load = MIN_LOAD_PER_SEC.max(mean_node_load * HOT_PERCENT / 100);
+        for partition in view.topology().partitions().iter().map(|placement| placement.group) {
+            if health
+                .get_current(now, partition)
+                .is_some_and(|it| get_sustained_load(it) > min_load)
+            {
+                self.loaded_since.entry(partition).or_insert(now);
+            } else {
+                self.loaded_since.remove(&partition);
+            }
+        }
+    }
+
+    fn is_hot(&self, now: Monotonic, group: &GroupObservation, health: &ClusterHealth) -> bool {
+        let loaded_since = self.loaded_since.get(&group.replicas.group);
+        let is_busy =
+            health.nodes.get(&group.leader).is_some_and(|node| node.busy_percent >= BUSY_PERCENT);
+        loaded_since.is_some_and(|&since| now >= since + MIN_HOT_DURATION)
+            && (is_busy || get_sustained_load(group) >= HOT_LOAD_PER_SEC)
+    }
 }
 
 /// Returns a load that is neither a brief spike nor already over.
 fn get_sustained_load(group: &GroupObservation) -> u64 {
     group.smoothed_load.min(group.latest_load)
-}
-
-fn is_hot(group: &GroupObservation, mean_node_load: u64, health: &ClusterHealth) -> bool {
-    let load = get_sustained_load(group);
-    let is_busy =
-        health.nodes.get(&group.leader).is_some_and(|node| node.busy_percent >= BUSY_PERCENT);
-    load > mean_node_load * HOT_PERCENT / 100
-        && (is_busy && load >= MIN_LOAD_PER_SEC || load >= HOT_LOAD_PER_SEC)
 }
 
 /// Moves the busiest collections first, and fills one destination before it uses another, so that

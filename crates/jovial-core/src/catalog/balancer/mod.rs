@@ -51,12 +51,21 @@ pub(super) struct Balancer {
     changed_at: BTreeMap<GroupId, Monotonic>,
     /// When each partition last had a collection moving in or out.
     moving_at: BTreeMap<GroupId, Monotonic>,
+    /// Since when each partition has had a load that could make it hot.
+    loaded_since: BTreeMap<GroupId, Monotonic>,
 }
 
 impl Balancer {
     pub fn new(now: Monotonic) -> Self {
-        let (cells, changed_at, moving_at) = Default::default();
-        Self { usable: (Vec::new(), now), balanced_at: now, cells, changed_at, moving_at }
+        let (cells, changed_at, moving_at, loaded_since) = Default::default();
+        Self {
+            usable: (Vec::new(), now),
+            balanced_at: now,
+            cells,
+            changed_at,
+            moving_at,
+            loaded_since,
+        }
     }
 
     fn is_stable(&self, now: Monotonic) -> bool {

@@ -335,21 +335,35 @@ fn ignore_brief_stalls_of_single_nodes() {
     assert_eq!(change_count, 0);
 }
 
+fn count_hot_partitions(cluster: &Cluster) -> usize {
+    let entries = cluster.catalog.state.view.iter_names(Some("hot"), None);
+    entries.map(|entry| entry.partition).collect::<BTreeSet<_>>().len()
+}
+
+#[test]
+fn spread_a_hot_tenant_only_when_its_load_lasts() {
+    let mut cluster = Cluster::new(&[""; 6]);
+    cluster.busy_percent = 95;
+    (0..100).for_each(|index| cluster.add_tenant(&format!("t{index}"), 10, 300));
+    cluster.run_for(30);
+    cluster.add_tenant("hot", 500, 30_000);
+    cluster.run_for(9);
+    assert_eq!(count_hot_partitions(&cluster), 1);
+    cluster.run_for(16);
+    assert!(count_hot_partitions(&cluster) >= 4);
+}
+
 #[test]
 fn spread_a_hot_tenant_only_when_its_node_is_busy() {
     let mut cluster = Cluster::new(&[""; 6]);
     (0..100).for_each(|index| cluster.add_tenant(&format!("t{index}"), 10, 300));
     cluster.add_tenant("hot", 500, 30_000);
-    let count_partitions = |cluster: &Cluster| {
-        let entries = cluster.catalog.state.view.iter_names(Some("hot"), None);
-        entries.map(|entry| entry.partition).collect::<BTreeSet<_>>().len()
-    };
     cluster.run_for(30);
-    assert_eq!(count_partitions(&cluster), 1);
+    assert_eq!(count_hot_partitions(&cluster), 1);
 
     cluster.busy_percent = 95;
     cluster.run_for(20);
-    assert!(count_partitions(&cluster) >= 4);
+    assert!(count_hot_partitions(&cluster) >= 4);
     let loads = cluster.get_node_loads();
     assert!(*loads.iter().max().unwrap() < 15_000, "{loads:?}");
 }
