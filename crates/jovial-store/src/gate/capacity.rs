@@ -12,6 +12,12 @@ const EXTRA_SHARE_DIVISOR: u64 = 32;
 const MIN_ADDED_LATENCY: Duration = Duration::from_millis(2);
 /// A dominant key at its least extra share does not explain a mean latency above this.
 const MAX_LATENCY_OF_LEAST_SHARE: Duration = Duration::from_millis(15);
+/// However long its requests wait, a dominant key may start its least extra share once in this
+/// multiple of the lowest latency, or in `MIN_SHARE_PERIOD` if that is longer.
+const SHARE_PERIOD_PER_LATENCY: u32 = 3;
+const MIN_SHARE_PERIOD: Duration = Duration::from_millis(10);
+/// The lowest latency rises by this part in each interval, so that it follows a lasting change.
+const LOWEST_LATENCY_DRIFT_DIVISOR: u32 = 512;
 
 /// What happened since the last update.
 #[derive(Default)]
@@ -29,6 +35,10 @@ pub struct Capacity {
     extra_share: u64,
     /// The mean latency while no dominant key slowed the others.
     base_latency: Option<Duration>,
+    /// The lowest mean latency of an interval, which shows the speed of the machines.
+    lowest_latency: Option<Duration>,
+    /// When the work that dominant keys have started would end at the guaranteed rate.
+    dominant_work_ends_at: Instant,
     interval: Interval,
     updated_at: Instant,
 }
@@ -40,6 +50,8 @@ impl Capacity {
             limit: min_limit,
             extra_share: min_limit.div_ceil(EXTRA_SHARE_DIVISOR),
             base_latency: None,
+            lowest_latency: None,
+            dominant_work_ends_at: now,
             interval: Interval::default(),
             updated_at: now,
         }
@@ -66,6 +78,25 @@ impl Capacity {
         self.interval.latency_count += u32::from(latency.is_some());
     }
 
+    fn get_share_period(&self) -> Duration {
+        MIN_SHARE_PERIOD.max(self.lowest_latency.unwrap_or_default() * SHARE_PERIOD_PER_LATENCY)
+    }
+
+    fn get_dominant_work_end(&self, now: Instant, cost: u64) -> Instant {
+        let share_count = cost as f64 / self.min_extra_share() as f64;
+        self.dominant_work_ends_at.max(now) + self.get_share_period().mul_f64(share_count)
+    }
+
+    /// Returns whether dominant keys can start `cost` more within their guaranteed rate.
+    pub fn is_within_guaranteed_rate(&self, now: Instant, cost: u64) -> bool {
+        self.get_dominant_work_end(now, cost) < now + self.get_share_period()
+    }
+
+    pub fn record_dominant_admission(&mut self, now: Instant, cost: u64) {
+        self.dominant_work_ends_at =
+            self.get_dominant_work_end(now, cost).min(now + 2 * self.get_share_period());
+    }
+
     pub fn record_dominant_refusal(&mut self) {
         self.interval.has_refused_dominant_key = true;
     }
@@ -80,11 +111,14 @@ impl Capacity {
         let measured =
             interval.completed_cost as f64 * MAX_QUEUEING_DELAY.div_duration_f64(elapsed);
         self.limit = (measured as u64).max(self.limit - self.limit / 8).max(self.min_limit);
-        self.update_extra_share(&interval);
+        let latency = interval.latency_sum.checked_div(interval.latency_count);
+        let drifted = self.lowest_latency.map(|it| it + it / LOWEST_LATENCY_DRIFT_DIVISOR);
+        self.lowest_latency =
+            latency.map(|it| it.min(drifted.unwrap_or(it))).or(self.lowest_latency);
+        self.update_extra_share(&interval, latency);
     }
 
-    fn update_extra_share(&mut self, interval: &Interval) {
-        let latency = interval.latency_sum.checked_div(interval.latency_count);
+    fn update_extra_share(&mut self, interval: &Interval, latency: Option<Duration>) {
         let share = self.extra_share;
         let share = match (interval.has_refused_dominant_key, latency, self.base_latency) {
             // The node is slow for another reason, and the least share would starve the key.

@@ -7,7 +7,8 @@
 //! - What all other keys have in flight, plus an extra share. One busy key therefore adds little to
 //!   the others' latency. This share does not apply while no other key is active. The extra share
 //!   is at least the others' work of a moment, so that on a busy node a key whose requests wait, as
-//!   for a turn, is not taken for the cause of the load.
+//!   for a turn, is not taken for the cause of the load. For the same reason, it does not apply
+//!   below a guaranteed rate.
 //!
 //! [`Capacity`] sets the limit and the extra share.
 //!
@@ -76,6 +77,8 @@ impl FairLimiter {
 
     /// Returns `None` if `key` has its share in flight.
     pub fn try_acquire(&mut self, now: Instant, key: u64, cost: u64) -> Option<Ticket> {
+        // One large request takes the least extra share, and no more.
+        let cost = cost.min(self.capacity.min_extra_share());
         self.advance_epoch(now);
         let total: u64 = self.usage.iter().map(|usage| usage.total).sum();
         let used_by_key: u64 = self.usage.iter().filter_map(|usage| usage.by_key.get(&key)).sum();
@@ -85,23 +88,23 @@ impl FairLimiter {
         let used_by_others = total - used_by_key;
         let others_work = self.admitted[0].sum_others(key).max(self.admitted[1].sum_others(key));
         let extra_share = self.capacity.extra_share().max(others_work / OTHERS_WORK_DIVISOR);
-        if has_others && used_by_key >= used_by_others + extra_share {
+        if has_others
+            && used_by_key >= used_by_others + extra_share
+            && !self.capacity.is_within_guaranteed_rate(now, cost)
+        {
             self.capacity.record_dominant_refusal();
             return None;
         }
         if 2 * used_by_key >= self.capacity.limit().saturating_sub(total) {
             return None;
         }
-        // One large request takes the least extra share, and no more.
-        let cost = cost.min(self.capacity.min_extra_share());
         self.usage[self.epoch as usize % 2].add_cost(key, cost);
         self.admitted[self.epoch as usize % 2].add_cost(key, cost);
-        Some(Ticket {
-            key,
-            cost,
-            epoch: self.epoch,
-            sampled_from: (used_by_key <= used_by_others).then_some(now),
-        })
+        let is_dominant = used_by_key > used_by_others;
+        if is_dominant {
+            self.capacity.record_dominant_admission(now, cost);
+        }
+        Some(Ticket { key, cost, epoch: self.epoch, sampled_from: (!is_dominant).then_some(now) })
     }
 
     pub fn release(&mut self, ticket: Ticket) {
@@ -161,6 +164,16 @@ mod tests {
         assert_eq!(tickets.len(), 110);
         tickets.into_iter().chain([bystander]).for_each(|ticket| limiter.release(ticket));
         assert_eq!(fill_share(&mut limiter, now, 1).len(), 100);
+    }
+
+    #[test]
+    fn admit_guaranteed_rate_while_requests_wait() {
+        let now = Instant::now();
+        let mut limiter = FairLimiter::new(3200, now);
+        limiter.try_acquire(now, 2, 1).unwrap();
+        fill_share(&mut limiter, now, 1);
+        let admit = |millis| fill_share(&mut limiter, now + Duration::from_millis(millis), 1).len();
+        assert_eq!((1..=50).map(admit).sum::<usize>(), 500);
     }
 
     #[test]
