@@ -14,6 +14,9 @@ const SUCCESSES_PER_WINDOW_INCREMENT: usize = 8;
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// A queue that has existed for less than this is a burst, and sheds nothing.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(100);
+/// Nor does a queue that empties within this time at its present rate. Under a mild excess, calls
+/// are served sooner by waiting in order than by failing and being retried.
+const MAX_DRAIN_DURATION: Duration = Duration::from_secs(1);
 /// A queue is long at this many calls plus twice the window.
 const MIN_LONG_QUEUE_LENGTH: usize = 4;
 /// New calls fail at this length even during a stall.
@@ -38,6 +41,8 @@ struct Limit {
     waiting_count: usize,
     /// When `waiting_count` last rose from 0.
     queued_since: Instant,
+    /// The calls that have succeeded since then.
+    served_count: u32,
     /// Calls have failed since then, so a stall is not the cause of the queue.
     is_shedding: bool,
     queue: Arc<Queue>,
@@ -47,10 +52,16 @@ struct Limit {
 impl Limit {
     fn enqueue_call(&mut self, now: Instant) -> Arc<Queue> {
         if self.waiting_count == 0 {
-            (self.queued_since, self.is_shedding) = (now, false);
+            (self.queued_since, self.served_count, self.is_shedding) = (now, 0, false);
         }
         self.waiting_count += 1;
         self.queue.clone()
+    }
+
+    fn is_burst(&self, now: Instant) -> bool {
+        let elapsed = now - self.queued_since;
+        elapsed < MAX_BURST_DURATION
+            || elapsed * (self.waiting_count as u32) < MAX_DRAIN_DURATION * self.served_count
     }
 }
 
@@ -70,7 +81,7 @@ impl Flow {
     pub fn check_capacity(&mut self, now: Instant, is_recovering: bool) -> Result<(), Error> {
         let Some(limit) = &mut self.limit else { return Ok(()) };
         let is_long = limit.waiting_count >= MIN_LONG_QUEUE_LENGTH + 2 * limit.window;
-        let is_transient = is_recovering || now < limit.queued_since + MAX_BURST_DURATION;
+        let is_transient = is_recovering || limit.is_burst(now);
         if is_long
             && (limit.is_shedding || !is_transient || limit.waiting_count >= MAX_QUEUE_LENGTH)
         {
@@ -114,6 +125,7 @@ impl Flow {
         self.in_flight_count -= 1;
         let Some(limit) = &mut self.limit else { return };
         if has_succeeded {
+            limit.served_count = limit.served_count.saturating_add(1);
             limit.success_count += 1;
             let increment = limit.success_count / SUCCESSES_PER_WINDOW_INCREMENT;
             limit.success_count %= SUCCESSES_PER_WINDOW_INCREMENT;
@@ -132,6 +144,7 @@ impl Flow {
                 probe_at: now + PROBE_INTERVAL,
                 waiting_count: 0,
                 queued_since: now,
+                served_count: 0,
                 is_shedding: false,
                 queue: Arc::default(),
                 refusal: refusal.clone(),

@@ -3,7 +3,7 @@
 //! A refusal costs a node almost as much as decoding a request, and delays the other tenants on the
 //! same connection. So the calls of one tenant to one partition form a *flow*, which has no limit
 //! until a refusal, and then a window: the number of calls that the store did accept. Further calls
-//! wait in order. When the queue has been long for a while, new calls fail at once, without a send.
+//! wait in order. When the queue would take long to empty, new calls fail at once, without a send.
 //!
 //! The backlog of a stall is not overload, so no flow starts to fail calls during one or soon after.
 //! journal/isolation.md has the measurements.

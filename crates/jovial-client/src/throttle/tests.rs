@@ -84,6 +84,30 @@ async fn fail_excess_at_once_and_keep_goodput() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn queue_mild_excess_without_failure() {
+    let node = Node::new(NODE_LIMIT * 9 / 10, Duration::ZERO);
+    assert_eq!(node.offer_load(2).await.len(), 0);
+    assert!(node.refusal_count.load(Relaxed) > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lengthen_retry_after_while_overload_lasts() {
+    let node = Node::new(NODE_LIMIT, Duration::ZERO);
+    let get_retry_after = async {
+        sleep(Duration::from_millis(2500)).await;
+        loop {
+            match node.throttle.check_capacity(build_key("a/t")) {
+                Err(error) => return error.retry_after,
+                Ok(()) => drop(tokio::spawn(node.clone().call(OverloadPolicy::Fail))),
+            }
+            tokio::task::yield_now().await;
+        }
+    };
+    let (_, retry_after) = tokio::join!(node.offer_load(10), get_retry_after);
+    assert!(retry_after > Some(Duration::from_secs(1)), "retry_after={retry_after:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn fail_no_call_in_backlog_of_stall() {
     let node = Node::new(NODE_LIMIT, Duration::from_secs(1));
     assert_eq!(node.offer_load(1).await.len(), 0);
