@@ -1,9 +1,14 @@
 //! Frontier publish-subscribe. Frames carry state, so a slow subscriber gets the newest only.
 
+use std::time::Duration;
+
 use jovial_types::{CollectionId, GroupId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::CollectionTimes;
+
+/// How often a subscriber looks for new replicas of its partitions, and subscribes on them.
+pub const REPLICA_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FrontierRequest {

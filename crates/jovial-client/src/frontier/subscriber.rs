@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use jovial_proto::frontier::FrontierRequest;
+use jovial_proto::frontier::{FrontierRequest, REPLICA_REFRESH_INTERVAL};
 use jovial_proto::{Rejection, Response};
 use jovial_types::{GroupId, NodeId};
 
@@ -66,6 +66,7 @@ struct Subscriber<'a> {
 impl Subscriber<'_> {
     fn reconcile(&mut self) {
         let router = self.client.router();
+        router.schedule_refresh_after(REPLICA_REFRESH_INTERVAL);
         let partitions = self.shared.cache.lock().list_partitions();
         let mut desired = BTreeMap::<NodeId, (Arc<Link>, Generations)>::new();
         self.probe_demands.clear();
@@ -105,8 +106,13 @@ impl Subscriber<'_> {
         let request =
             FrontierRequest::Subscribe { partitions, include_sinces: self.options.include_sinces };
         let (shared, counters) = (self.shared.clone(), self.client.shared.counters.clone());
+        let router = self.client.router().clone();
         link.subscribe(request, move |reply, frame_bytes| {
             count_frame(&counters, frame_bytes);
+            // The next leader may be a replica that the client does not know.
+            if matches!(&reply, Ok(Response::Frontier(frame)) if !frame.not_led.is_empty()) {
+                router.schedule_refresh();
+            }
             handle_reply(&shared, &generations, reply);
         })
     }

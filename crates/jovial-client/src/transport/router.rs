@@ -155,11 +155,13 @@ impl Router {
 
     /// Refreshes the topology in the background, unless that was done a moment ago.
     pub fn schedule_refresh(self: &Arc<Self>) {
+        self.schedule_refresh_after(MIN_REFRESH_INTERVAL);
+    }
+
+    /// Refreshes the topology in the background, unless that was done within `interval`.
+    pub fn schedule_refresh_after(self: &Arc<Self>, interval: Duration) {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        if state
-            .refresh
-            .is_some_and(|(at, is_running)| is_running || now < at + MIN_REFRESH_INTERVAL)
-        {
+        if state.refresh.is_some_and(|(at, is_running)| is_running || now < at + interval) {
             return;
         }
         state.refresh = Some((now, true));
