@@ -79,3 +79,16 @@ async fn connect_through_any_live_seed() {
     config.relays.push("no-port".into());
     assert_error_kind(Client::connect(config).await, ErrorKind::Invalid);
 }
+
+#[tokio::test]
+async fn reconnect_to_restarted_node_without_call() {
+    let mut cluster = TestCluster::start(1);
+    let _client = Client::connect(build_config(&cluster)).await.unwrap();
+    cluster.nodes[0].restart().unwrap();
+    // The status request has the other connection.
+    let is_connected = async || {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        cluster.get_node_status(0).is_ok_and(|status| status.client_connection_count == 2)
+    };
+    wait_until("a new connection", is_connected).await;
+}
