@@ -12,6 +12,7 @@ use std::task::Poll;
 use jovial_core::control::{ControlOutput, ControlPlane};
 use jovial_core::data::DataPlane;
 use jovial_core::replica::LogCommand;
+use jovial_core::storage::StorageCommand;
 use jovial_core::{
     Caller, ConnectionId, Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind,
 };
@@ -34,6 +35,8 @@ use crate::storage_queue::{ReadTask, StorageQueue, StorageTask};
 /// Responses to more clients than this are written by the `reply` thread, which costs one wake-up
 /// and frees the data plane of a system call per client.
 const MAX_DIRECT_FLUSHES: usize = 8;
+/// Admission control is told of one applied write in this many. A prime avoids transactions' patterns.
+const WRITE_SAMPLE_PERIOD: u64 = 61;
 
 pub trait HostedPlane: Plane + Send + 'static {
     const KIND: PlaneKind;
@@ -106,6 +109,7 @@ pub struct PlaneDriver {
     log_commands: Vec<LogCommand>,
     frontier_events: Vec<FrontierEvent>,
     storage: StorageQueue,
+    write_count: u64,
 }
 
 impl PlaneDriver {
@@ -120,6 +124,7 @@ impl PlaneDriver {
             unflushed_clients: FxHashMap::default(),
             log_commands: Vec::new(),
             frontier_events: Vec::new(),
+            write_count: 0,
         })
     }
 
@@ -219,6 +224,7 @@ impl PlaneDriver {
             }
             Output::Log(command) => self.log_commands.push(command),
             Output::Storage { group, command } => {
+                self.sample_write(&command);
                 self.storage.push(StorageTask::Command(group, command))
             }
             Output::Frontier(update) => self.frontier_events.push(FrontierEvent::Update(update)),
@@ -229,6 +235,15 @@ impl PlaneDriver {
                 drop(member.topology.send_replace(topology))
             }
             Output::Control(ControlOutput::Secret(secret)) => member.set_secret(secret),
+        }
+    }
+
+    fn sample_write(&mut self, command: &StorageCommand) {
+        if let StorageCommand::Write { collection, .. } = command {
+            self.write_count += 1;
+            if self.write_count.is_multiple_of(WRITE_SAMPLE_PERIOD) {
+                self.member.gate.record_applied_writes(*collection, WRITE_SAMPLE_PERIOD);
+            }
         }
     }
 

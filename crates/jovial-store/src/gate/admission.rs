@@ -10,7 +10,7 @@ use jovial_core::ConnectionId;
 use jovial_proto::control::{CatalogRequest, ControlRequest};
 use jovial_proto::data::{DataRequest, Mutation};
 use jovial_storage::WritePressure;
-use jovial_types::{Error, Result};
+use jovial_types::{Error, Result, TenantId};
 use parking_lot::Mutex;
 
 use super::footprint::Footprint;
@@ -144,6 +144,11 @@ impl Admission {
             ticket.sampled_from = None;
         }
         Ok(permit)
+    }
+
+    pub(super) fn record_applied_writes(&self, tenant: TenantId, write_count: u64) {
+        let limiter = &mut self.state.lock().limiters[Class::Writes as usize];
+        limiter.record_applied_work(Instant::now(), tenant.0.into(), write_count);
     }
 
     pub(super) fn admit_control(

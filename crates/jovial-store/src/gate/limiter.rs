@@ -10,6 +10,8 @@
 //!   for a turn, is not taken for the cause of the load. For the same reason, it does not apply
 //!   below a guaranteed rate.
 //!
+//! A key is also active if the node only replicates its work, because replicas slow each other.
+//!
 //! [`Capacity`] sets the limit and the extra share.
 //!
 //! Work counts for two epochs at most. Requests that wait for a failed partition therefore do not
@@ -24,7 +26,7 @@ use super::capacity::Capacity;
 const EPOCH_DURATION: Duration = Duration::from_secs(1);
 
 /// A key's extra share is at least the other keys' work of a recent epoch divided by this.
-const OTHERS_WORK_DIVISOR: u64 = 10;
+const OTHERS_WORK_DIVISOR: u64 = 16;
 
 /// Admitted work, to pass to [`FairLimiter::release`].
 #[derive(Clone, Copy, Debug)]
@@ -61,6 +63,8 @@ pub struct FairLimiter {
     usage: [Usage; 2],
     /// All the work that was admitted in each of these epochs.
     admitted: [Usage; 2],
+    /// The work that the node's replicas applied in each of these epochs, whichever node admitted it.
+    applied: [Usage; 2],
 }
 
 impl FairLimiter {
@@ -72,6 +76,7 @@ impl FairLimiter {
             epoch_started_at: now,
             usage: Default::default(),
             admitted: Default::default(),
+            applied: Default::default(),
         }
     }
 
@@ -83,12 +88,15 @@ impl FairLimiter {
         let total: u64 = self.usage.iter().map(|usage| usage.total).sum();
         let used_by_key: u64 = self.usage.iter().filter_map(|usage| usage.by_key.get(&key)).sum();
         self.capacity.update_limits(now);
-        let has_others =
-            self.usage.iter().any(|usage| usage.by_key.keys().take(2).any(|other| *other != key));
         let used_by_others = total - used_by_key;
-        let others_work = self.admitted[0].sum_others(key).max(self.admitted[1].sum_others(key));
+        let others_work = self
+            .admitted
+            .iter()
+            .chain(&self.applied)
+            .map(|work| work.sum_others(key))
+            .fold(0, u64::max);
         let extra_share = self.capacity.extra_share().max(others_work / OTHERS_WORK_DIVISOR);
-        if has_others
+        if others_work > 0
             && used_by_key >= used_by_others + extra_share
             && !self.capacity.is_within_guaranteed_rate(now, cost)
         {
@@ -105,6 +113,11 @@ impl FairLimiter {
             self.capacity.record_dominant_admission(now, cost);
         }
         Some(Ticket { key, cost, epoch: self.epoch, sampled_from: (!is_dominant).then_some(now) })
+    }
+
+    pub fn record_applied_work(&mut self, now: Instant, key: u64, cost: u64) {
+        self.advance_epoch(now);
+        self.applied[self.epoch as usize % 2].add_cost(key, cost);
     }
 
     pub fn release(&mut self, ticket: Ticket) {
@@ -124,6 +137,7 @@ impl FairLimiter {
             self.epoch_started_at = now;
             self.usage[self.epoch as usize % 2] = Usage::default();
             self.admitted[self.epoch as usize % 2] = Usage::default();
+            self.applied[self.epoch as usize % 2] = Usage::default();
         }
     }
 }
@@ -140,7 +154,7 @@ mod tests {
     fn widen_share_by_work_of_other_keys() {
         let now = Instant::now();
         let mut limiter = FairLimiter::new(3200, now);
-        for _ in 0..5000 {
+        for _ in 0..8000 {
             let ticket = limiter.try_acquire(now, 2, 1).unwrap();
             limiter.release(ticket);
         }
@@ -174,6 +188,16 @@ mod tests {
         fill_share(&mut limiter, now, 1);
         let admit = |millis| fill_share(&mut limiter, now + Duration::from_millis(millis), 1).len();
         assert_eq!((1..=50).map(admit).sum::<usize>(), 500);
+    }
+
+    #[test]
+    fn protect_keys_that_other_nodes_admit() {
+        let now = Instant::now();
+        for (applied_key, expected_count) in [(1, 1067), (2, 100)] {
+            let mut limiter = FairLimiter::new(3200, now);
+            limiter.record_applied_work(now, applied_key, 64);
+            assert_eq!(fill_share(&mut limiter, now, 1).len(), expected_count);
+        }
     }
 
     #[test]

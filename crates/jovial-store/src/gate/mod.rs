@@ -74,6 +74,13 @@ impl Gate {
         sums.into_iter().collect()
     }
 
+    /// Reports that a replica on this node has applied about `write_count` writes to `collection`.
+    pub fn record_applied_writes(&self, collection: CollectionId, write_count: u64) {
+        if let Some(entry) = self.tenants.read().get_collection(collection) {
+            self.admission.record_applied_writes(entry.tenant, write_count);
+        }
+    }
+
     pub fn has_quotas(&self) -> bool {
         self.tenants.read().has_quotas()
     }
