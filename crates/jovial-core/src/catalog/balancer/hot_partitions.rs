@@ -107,7 +107,9 @@ impl Balancer {
         let loaded_since = self.loaded_since.get(&group.replicas.group);
         let is_busy =
             health.nodes.get(&group.leader).is_some_and(|node| node.busy_percent >= BUSY_PERCENT);
-        loaded_since.is_some_and(|&since| now >= since + MIN_HOT_DURATION)
+        // If every node has a replica, a split takes no write off any of them, and adds votes to all.
+        self.usable.0.len() > group.replicas.voters.len()
+            && loaded_since.is_some_and(|&since| now >= since + MIN_HOT_DURATION)
             && (is_busy || get_sustained_load(group) >= HOT_LOAD_PER_SEC)
     }
 }
