@@ -112,13 +112,13 @@ impl GroupLog {
         if write.is_reset {
             self.entries.clear();
         }
+        // Most writes remove nothing, so a scan from the end touches less memory than a binary search.
         if let Some(first) = write.entries.first() {
-            self.entries.truncate(self.entries.partition_point(|entry| entry.index < first.index));
+            while self.entries.pop_if(|entry| entry.index >= first.index).is_some() {}
         }
         self.entries.extend_from_slice(&write.entries);
-        self.entries.drain(
-            ..self.entries.partition_point(|entry| entry.index <= write.state.truncated.index),
-        );
+        let is_truncated = |entry: &&Entry| entry.index <= write.state.truncated.index;
+        self.entries.drain(..self.entries.iter().take_while(is_truncated).count());
         self.state = write.state;
     }
 }
