@@ -124,3 +124,19 @@ control, which protects the other tenants; the partition's limit without it was 
 | `e4c67c9` | 1 to 15 s, and once at 35 s | 6 s | 79 | 23,375 |
 | `e4c67c9` | 3 to 16 s, and once at 35 s | 12 s | 135 | 19,565 |
 | `e4c67c9` | 1 to 15 s, and once at 35 s | 8 s | 97 | 17,490 |
+
+## When a split does harm
+
+One run each on one machine, where a partition can carry the whole load.
+
+| Workload | Split | Table writes a second in the burst | Other tenants' p99 |
+|---|---|---|---|
+| `skewed-bursts`, 5 nodes, 48,000 offered for 5 s | After 1 s | 25,000 to 38,000 | 133 ms |
+| | Never | 41,000 to 49,000 | 147 ms, with a noisier host |
+| `hot-tenant`, 3 nodes, for 22 s | Before it | 79,000 to 116,000 | 14 to 23 ms in each second |
+| | After it | 37,000 to 90,000 | 40 to 58 ms |
+
+After the first split, 11,000 transactions a second had several participants instead of 1,000, and turns aborted 3,000 of them.
+So a partition must now be hot for 10 s, which is about what a split takes. That alone would have hidden the second result, since
+that workload's burst lasts 10 s. A store whose nodes all replicate the partition therefore never splits it. The price is that a
+tenant's reads then stay on one of three nodes, and that a lasting load on a larger store spreads 10 s later.

@@ -86,3 +86,13 @@ The publisher also sleeps until its budget allows the next round, instead of wak
 |---|---|---|---|
 | 15,000, three runs | 36,000 to 37,000 | 3.7 to 4.0 | 2.6 / 4.8 to 5.5 |
 | 25,000, one run | 48,000 | 4.2 | 2.4 / 5.0 |
+
+## A replica that its subscribers do not know
+
+On 5 nodes, `skewed-bursts` had a visible p99 of 47 to 51 ms between its bursts, with a commit p99 of 8. The first guess
+was that scans of 256 KiB pages delayed the frames behind them, but it was the same without scans. It began when the balancer
+moved replicas. A client refreshed its topology only when a partition fell silent, so it never subscribed on the new replica.
+The leader still gave that replica a third of the subscribers, who then had only the frames every 50 ms.
+
+A watch now refreshes the topology every 2 s, and when a node stops leading. A new replica is no announcer for 4 s. The p99
+between the bursts fell to 5 to 19 ms, on a noisy host.

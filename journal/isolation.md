@@ -108,7 +108,7 @@ at 265, for a reason that was not found. The default limit doubled, so its budge
 The last row is `quiet` with 900 tables, 60 tenants, 8 sessions, 2 controllers and 4 workers, no conditional
 writes, 38 s of warm-up at 80,000 table writes a second, and 8 s at 8,000. The hold doubled the disk, to 6.4 GB.
 
-What remains:
+What remained then:
 
 - **Hot tenant.** Most slow bystander commits fall in the half second in which the balancer copies the tenant's
   tables. Two imports at a time instead of eight gave p99 57 and 51 ms against 112 and 56 (*shared*), which
@@ -121,3 +121,24 @@ What remains:
   data thread is 55 to 70% busy at any load, so the balancer's threshold of 50% always holds. At 85% it did not
   split: 44,000 writes a second instead of 32,000, and bystander p99 90 ms instead of 233 (*shared*). That was
   not adopted, because it is not known whether a saturated 2-core node reports 85%.
+
+## A dominant tenant's share, again
+
+[Fewer splits](balancer.md#when-a-split-does-harm) and [calmer clients](overload.md) removed most of both gaps. Two faults
+of the share were left.
+
+- **It punished waiting.** A limit on work in flight is a rate divided by the latency, and a tenth or more of the busy
+  tenant's writes wait for turns. It was refused with its data thread 40% busy. It may now always start its least share once in 10 ms,
+  or in three times the lowest latency that the node has seen. The first version used the base latency, which rose with the
+  burst, so the guarantee vanished when it was needed.
+- **The balancer removed it.** Within 6 s it moved all other leaders off the hot node. The tenant was then alone, so it had no
+  limit, and its rate doubled. But the other leaders' nodes replicate it. Bystander p99 went from 16 to 24 ms in each second to 39
+  to 50. A tenant now also counts as active where its writes are applied, and the p99 stayed at 14 to 23.
+
+Without splits, `skewed-bursts` had a visible p99 of 3.2 s with the former share, and 0.3 and 1.4 s with none. With all changes it
+had 132 and 178 ms. Those runs were on a host whose noise alone moves the figure from 82 ms to seconds, so the guarantee's own gain is
+not known.
+
+In a reconnect storm, the slow bystander commits fall within half a second. The returning clients then take 15 to 20 cores, and all three
+nodes' heaps grow as fast as the host can back them. Sending the backlog at five times its rate instead of eight gave 28 ms against 31,
+which is noise. Not kept.

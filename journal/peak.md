@@ -70,7 +70,7 @@ None of that made a run of 60 s hold. On the idle machine, with `timeout_secs=10
 | `e4c67c9` | 240,000 | 68 s | 41 to 121; failures from second 33 | 120,816 |
 | `e4c67c9` | 200,000 | 15 s | 20 to 68; seconds of delay from second 44 | 5,823 |
 
-**Open: three of these runs broke down after the same 9 to 10 million table writes,** warm-up included,
+**Three of these runs broke down after the same 9 to 10 million table writes,** warm-up included,
 which is 4 GB on each node and 35 GB of disk writes. At 240,000, the logged refusals were for a tenant's
 share. At 200,000, most said that writes are faster than the disk, with 10 cores idle. The candidates are
 the first second-tier merge of the largest partition, the 13,000 values of the hottest key, and a limit of
@@ -88,8 +88,25 @@ At `b5b1881` the breakdown came later, and not at a fixed size: after 12 and 14 
 The nodes need about 750 MB/s together, so the disk's limit is now the likeliest cause. That does not explain why goodput
 falls so far below what 500 MB/s would carry, with latencies of seconds instead of quick refusals.
 
-**Open: overloaded sessions do not recover.** Shared, at a load average of 124, 170,000 offered gave 54,000
+**Overloaded sessions did not recover.** Shared, at a load average of 124, 170,000 offered gave 54,000
 acknowledged for 72 s, with the sessions taking 6 cores and the data threads 20% busy.
+
+Both are now explained. The disk starts a breakdown: at 260,000, the mean sync went from 2 to 19 ms in second 50, and the disk's
+throughput from 1,400 to 580 MB/s. [The clients](overload.md) then made it worse.
+
+## Steady merges
+
+All groups reach eight files together, on all nodes. They then merged at three times the ingest rate, and rested. Every such
+wave tripled the p99. Idle, at 260,000 for 60 s:
+
+| Merge rate | Disk, MB/s | p99 of each second in the first 35 s, ms | Files of the largest group | Read threads, cores | Failed calls |
+|---|---|---|---|---|---|
+| 3 times the ingest (two runs) | 700 to 1,440, in waves | 30 to 141 | | 1.1 and 1.3 | 22,551 and 49,432 |
+| The ingest times (files / 48)² | 725 to 960, rising slowly | 29 to 86 | 60 at most | 2.2 | 0 |
+
+A merge takes all the files that wait, so slower merges are wider, and a row is rewritten less often. Part of the saving in 60 s is
+only work put off. Reads pay, with a seek in each file. The divisor is now 40, a compromise that was not compared with 48 in
+one sitting. At the ordinary load, the fixed 24 MiB/s keeps the files few.
 
 ## A node that returns
 
