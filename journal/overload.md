@@ -15,10 +15,10 @@ machine with a noisy host, unless it says otherwise.
 
 | Cores | Version | Table writes a second, of 8,000, after the first 2 s | Visible p99 | Healthy leases ended |
 |---|---|---|---|---|
-| 4 | 0.2.0 | 2,100, and 0 in six of the seconds | 15.0 s | 0 |
-| 4 | One task watches the route for all calls that wait for it (three runs) | 1,400, 3,100 and 3,700 | 13.6 to 15.2 s | 1, 0 and 0 |
-| 4 | That, and probes are spaced by their own latency (two runs) | 8,200 and 7,700 | 5.5 and 4.6 s | 0 |
-| 3 | The same | 1,900 | 20 s | 39 |
+| 4 | 0.2.0 | 2,000, and 0 in six of the seconds | 15.0 s | 0 |
+| 4 | One task watches the route for all calls that wait for it (three runs) | 1,300, 2,900 and 3,700 | 13.6 to 15.2 s | 1, 0 and 0 |
+| 4 | That, and probes are spaced by their own latency (two runs) | 8,100 in both | 5.5 and 4.6 s | 0 |
+| 3 | The same | 2,000 | 20 s | 39 |
 | 2 | Before both changes, and after | 0 and 0 | 21 and 22 s | 244 and 257 |
 
 A call that had no answer for 400 ms made its client probe all three replicas, several times a second. Once all
@@ -30,8 +30,8 @@ followers answer at once, so that is as quick as before.
 | Wrong guess | Test |
 |---|---|
 | The wake-ups of waiting calls, 80,000 a second, were the load | Removing them is the second row. Kept, since that cost grew with the backlog |
-| Requests that time out in the floor queue after 500 ms were a livelock | With 4.5 s: 7,200 a second. Not kept |
-| Refreshes of the topology, 3,800 a second on 2 cores | A pause after slow ones cut them to 400, and on 3 cores gave 1,400 and 1,300 a second, with 111 and 159 leases ended. Not kept |
+| Requests that time out in the floor queue after 500 ms were a livelock | With 4.5 s: 7,300 a second. Not kept |
+| Refreshes of the topology, 3,800 a second on 2 cores | A pause after slow ones cut them to 400, and on 3 cores gave 1,200 and 1,300 a second, with 111 and 159 leases ended. Not kept |
 | Shorter time slices for the store's threads (`sched_setattr`) | The data threads waited as long for a core. Not kept |
 
 With a quarter of the cores that it needs, the load still stops, and leases end. The store's threads then get too little

@@ -12,6 +12,7 @@ mod link;
 mod probe;
 mod relay;
 mod router;
+mod silence;
 mod tunnel;
 
 pub(crate) use call::{Call, Failure, extract_response};
