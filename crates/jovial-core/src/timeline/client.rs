@@ -27,10 +27,10 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// See journal/small-machines.md.
 const PACING_PER_NODE: Duration = Duration::from_micros(200);
 
-/// A queueing delay below this is not congestion.
-const MIN_QUEUEING_DELAY: Duration = Duration::from_millis(2);
 /// From the client, for the floor, and for replication.
 const ROUND_TRIPS_PER_COMMIT: u32 = 3;
+/// A shorter interval saves less than the timer that ends it may be late.
+const MIN_CONGESTION_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_CONGESTION_INTERVAL: Duration = Duration::from_millis(10);
 /// The packets of a round cost little beside this many requests, so they wait for no more.
 const LARGE_ROUND_REQUEST_COUNT: usize = 96;
@@ -206,14 +206,16 @@ impl TimelineClient {
     ///
     /// Where each packet costs much CPU, more rounds make every round slower. Waiting as long as a
     /// commit queues anyway costs little, and the wait shrinks with the queues. A long round trip
-    /// without queues does not count. See `journal/small-machines.md`.
+    /// without queues does not count. The wait is at most a round trip, since an entry's stamp is
+    /// published by the exchange after its floor read. See `journal/small-machines.md`.
     pub fn get_congestion_interval(&self) -> Duration {
-        if self.queueing_delay < MIN_QUEUEING_DELAY
+        let interval = (self.queueing_delay * ROUND_TRIPS_PER_COMMIT).min(self.get_round_trip());
+        if interval < MIN_CONGESTION_INTERVAL
             || self.floor_request_count >= LARGE_ROUND_REQUEST_COUNT
         {
             return Duration::ZERO;
         }
-        (self.queueing_delay * ROUND_TRIPS_PER_COMMIT).min(MAX_CONGESTION_INTERVAL)
+        interval.min(MAX_CONGESTION_INTERVAL)
     }
 
     /// Returns whether an exchange has completed. Before that, `present` is far in the past.

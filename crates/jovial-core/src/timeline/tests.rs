@@ -251,7 +251,9 @@ fn pace_exchanges_only_while_messages_queue() {
             network.nodes[5].client.request_floor();
             network.step(STEP);
         }
-        network.nodes[5].client.get_congestion_interval()
+        let client = &network.nodes[5].client;
+        assert!(client.get_congestion_interval() <= client.get_round_trip());
+        client.get_congestion_interval()
     };
     assert_eq!(get_interval(0.0), Duration::ZERO);
     assert!(get_interval(0.99) >= Duration::from_millis(2));
