@@ -46,13 +46,19 @@ pub struct StoreConfig {
     pub batch_interval: Duration,
     /// The table writes that may always be in flight. The limit grows with the measured throughput.
     pub admission_limit: u64,
-    /// The threads that decode client requests.
+    /// The threads that decode client requests. With 0 the data thread does that, and sends replies
+    /// and frames too, which is faster where a woken thread waits for a core. See
+    /// `journal/small-machines.md`.
     pub client_threads: usize,
+}
+
+pub(crate) fn get_core_count() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 impl Default for StoreConfig {
     fn default() -> Self {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let core_count = get_core_count();
         Self {
             listen: "127.0.0.1:7400".into(),
             advertise: None,
@@ -68,7 +74,7 @@ impl Default for StoreConfig {
             relay_packet_rate: 750 * core_count.min(16) as u32,
             batch_interval: Duration::ZERO,
             admission_limit: 2048 * core_count.min(8) as u64,
-            client_threads: 1,
+            client_threads: usize::from(core_count > 2),
         }
     }
 }
@@ -78,6 +84,11 @@ impl StoreConfig {
     pub fn get_node_address(&self) -> NodeAddress {
         let address = self.advertise.as_ref().unwrap_or(&self.listen).clone();
         NodeAddress { address, zone: self.zone.clone() }
+    }
+
+    /// Returns whether the data thread serves clients too. It must not sleep for a `batch_interval`.
+    pub(crate) fn is_data_thread_shared(&self) -> bool {
+        self.client_threads == 0 && self.batch_interval.is_zero()
     }
 
     /// Returns `1 / divisor` of the memory limit, in bytes.
@@ -106,7 +117,7 @@ impl StoreConfig {
         ensure!(self.frontier_rate > 0, "frontier-rate must be above 0");
         ensure!(self.relay_packet_rate > 0, "relay-packet-rate must be above 0");
         ensure!(self.admission_limit > 0, "admission-limit must be above 0");
-        ensure!((1..=64).contains(&self.client_threads), "client-threads must be 1 to 64");
+        ensure!(self.client_threads <= 64, "client-threads must be at most 64");
         ensure!(self.batch_interval.as_millis() <= 100, "batch-interval must be at most 100ms");
         Ok(())
     }

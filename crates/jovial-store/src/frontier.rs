@@ -1,20 +1,19 @@
-//! The thread that runs the frontier publisher, so that fan-out never delays a commit.
+//! Runs the frontier publisher. On a thread of its own, fan-out never delays a commit.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use jovial_core::data::{DataPlane, FrontierUpdate, Publisher};
-use jovial_core::{Caller, ConnectionId};
+use jovial_core::{Caller, ConnectionId, Monotonic};
 use jovial_net::FrameSender;
 use jovial_proto::frontier::FrontierRequest;
 use jovial_proto::{Response, ResponseFrame};
 use rustc_hash::FxHashMap;
 
-use crate::clock::Clock;
 use crate::counters::Counters;
-use crate::mailbox::Mailbox;
-use crate::plane::PlaneMailboxes;
+use crate::member::Member;
 
 /// A connection gets no frames while more than this is queued for it.
 const MAX_QUEUED_BYTES: usize = 64 << 10;
@@ -50,35 +49,47 @@ impl FrontierDriver {
     }
 
     /// Parks the thread between rounds, because a runtime's timers round up to a millisecond.
-    pub fn run(
-        mut self,
-        clock: Clock,
-        mailbox: &Mailbox<FrontierEvent>,
-        planes: &PlaneMailboxes,
-    ) -> ! {
-        let (mut events, mut frames) = (Vec::new(), Vec::new());
+    pub fn run_on_thread(mut self, member: &Member) -> ! {
+        let get_time_until = |time: Monotonic| time.saturating_sub(member.clock.read_monotonic());
         loop {
-            mailbox.take_all(&mut events);
-            events.drain(..).for_each(|event| self.handle_event(event));
-            let should_share =
-                self.publisher.direct_subscriber_count() >= MIN_SUBSCRIBERS_TO_SHARE_PUSHES;
-            if std::mem::replace(&mut self.is_sharing_pushes, should_share) != should_share {
-                planes.update(move |plane: &mut DataPlane| plane.set_sharing_pushes(should_share));
-            }
-            self.resume_drained_connections();
-            let deadline = self.publisher.poll(clock.read_monotonic(), &mut frames);
-            for (caller, frame) in frames.drain(..) {
-                self.send_frame(caller, Response::Frontier(frame));
-            }
+            let deadline = self.send_due_frames(member);
             // A parked thread would be woken by every update that it cannot send yet.
-            std::thread::sleep(
-                self.publisher.get_next_round_time().saturating_sub(clock.read_monotonic()),
-            );
-            let mut timeout = deadline.saturating_sub(clock.read_monotonic());
-            if !self.congested.is_empty() {
-                timeout = timeout.min(CONGESTION_POLL_INTERVAL);
-            }
-            mailbox.block_until_nonempty(Some(timeout));
+            std::thread::sleep(get_time_until(self.publisher.get_next_round_time()));
+            member.frontier_events.block_until_nonempty(Some(get_time_until(deadline)));
+        }
+    }
+
+    /// On the data thread, a commit's frames need no wake-up, and share a relay's packet with its reply.
+    pub async fn run_as_task(mut self, member: Arc<Member>) {
+        loop {
+            let deadline = member.clock.to_instant(self.send_due_frames(&member));
+            let arrival = poll_fn(|context| member.frontier_events.poll_nonempty(context));
+            let _ = tokio::time::timeout_at(deadline.into(), arrival).await;
+        }
+    }
+
+    /// Handles the queued events first. Returns the latest time for the next call.
+    fn send_due_frames(&mut self, member: &Member) -> Monotonic {
+        let (mut events, mut frames) = (Vec::new(), Vec::new());
+        member.frontier_events.take_all(&mut events);
+        events.into_iter().for_each(|event| self.handle_event(event));
+        let should_share =
+            self.publisher.direct_subscriber_count() >= MIN_SUBSCRIBERS_TO_SHARE_PUSHES;
+        if std::mem::replace(&mut self.is_sharing_pushes, should_share) != should_share {
+            member
+                .planes
+                .update(move |plane: &mut DataPlane| plane.set_sharing_pushes(should_share));
+        }
+        self.resume_drained_connections();
+        let now = member.clock.read_monotonic();
+        let deadline = self.publisher.poll(now, &mut frames);
+        for (caller, frame) in frames {
+            self.send_frame(caller, Response::Frontier(frame));
+        }
+        if self.congested.is_empty() {
+            deadline
+        } else {
+            deadline.min(now + CONGESTION_POLL_INTERVAL)
         }
     }
 

@@ -2,14 +2,13 @@
 //!
 //! A replication round costs a dozen thread wake-ups across the cluster and a sync on each replica,
 //! whatever it carries. So requests that only move a frontier wait for a write, and share its round.
-//! If the [`Pace`] has an interval, the client thread also sleeps between ticks, instead of waking
-//! for each request.
+//! With a batch interval, the client thread also sleeps between ticks of the wall clock, instead of
+//! waking for each request, so that the nodes' rounds coincide.
 //!
 //! A few clients, who may each be waiting for one request at a time, never wait. Neither do batches
 //! that are already large. See `journal/driver.md`.
 
 use std::future::poll_fn;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use jovial_core::ConnectionId;
@@ -17,7 +16,6 @@ use jovial_net::get_time_to_next_tick;
 use jovial_proto::data::DataRequest;
 
 use crate::mailbox::Mailbox;
-use crate::pace::Pace;
 use crate::plane::Event;
 
 const ACTIVITY_WINDOW: Duration = Duration::from_millis(100);
@@ -61,10 +59,17 @@ fn is_read(event: &Event) -> bool {
     matches!(event, Event::DataRequest(_, DataRequest::Read(_)))
 }
 
-/// Runs on a client thread, after the connections that were ready, and blocks that thread to pace it.
-pub async fn forward_requests(intake: Mailbox<Event>, data_plane: Mailbox<Event>, pace: Arc<Pace>) {
+/// Runs on a client thread, after the connections that were ready. Blocks that thread between ticks,
+/// unless `interval` is zero.
+pub async fn forward_requests(
+    intake: Mailbox<Event>,
+    data_plane: Mailbox<Event>,
+    interval: Duration,
+) {
     let mut activity = Activity { window_end: Instant::now(), connections: 0, previous_count: 0 };
     let (mut batch, mut deferred, mut deferred_until) = (Vec::new(), Vec::new(), Instant::now());
+    let large_length =
+        LARGE_BATCH_LENGTH * (interval.div_duration_f64(LARGE_BATCH_INTERVAL) as usize).max(1);
     loop {
         let arrival = poll_fn(|context| intake.poll_nonempty(context));
         if deferred.is_empty() {
@@ -78,9 +83,7 @@ pub async fn forward_requests(intake: Mailbox<Event>, data_plane: Mailbox<Event>
             Event::DataRequest(responder, _) => Some(responder.client.requester.connection),
             _ => None,
         });
-        let (now, interval) = (Instant::now(), pace.get_interval());
-        let large_length =
-            LARGE_BATCH_LENGTH * (interval.div_duration_f64(LARGE_BATCH_INTERVAL) as usize).max(1);
+        let now = Instant::now();
         let is_paced = activity.record_batch(now, connections) >= MIN_PACED_CLIENT_COUNT
             && batch.len() + deferred.len() < large_length;
         deferred.extend(batch.extract_if(.., |event| is_deferrable(event)));

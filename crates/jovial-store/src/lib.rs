@@ -12,7 +12,8 @@
 //! | `read`, `scan` | Reads that may need the disk |
 //!
 //! The thread that produces a message writes it to the socket, so a commit wakes few threads. The
-//! `control` thread shares nothing with data traffic except the log.
+//! `control` thread shares nothing with data traffic except the log. With `client-threads = 0`, the
+//! default on two cores, `data` also does the work of `client`, `reply` and `frontier`.
 
 mod admin;
 mod client;
@@ -31,7 +32,6 @@ mod log_writer;
 mod mailbox;
 mod member;
 mod node;
-mod pace;
 mod peers;
 mod plane;
 mod reads;

@@ -1,4 +1,4 @@
-//! Periodic measurements of the data plane: for pacing, for the balancer and for quotas.
+//! Periodic measurements of the data plane: for the balancer and for quotas.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,13 +9,12 @@ use jovial_core::data::DataPlane;
 use tokio::runtime::RuntimeMetrics;
 
 use crate::member::Member;
-use crate::pace::Pace;
 
 /// The partitions' sizes are measured in one report of this many.
 const SIZE_REPORT_PERIOD: u64 = 10;
 
 /// Runs until the process exits. `data_thread` has the metrics of the data plane's runtime.
-pub async fn measure_load(member: Arc<Member>, pace: Arc<Pace>, data_thread: RuntimeMetrics) {
+pub async fn measure_load(member: Arc<Member>, data_thread: RuntimeMetrics) {
     let sample = || (Instant::now(), data_thread.worker_total_busy_duration(0));
     let mut previous = sample();
     let mut stored_bytes = Vec::new();
@@ -28,10 +27,9 @@ pub async fn measure_load(member: Arc<Member>, pace: Arc<Pace>, data_thread: Run
         let usage = NodeUsage { busy_percent, stored_bytes: stored_bytes.clone() };
         let measurements = member.planes.inspect(move |plane: &mut DataPlane| {
             plane.set_usage(usage);
-            (plane.list_partition_stats(), plane.link().timeline().get_round_trip())
+            plane.list_partition_stats()
         });
-        let (partitions, round_trip) = measurements.await;
-        pace.adapt_to_round_trip(round_trip);
+        let partitions = measurements.await;
         let led = partitions.iter().filter(|stats| stats.is_leader).map(|stats| stats.partition);
         if round % SIZE_REPORT_PERIOD == 0 {
             let measure = |partition| {

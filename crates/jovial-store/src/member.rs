@@ -44,8 +44,8 @@ pub struct Member {
     pub snapshots: Arc<SnapshotSender>,
     pub log_commands: Mailbox<LogCommand>,
     pub frontier_events: Mailbox<FrontierEvent>,
-    /// Connections whose queued responses the `reply` thread writes.
-    pub unflushed_clients: Mailbox<Arc<ClientHandle>>,
+    /// Connections whose queued responses the `reply` thread writes, if the node has one.
+    pub unflushed_clients: Option<Mailbox<Arc<ClientHandle>>>,
     pub topology: watch::Sender<Topology>,
     identity: watch::Sender<Identity>,
 }
@@ -83,10 +83,14 @@ impl Member {
         node.runtimes.data.spawn(PlaneDriver::new(PlaneKind::Data, member.clone())?.run(data));
 
         let frontier = FrontierDriver::new(node.config.frontier_rate, node.counters.clone());
-        member.spawn_thread("frontier", move |member| {
-            frontier.run(member.clock, &member.frontier_events, &member.planes)
-        })?;
-        member.spawn_thread("reply", |member| flush_clients(&member.unflushed_clients))?;
+        if node.config.is_data_thread_shared() {
+            node.runtimes.data.spawn(frontier.run_as_task(member.clone()));
+        } else {
+            member.spawn_thread("frontier", move |member| frontier.run_on_thread(member))?;
+        }
+        if let Some(clients) = member.unflushed_clients.clone() {
+            member.spawn_thread("reply", move |_| flush_clients(&clients))?;
+        }
         let (report_failure, log_failure) = oneshot::channel();
         let counters = node.counters.clone();
         member.spawn_thread("log", move |member| {
@@ -97,7 +101,7 @@ impl Member {
                 &counters.log_sync_latency,
             ));
         })?;
-        tokio::spawn(measure_load(member.clone(), node.pace.clone(), node.runtimes.data.metrics()));
+        tokio::spawn(measure_load(member.clone(), node.runtimes.data.metrics()));
         node.member.get_or_init(|| member);
 
         tokio::select! {
@@ -143,7 +147,7 @@ impl Member {
             snapshots: Arc::new(snapshots),
             log_commands: Mailbox::default(),
             frontier_events: Mailbox::default(),
-            unflushed_clients: Mailbox::default(),
+            unflushed_clients: (!config.is_data_thread_shared()).then(Mailbox::default),
             topology,
             identity: watch::Sender::new(identity.clone()),
         })

@@ -17,7 +17,6 @@ use crate::intake::forward_requests;
 use crate::join::{self, Initializer};
 use crate::mailbox::Mailbox;
 use crate::member::Member;
-use crate::pace::Pace;
 use crate::plane::{Event, PlaneMailboxes};
 use crate::{StoreConfig, listener};
 
@@ -36,7 +35,6 @@ pub struct Node {
     pub client_connection_count: AtomicU64,
     pub relayed_connection_count: AtomicU64,
     pub runtimes: Runtimes,
-    pub pace: Arc<Pace>,
     pub planes: PlaneMailboxes,
     pub initializer: Initializer,
     /// Set once the node has an identity and has opened its disk.
@@ -48,7 +46,7 @@ pub struct Runtimes {
     pub main: Handle,
     pub control: Handle,
     pub data: Handle,
-    /// Writes to relays at their pace, which a client thread cannot, as it sleeps between ticks.
+    /// Writes to relays at their pace, which a client thread cannot if it sleeps between ticks.
     pub relay_writer: Handle,
     /// Each with the mailbox through which its connections reach the data plane.
     pub clients: Vec<(Handle, Mailbox<Event>)>,
@@ -57,19 +55,30 @@ pub struct Runtimes {
 }
 
 impl Runtimes {
-    fn start(config: &StoreConfig, planes: &PlaneMailboxes, pace: &Arc<Pace>) -> Result<Self> {
+    fn start(config: &StoreConfig, planes: &PlaneMailboxes) -> Result<Self> {
+        let data = start_runtime("data")?;
+        let select_runtime = |name| match config.is_data_thread_shared() {
+            true => Ok(data.clone()),
+            false => start_runtime(name),
+        };
         let start_client_thread = |_| {
-            let (runtime, intake) = (start_runtime("client")?, Mailbox::default());
-            runtime.spawn(forward_requests(intake.clone(), planes.data.clone(), pace.clone()));
+            let (runtime, intake) = (select_runtime("client")?, Mailbox::default());
+            runtime.spawn(forward_requests(
+                intake.clone(),
+                planes.data.clone(),
+                config.batch_interval,
+            ));
             Ok((runtime, intake))
         };
         Ok(Self {
             main: Handle::current(),
             next_client_index: AtomicUsize::new(0),
             control: start_runtime("control")?,
-            data: start_runtime("data")?,
-            relay_writer: start_runtime("relay-writer")?,
-            clients: (0..config.client_threads).map(start_client_thread).collect::<Result<_>>()?,
+            relay_writer: select_runtime("relay-writer")?,
+            clients: (0..config.client_threads.max(1))
+                .map(start_client_thread)
+                .collect::<Result<_>>()?,
+            data,
         })
     }
 }
@@ -106,10 +115,9 @@ pub async fn run_store(
         is_tls_enabled = security.directory().is_some(),
         "listening"
     );
-    let (planes, pace) = (PlaneMailboxes::default(), Arc::new(Pace::new(config.batch_interval)));
+    let planes = PlaneMailboxes::default();
     let node = Arc::new(Node {
-        runtimes: Runtimes::start(&config, &planes, &pace)?,
-        pace,
+        runtimes: Runtimes::start(&config, &planes)?,
         planes,
         initializer: Initializer::new(directory.read_identity()?.is_none()),
         config,

@@ -279,8 +279,11 @@ impl PlaneDriver {
             self.unflushed_clients.insert(client.requester.connection, client);
         });
         let clients = self.unflushed_clients.drain().map(|(_, client)| client);
-        if self.kind == PlaneKind::Data && clients.len() > MAX_DIRECT_FLUSHES {
-            return self.member.unflushed_clients.extend(clients);
+        if self.kind == PlaneKind::Data
+            && clients.len() > MAX_DIRECT_FLUSHES
+            && let Some(reply_mailbox) = &self.member.unflushed_clients
+        {
+            return reply_mailbox.extend(clients);
         }
         for client in clients {
             client.sender.flush();

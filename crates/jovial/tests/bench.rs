@@ -141,6 +141,18 @@ fn keep_leases_through_faults_of_relays_and_of_nodes_behind_them() {
 }
 
 #[test]
+fn make_commits_visible_with_and_without_client_threads() {
+    for (thread_count, relay_count) in [(0, 0), (0, 1), (1, 1)] {
+        let report = run_workload(&[
+            "duration_secs=2",
+            &format!("topology.store_arguments=['--client-threads={thread_count}']"),
+            &format!("topology.relays={relay_count}"),
+        ]);
+        assert!(report["frontier_messages_per_sec"].as_f64().unwrap() > 0.0);
+    }
+}
+
+#[test]
 fn exclude_killed_controller_from_later_visibility() {
     let fault = format!("faults=[{}]", format_fault(1, 1, "kill", "controller"));
     let report = run_workload(&["duration_secs=10", &fault]);

@@ -6,6 +6,7 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
+use jovial_core::data::DataPlane;
 use jovial_net::relay::MAX_RELAY_CHANNELS;
 use jovial_net::{Channel, Connection, Multiplexer};
 
@@ -43,7 +44,10 @@ impl RelayLinks {
         link_count.fetch_add(1, Ordering::Relaxed);
         let adjust_interval = async {
             loop {
-                let min_interval = node.pace.get_round_trip().min(MAX_ROUND_TRIP) / 2;
+                let round_trip = node
+                    .planes
+                    .inspect(|plane: &mut DataPlane| plane.link().timeline().get_round_trip());
+                let min_interval = round_trip.await.min(MAX_ROUND_TRIP) / 2;
                 let interval = min_interval.max(write_cost * link_count.load(Ordering::Relaxed));
                 // Whole milliseconds, so that links and nodes with similar intervals share ticks.
                 let interval_ms = (interval + Duration::from_micros(500)).as_millis() as u64;

@@ -18,11 +18,13 @@ use jovial_storage::PinnedRead;
 use jovial_types::{Error, Result};
 
 use self::fair_queue::FairQueue;
+use crate::config::get_core_count;
 use crate::gate::Flow;
 use crate::plane::PlaneMailboxes;
 use crate::responder::{MAX_QUEUED_RESPONSE_BYTES, Responder};
 
-const SMALL_READ_THREAD_COUNT: usize = 4;
+/// There is also at most one per core, or a backlog of reads would starve the data thread.
+const MAX_SMALL_READ_THREAD_COUNT: usize = 4;
 const SCAN_THREAD_COUNT: usize = 2;
 const QUEUE_CAPACITY: usize = 8192;
 const RETRY_AFTER: Duration = Duration::from_millis(20);
@@ -98,8 +100,9 @@ pub struct ReadPool {
 
 impl ReadPool {
     pub fn start() -> io::Result<Self> {
+        let thread_count = get_core_count().min(MAX_SMALL_READ_THREAD_COUNT);
         Ok(Self {
-            small_reads: start_threads("read", SMALL_READ_THREAD_COUNT)?,
+            small_reads: start_threads("read", thread_count)?,
             scans: start_threads("scan", SCAN_THREAD_COUNT)?,
         })
     }

@@ -54,7 +54,7 @@ pub struct StoreArgs {
     #[arg(long, value_name = "COUNT")]
     frontier_rate: Option<u32>,
     /// The most small packets per second to all relays together, and from them
-    /// [default: 1500 per core, at most 24000]
+    /// [default: 750 per core, at most 12000]
     #[arg(long, value_name = "COUNT")]
     relay_packet_rate: Option<u32>,
     /// The least interval at which a node with many active clients takes their requests, to save
@@ -65,7 +65,8 @@ pub struct StoreArgs {
     /// [default: 2048 per core, at most 16384]
     #[arg(long, value_name = "COUNT")]
     admission_limit: Option<u32>,
-    /// The threads that decode client requests [default: 1]
+    /// The threads that decode client requests. With 0, the data thread serves clients itself
+    /// [default: 1, or 0 on up to 2 cores]
     #[arg(long, value_name = "COUNT")]
     client_threads: Option<u8>,
 }
