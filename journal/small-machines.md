@@ -199,3 +199,65 @@ node, the clients 60 cores, and the relays 14. The p99 of 100 ms is missed, for 
 
 The default admission limit still refuses part of that tenant's load. Its least share is 128 table writes in flight,
 less than one call for each of 300 sessions.
+
+## Third attempt: where three nodes lose their time
+
+`experiments/small-machines/measure.py` ran `brief.toml` with relays, on three sets of machines. "Old" is `982b9fe`, and
+"new" is `8a3e611` with the changes below. The hosts were contended: the old build's p99 ranged from 45 to 81 ms, and
+at 40,000 a second from 81 to 828. So most variants took turns by the second within one run, through the switches of
+`variants.patch` beside the script, which applies to `982b9fe`. Such figures are marked *interleaved*, and are geometric
+means of each second's percentile. They still vary by about a tenth. No run had a violation or a false expiry.
+
+| Old build, 8,000 table writes a second | ms |
+|---|---|
+| A datagram's round trip between nodes, idle: p50, p99 | 2.4 to 3.8, mostly 3 to 8 |
+| The same under the load | 2.2 to 4.4, 8 to 19 |
+| From decoding a commit to the data plane, mean | 0.2 to 0.6 |
+| From there to its reply, mean: two round trips, a sync of 0.9, and waits for rounds | 10 to 16 |
+| Commit p50 at the client | 18 to 26 |
+| Visible p50 less commit p50 | 2.5 to 3 |
+| Visible p99 at a tenth of the load, on machines where the full load had 81 | 37 |
+
+**Wrong guess: the four kinds of pacing add up to the tail.** They cost 4.5 ms at the median, but with those of the node
+off, the p99 only went from 53 to 48 (interleaved). A trace of the scheduler showed two other causes:
+
+- The whole machine stops for 4 to 15 ms, until a fixed instant in each 100 ms. On two nodes that happened in most periods.
+  It looks like a CPU quota on the host, which a guest reaches at about 1.4 busy cores. The store takes 0.6 of those, and
+  the tunnel and the disk's kernel threads most of the rest.
+- Each thread waits for a core one to four times as long as it runs, and a commit passed through five threads.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| Rounds at most a round trip apart. A stamp is published by the next exchange, so a longer interval was paid twice | Commit p50 20.5 to 17.2, visible p99 51 to 47 (interleaved) | Yes |
+| No ticks for requests that follow the round trip | Without relays, where they should matter: the same packets, and p99 91 to 93 (interleaved) | Yes, the ticks are gone |
+| Client connections and relay links on the data thread | At 8,000, the node's mean commit 12.7 to 11.3 and the same p99. At 40,000, visible p50 39 to 31 and p99 214 to 145. One pair each | Yes, on two cores |
+| Frames on that thread too | Visible p50 23.7, 21.8 to 20.2, 19.3; p99 52, 58 to 46, 43 | Yes, on two cores |
+| Two threads for range reads, not four | At 40,000: p99 143, 122 to 94, 122 | Yes, one per core |
+| One such thread | 81, 129 | No: one slow disk read would block all |
+| No pacing of rounds at all | p99 47 to 44 on 3 nodes, but 79 to 92 on 12 (interleaved) | No |
+| Votes and decisions do not wait for a round | p99 58 to 56, 48 to 47, and 47 to 45, with the same packets (interleaved) | No. It would remove `rounds.rs`, but was not run on a larger cluster |
+| A fixed 3 to 6 ms for rounds, relay links and syncs | Up to half the packets and a third less CPU, the same p99, and up to 8 ms more at p50 | No |
+
+These changed nothing beyond the noise: one exchange or one entry in flight, asking every timeline replica, a larger budget
+of frames, slower heartbeat links, no merging in the relay, another threshold for the client's deferrals, a deferred
+`DecisionLogged`, pacing the data thread or the log, applying every batch on the data thread, `SCHED_BATCH` or `SCHED_IDLE`
+for background threads, short scheduler slices for the data thread, and Reno in place of BBR. Unpaced relay links were worse.
+
+| Alternated on one set of machines | Old: visible p50; p99 | New |
+|---|---|---|
+| 8,000 a second, 60 s | 21.9, 21.4, 21.6; 48, 47, 45 | 18.7, 18.5, 19.7; 41, 41, 45 |
+| The same for 20 s, half an hour earlier | 26.7, 26.6, 25.6; 74, 60, 60 | 24.5, 23.7, 21.2; 61, 62, 60 |
+| 40,000 a second, 60 s | 33.7, 27.4, 38.1; 105, 81, 101 | 25.7, 27.9, 34.2; 74, 88, 90 |
+| 120,000 offered for 10 s without retries, one run | 69,000 acknowledged | 84,000 |
+| `small.toml` on loopback, 8 cores | 2.4, 2.4, 2.6; 4.8, 6.8, 5.0 | 2.1, 2.5, 2.7; 4.0, 8.6, 5.5 |
+
+So the peak of 40,000 is met on these machines, narrowly: on a more contended set, the same design had 94 and 122. On 12
+nodes at 132,000 a second, the seconds' p99 was 90 with the old build and 79 with the new design and one read thread.
+
+One node's power was cut for 15 s under the new build. Every second acknowledged over 7,300 table writes, and no call
+failed. The longest commit took 385 ms with relays and 647 without.
+
+The p99 of 25 ms is missed. A transaction that spans tenants needs four and a half round trips in a row, on a network
+whose own p99 is about 10 ms under this load, and latest reads of its tables wait for it. Without such transactions the
+p99 was 39 instead of 51; without scans, downgrades or conditional transactions it was 47 to 54 (one run each). What
+remains is fewer round trips and fewer syncs, not other waits.
