@@ -21,6 +21,16 @@ machine with a noisy host, unless it says otherwise.
 | 3 | The same | 2,000 | 20 s | 39 |
 | 2 | Before both changes, and after | 0 and 0 | 21 and 22 s | 244 and 257 |
 
+The result depends on the machine's speed, so the final version alternated with 0.2.0 on 4 cores, three times for 14 s:
+
+| Version | Table writes a second | Healthy leases ended |
+|---|---|---|
+| 0.2.0 | 1,000, 2,700 and 1,900 | 41, 89 and 95 |
+| 0.3.0 | 7,000, 8,200 and 7,500 | 0 |
+
+Shortly before, with batches of 8 (below), two runs had about 3,000 a second, and 41 leases ended in each. On a faster machine both
+releases carried the whole load on 4 cores, with a p99 of 344 ms for 0.2.0 and 1,218 ms with batches of 8.
+
 A call that had no answer for 400 ms made its client probe all three replicas, several times a second. Once all
 calls were that slow, there were about 40,000 probes a second beside 10,000 requests. The clients then took three
 of the four cores. A scheduler is fair among threads, so a data thread waited for up to a second behind a hundred
@@ -53,7 +63,8 @@ Those two were not measured one by one.
   again, which took the CPU of the calls that were admitted. The retry-after now grows with the queue's age.
 - **Coalescing was a cliff at 40 ms.** It was made for clients with a few requests in a window. A busy session
   waited up to 256 ms and then sent hundreds at once. Admission refused the burst, the client's window fell to 3 to 5
-  calls, and nearly every turn on a hot key ran out. Now eight requests end the window.
+  calls, and nearly every turn on a hot key ran out. A batch of 8 requests ended the window in the row above.
+  That cost goodput with 480,000 offered: 276,000 and 352,000 on an idle machine, against 310,000 and 369,000 with 32, which was chosen.
 - **A brief excess had a tail of 5 s,** because a failed call retries at random while new ones pass it. A queue that would
   empty within a second now fails nothing. A frozen node's return at 180,000 had a longest commit of 5.5 s before, and at
   150,000 one of 0.19 s after, but those runs also differ in their machine and pacing.

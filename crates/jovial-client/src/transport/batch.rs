@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-const FULL_BATCH_LENGTH: usize = 8;
+const FULL_BATCH_LENGTH: usize = 32;
 
 #[derive(Default)]
 pub(super) struct SendBatch {
