@@ -213,12 +213,12 @@ The 21.4 million operations had 1.9 million commits, 51,062 preconditions, 3,600
 4.4 million key ranges, 68 million frontier changes, 1,239 calls after a fence and 82 released owners.
 In the pairs of store faults, the busiest node was also the authority's leader, so both hit the same node.
 
-**Open: a node's return causes a second, short stall with TLS.** It comes 2 to 3 s after a restart, when
+**Fixed in 0.3.0: a node's return causes a second, short stall with TLS.** It comes 2 to 3 s after a restart, when
 leaderships go back, and the commit p99 of that second is 180 to 330 ms. One `store-kill` in plaintext had 188
 and 69 ms at the return instead of 533 and 464. Clients reconnect on demand, so their handshakes probably
 coincide with the transfer. That is not confirmed, and does not explain 275 ms after a pause.
 
-**Open: the first run of `random` failed its limits.** It had the same seed, and was pinned to 14 cores, of
+**Mitigated in 0.3.0: the first run of `random` failed its limits.** It had the same seed, and was pinned to 14 cores, of
 which it needs about 12. Another benchmark, at 170,000 table writes a second, and the test suite raised the load
 average to 118. With no store fault active, goodput fell to zero for about 73 s, and later for about 12 s, and
 nodes answered no status request. Store faults then overlapped both periods. Each time it recovered unaided. Of
@@ -226,7 +226,85 @@ nodes answered no status request. Store faults then overlapped both periods. Eac
 
 Its logs were not kept. Two diagnostic runs of the seed had no failed call: the first 100 s on the same 14
 cores (2,680,995 operations, longest commit 929 ms), and the run in the table. So the competing load was
-probably the trigger. Why goodput was zero, and not only lower, is unknown.
+probably the trigger. Why goodput was zero, and not only lower, was unknown then. [overload.md](overload.md)
+has the probable cause, and the next section has the same seed on starved cores.
 
 Before the freeze, `storm` also ran for 50 s at `4824339` on a loaded machine, with 20 controllers, so that
 followers push, and `--memory-limit=160MiB`: 277,250 operations, no violation, no false expiry and 19 failed calls.
+
+## The check of release 0.3.0
+
+This check was made by a model that wrote none of the changes since 0.2.0.
+
+### Review
+
+The changes were read against [the promises](../docs/guarantees.md). No history was found that breaks one, and no
+lost wake-up or leaked task.
+
+| Change | Why it holds |
+|---|---|
+| One task waits for a leader for many calls | It registers for changes before it reads the route. Calls join, and the task removes its entry, under one lock. It ends with its last call, and each woken call reads the route again |
+| Probes spaced by their latency | They change only routes. If no replica answers, the next round begins after 2 s, but one failed node leaves two that answer |
+| Reconnection without a call | It repeats no request. The task ends with its link, and stops trying after 10 minutes |
+| The throttle, coalescing and admission | They delay or refuse only requests that have had no effect. Recording applied writes takes the gate's two locks in the same order as admission |
+| Announcers | They select which replica pushes a commit, not which upper it reveals. The leader's paced frames still reach a subscriber that does not know its announcer |
+| Merge pacing | Only the rate changed, and it keeps its minimum |
+| `GroupLog::apply_write` | Entries are sorted by index, so both scans remove what the binary searches did |
+| The shared data thread | The two blocking sleeps never run on it. A relay's heartbeat link is written by it, so a stuck data thread also delays that node's relayed renewals |
+| X25519 first, and a relay's metrics | The same groups are offered in another order. Metrics need an operator's credential, and no label has a client's text |
+
+No fault test, checker rule, model or workload was loosened. The launcher now accepts a client that exits between
+two of its checks, and still fails on a crash at the next one. The documented limits gained one row: commits stop
+if other processes leave the nodes almost no CPU. The simulator was not run again for this check.
+
+### Runs
+
+Commit `20a76c3`, a release build, one 32-core machine with nothing else running, one run each, with the same
+command as for 0.2.0. `random` (seed 383676, 200 s) and `storm` (seed 420222) kept their own warm-ups. No run had a
+violation, a false expiry or a failed call of a healthy process, and each met its limits. Steal is the share of
+the run's CPU time that the host took. Untouched p99 is of commits, in the worst fault.
+
+| Workload | Operations | Longest commit | At the return | Untouched p99 | Steal | Other |
+|---|---|---|---|---|---|---|
+| `store-kill` | 1,609,815 | 165, 167 ms | 81, 92 ms | 5.1 ms | 1.5% | |
+| The same with `--client-threads=0` | 1,612,399 | 174, 178 ms | 47, 31 ms | 21.0 ms | 2.9% | |
+| `store-pause` | 1,606,614 | 387, 359 ms | 35, 33 ms | 4.7 ms | 0.7% | |
+| `store-partition` | 1,624,143 | 413, 357 ms | 66, 40 ms | 6.7 ms | 1.1% | |
+| `store-one-way` (in, out) | 1,624,192 | 554, 355 ms | 32, 38 ms | 7.6 ms | 0.7% | |
+| `store-disks` (wipe, rollback) | 1,608,281 | 133, 69 ms | 30, 26 ms | 3.4 ms | 0.5% | |
+| `store-restart` | 822,536 | 4.2 s, with 2 s down | 2.2 s | | 0.6% | Current 2.18 s after the restart |
+| `authority-churn` | 1,347,810 | 148 ms | 71 ms | 7.3 ms | 0.5% | Holds released after 20.6 s |
+| `controller-pause` | 1,246,443 | 104 ms | 18 ms | 7.5 ms | 0.6% | Holds released after 20.5 s |
+| `controllers-kill` | 833,436 | 78 ms | 53 ms | 6.2 ms | 0.7% | 600,000 holds released after 21.1 s |
+| `clients-cut-5s` | 796,718 | | | | 1.2% | Current after 0.85 s |
+| `clients-cut-40s` | 881,027 | | | | 0.9% | All holds after 1.42 s, current after 1.59 s |
+| `relays`: a relay killed, paused | 1,943,585 | 418, 888 ms | 35, 85 ms | | 0.6% | The p99 of all commits was 234, 391 ms |
+| The same run: a node killed, paused | | 95, 361 ms | 83, 73 ms | 38.5 ms | | |
+| `random`, 8 faults | 5,165,959 | 372 ms | 38 ms | 25.6 ms | 1.1% | Holds released after 19.2 s |
+| `storm`, 107 faults | 240,897 | 1.7 s | | | 0.1% | Holds released within 22.2 s. It has no latency limit |
+
+In each pair of store faults, both hit the same node again. In `authority-churn`, a node's `time_to_current_secs` is up to
+31 s, because it ends only when the killed controller is replaced.
+
+**A node's return no longer causes a second stall.** The longest commit after a restart fell from about 500 ms to at most
+92 ms. In `store-kill`, the worst second's commit p99 after the return fell from 180 ms or more to 9 ms.
+
+### Starved cores
+
+The first 100 s of `random` ran with the seed that had failed, 29919, pinned to 14 cores, beside 100 busy loops.
+The scheduler can move those to the other 18 cores, so a second, harsher run pinned three to each of the 14.
+Without competition, the store and its clients use 14 cores.
+
+| Busy loops | Peak load average | Cores used | Operations | Table writes a second: mean, worst second | Commit p99 | Longest commit | Untouched p99 | Steal |
+|---|---|---|---|---|---|---|---|---|
+| Not pinned | 146 | 6.3 | 2,449,350 | 7,957 and 6,989 | 289 ms | 945 ms | 430 ms | 1.1% |
+| Pinned | 170 | 5.3 | 2,201,654 | 7,965 and 3,035 | 1.4 s | 10.2 s | 1.4 s | 0.3% |
+
+Neither had a violation, a false expiry or a failed call, and holds went within 21 s. Goodput never fell to zero.
+Both missed the limit of 100 ms for untouched collections, and the second that of 1.5 s for a stall. Both were also slow
+between faults. The earlier competing load used the disk too, and 0.2.0 was not run beside these loops, so they do not
+show by themselves that the collapse is fixed. With a quarter of the cores that it needs, the load still stops: see
+[overload.md](overload.md).
+
+The 17 runs had 27.6 million operations: 2.5 million commits, 62,321 preconditions, 4,372 indeterminate writes,
+5.7 million key ranges, each with a verdict, 106 million frontier changes, 1,344 calls after a fence and 82 released owners.
