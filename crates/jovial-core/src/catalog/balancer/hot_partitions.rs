@@ -16,9 +16,8 @@ const HOT_PERCENT: u64 = 90;
 /// Collections move until the partition is below this percentage, and no destination passes it.
 const TARGET_PERCENT: u64 = 60;
 /// Splitting a tenant makes its transactions span partitions, which costs more. So a partition is
-/// split only if its leader's node is this busy, or it has `HOT_LOAD_PER_SEC`.
-const BUSY_PERCENT: u64 = 50;
-const HOT_LOAD_PER_SEC: u64 = 50_000;
+/// split only if its leader's data thread is this busy. Small rounds keep one half busy at any load.
+const BUSY_PERCENT: u64 = 85;
 /// A partition with less load is not the reason that its node is busy, even on two cores. Other
 /// partitions then leave the node instead. See `journal/balancer.md`.
 const MIN_LOAD_PER_SEC: u64 = 10_000;
@@ -110,7 +109,7 @@ impl Balancer {
         // If every node has a replica, a split takes no write off any of them, and adds votes to all.
         self.usable.0.len() > group.replicas.voters.len()
             && loaded_since.is_some_and(|&since| now >= since + MIN_HOT_DURATION)
-            && (is_busy || get_sustained_load(group) >= HOT_LOAD_PER_SEC)
+            && is_busy
     }
 }
 

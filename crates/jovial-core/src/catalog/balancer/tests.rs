@@ -306,7 +306,7 @@ fn grow_from_one_node() {
 fn stop_moving_under_a_steady_noisy_load() {
     for node_count in [3, 5, 12, 24] {
         let mut cluster = Cluster::new(&vec![""; node_count]);
-        cluster.busy_percent = 80;
+        cluster.busy_percent = 95;
         cluster.add_skewed_tenants(300, 30_000);
         cluster.run_for(300);
         let change_count = cluster.run_for(600);
