@@ -34,7 +34,10 @@ class RoundTripProbe:
         """Returns the p50 and the p99 in milliseconds, as text."""
         samples, end_time = [], time.monotonic() + duration_secs
         while (send_time := time.monotonic()) < end_time:
-            with socket.socket(type=socket.SOCK_DGRAM) as client, contextlib.suppress(TimeoutError):
+            with (
+                socket.socket(type=socket.SOCK_DGRAM) as client,
+                contextlib.suppress(TimeoutError),
+            ):
                 client.settimeout(0.5)
                 client.sendto(b".", self.address)
                 client.recv(16)
@@ -47,14 +50,24 @@ class RoundTripProbe:
 def read_metrics(port, tls_directory):
     context = ssl.create_default_context(cafile=tls_directory / "ca.crt")
     context.load_cert_chain(tls_directory / "tls.crt", tls_directory / "tls.key")
-    return urllib.request.urlopen(f"https://127.0.0.1:{port}/metrics", context=context).read().decode()
+    return (
+        urllib.request.urlopen(f"https://127.0.0.1:{port}/metrics", context=context)
+        .read()
+        .decode()
+    )
 
 
 def sample_counters(store_pid, http_port, tls_directory):
     """Returns totals by kind and name. `store_pid` is None on a machine without a store node."""
     counters = collections.Counter({("machine", "secs"): time.monotonic()})
-    ticks = [int(field) / os.sysconf("SC_CLK_TCK") for field in Path("/proc/stat").read_text().split()[1:9]]
-    counters["cores", "busy"], counters["cores", "steal"] = sum(ticks[:3] + ticks[5:7]), ticks[7]
+    ticks = [
+        int(field) / os.sysconf("SC_CLK_TCK")
+        for field in Path("/proc/stat").read_text().split()[1:9]
+    ]
+    counters["cores", "busy"], counters["cores", "steal"] = (
+        sum(ticks[:3] + ticks[5:7]),
+        ticks[7],
+    )
     lines = Path("/proc/net/snmp").read_text().splitlines()
     tcp = dict(zip(*(line.split() for line in lines if line.startswith("Tcp:"))))
     for name, key in ("in", "InSegs"), ("out", "OutSegs"), ("resent", "RetransSegs"):
@@ -64,10 +77,14 @@ def sample_counters(store_pid, http_port, tls_directory):
     for task in Path(f"/proc/{store_pid}/task").iterdir():
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             name = (task / "comm").read_text().strip()
-            for kind, nanos in zip(("running", "runnable"), (task / "schedstat").read_text().split()):
+            for kind, nanos in zip(
+                ("running", "runnable"), (task / "schedstat").read_text().split()
+            ):
                 counters[kind, name] += int(nanos) / 1e9
     pattern = r'latency_seconds_(sum|count)\{stage="(\w+)"\} (\S+)'
-    for kind, stage, value in re.findall(pattern, read_metrics(http_port, tls_directory)):
+    for kind, stage, value in re.findall(
+        pattern, read_metrics(http_port, tls_directory)
+    ):
         counters[kind, stage] = float(value)
     return counters
 
@@ -83,7 +100,9 @@ def describe_load(first, last):
         elif kind == "segments":
             words.append(f"{name}={value / secs:.0f}")
         elif kind == "running" and value / secs >= MIN_THREAD_CORES:
-            words.append(f"{name}={100 * value / secs:.0f}+{100 * delta['runnable', name] / secs:.0f}%")
+            words.append(
+                f"{name}={100 * value / secs:.0f}+{100 * delta['runnable', name] / secs:.0f}%"
+            )
         elif kind == "sum" and delta["count", name]:
             words.append(f"{name}={1000 * value / delta['count', name]:.1f}ms")
     return " ".join(words)

@@ -25,7 +25,13 @@ from pathlib import Path
 from machine_load import RoundTripProbe, describe_load, sample_counters
 
 DIRECTORY = Path(__file__).resolve().parent
-STORE_PORT, HTTP_PORT, MERGE_PORT, BARRIER_PORT, PROBE_PORT = 7400, 7401, 7500, 7501, 7502
+STORE_PORT, HTTP_PORT, MERGE_PORT, BARRIER_PORT, PROBE_PORT = (
+    7400,
+    7401,
+    7500,
+    7501,
+    7502,
+)
 
 Variant = collections.namedtuple("Variant", "binary environment settings store_options")
 
@@ -73,14 +79,20 @@ class Run(contextlib.ExitStack):
         super().__init__()
         self.options, self.variant = options, variant
         self.report_path = options.output_dir / f"{number}.json"
-        self.log = self.enter_context(open(options.output_dir / f"{number}.log", "w"))
-        self.work_directory = Path(self.enter_context(tempfile.TemporaryDirectory(dir=options.data_dir)))
-        self.addresses = [f"{host}:{STORE_PORT}" for host in options.hosts[: options.store_count]]
+        self.log = self.enter_context((options.output_dir / f"{number}.log").open("w"))
+        self.work_directory = Path(
+            self.enter_context(tempfile.TemporaryDirectory(dir=options.data_dir))
+        )
+        self.addresses = [
+            f"{host}:{STORE_PORT}" for host in options.hosts[: options.store_count]
+        ]
 
     def start_process(self, role, *arguments):
         command = [self.variant.binary, *arguments, f"--tls-dir={DIRECTORY}/tls/{role}"]
         command.append("--store=" + ",".join(self.addresses))
-        process = subprocess.Popen(command, env=self.variant.environment, stdout=self.log, stderr=self.log)
+        process = subprocess.Popen(
+            command, env=self.variant.environment, stdout=self.log, stderr=self.log
+        )
         self.callback(process.wait)
         self.callback(process.kill if arguments[0] == "store" else process.terminate)
         return process
@@ -105,17 +117,28 @@ class Run(contextlib.ExitStack):
 
     def start_collector(self):
         return self.start_process(
-            "store", "bench", "merge", f"--listen=0.0.0.0:{MERGE_PORT}", f"--report={self.report_path}"
+            "store",
+            "bench",
+            "merge",
+            f"--listen=0.0.0.0:{MERGE_PORT}",
+            f"--report={self.report_path}",
         )
 
 
 def describe_report(report):
     def describe_latency(name):
         values = (report[f"{name}_ms"][key] for key in ("p50", "p99", "p999"))
-        return f"{name}=" + "/".join("inf" if value is None else f"{value:.1f}" for value in values)
+        return f"{name}=" + "/".join(
+            "inf" if value is None else f"{value:.1f}" for value in values
+        )
 
     latencies = map(describe_latency, ("commit_to_visible", "commit", "read", "append"))
-    keys = ("table_writes_per_sec", "failed_operations", "false_expirations", "violations")
+    keys = (
+        "table_writes_per_sec",
+        "failed_operations",
+        "false_expirations",
+        "violations",
+    )
     return " ".join([*latencies, *(f"{key}={report[key]:.0f}" for key in keys)])
 
 
@@ -139,7 +162,9 @@ def measure_variant(run, barrier, probe):
     last = sample_counters(store and store.pid, HTTP_PORT, DIRECTORY / "tls/operator")
     line = f"{round_trips} {describe_load(first, last)}"
     if any(process.wait() for process in reversed(processes)):
-        raise RuntimeError("the benchmark failed:\n" + Path(run.log.name).read_text()[-2000:])
+        raise RuntimeError(
+            "the benchmark failed:\n" + Path(run.log.name).read_text()[-2000:]
+        )
     barrier.wait_for_all()
     if barrier.is_listener:
         line += "\n    " + describe_report(json.loads(run.report_path.read_text()))
@@ -147,20 +172,30 @@ def measure_variant(run, barrier, probe):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--index", type=int, required=True, help="of this machine in --hosts")
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
+    parser.add_argument(
+        "--index", type=int, required=True, help="of this machine in --hosts"
+    )
     parser.add_argument("--hosts", type=lambda text: text.split(","), required=True)
     parser.add_argument("--store-count", type=int, default=3)
     parser.add_argument("--data-dir", type=Path, required=True)
-    parser.add_argument("--output-dir", type=Path, required=True, help="for each run's log and report")
+    parser.add_argument(
+        "--output-dir", type=Path, required=True, help="for each run's log and report"
+    )
     parser.add_argument("--workload", default=DIRECTORY / "brief.toml")
     parser.add_argument("--setup-secs", type=int, default=8)
     parser.add_argument("--warmup-secs", type=int, default=10)
     parser.add_argument("--duration-secs", type=int, default=60)
-    parser.add_argument("--repeat", type=int, default=1, help="passes over all variants")
+    parser.add_argument(
+        "--repeat", type=int, default=1, help="passes over all variants"
+    )
     parser.add_argument("variants", nargs="+")
     options = parser.parse_args()
-    probe = RoundTripProbe(options.hosts[(options.index + 1) % options.store_count], PROBE_PORT)
+    probe = RoundTripProbe(
+        options.hosts[(options.index + 1) % options.store_count], PROBE_PORT
+    )
     barrier = Barrier(options.hosts, options.index)
     barrier.wait_for_all()
     print("idle:", probe.measure_round_trips(2), flush=True)
