@@ -140,3 +140,18 @@ After the first split, 11,000 transactions a second had several participants ins
 So a partition must now be hot for 10 s, which is about what a split takes. That alone would have hidden the second result, since
 that workload's burst lasts 10 s. A store whose nodes all replicate the partition therefore never splits it. The price is that a
 tenant's reads then stay on one of three nodes, and that a lasting load on a larger store spreads 10 s later.
+
+Six 2-core machines then showed the same harm. The other tenants write 50,000 a second:
+
+| The hot tenant adds | Busy threshold | Acknowledged a second | Failed calls | Other tenants' p99 |
+|---|---|---|---|---|
+| 50,000, two runs of 45 s | 50% | 100,000 until the split at 11 s, and then 74,000 to 96,000 for 16 s | 8,826 and 21,575 | 176 and 114 ms |
+| 50,000, 31 s | 85% | 89,000 to 104,000 | 0 | 99 ms |
+| 150,000, no retries | 85% | 104,000 to 133,000 | 637,007 | 185 ms |
+| | 50% | 74,000 to 117,000 | 698,721 | 105 ms |
+| | 50%, and a participant costs 1 in admission instead of 4 | 72,000 to 133,000 | 668,416 | 178 ms |
+
+No split of a tenant with transactions on several tables has gained anything since an unsplit partition carries 50,000, so the
+threshold is 85%, and the absolute one is gone. Sampled every 5 s, no data thread then passed 82%, because admission limits the tenant
+first. So automatic splits are now rare, also where they would help. The next step is for leaders to report how many tables a
+transaction writes, and to split narrow and read-heavy tenants early.
