@@ -308,3 +308,15 @@ show by themselves that the collapse is fixed. With a quarter of the cores that 
 
 The 17 runs had 27.6 million operations: 2.5 million commits, 62,321 preconditions, 4,372 indeterminate writes,
 5.7 million key ranges, each with a verdict, 106 million frontier changes, 1,344 calls after a fence and 82 released owners.
+
+### Repeated after the last change
+
+Commit `78452fb` splits a tenant only when its leader's data thread is 85% busy. A model that did not write it reviewed it,
+and ran all 14 fault workloads once, with the same command. The change affects only when a split starts. Its edit of a unit test,
+from 80% to 95% busy, keeps that test above the threshold and does not loosen it. `storm` (seed 17902) ran beside `random`
+(seed 125077, 200 s), and `controller-pause` beside `controllers-kill`. The 21.3 million operations, with 1.9 million commits, had no
+violation, false expiry or failed call of a healthy process, and each run met its limits. Outside `storm` (1.7 s, no limit), one node's
+fault stalled a commit for at most 609 ms and its return for 75 ms, with an untouched p99 of at most 13.4 ms. A killed and a paused relay
+stalled one for 519 and 984 ms, and the p99 of all commits was then 285 and 494 ms. Holds were released within 21.2 s, or 23.0 s in `storm`.
+Clients were current 1.42 s after a restart of the store, and 1.08 and 1.68 s after cuts of 5 and 40 s. The runs on starved cores,
+the one with `--client-threads=0` and the simulator were not repeated, and no fault workload is designed to cause a split.
