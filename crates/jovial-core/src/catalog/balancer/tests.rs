@@ -358,6 +358,7 @@ fn spread_a_hot_tenant_only_when_its_node_is_busy() {
     let mut cluster = Cluster::new(&[""; 6]);
     (0..100).for_each(|index| cluster.add_tenant(&format!("t{index}"), 10, 300));
     cluster.add_tenant("hot", 500, 30_000);
+    cluster.busy_percent = 75;
     cluster.run_for(30);
     assert_eq!(count_hot_partitions(&cluster), 1);
 
