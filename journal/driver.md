@@ -180,3 +180,13 @@ cores off those threads and leaves the latency as it was. Its effect on the peak
   now named after the cluster and the node.
 - A tenant's client could list collections under the tenant name `acme/`, because the check split the
   name at the slash. It returned only the tenant's own collections, but the check is now an equality.
+
+## Two small costs at the ordinary load
+
+| Change | Evidence | Gain |
+|---|---|---|
+| The log's copy of a group scans from its ends, instead of two binary searches before each sync | 11.5% of the `log` threads' samples | Not measured by itself |
+| The `prefault` thread skips the range that it touched last time | It took 4 to 7% of a core on each node | None shown: 77% of its remaining samples are the faults of a growing heap |
+
+With both, three nodes take 3.8 to 3.9 cores, against 3.9 to 4.1 in an earlier sitting. Sending is 79% of the `frontier`
+threads and 28% of the data threads, so half of etcd's CPU is still out of reach.
