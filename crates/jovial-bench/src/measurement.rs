@@ -77,7 +77,7 @@ pub enum Measurement {
         time: Micros,
         partition: u32,
         table_upper: u64,
-        held_tables: Vec<(u32, u64)>,
+        lagging_tables: Vec<(u32, u64)>,
     },
     /// The controller has an upper for every table that it watches.
     WatchStarted {

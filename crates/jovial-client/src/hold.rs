@@ -311,7 +311,7 @@ impl HoldSet {
     }
 
     async fn lock_batches(&self, deadline: Instant) -> Result<tokio::sync::MutexGuard<'_, bool>> {
-        self.lease.get_certificate()?;
+        self.lease.get_lease_token()?;
         tokio::time::timeout_at(deadline, self.has_unresolved_batch.lock())
             .await
             .map_err(|_| build_busy_error())

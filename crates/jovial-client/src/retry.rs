@@ -83,7 +83,7 @@ pub enum Step {
         min_delay: Duration,
     },
     /// End the attempt, which had no effect. A retry takes a new sequence number: with a newer
-    /// certificate after `StaleCertificate`, and with the new placement after `Moved`.
+    /// lease token after `StaleLeaseToken`, and with the new placement after `Moved`.
     Refused(Refusal),
     /// End the attempt, and return the error.
     Fail(Error),
@@ -140,7 +140,7 @@ impl AttemptState {
             Rejection::Forgotten if self.is_indeterminate() => {
                 Step::Fail(build_indeterminate_error("the store no longer knows the outcome"))
             }
-            Rejection::Forgotten => Step::Refused(Refusal::StaleCertificate),
+            Rejection::Forgotten => Step::Refused(Refusal::StaleLeaseToken),
         }
     }
 
@@ -223,7 +223,7 @@ mod tests {
             start_attempt(Effect::Sequenced, send_count)
                 .handle_rejection(Rejection::Forgotten, Duration::ZERO)
         };
-        assert_eq!(forget(1), Step::Refused(Refusal::StaleCertificate));
+        assert_eq!(forget(1), Step::Refused(Refusal::StaleLeaseToken));
         assert_eq!(get_failure_kind(forget(2)), ErrorKind::Indeterminate);
     }
 

@@ -128,8 +128,8 @@ impl Lease {
                 .iter()
                 .map(|target| (target.collection.id(), target.range.clone()))
                 .collect();
-            let certificate = self.get_certificate()?;
-            let request = DataRequest::Reserve { partition, certificate, reservation: id, ranges };
+            let lease_token = self.get_lease_token()?;
+            let request = DataRequest::Reserve { partition, lease_token, reservation: id, ranges };
             match self
                 .client()
                 .call_data(Call::new(partition, Effect::Query, deadline), request)

@@ -2,12 +2,12 @@
 //!
 //! Properties: the transaction applies at most once, on both participants or on neither, and the
 //! client's answer is true. The client sends the attempt twice, the second time with a newer
-//! certificate. Coordinators fail at any time, and requests arrive arbitrarily late. A response
+//! lease token. Coordinators fail at any time, and requests arrive arbitrarily late. A response
 //! arrives at once or never, which loses no behavior because handling one is a local step.
 
 use crate::explore::{Protocol, Rules, Steps, assert_each_rule_needed, assert_safe};
 
-/// The expiry of the lease's last certificate. The first one expires at 1.
+/// The expiry of the lease's last lease token. The first one expires at 1.
 const FINAL_EXPIRY: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, strum::VariantArray)]
@@ -21,7 +21,7 @@ enum Rule {
     SettleAfterAllDecisions,
     /// An attempt below the client's watermark is forgotten, not new.
     CheckWatermark,
-    /// An attempt whose certificate expired before a release is forgotten, not refused.
+    /// An attempt whose lease token expired before a release is forgotten, not refused.
     CheckReleasedExpiry,
     /// The client takes `Forgotten` for a refusal only if no earlier send is unanswered.
     TrackUnansweredSends,
@@ -47,7 +47,7 @@ struct Record {
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq)]
 struct Participant {
-    /// The certificate's expiry, while the transaction is undecided.
+    /// The lease token's expiry, while the transaction is undecided.
     undecided: Option<u8>,
     is_unsettled: bool,
     record: Option<Record>,
@@ -118,7 +118,7 @@ impl Participant {
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq)]
 struct Coordinator {
-    /// The certificate's expiry, or 0 while there is no task.
+    /// The lease token's expiry, or 0 while there is no task.
     expiry: u8,
     has_yes: [bool; 2],
 }
@@ -142,7 +142,7 @@ struct Commit {
     participants: [Participant; 2],
     coordinator: Coordinator,
     recovery: Coordinator,
-    /// For each certificate and participant, whether a `Prepare` is in flight.
+    /// For each lease token and participant, whether a `Prepare` is in flight.
     prepares: [[bool; 2]; 2],
     /// The requests that have been sent, and may arrive any number of times from now on.
     is_commit_sent: bool,

@@ -13,7 +13,7 @@ const LEASE_DURATION: u8 = 2;
 enum Rule {
     /// A stamp is above a floor whose read began after the mutation arrived.
     ReadFloor,
-    /// A partition refuses a stamp that is not below the certificate's expiry.
+    /// A partition refuses a stamp that is not below the lease token's expiry.
     CheckExpiry,
     /// The authority logs that a lease is never renewed before it publishes the expiry.
     StopRenewing,
@@ -57,7 +57,7 @@ struct Partition {
 struct Fencing {
     state: LeaseState,
     expiry: u8,
-    /// The highest expiry in a certificate that the old leader has.
+    /// The highest expiry in a lease token that the old leader has.
     certified_expiry: u8,
     published: u8,
     partitions: [Partition; 2],

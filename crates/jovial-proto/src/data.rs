@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::control::CollectionEntry;
 use crate::read::{ReadPage, ReadRequest};
-use crate::{Certificate, CollectionTimes};
+use crate::{CollectionTimes, LeaseToken};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DataRequest {
@@ -30,7 +30,7 @@ pub enum DataRequest {
     /// Reservations affect liveness only. Take them in increasing order of partition.
     Reserve {
         partition: GroupId,
-        certificate: Certificate,
+        lease_token: LeaseToken,
         reservation: u64,
         ranges: Vec<(CollectionId, KeyRange)>,
     },
@@ -59,7 +59,7 @@ pub enum DataResponse {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attempt {
     /// May be newer in each send.
-    pub certificate: Certificate,
+    pub lease_token: LeaseToken,
     /// Unique within the lease, across all partitions.
     pub sequence: u64,
     /// The client sends no attempt below this sequence number again. May be higher in each send.

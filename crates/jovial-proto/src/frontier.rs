@@ -47,10 +47,10 @@ pub struct PartitionFrontier {
     /// Set by a follower, which reports table uppers only. They count only once a leader's
     /// frontier has reached this version.
     pub required_version: Option<u64>,
-    /// The upper of every subscribed table that is in neither `held_tables` nor `departed`.
+    /// The upper of every subscribed table that is in neither `lagging_tables` nor `departed`.
     pub table_upper: Timestamp,
     /// All subscribed tables whose upper is below `table_upper`.
-    pub held_tables: Vec<(CollectionId, Timestamp)>,
+    pub lagging_tables: Vec<(CollectionId, Timestamp)>,
     /// The source uppers that changed since the previous version.
     pub source_uppers: CollectionTimes,
     /// Collections that the partition does not serve, each reported once per subscription. Stop

@@ -5,18 +5,18 @@
 //! except a frontier subscription, which has many.
 
 pub mod admin;
-mod certificate;
 mod collection_times;
 pub mod control;
 pub mod data;
 pub mod frontier;
+mod lease_token;
 pub mod read;
 mod rejection;
 
 use serde::{Deserialize, Serialize};
 
-pub use certificate::Certificate;
 pub use collection_times::CollectionTimes;
+pub use lease_token::LeaseToken;
 pub use rejection::{Refusal, Rejection};
 
 /// The version of every frame format. A connection's handshake refuses any other.

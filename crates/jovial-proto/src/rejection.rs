@@ -18,15 +18,15 @@ pub enum Rejection {
     /// No send of this attempt has taken or will take effect. A retry needs a new sequence number.
     Refused(Refusal),
     /// This send had no effect and no later one will, but the partition no longer knows whether an
-    /// earlier one did. If no earlier send is unanswered, treat it as `Refusal::StaleCertificate`.
+    /// earlier one did. If no earlier send is unanswered, treat it as `Refusal::StaleLeaseToken`.
     Forgotten,
 }
 
 /// Why an attempt was refused. Queries are refused with `Moved` only.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
-    /// The stamp was not below the certificate's expiry. Renew the lease and retry.
-    StaleCertificate,
+    /// The stamp was not below the lease token's expiry. Renew the lease and retry.
+    StaleLeaseToken,
     /// The partition does not serve `collection`: it is moving, has moved, was removed or is not
     /// created yet. Resolve it in the catalog again, and retry after a backoff.
     Moved { collection: CollectionId },

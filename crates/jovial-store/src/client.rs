@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 
 use crate::admin::handle_admin_request;
 use crate::frontier::FrontierEvent;
-use crate::gate::{Requester, VerifiedCertificates, authorize_admin};
+use crate::gate::{Requester, VerifiedTokens, authorize_admin};
 use crate::mailbox::Mailbox;
 use crate::member::Member;
 use crate::node::Node;
@@ -45,7 +45,7 @@ struct ClientConnection {
     client: Arc<ClientHandle>,
     is_heartbeat: bool,
     is_relayed: bool,
-    verified_certificates: VerifiedCertificates,
+    verified_tokens: VerifiedTokens,
     /// The number of entries of each subscription, by request id.
     subscriptions: FxHashMap<u64, usize>,
     has_subscribed: bool,
@@ -81,7 +81,7 @@ pub async fn serve_client(
         client: Arc::new(client),
         is_heartbeat,
         is_relayed,
-        verified_certificates: VerifiedCertificates::default(),
+        verified_tokens: VerifiedTokens::default(),
         subscriptions: FxHashMap::default(),
         has_subscribed: false,
         has_reserved: false,
@@ -209,7 +209,7 @@ impl ClientConnection {
         let (member, requester) = (get_member(&self.node)?, &self.client.requester);
         let permit = member.gate.check_data_request(
             requester,
-            &mut self.verified_certificates,
+            &mut self.verified_tokens,
             &request,
             frame_bytes,
         )?;

@@ -19,7 +19,7 @@ use crate::clock::Clock;
 use crate::dialer::Dialer;
 use crate::directory::Identity;
 use crate::frontier::{FrontierDriver, FrontierEvent};
-use crate::gate::{Admission, Gate};
+use crate::gate::{Admission, RequestFilter};
 use crate::load::measure_load;
 use crate::log_writer::run_log_writer;
 use crate::mailbox::Mailbox;
@@ -39,7 +39,7 @@ pub struct Member {
     pub dialer: Arc<Dialer>,
     pub planes: PlaneMailboxes,
     pub engine: Arc<Engine>,
-    pub gate: Gate,
+    pub gate: RequestFilter,
     pub reads: ReadPool,
     pub snapshots: Arc<SnapshotSender>,
     pub log_commands: Mailbox<LogCommand>,
@@ -126,7 +126,7 @@ impl Member {
             address_map: node.seed_client.address_map.clone(),
             topology: topology.subscribe(),
         });
-        let gate = Gate::new(
+        let gate = RequestFilter::new(
             Admission::new(config.admission_limit, config.get_memory_share(16)),
             engine.clone(),
         );

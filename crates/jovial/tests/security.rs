@@ -1,4 +1,4 @@
-//! Mutual TLS, roles and lease certificates: each refusal, beside the request that is allowed.
+//! Mutual TLS, roles and lease tokens: each refusal, beside the request that is allowed.
 
 mod common;
 
@@ -15,7 +15,7 @@ use jovial_proto::data::{
 };
 use jovial_proto::frontier::{FrontierRequest, PartitionSubscription};
 use jovial_proto::read::{Query, ReadRequest, ReadTarget, ReadTime};
-use jovial_proto::{Certificate, Rejection, Request, Response};
+use jovial_proto::{LeaseToken, Rejection, Request, Response};
 use jovial_types::{CollectionKind, ErrorKind, KeyRange, LeaseId, NodeId, Row, Rows, Timestamp};
 
 fn start_cluster() -> TestCluster {
@@ -73,9 +73,9 @@ impl Requester {
         }
     }
 
-    async fn open_lease(&self) -> Certificate {
+    async fn open_lease(&self) -> LeaseToken {
         match self.send(create_open_lease(OwnerKind::Client, None)).await {
-            Ok(Response::Control(ControlResponse::Lease(grant))) => grant.certificate,
+            Ok(Response::Control(ControlResponse::Lease(grant))) => grant.lease_token,
             other => panic!("{other:?}"),
         }
     }
@@ -107,36 +107,36 @@ fn create_rows() -> Rows {
     [Row { key: b"key", value: b"value", diff: 1 }].into_iter().collect()
 }
 
-fn create_attempt(certificate: Certificate) -> Attempt {
-    Attempt { certificate, sequence: rand::random::<u32>().into(), watermark: 0 }
+fn create_attempt(lease_token: LeaseToken) -> Attempt {
+    Attempt { lease_token, sequence: rand::random::<u32>().into(), watermark: 0 }
 }
 
-fn create_commit(certificate: Certificate, entry: &CollectionEntry) -> Request {
+fn create_commit(lease_token: LeaseToken, entry: &CollectionEntry) -> Request {
     let part = TransactionPart {
         partition: entry.partition,
         writes: vec![(entry.id, create_rows())],
         ..Default::default()
     };
-    Request::Data(DataRequest::Commit { attempt: create_attempt(certificate), parts: vec![part] })
+    Request::Data(DataRequest::Commit { attempt: create_attempt(lease_token), parts: vec![part] })
 }
 
-fn create_mutate(certificate: Certificate, entry: &CollectionEntry, mutation: Mutation) -> Request {
+fn create_mutate(lease_token: LeaseToken, entry: &CollectionEntry, mutation: Mutation) -> Request {
     Request::Data(DataRequest::Mutate {
         partition: entry.partition,
-        attempt: create_attempt(certificate),
+        attempt: create_attempt(lease_token),
         mutation,
     })
 }
 
 /// Returns one request of every kind that names a collection or its tenant.
-fn list_collection_requests(certificate: Certificate, entry: &CollectionEntry) -> Vec<Request> {
+fn list_collection_requests(lease_token: LeaseToken, entry: &CollectionEntry) -> Vec<Request> {
     let (collection, partition) = (entry.id, entry.partition);
     let tenant = entry.name.split_once('/').map(|(tenant, _)| tenant.to_owned());
     let commit = |part| {
         let parts = vec![TransactionPart { partition, ..part }];
-        Request::Data(DataRequest::Commit { attempt: create_attempt(certificate), parts })
+        Request::Data(DataRequest::Commit { attempt: create_attempt(lease_token), parts })
     };
-    let mutate = |mutation| create_mutate(certificate, entry, mutation);
+    let mutate = |mutation| create_mutate(lease_token, entry, mutation);
     let query = Query {
         targets: vec![ReadTarget { collection, ..Default::default() }],
         ..Query::default()
@@ -151,7 +151,7 @@ fn list_collection_requests(certificate: Certificate, entry: &CollectionEntry) -
         retention: DEFAULT_RETENTION,
     };
     vec![
-        create_commit(certificate, entry),
+        create_commit(lease_token, entry),
         commit(TransactionPart { preconditions: vec![precondition], ..Default::default() }),
         commit(TransactionPart { metadata_versions: vec![(collection, 0)], ..Default::default() }),
         commit(TransactionPart {
@@ -185,7 +185,7 @@ fn list_collection_requests(certificate: Certificate, entry: &CollectionEntry) -
         Request::Data(DataRequest::ListHolds { partition, collections: vec![collection] }),
         Request::Data(DataRequest::Reserve {
             partition,
-            certificate,
+            lease_token,
             reservation: 1,
             ranges: vec![(collection, KeyRange::all())],
         }),
@@ -295,11 +295,11 @@ async fn limit_writes_of_services() {
         ("worker", "system/assignments.c1", true),
     ] {
         let service = Requester::new(&cluster, "service", role);
-        let (entry, certificate) = (service.resolve_name(name).await, service.open_lease().await);
+        let (entry, lease_token) = (service.resolve_name(name).await, service.open_lease().await);
         let request = match entry.kind {
-            CollectionKind::Table => create_commit(certificate, &entry),
+            CollectionKind::Table => create_commit(lease_token, &entry),
             CollectionKind::Source => {
-                create_mutate(certificate, &entry, Mutation::OpenWriters(vec![(entry.id, None)]))
+                create_mutate(lease_token, &entry, Mutation::OpenWriters(vec![(entry.id, None)]))
             }
         };
         assert_eq!(service.is_denied(request).await, is_denied, "{role} writes {name}");
@@ -348,25 +348,25 @@ async fn refuse_campaign_and_registration_outside_role() {
 }
 
 #[tokio::test]
-async fn refuse_altered_or_borrowed_certificate() {
+async fn refuse_altered_or_borrowed_lease_token() {
     let cluster = start_cluster();
     let (owner, other) = (
         Requester::new(&cluster, "one", "tenant:acme"),
         Requester::new(&cluster, "two", "tenant:acme"),
     );
-    let (entry, certificate) = (owner.resolve_name("acme/orders").await, owner.open_lease().await);
+    let (entry, lease_token) = (owner.resolve_name("acme/orders").await, owner.open_lease().await);
     for altered in [
-        Certificate { expiry: Timestamp::MAX, ..certificate },
-        Certificate { lease: LeaseId(certificate.lease.0 - 1), ..certificate },
-        Certificate { signature: [0; 16], ..certificate },
+        LeaseToken { expiry: Timestamp::MAX, ..lease_token },
+        LeaseToken { lease: LeaseId(lease_token.lease.0 - 1), ..lease_token },
+        LeaseToken { signature: [0; 16], ..lease_token },
     ] {
         assert!(owner.is_denied(create_commit(altered, &entry)).await, "{altered:?}");
     }
-    assert!(other.is_denied(create_commit(certificate, &entry)).await);
-    let lease = certificate.lease;
+    assert!(other.is_denied(create_commit(lease_token, &entry)).await);
+    let lease = lease_token.lease;
     assert!(other.is_denied(wrap_authority(AuthorityRequest::RenewLease { lease })).await);
     assert!(other.is_denied(wrap_authority(AuthorityRequest::CloseLease { lease })).await);
-    assert!(!owner.is_denied(create_commit(certificate, &entry)).await);
+    assert!(!owner.is_denied(create_commit(lease_token, &entry)).await);
 }
 
 #[tokio::test]

@@ -18,7 +18,7 @@ const HISTORY_INTERVAL: Micros = 50_000;
 struct PartitionState {
     tables: Arc<[CollectionId]>,
     table_upper: Timestamp,
-    held_tables: Vec<(CollectionId, Timestamp)>,
+    lagging_tables: Vec<(CollectionId, Timestamp)>,
     next_history_time: Micros,
 }
 
@@ -58,9 +58,9 @@ impl FrontierRecorder<'_> {
         }
         if time >= state.next_history_time {
             state.next_history_time = time + HISTORY_INTERVAL;
-            let held_tables = convert(&change.held_tables).into_iter().collect();
+            let lagging_tables = convert(&change.lagging_tables).into_iter().collect();
             let group =
-                TableGroupUpper { group: partition, upper: change.table_upper.0, held_tables };
+                TableGroupUpper { group: partition, upper: change.table_upper.0, lagging_tables };
             context.history.record_observation(Observation::Frontiers {
                 table_groups: vec![group],
                 table_uppers: Default::default(),
@@ -69,11 +69,17 @@ impl FrontierRecorder<'_> {
         }
         if has_new_tables
             || change.table_upper != state.table_upper
-            || change.held_tables != state.held_tables
+            || change.lagging_tables != state.lagging_tables
         {
-            let (table_upper, held_tables) = (change.table_upper.0, convert(&change.held_tables));
-            context.measure(&Measurement::Frontier { time, partition, table_upper, held_tables });
-            (state.table_upper, state.held_tables) = (change.table_upper, change.held_tables);
+            let (table_upper, lagging_tables) =
+                (change.table_upper.0, convert(&change.lagging_tables));
+            context.measure(&Measurement::Frontier {
+                time,
+                partition,
+                table_upper,
+                lagging_tables,
+            });
+            (state.table_upper, state.lagging_tables) = (change.table_upper, change.lagging_tables);
         }
     }
 }

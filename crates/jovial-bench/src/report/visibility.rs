@@ -22,13 +22,13 @@ struct Frame {
     max_table_upper: u64,
     table_upper: u64,
     /// Sorted.
-    held_tables: Box<[(u32, u64)]>,
+    lagging_tables: Box<[(u32, u64)]>,
 }
 
 impl Frame {
     fn get_upper(&self, table: u32) -> u64 {
-        let index = self.held_tables.binary_search_by_key(&table, |(held, _)| *held);
-        index.map_or(self.table_upper, |index| self.held_tables[index].1)
+        let index = self.lagging_tables.binary_search_by_key(&table, |(held, _)| *held);
+        index.map_or(self.table_upper, |index| self.lagging_tables[index].1)
     }
 }
 
@@ -57,17 +57,17 @@ impl FrontierLog {
                 self.partition_segments.insert(partition, self.segments.len());
                 self.segments.push(Vec::new());
             }
-            Measurement::Frontier { time, partition, table_upper, mut held_tables } => {
+            Measurement::Frontier { time, partition, table_upper, mut lagging_tables } => {
                 let Some(segment) = self.partition_segments.get(&partition) else { return };
                 let frames = &mut self.segments[*segment];
                 let max_table_upper =
                     frames.last().map_or(0, |frame| frame.max_table_upper).max(table_upper);
-                held_tables.sort_unstable();
+                lagging_tables.sort_unstable();
                 frames.push(Frame {
                     time,
                     max_table_upper,
                     table_upper,
-                    held_tables: held_tables.into(),
+                    lagging_tables: lagging_tables.into(),
                 });
             }
             Measurement::WatchStarted { time } => self.start_time = Some(time),
@@ -241,12 +241,13 @@ mod tests {
 
     /// Tables 0 and 1 are on partition 2. Table 1 is held back until time 30, and moves at time 50.
     fn build_log() -> FrontierLog {
-        let build_frame = |time, partition, table_upper, held_tables: &[_]| Measurement::Frontier {
-            time,
-            partition,
-            table_upper,
-            held_tables: held_tables.to_vec(),
-        };
+        let build_frame =
+            |time, partition, table_upper, lagging_tables: &[_]| Measurement::Frontier {
+                time,
+                partition,
+                table_upper,
+                lagging_tables: lagging_tables.to_vec(),
+            };
         let mut log = FrontierLog::default();
         for measurement in [
             Measurement::WatchStarted { time: 1 },

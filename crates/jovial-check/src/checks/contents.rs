@@ -39,7 +39,7 @@ pub struct Read<'a> {
 
 /// What reads show about an indeterminate write.
 #[derive(Clone, Copy, Default)]
-pub struct Sighting<'a> {
+pub struct Observation<'a> {
     /// The read with the highest timestamp that lacks it.
     pub absent: Option<Read<'a>>,
     /// The read with the lowest timestamp that has it.
@@ -63,8 +63,8 @@ impl<'a> Contents<'a> {
         self.reads.sort_by_key(|read| read.timestamp);
     }
 
-    /// Checks each read. Returns the sighting of each indeterminate batch, by operation index.
-    pub fn check_reads(&self, findings: &Findings) -> Vec<(usize, Sighting<'a>)> {
+    /// Checks each read. Returns the observation of each indeterminate batch, by operation index.
+    pub fn check_reads(&self, findings: &Findings) -> Vec<(usize, Observation<'a>)> {
         let mut replay = Replay::new(self);
         let (mut undecidable_count, mut wrong_count) = (0, 0);
         for read in &self.reads {
@@ -82,7 +82,11 @@ impl<'a> Contents<'a> {
             coverage.read_slices += self.reads.len() as u64;
             coverage.undecidable_read_slices += undecidable_count;
         });
-        self.indeterminate.iter().map(|batch| batch.operation_index).zip(replay.sightings).collect()
+        self.indeterminate
+            .iter()
+            .map(|batch| batch.operation_index)
+            .zip(replay.observations)
+            .collect()
     }
 
     /// Reports `read`, whose digest is `difference` above the expected one.
@@ -134,7 +138,7 @@ struct Replay<'a, 'b> {
     indeterminate_count: usize,
     /// The (key, batch index) of the indeterminate rows that may appear in the next read.
     candidates: BTreeSet<(u64, usize)>,
-    sightings: Vec<Sighting<'a>>,
+    observations: Vec<Observation<'a>>,
 }
 
 impl<'a, 'b> Replay<'a, 'b> {
@@ -146,7 +150,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             committed_count: 0,
             indeterminate_count: 0,
             candidates: BTreeSet::new(),
-            sightings: vec![Sighting::default(); contents.indeterminate.len()],
+            observations: vec![Observation::default(); contents.indeterminate.len()],
         }
     }
 
@@ -170,7 +174,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         let difference = read.slice.digest.wrapping_sub(self.digests.sum_range(range));
         let mut candidates = self.list_candidates(range);
         // A write that an earlier read lacked was probably aborted, and more so an old one.
-        candidates.sort_by_key(|(index, _)| (self.sightings[*index].absent.is_some(), !*index));
+        candidates.sort_by_key(|(index, _)| (self.observations[*index].absent.is_some(), !*index));
         let terms: Vec<_> = candidates.iter().map(|(_, digest)| *digest).collect();
         let Some(subset) = find_subset(&terms, difference) else {
             let is_exhaustive = terms.len() <= MAX_EXHAUSTIVE_TERMS;
@@ -182,10 +186,10 @@ impl<'a, 'b> Replay<'a, 'b> {
         };
         for (term_index, (index, _)) in candidates.into_iter().enumerate() {
             if subset.binary_search(&term_index).is_err() {
-                self.sightings[index].absent = Some(*read);
+                self.observations[index].absent = Some(*read);
                 continue;
             }
-            self.sightings[index].present = Some(*read);
+            self.observations[index].present = Some(*read);
             for row in self.contents.indeterminate[index].rows {
                 self.digests.add_row(row);
                 self.candidates.remove(&(row.key, index));

@@ -60,7 +60,7 @@ pub fn check_frontiers(
 struct Group {
     upper: u64,
     tables: Vec<u32>,
-    held_tables: Vec<u32>,
+    lagging_tables: Vec<u32>,
 }
 
 #[derive(Default)]
@@ -145,15 +145,19 @@ impl Subscriber<'_> {
         self.groups.insert(group, Group { tables, ..Group::default() });
     }
 
-    fn raise_group(&mut self, TableGroupUpper { group: id, upper, held_tables }: TableGroupUpper) {
-        let previously_held = std::mem::take(&mut self.groups.entry(id).or_default().held_tables);
-        for &(table, upper) in &held_tables.0 {
+    fn raise_group(
+        &mut self,
+        TableGroupUpper { group: id, upper, lagging_tables }: TableGroupUpper,
+    ) {
+        let previously_held =
+            std::mem::take(&mut self.groups.entry(id).or_default().lagging_tables);
+        for &(table, upper) in &lagging_tables.0 {
             self.raise_table(table, upper);
         }
         for table in previously_held {
             self.get_collection(table).is_held = false;
         }
-        for (table, _) in &held_tables.0 {
+        for (table, _) in &lagging_tables.0 {
             self.collections.entry(*table).or_default().is_held = true;
         }
         let group = self.groups.entry(id).or_default();
@@ -166,7 +170,7 @@ impl Subscriber<'_> {
             );
         }
         group.upper = upper;
-        group.held_tables = held_tables.0.into_iter().map(|(table, _)| table).collect();
+        group.lagging_tables = lagging_tables.0.into_iter().map(|(table, _)| table).collect();
         self.highest_table_upper = self.highest_table_upper.max(upper);
     }
 

@@ -4,7 +4,7 @@
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use super::contents::{Batch, Contents, Read, Sighting};
+use super::contents::{Batch, Contents, Observation, Read};
 use super::leases::Leases;
 use super::preconditions::{TimestampBounds, check_preconditions};
 use super::timeline::Timeline;
@@ -21,16 +21,16 @@ pub fn check_writes(
     findings: &Findings,
 ) {
     let mut collections = group_by_collection(operations, timeline, uppers, findings);
-    let sightings_by_batch: Vec<_> = collections
+    let observations_by_batch: Vec<_> = collections
         .par_iter_mut()
         .flat_map_iter(|(_, contents)| {
             contents.sort();
             contents.check_reads(findings)
         })
         .collect();
-    let mut sightings = FxHashMap::<usize, Sighting<'_>>::default();
-    for (index, Sighting { absent, present }) in sightings_by_batch {
-        let merged = sightings.entry(index).or_default();
+    let mut observations = FxHashMap::<usize, Observation<'_>>::default();
+    for (index, Observation { absent, present }) in observations_by_batch {
+        let merged = observations.entry(index).or_default();
         merged.absent = merged.absent.into_iter().chain(absent).max_by_key(|read| read.timestamp);
         merged.present =
             merged.present.into_iter().chain(present).min_by_key(|read| read.timestamp);
@@ -39,7 +39,7 @@ pub fn check_writes(
     let mut counts = Coverage::default();
     for (index, operation) in operations.iter().enumerate() {
         count_write(operation, &mut counts);
-        if let Some(&Sighting { absent, present: Some(present) }) = sightings.get(&index) {
+        if let Some(&Observation { absent, present: Some(present) }) = observations.get(&index) {
             let bounds = check_found_write(operation, absent, present, leases, timeline, findings);
             found_writes.insert(index, bounds);
         }

@@ -141,11 +141,11 @@ pub enum Observation {
     OutageEnded,
 }
 
-/// The upper of every table of `group` that is not in `held_tables`.
+/// The upper of every table of `group` that is not in `lagging_tables`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableGroupUpper {
     pub group: u32,
     pub upper: u64,
     /// All tables of the group whose upper differs from `upper`.
-    pub held_tables: CollectionTimes,
+    pub lagging_tables: CollectionTimes,
 }

@@ -65,9 +65,9 @@ impl History {
         self.call("owner", time, call, Reply::Done);
     }
 
-    fn see_group(&mut self, time: u64, upper: u64, held_tables: &[(u32, u64)]) {
-        let held_tables = build_times(held_tables);
-        let table_groups = vec![TableGroupUpper { group: 0, upper, held_tables }];
+    fn see_group(&mut self, time: u64, upper: u64, lagging_tables: &[(u32, u64)]) {
+        let lagging_tables = build_times(lagging_tables);
+        let table_groups = vec![TableGroupUpper { group: 0, upper, lagging_tables }];
         let (table_uppers, source_uppers) = Default::default();
         let frontiers = Observation::Frontiers { table_groups, table_uppers, source_uppers };
         self.observe("watcher", time, frontiers);

@@ -51,7 +51,7 @@ struct Partition {
     generation: u64,
     version: u64,
     table_upper: Timestamp,
-    held_tables: Vec<CollectionId>,
+    lagging_tables: Vec<CollectionId>,
     changed_uppers: FxHashMap<CollectionId, Timestamp>,
     changed_sinces: FxHashMap<CollectionId, Timestamp>,
     is_changed: bool,
@@ -135,7 +135,7 @@ impl FrontierCache {
         let partition = self.partitions.get_mut(&group).expect("an assigned partition exists");
         entry.detach(partition.table_upper);
         partition.members.remove(&id);
-        partition.held_tables.retain(|held| *held != id);
+        partition.lagging_tables.retain(|held| *held != id);
         partition.tables = None;
         if partition.members.is_empty() {
             self.partitions.remove(&group);
@@ -234,7 +234,11 @@ impl FrontierCache {
             received_at: partition.received_at?,
             tables: tables.clone(),
             table_upper: partition.table_upper,
-            held_tables: partition.held_tables.iter().map(|id| (*id, entries[id].upper)).collect(),
+            lagging_tables: partition
+                .lagging_tables
+                .iter()
+                .map(|id| (*id, entries[id].upper))
+                .collect(),
             source_uppers: std::mem::take(&mut partition.changed_uppers).into_iter().collect(),
             sinces: std::mem::take(&mut partition.changed_sinces).into_iter().collect(),
         })
@@ -243,19 +247,19 @@ impl FrontierCache {
 
 impl Partition {
     fn apply_table_uppers(&mut self, frontier: &PartitionFrontier, entries: &mut Entries) {
-        let previously_held = std::mem::take(&mut self.held_tables);
-        for (id, upper) in &frontier.held_tables {
+        let previously_held = std::mem::take(&mut self.lagging_tables);
+        for (id, upper) in &frontier.lagging_tables {
             if let Some(entry) =
                 entries.get_mut(id).filter(|entry| entry.partition == Some(frontier.partition))
             {
                 entry.detach(self.table_upper);
                 entry.upper = entry.upper.max(*upper);
-                self.held_tables.push(*id);
+                self.lagging_tables.push(*id);
             }
         }
-        self.held_tables.sort_unstable();
+        self.lagging_tables.sort_unstable();
         for id in previously_held {
-            if self.held_tables.binary_search(&id).is_err() {
+            if self.lagging_tables.binary_search(&id).is_err() {
                 entries.get_mut(&id).expect("a held table has an entry").is_following = true;
             }
         }
@@ -275,11 +279,11 @@ mod tests {
         table
     }
 
-    fn build_frontier(table_upper: u64, held_tables: &[(u32, u64)]) -> PartitionFrontier {
+    fn build_frontier(table_upper: u64, lagging_tables: &[(u32, u64)]) -> PartitionFrontier {
         PartitionFrontier {
             partition: GROUP,
             table_upper: Timestamp(table_upper),
-            held_tables: held_tables
+            lagging_tables: lagging_tables
                 .iter()
                 .map(|(id, upper)| (CollectionId(*id), Timestamp(*upper)))
                 .collect(),
@@ -374,7 +378,7 @@ mod tests {
         apply(&mut cache, &build_frontier(20, &[(2, 15)]));
         let change = cache.take_change().unwrap();
         assert_eq!(change.table_upper, Timestamp(20));
-        assert_eq!(change.held_tables, [(CollectionId(2), Timestamp(15))]);
+        assert_eq!(change.lagging_tables, [(CollectionId(2), Timestamp(15))]);
         assert!(cache.take_change().is_none());
     }
 }

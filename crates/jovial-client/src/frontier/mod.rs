@@ -31,10 +31,10 @@ pub struct FrontierChange {
     pub received_at: Instant,
     /// The watched tables of the partition, sorted. It is the same allocation until the set changes.
     pub tables: Arc<[CollectionId]>,
-    /// The upper of each of `tables` that is not in `held_tables`.
+    /// The upper of each of `tables` that is not in `lagging_tables`.
     pub table_upper: Timestamp,
     /// The tables that an undecided transaction keeps back, sorted.
-    pub held_tables: Vec<(CollectionId, Timestamp)>,
+    pub lagging_tables: Vec<(CollectionId, Timestamp)>,
     /// The source uppers that changed.
     pub source_uppers: Vec<(CollectionId, Timestamp)>,
     /// The sinces that changed.

@@ -1,7 +1,7 @@
 //! Exactly-once requests under a lease.
 
 use jovial_proto::data::{Attempt, DataRequest, DataResponse, Mutation, Outcome};
-use jovial_proto::{Certificate, Refusal, Request, Response};
+use jovial_proto::{LeaseToken, Refusal, Request, Response};
 use jovial_types::{Error, ErrorKind, GroupId, Result};
 use tokio::time::Instant;
 
@@ -22,14 +22,14 @@ impl<'a> OpenAttempt<'a> {
         Self { record, sequence: record.sequencer.lock().begin_attempt() }
     }
 
-    /// Puts this sequence number, and the newest certificate and watermark, into `request`.
+    /// Puts this sequence number, and the newest lease token and watermark, into `request`.
     fn stamp_request(&self, request: &mut Request) {
         if let Request::Data(
             DataRequest::Commit { attempt, .. } | DataRequest::Mutate { attempt, .. },
         ) = request
         {
             *attempt = Attempt {
-                certificate: self.record.get_status().certificate,
+                lease_token: self.record.get_status().lease_token,
                 sequence: self.sequence,
                 watermark: self.record.sequencer.lock().watermark(),
             };
@@ -46,14 +46,14 @@ impl Drop for OpenAttempt<'_> {
 
 impl Lease {
     /// Runs attempts of the `Commit` or `Mutate` that `build_request` makes from a placeholder,
-    /// until one has an outcome. Handles `StaleCertificate` and `Aborted`.
+    /// until one has an outcome. Handles `StaleLeaseToken` and `Aborted`.
     pub(crate) async fn run_attempts(
         &self,
         call: Call,
         build_request: impl FnOnce(Attempt) -> DataRequest,
     ) -> Result<Outcome, Failure> {
         let placeholder =
-            Attempt { certificate: self.get_certificate()?, sequence: 0, watermark: 0 };
+            Attempt { lease_token: self.get_lease_token()?, sequence: 0, watermark: 0 };
         let mut request = Request::Data(build_request(placeholder));
         let (router, backoff) = (self.client.router(), Backoff::default());
         loop {
@@ -63,14 +63,14 @@ impl Lease {
                 let partitions: Vec<_> = parts.iter().map(|part| part.partition).collect();
                 self.client.wait_for_partitions(partitions, call.deadline).await?;
             }
-            let certificate = self.get_certificate()?;
+            let lease_token = self.get_lease_token()?;
             let attempt = OpenAttempt::begin(self.record());
             let result =
                 router.call(call, &mut request, |request| attempt.stamp_request(request)).await;
             drop(attempt);
             match result {
-                Err(Failure::Refused(Refusal::StaleCertificate)) => {
-                    self.wait_for_certificate_after(&certificate, call.deadline).await?;
+                Err(Failure::Refused(Refusal::StaleLeaseToken)) => {
+                    self.wait_for_lease_token_after(&lease_token, call.deadline).await?;
                 }
                 Err(Failure::Refused(Refusal::Aborted)) => {
                     backoff.wait_within(call.deadline, "a participant did not vote").await?;
@@ -85,17 +85,17 @@ impl Lease {
     }
 
     /// Waits until the lease has a later expiry than `stale`, or has ended.
-    async fn wait_for_certificate_after(
+    async fn wait_for_lease_token_after(
         &self,
-        stale: &Certificate,
+        stale: &LeaseToken,
         deadline: Instant,
     ) -> Result<()> {
         let mut receiver = self.record().status.subscribe();
-        if receiver.borrow().certificate.expiry <= stale.expiry {
+        if receiver.borrow().lease_token.expiry <= stale.expiry {
             self.owner.heartbeat.request_renewal();
         }
         let renewal = receiver
-            .wait_for(|status| status.end.is_some() || status.certificate.expiry > stale.expiry);
+            .wait_for(|status| status.end.is_some() || status.lease_token.expiry > stale.expiry);
         tokio::time::timeout_at(deadline, renewal).await.map(drop).map_err(|_| {
             let (lease, expiry) = (stale.lease, stale.expiry);
             let message = format!("timed out: lease {lease} has not been renewed: expiry={expiry}");

@@ -69,7 +69,7 @@ impl Election {
         validate_name("role", &self.role)?;
         let (lease, backoff) = (&self.lease, Backoff::default());
         loop {
-            lease.get_certificate()?;
+            lease.get_lease_token()?;
             let mut candidacy =
                 Candidacy { lease, campaign: lease.allocate_handle_id(), is_won: false };
             tokio::select! {
@@ -103,7 +103,7 @@ impl Election {
 
     fn assume_leadership(&self, victory: &control::Leadership) -> Leadership {
         let (client, heartbeat) = (self.lease.client.clone(), self.lease.owner.heartbeat.clone());
-        let record = heartbeat.add_child(victory.certificate);
+        let record = heartbeat.add_child(victory.lease_token);
         let parent = Some((self.lease.clone(), victory.campaign));
         let owner = Arc::new(Ownership { client: client.clone(), record, heartbeat, parent });
         Leadership { lease: Lease { client, owner }, role: self.role.clone(), epoch: victory.epoch }

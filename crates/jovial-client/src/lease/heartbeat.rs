@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use jovial_net::Purpose;
-use jovial_proto::Certificate;
+use jovial_proto::LeaseToken;
 use jovial_proto::control::{AuthorityRequest, ControlRequest, ControlResponse, LeaseGrant};
 use jovial_types::{ErrorKind, GroupId, Result, Timestamp};
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ use crate::retry::Effect;
 use crate::transport::{Call, Router, extract_response};
 
 const RENEWALS_PER_DURATION: u32 = 5;
-/// The least time between renewals, which applies while a certificate has run out.
+/// The least time between renewals, which applies while a lease token has run out.
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds how much older than its answer a renewal can be, which shortens `valid_until`.
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -91,12 +91,12 @@ impl Heartbeat {
         watchdog: Option<Duration>,
     ) -> Arc<Self> {
         client.shared.clock.record_sample(grant.present, sent_at);
-        let valid_until = get_valid_until(&grant.certificate, grant.present, sent_at);
+        let valid_until = get_valid_until(&grant.lease_token, grant.present, sent_at);
         let heartbeat = Arc::new(Self {
             lane: lane.clone(),
             clock: client.shared.clock.clone(),
             counters: client.shared.counters.clone(),
-            record: LeaseRecord::new(grant.certificate, valid_until),
+            record: LeaseRecord::new(grant.lease_token, valid_until),
             children: Mutex::default(),
             duration,
             watchdog,
@@ -130,10 +130,10 @@ impl Heartbeat {
     }
 
     /// Starts to follow the child lease of a won election.
-    pub fn add_child(&self, certificate: Certificate) -> Arc<LeaseRecord> {
+    pub fn add_child(&self, lease_token: LeaseToken) -> Arc<LeaseRecord> {
         let present = self.clock.estimate_present();
         let child =
-            LeaseRecord::new(certificate, get_valid_until(&certificate, present, Instant::now()));
+            LeaseRecord::new(lease_token, get_valid_until(&lease_token, present, Instant::now()));
         let mut children = self.children.lock();
         match self.record.get_status().end {
             Some(state) => drop(child.end(state)),
@@ -211,18 +211,18 @@ impl Heartbeat {
         let response = self.lane.call(Effect::Query, request, sent_at + RENEWAL_TIMEOUT).await?;
         let grant = extract_response!(response, ControlResponse::Lease(grant) => grant)?;
         self.clock.record_sample(grant.present, sent_at);
-        let adopt = |record: &LeaseRecord, certificate: Certificate| {
-            record.adopt_certificate(
-                certificate,
-                get_valid_until(&certificate, grant.present, sent_at),
+        let adopt = |record: &LeaseRecord, lease_token: LeaseToken| {
+            record.adopt_lease_token(
+                lease_token,
+                get_valid_until(&lease_token, grant.present, sent_at),
             );
         };
-        adopt(&self.record, grant.certificate);
+        adopt(&self.record, grant.lease_token);
         for child in children {
-            let mut certificates =
-                grant.leaderships.iter().map(|leadership| leadership.certificate);
-            match certificates.find(|certificate| certificate.lease == child.id) {
-                Some(certificate) => adopt(&child, certificate),
+            let mut lease_tokens =
+                grant.leaderships.iter().map(|leadership| leadership.lease_token);
+            match lease_tokens.find(|lease_token| lease_token.lease == child.id) {
+                Some(lease_token) => adopt(&child, lease_token),
                 None => drop(child.end(LeaseState::Fenced)),
             }
         }
@@ -232,6 +232,6 @@ impl Heartbeat {
 }
 
 /// The timeline was at `present` no earlier than `sent_at`.
-fn get_valid_until(certificate: &Certificate, present: Timestamp, sent_at: Instant) -> Instant {
-    sent_at + certificate.expiry.duration_since(present)
+fn get_valid_until(lease_token: &LeaseToken, present: Timestamp, sent_at: Instant) -> Instant {
+    sent_at + lease_token.expiry.duration_since(present)
 }

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use jovial_proto::Certificate;
+use jovial_proto::LeaseToken;
 use jovial_proto::control::{
     AuthorityRequest, ControlResponse, DEFAULT_LEASE_DURATION, Owner, OwnerKind,
 };
@@ -56,9 +56,9 @@ impl LeaseOptions {
 /// What the owner knows about its lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LeaseState {
-    /// The latest certificate has time left.
+    /// The latest lease token has time left.
     Active,
-    /// The certificate has run out and the authority has not answered. Writes wait. The lease may
+    /// The lease token has run out and the authority has not answered. Writes wait. The lease may
     /// become active again.
     Stale,
     /// The authority has ended the lease. Open another.
@@ -99,8 +99,8 @@ struct LeaseRecord {
 
 #[derive(Clone, Copy)]
 struct Status {
-    certificate: Certificate,
-    /// An estimate of when `certificate` runs out, which errs on the early side.
+    lease_token: LeaseToken,
+    /// An estimate of when `lease_token` runs out, which errs on the early side.
     valid_until: Instant,
     /// `Fenced` or `Closed`.
     end: Option<LeaseState>,
@@ -114,10 +114,10 @@ impl Status {
 }
 
 impl LeaseRecord {
-    fn new(certificate: Certificate, valid_until: Instant) -> Arc<Self> {
+    fn new(lease_token: LeaseToken, valid_until: Instant) -> Arc<Self> {
         Arc::new(Self {
-            id: certificate.lease,
-            status: watch::Sender::new(Status { certificate, valid_until, end: None }),
+            id: lease_token.lease,
+            status: watch::Sender::new(Status { lease_token, valid_until, end: None }),
             sequencer: Mutex::default(),
             attempt_ended: Notify::new(),
             last_handle_id: AtomicU64::new(0),
@@ -128,11 +128,11 @@ impl LeaseRecord {
         *self.status.borrow()
     }
 
-    fn adopt_certificate(&self, certificate: Certificate, valid_until: Instant) {
+    fn adopt_lease_token(&self, lease_token: LeaseToken, valid_until: Instant) {
         self.status.send_if_modified(|status| {
-            let is_newer = certificate.expiry > status.certificate.expiry;
+            let is_newer = lease_token.expiry > status.lease_token.expiry;
             if is_newer {
-                (status.certificate, status.valid_until) = (certificate, valid_until);
+                (status.lease_token, status.valid_until) = (lease_token, valid_until);
             }
             is_newer
         });
@@ -278,17 +278,17 @@ impl Lease {
         self.record().last_handle_id.fetch_add(1, Ordering::Relaxed) + 1
     }
 
-    /// Returns the latest certificate, or an error if the lease has ended.
-    pub(crate) fn get_certificate(&self) -> Result<Certificate> {
+    /// Returns the latest lease token, or an error if the lease has ended.
+    pub(crate) fn get_lease_token(&self) -> Result<LeaseToken> {
         let status = self.record().get_status();
         match status.end {
-            None => Ok(status.certificate),
+            None => Ok(status.lease_token),
             Some(LeaseState::Closed) => {
                 Err(Error::invalid(format!("lease {} is closed", self.id())))
             }
             Some(_) => Err(Error::new(
                 ErrorKind::Fenced,
-                format!("lease {} has ended: expiry={}", self.id(), status.certificate.expiry),
+                format!("lease {} has ended: expiry={}", self.id(), status.lease_token.expiry),
             )),
         }
     }

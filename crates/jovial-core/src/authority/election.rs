@@ -203,7 +203,7 @@ impl AuthorityState {
         Leadership {
             campaign: election.campaign,
             epoch: election.epoch,
-            certificate: entry.create_certificate(child),
+            lease_token: entry.create_lease_token(child),
             is_ending: entry.state != LeaseState::Active,
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jovial_proto::Certificate;
+use jovial_proto::LeaseToken;
 use jovial_proto::control::{
     EventKind, HOLD_RELEASE_DELAY, IdempotencyToken, LeaseDescription, LeaseGrant, LeaseState,
     Owner,
@@ -49,8 +49,8 @@ pub(super) struct Lease {
 }
 
 impl Lease {
-    pub fn create_certificate(&self, lease: LeaseId) -> Certificate {
-        Certificate { lease, expiry: self.expiry, signature: [0; 16] }
+    pub fn create_lease_token(&self, lease: LeaseId) -> LeaseToken {
+        LeaseToken { lease, expiry: self.expiry, signature: [0; 16] }
     }
 
     /// Names the lease and its owner, for the event log.
@@ -144,7 +144,7 @@ impl AuthorityState {
         let entry = &self.leases[&lease];
         let leaderships = children.into_iter().map(|(_, child)| self.get_leadership(child));
         Ok(LeaseGrant {
-            certificate: entry.create_certificate(lease),
+            lease_token: entry.create_lease_token(lease),
             is_ending: entry.state != LeaseState::Active,
             leaderships: leaderships.collect(),
             present,

@@ -69,7 +69,7 @@ impl TestAuthority {
     fn open_as(&mut self, token: u128, owner: Owner) -> Result<LeaseId> {
         let request =
             AuthorityRequest::OpenLease { token, owner, duration: DEFAULT_LEASE_DURATION };
-        self.send(request).map(|response| get_grant(response).certificate.lease)
+        self.send(request).map(|response| get_grant(response).lease_token.lease)
     }
 
     fn open(&mut self) -> LeaseId {
@@ -119,7 +119,7 @@ fn fence_only_after_the_expiry_is_published() {
     authority.advance(25, &[standby]);
     let grant = authority.renew(leader).unwrap();
     assert!(grant.is_ending && grant.leaderships[0].is_ending);
-    assert_eq!(grant.leaderships[0].certificate, first.certificate);
+    assert_eq!(grant.leaderships[0].lease_token, first.lease_token);
     assert_eq!(authority.campaign(standby, 1), CampaignState::Waiting { position: 0 });
     assert!(!authority.is_released(leader));
 
@@ -144,14 +144,14 @@ fn hand_over_at_the_expiry_in_fifo_order() {
     assert_eq!(authority.campaign(leases[1], 1), CampaignState::Waiting { position: 1 });
     authority.advance(3, &leases);
     authority.send(AuthorityRequest::Resign { lease: leases[0], campaign: 1 }).unwrap();
-    let expiry = authority.expect_leader(leases[0], 1).certificate.expiry;
+    let expiry = authority.expect_leader(leases[0], 1).lease_token.expiry;
 
     authority.advance(9, &leases);
-    assert_eq!(authority.renew(leases[0]).unwrap().leaderships[0].certificate.expiry, expiry);
+    assert_eq!(authority.renew(leases[0]).unwrap().leaderships[0].lease_token.expiry, expiry);
     assert_eq!(authority.campaign(leases[2], 1), CampaignState::Waiting { position: 0 });
     authority.advance(1, &leases);
     assert_eq!(authority.present, expiry);
-    assert!(authority.expect_leader(leases[2], 1).certificate.expiry > expiry);
+    assert!(authority.expect_leader(leases[2], 1).lease_token.expiry > expiry);
     assert_eq!(authority.renew(leases[0]).unwrap().leaderships, []);
     assert_eq!(authority.campaign(leases[0], 1), CampaignState::Ended);
 }
@@ -173,7 +173,7 @@ fn ignore_a_campaign_that_arrives_after_its_resignation() {
 fn release_holds_twenty_seconds_after_the_last_renewal() {
     let mut authority = TestAuthority::new(Floors::default());
     let (healthy, silent) = (authority.open(), authority.open());
-    let child = authority.expect_leader(silent, 1).certificate.lease;
+    let child = authority.expect_leader(silent, 1).lease_token.lease;
     authority.advance(5, &[healthy, silent]);
     authority.advance(19, &[healthy]);
     assert!(!authority.is_released(silent) && !authority.is_released(child));
@@ -200,10 +200,10 @@ fn keep_a_healthy_lease_when_the_timeline_jumps() {
     authority.present = authority.present + 3600 * SECOND;
     authority.advance(2, &[]);
     let grant = authority.renew(lease).unwrap();
-    assert!(!grant.is_ending && grant.certificate.expiry > authority.present);
+    assert!(!grant.is_ending && grant.lease_token.expiry > authority.present);
 
     authority.present = authority.present - 3600 * SECOND;
-    assert_eq!(authority.renew(lease).unwrap().certificate.expiry, grant.certificate.expiry);
+    assert_eq!(authority.renew(lease).unwrap().lease_token.expiry, grant.lease_token.expiry);
 }
 
 #[test]
@@ -229,7 +229,7 @@ fn open_once_per_token_and_refuse_other_principals() {
 fn release_a_revoked_lease_when_it_ends() {
     let mut authority = TestAuthority::new(Floors::default());
     let lease = authority.open();
-    let child = authority.expect_leader(lease, 1).certificate.lease;
+    let child = authority.expect_leader(lease, 1).lease_token.lease;
     authority
         .apply(Duration::ZERO, Some(("operator", AuthorityRequest::RevokeLease { lease })))
         .unwrap()
@@ -277,7 +277,7 @@ fn issue_only_values_above_the_floors() {
     let lease = authority.open();
     let leadership = authority.expect_leader(lease, 1);
     assert_eq!((lease, leadership.epoch), (LeaseId(501), Epoch(8)));
-    assert!(leadership.certificate.expiry > floors.timestamp);
+    assert!(leadership.lease_token.expiry > floors.timestamp);
     assert!(authority.is_released(floors.lease) && !authority.is_released(lease));
     assert_eq!(authority.renew(floors.lease).unwrap_err().kind, ErrorKind::Fenced);
 }

@@ -123,7 +123,7 @@ impl DataPlane {
                 mutation: Mutation::DowngradeHoldsUnlogged { hold, sinces },
             } => {
                 let responder =
-                    Responder::Downgrade(caller, (attempt.certificate.lease, hold), sinces);
+                    Responder::Downgrade(caller, (attempt.lease_token.lease, hold), sinces);
                 self.get_leader(partition)?
                     .proposals
                     .submit_command(Command::AdmitDowngrade(attempt), responder);
@@ -151,9 +151,9 @@ impl DataPlane {
                 let responder = Responder::Holds(caller, collections);
                 self.get_leader(partition)?.proposals.submit_command(Command::Barrier, responder);
             }
-            DataRequest::Reserve { partition, certificate, reservation, ranges } => {
+            DataRequest::Reserve { partition, lease_token, reservation, ranges } => {
                 let reservation = Reservation {
-                    id: (certificate.lease, reservation),
+                    id: (lease_token.lease, reservation),
                     connection: caller.connection,
                     ranges,
                 };

@@ -21,7 +21,7 @@ pub type AttemptResult = Result<Outcome, Rejection>;
 struct LeaseAttempts {
     watermark: u64,
     /// The table's `released_expiry` when this record was created. An earlier record of the same
-    /// lease may have been released if a certificate expires at or below it.
+    /// lease may have been released if a lease token expires at or below it.
     released_expiry: Timestamp,
     /// In order of sequence number. Attempts arrive and are forgotten in nearly that order.
     outcomes: VecDeque<(u64, AttemptResult)>,
@@ -43,7 +43,7 @@ impl LeaseAttempts {
         match self.search(sequence) {
             Ok(index) => Some(self.outcomes[index].1.clone()),
             Err(index) if expiry <= self.released_expiry => {
-                // Recorded, because the lease may be live and resend with a newer certificate.
+                // Recorded, because the lease may be live and resend with a newer lease token.
                 self.outcomes.insert(index, (sequence, Err(Rejection::Forgotten)));
                 Some(Err(Rejection::Forgotten))
             }
@@ -69,20 +69,20 @@ impl AttemptTable {
         })
     }
 
-    /// Returns the result that `id` already has. `expiry` is that of its certificate.
+    /// Returns the result that `id` already has. `expiry` is that of its lease token.
     pub fn find_result(&mut self, id: TransactionId, expiry: Timestamp) -> Option<AttemptResult> {
         self.get_or_create(id.lease).find_result(id.sequence, expiry)
     }
 
     /// Forgets the outcomes below the attempt's watermark, and returns its result if it has one.
     pub fn begin_attempt(&mut self, attempt: &Attempt) -> Option<AttemptResult> {
-        let attempts = self.get_or_create(attempt.certificate.lease);
+        let attempts = self.get_or_create(attempt.lease_token.lease);
         attempts.watermark = attempts.watermark.max(attempt.watermark);
         while attempts.outcomes.pop_front_if(|oldest| oldest.0 < attempts.watermark).is_some() {}
         if attempts.outcomes.capacity() > 4 * attempts.outcomes.len() + MIN_SPARE_OUTCOME_COUNT {
             attempts.outcomes.shrink_to(2 * attempts.outcomes.len());
         }
-        attempts.find_result(attempt.sequence, attempt.certificate.expiry)
+        attempts.find_result(attempt.sequence, attempt.lease_token.expiry)
     }
 
     /// Records and returns the result of `id`, unless the client can no longer ask for it.

@@ -43,7 +43,7 @@ pub enum Command {
     /// Commits a transaction with one participant, or votes on one with several.
     Transaction(Transaction),
     Mutate(Attempt, Mutation),
-    /// Votes no unless there is a vote. `expiry` is that of a certificate that the attempt used.
+    /// Votes no unless there is a vote. `expiry` is that of a lease token that the attempt used.
     ForceVote {
         id: TransactionId,
         expiry: Timestamp,
@@ -101,7 +101,7 @@ pub struct Transaction {
 
 impl Transaction {
     pub fn id(&self) -> TransactionId {
-        TransactionId { lease: self.attempt.certificate.lease, sequence: self.attempt.sequence }
+        TransactionId { lease: self.attempt.lease_token.lease, sequence: self.attempt.sequence }
     }
 }
 

@@ -59,7 +59,7 @@ impl Partition {
         effects: &mut Vec<Effect>,
     ) {
         let mut cursor = MergeCursor::default();
-        let held_tables = self.list_held_tables(|_| false);
+        let lagging_tables = self.list_lagging_tables(|_| false);
         let (mut consolidations, mut unheld_dropped) = (Vec::new(), Vec::new());
         for (id, state) in self.collections.iter_mut() {
             let lowest_hold =
@@ -72,7 +72,9 @@ impl Partition {
             }
             let upper = match state.kind {
                 CollectionKind::Source => state.source_upper,
-                CollectionKind::Table => held_tables.get(id).copied().unwrap_or(self.closed.next()),
+                CollectionKind::Table => {
+                    lagging_tables.get(id).copied().unwrap_or(self.closed.next())
+                }
             };
             let retained_from = upper.previous().min(self.closed) - state.retention;
             let since = lowest_hold.map_or(retained_from, |held_at| held_at.min(retained_from));

@@ -23,7 +23,7 @@ impl Partition {
         {
             return Applied::Blocked;
         }
-        let lease = attempt.certificate.lease;
+        let lease = attempt.lease_token.lease;
         let result = self
             .take_lease_stamp(attempt)
             .and_then(|stamp| self.execute_mutation(lease, stamp, mutation, effects));
@@ -39,7 +39,7 @@ impl Partition {
         if let Some(result) = self.attempts.begin_attempt(attempt) {
             return Applied::Outcome(result);
         }
-        let id = TransactionId { lease: attempt.certificate.lease, sequence: attempt.sequence };
+        let id = TransactionId { lease: attempt.lease_token.lease, sequence: attempt.sequence };
         let result = self.take_lease_stamp(attempt).map(|_| Outcome::Missing(Vec::new()));
         match self.attempts.record_result(id, result) {
             Ok(_) => Applied::Done,
@@ -65,10 +65,10 @@ impl Partition {
         Outcome::Missing(absent)
     }
 
-    /// Takes a stamp, and refuses it unless it is below the certificate's expiry. This is the fence.
+    /// Takes a stamp, and refuses it unless it is below the lease token's expiry. This is the fence.
     pub(super) fn take_lease_stamp(&mut self, attempt: &Attempt) -> Result<Timestamp, Refusal> {
         let stamp = self.take_stamp();
-        if stamp < attempt.certificate.expiry { Ok(stamp) } else { Err(Refusal::StaleCertificate) }
+        if stamp < attempt.lease_token.expiry { Ok(stamp) } else { Err(Refusal::StaleLeaseToken) }
     }
 
     fn execute_mutation(

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use jovial_proto::Certificate;
+use jovial_proto::LeaseToken;
 use jovial_proto::data::{
     Append, Attempt, Mutation, Outcome, Precondition, StagedRows, TransactionPart,
 };
@@ -100,7 +100,7 @@ impl Fixture {
 
 fn create_attempt(sequence: u64) -> Attempt {
     Attempt {
-        certificate: Certificate { lease: LEASE, expiry: EXPIRY, signature: [0; 16] },
+        lease_token: LeaseToken { lease: LEASE, expiry: EXPIRY, signature: [0; 16] },
         sequence,
         watermark: 0,
     }
@@ -182,7 +182,7 @@ fn stamp_at_the_expiry_is_refused() {
     assert_eq!(fixture.apply(999, Command::Transaction(create_write(1, "a"))), committed_at(999));
     assert_eq!(
         fixture.apply(999, Command::Transaction(create_write(2, "a"))),
-        refused_with(Refusal::StaleCertificate)
+        refused_with(Refusal::StaleLeaseToken)
     );
 }
 

@@ -236,16 +236,16 @@ impl Partition {
 
     /// Returns the upper of each table that is dropped or that an undecided transaction writes.
     /// `is_decided` selects the transactions whose outcome the caller knows.
-    pub fn list_held_tables(
+    pub fn list_lagging_tables(
         &self,
         is_decided: impl Fn(TransactionId) -> bool,
     ) -> BTreeMap<CollectionId, Timestamp> {
-        let mut held_tables = self.dropped_tables.clone();
+        let mut lagging_tables = self.dropped_tables.clone();
         for (table, proposal) in self.undecided.iter_lowest_proposals(is_decided) {
-            let upper = held_tables.entry(table).or_insert(proposal);
+            let upper = lagging_tables.entry(table).or_insert(proposal);
             *upper = (*upper).min(proposal);
         }
-        held_tables
+        lagging_tables
     }
 
     fn iter_undecided_parts(&self) -> impl Iterator<Item = &TransactionPart> {

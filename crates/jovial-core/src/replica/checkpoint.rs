@@ -5,7 +5,7 @@ use jovial_types::NodeId;
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
 
-use super::group::{Damage, Replica};
+use super::group::{Corruption, Replica};
 use super::membership::Membership;
 use super::message::{AppendResponse, Body, Origin, RequestEcho};
 use super::timing::{SNAPSHOT_INSTALL_TICKS, SNAPSHOT_RETRY_TICKS, STABLE_TICKS};
@@ -157,9 +157,9 @@ impl Replica {
     }
 
     pub(super) fn handle_corrupt(&mut self) {
-        if self.damage == Damage::None {
+        if self.damage == Corruption::None {
             tracing::error!(group = %self.group, "the replica's data is corrupt, and will be rebuilt from its peers");
-            self.damage = Damage::Data;
+            self.damage = Corruption::Data;
         }
     }
 
@@ -178,7 +178,7 @@ impl Replica {
         // No follower has become able to take over by a transfer. One may still win an election.
         let has_waited =
             self.leadership.as_ref().is_some_and(|it| it.transfer_ticks >= STABLE_TICKS);
-        if !is_delivered && self.damage != Damage::None && has_waited {
+        if !is_delivered && self.damage != Corruption::None && has_waited {
             self.resign();
         }
         if let Some(follower) = self.get_follower_mut(to) {

@@ -4,7 +4,7 @@ use std::iter;
 
 use raft::eraftpb::{Message, MessageType};
 
-use super::group::{Damage, Replica};
+use super::group::{Corruption, Replica};
 use super::message::{Append, Heartbeat, Incarnation, Origin, RequestEcho};
 use super::{Entry, Position, Trust};
 
@@ -61,7 +61,7 @@ impl Replica {
     pub(super) fn handle_rebuild(&mut self, origin: Origin, recipient: Incarnation) {
         if recipient == self.identity.incarnation
             && origin.term == self.raft.term
-            && self.damage != Damage::None
+            && self.damage != Corruption::None
         {
             tracing::warn!(group = %self.group, leader = %origin.node, "rebuilding a corrupt replica from its leader");
             self.destruction = Some(self.get_position(self.commit));

@@ -29,7 +29,7 @@ use crate::storage::{Checkpoint, StorageCommand};
 
 /// What the storage engine has lost. The Raft log is intact, so the replica still votes and acknowledges.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Damage {
+pub enum Corruption {
     None,
     /// Some collection data.
     Data,
@@ -56,7 +56,7 @@ pub struct Replica {
     pub raft: Raft<MemoryLog>,
     pub identity: Identity,
     pub vote_floor: Position,
-    pub damage: Damage,
+    pub damage: Corruption,
     /// As of the last applied entry.
     pub membership: Membership,
     pub target: GroupTarget,
@@ -149,11 +149,11 @@ impl Replica {
         let (damage, applied, membership, needs_reset) = match decoded {
             Some(metadata) if index >= log.state.truncated.index => {
                 let needs_reset = align_log(&mut log, Position { term: metadata.term, index });
-                (Damage::None, index, metadata.membership, needs_reset)
+                (Corruption::None, index, metadata.membership, needs_reset)
             }
             _ => {
                 tracing::error!(%group, index, "the checkpoint that the log continues is missing or invalid");
-                (Damage::Checkpoint, log.state.truncated.index, Membership::default(), false)
+                (Corruption::Checkpoint, log.state.truncated.index, Membership::default(), false)
             }
         };
         let state = checkpoint.map(|checkpoint| checkpoint.state);
@@ -183,7 +183,7 @@ impl Replica {
                 vote_sequence: 0,
             },
             announced_term: None,
-            restored_event: (damage == Damage::None).then_some(ReplicaEvent::Restored {
+            restored_event: (damage == Corruption::None).then_some(ReplicaEvent::Restored {
                 group,
                 index,
                 state,
@@ -222,7 +222,7 @@ impl Replica {
     pub fn bootstrap(&mut self, voters: &[NodeId]) {
         let is_blank = self.log().last().index == 0
             && self.vote_floor.index == 0
-            && self.damage == Damage::None;
+            && self.damage == Corruption::None;
         if is_blank && !self.checkpoints.is_installing() {
             let mut state =
                 ReplicaState { commit: 1, trust: Trust::Unverified, ..self.get_state() };
@@ -343,7 +343,7 @@ impl Replica {
         self.commit = self.raft.raft_log.committed;
         self.election.last_leader = self.get_leader().or(self.election.last_leader);
 
-        let is_corrupt = self.damage != Damage::None;
+        let is_corrupt = self.damage != Corruption::None;
         let context =
             SendContext { sender: self.identity, is_corrupt, commit: self.commit, request };
         let mut messages = std::mem::take(&mut self.raft.msgs);
@@ -404,7 +404,7 @@ impl Replica {
     /// Emits the committed entries and the changes of leadership, in the order that `ReplicaEvent` promises.
     pub fn deliver_events(&mut self, events: &mut Vec<ReplicaEvent>) {
         events.extend(self.restored_event.take());
-        let can_apply = self.damage != Damage::Checkpoint && !self.checkpoints.is_installing();
+        let can_apply = self.damage != Corruption::Checkpoint && !self.checkpoints.is_installing();
         while can_apply && self.applied() < self.commit {
             let entry = self
                 .log()

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use jovial_types::{GroupId, NodeId};
 
 use super::checkpoint::limit_log_memory;
-use super::group::{Damage, Replica, WriteProgress};
+use super::group::{Corruption, Replica, WriteProgress};
 use super::message::{Body, GroupMessage, Origin};
 use super::node_state::NodeState;
 use super::sync_queue::SyncQueue;
@@ -335,7 +335,7 @@ impl ReplicaHost {
             let reclaimable_bytes =
                 replica.log().get_bytes_after(0) - replica.log().get_bytes_after(replica.commit);
             // A damaged replica stores no checkpoint, and may be needed for the commit that permits its rebuild.
-            replica.damage == Damage::None
+            replica.damage == Corruption::None
                 && reclaimable_bytes > limit_bytes / self.replicas.by_group.len() / 2
         };
         self.sync_queue.unsynced_bytes() > self.log_budget_bytes / 2

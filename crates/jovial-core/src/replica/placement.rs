@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use jovial_types::NodeId;
 use raft::eraftpb::MessageType;
 
-use super::group::{Damage, Replica};
+use super::group::{Corruption, Replica};
 use super::leader::Follower;
 use super::membership::Membership;
 use super::message::{Body, Incarnation, Origin, RequestEcho};
@@ -56,7 +56,7 @@ impl Replica {
         let is_eligible = |node: &NodeId| *node != self.node && self.is_caught_up(*node);
         let eligible = self.membership.voters.iter().copied().filter(is_eligible);
         let is_yielding = self.leadership.as_ref().is_some_and(|leadership| leadership.is_yielding);
-        if is_yielding || !node_state.is_healthy() || self.damage != Damage::None {
+        if is_yielding || !node_state.is_healthy() || self.damage != Corruption::None {
             let healthy = eligible.filter(|node| node_state.is_peer_healthy(*node));
             return healthy.max_by_key(|node| {
                 (target.preferred_leader == Some(*node), self.get_matched(*node))
@@ -142,7 +142,7 @@ impl Replica {
             follower.is_active()
                 && follower.identity.is_some_and(|identity| identity.trust == Trust::Trusted)
         };
-        if self.damage == Damage::None
+        if self.damage == Corruption::None
             && self.has_member_quorum(|node, follower| {
                 node != corrupt && follower.is_none_or(is_usable)
             })
@@ -196,7 +196,7 @@ impl Replica {
 
     /// Declares the whole local log committed, and this replica the only voter. Refuses if the group has a leader.
     pub(super) fn force_sole_voter(&mut self) -> bool {
-        let is_usable = self.damage != Damage::Checkpoint && !self.checkpoints.is_installing();
+        let is_usable = self.damage != Corruption::Checkpoint && !self.checkpoints.is_installing();
         if !is_usable || self.get_leader().is_some() || self.log().last().index == 0 {
             return false;
         }

@@ -197,7 +197,7 @@ impl Coordinator {
         transaction: &Transaction,
         actions: &mut Vec<CoordinatorAction>,
     ) {
-        let (id, expiry) = (transaction.id(), transaction.attempt.certificate.expiry);
+        let (id, expiry) = (transaction.id(), transaction.attempt.lease_token.expiry);
         let force_vote = || Progress::Voting(PartitionRequest::ForceVote { id, expiry });
         self.start_task(
             now,
@@ -286,7 +286,7 @@ impl Coordinator {
                     Progress::Voting(PartitionRequest::Prepare { transaction, .. })
                         if is_aborted =>
                     {
-                        let expiry = transaction.attempt.certificate.expiry;
+                        let expiry = transaction.attempt.lease_token.expiry;
                         let request = PartitionRequest::ForceVote { id, expiry };
                         participant.progress = Progress::Voting(request.clone());
                         actions.push(CoordinatorAction::Send(partition, request));
@@ -351,7 +351,7 @@ impl Coordinator {
 #[cfg(test)]
 mod tests {
     use jovial_proto::data::{Attempt, TransactionPart};
-    use jovial_proto::{Certificate, Refusal};
+    use jovial_proto::{LeaseToken, Refusal};
     use jovial_types::LeaseId;
 
     use super::*;
@@ -359,11 +359,11 @@ mod tests {
 
     #[test]
     fn abort_vote_that_follows_its_decision() {
-        let certificate =
-            Certificate { lease: LeaseId(1), expiry: Timestamp::MAX, signature: [0; 16] };
+        let lease_token =
+            LeaseToken { lease: LeaseId(1), expiry: Timestamp::MAX, signature: [0; 16] };
         let participants @ [refusing, blocked] = [GroupId(2), GroupId(3)];
         let shares = participants.map(|partition| Transaction {
-            attempt: Attempt { certificate, sequence: 1, watermark: 1 },
+            attempt: Attempt { lease_token, sequence: 1, watermark: 1 },
             part: TransactionPart { partition, ..TransactionPart::default() },
             participants: participants.into(),
             is_conditional: false,

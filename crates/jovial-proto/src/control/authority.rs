@@ -6,7 +6,7 @@ use jovial_types::{Epoch, LeaseId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::IdempotencyToken;
-use crate::Certificate;
+use crate::LeaseToken;
 
 /// The duration of a lease whose owner does not choose one, and the longest allowed.
 pub const DEFAULT_LEASE_DURATION: Duration = Duration::from_secs(10);
@@ -73,10 +73,10 @@ pub struct Owner {
     pub address: Option<String>,
 }
 
-/// An opened or renewed lease. Certificates have a zero signature until the node signs them.
+/// An opened or renewed lease. Lease tokens have a zero signature until the node signs them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaseGrant {
-    pub certificate: Certificate,
+    pub lease_token: LeaseToken,
     /// The expiry is final: the lease is closed, revoked or was silent. It is not fenced yet.
     pub is_ending: bool,
     /// The child leases that have not ended. One that was won before this request was sent, and
@@ -91,8 +91,8 @@ pub struct LeaseGrant {
 pub struct Leadership {
     pub campaign: u64,
     pub epoch: Epoch,
-    /// The certificate of the child lease.
-    pub certificate: Certificate,
+    /// The lease token of the child lease.
+    pub lease_token: LeaseToken,
     /// The expiry is final.
     pub is_ending: bool,
 }

@@ -5,7 +5,7 @@ use std::fmt;
 use jovial_types::{Epoch, GroupId, LeaseId, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-/// The key that signs certificates. Only store nodes have it.
+/// The key that signs lease tokens. Only store nodes have it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterSecret(pub [u8; 32]);
 

@@ -9,7 +9,7 @@ use jovial_check::history::{Call, Event, Observation, Reply};
 use jovial_client::retry::{Effect, Sequencer};
 use jovial_proto::control::{AuthorityRequest, CampaignState, ControlResponse, Owner};
 use jovial_proto::data::{Attempt, DataRequest, DataResponse, Mutation, Outcome};
-use jovial_proto::{Certificate, Refusal, Request, Response};
+use jovial_proto::{LeaseToken, Refusal, Request, Response};
 use jovial_types::{CollectionId, ErrorKind, GroupId, LeaseId};
 
 use super::Client;
@@ -18,7 +18,7 @@ use super::transport::{Failure, MAX_WAIT};
 const ROLE: &str = "controller";
 
 pub struct Lease {
-    certificate: Cell<Certificate>,
+    lease_token: Cell<LeaseToken>,
     sequencer: RefCell<Sequencer>,
     /// A child lease is renewed through its parent only.
     is_renewable: bool,
@@ -31,10 +31,10 @@ pub struct Lease {
 }
 
 impl Lease {
-    fn new(certificate: Certificate, is_renewable: bool) -> Rc<Self> {
+    fn new(lease_token: LeaseToken, is_renewable: bool) -> Rc<Self> {
         let (sequencer, has_ended, is_abandoned, child) = Default::default();
         Rc::new(Self {
-            certificate: Cell::new(certificate),
+            lease_token: Cell::new(lease_token),
             is_renewable,
             sequencer,
             has_ended,
@@ -44,12 +44,12 @@ impl Lease {
     }
 
     pub fn id(&self) -> LeaseId {
-        self.certificate.get().lease
+        self.lease_token.get().lease
     }
 
-    fn update_certificate(&self, certificate: Certificate) {
-        if certificate.expiry > self.certificate.get().expiry {
-            self.certificate.set(certificate);
+    fn update_lease_token(&self, lease_token: LeaseToken) {
+        if lease_token.expiry > self.lease_token.get().expiry {
+            self.lease_token.set(lease_token);
         }
     }
 }
@@ -65,7 +65,7 @@ impl Client {
                 duration,
             };
             if let Ok(ControlResponse::Lease(grant)) = self.call_authority(request).await {
-                let (client, lease) = (self.clone(), Lease::new(grant.certificate, true));
+                let (client, lease) = (self.clone(), Lease::new(grant.lease_token, true));
                 let renewed = lease.clone();
                 self.simulation.spawn_detached(async move {
                     while !renewed.has_ended.get() && !renewed.is_abandoned.get() {
@@ -88,7 +88,7 @@ impl Client {
         let leaderships =
             match self.call_authority(AuthorityRequest::RenewLease { lease: lease.id() }).await {
                 Ok(ControlResponse::Lease(grant)) => {
-                    lease.update_certificate(grant.certificate);
+                    lease.update_lease_token(grant.lease_token);
                     grant.leaderships
                 }
                 Err(failure) if failure.has_kind(ErrorKind::Fenced) => {
@@ -98,8 +98,8 @@ impl Client {
                 _ => return,
             };
         let Some(child) = child else { return };
-        match leaderships.iter().find(|leadership| leadership.certificate.lease == child.id()) {
-            Some(leadership) => child.update_certificate(leadership.certificate),
+        match leaderships.iter().find(|leadership| leadership.lease_token.lease == child.id()) {
+            Some(leadership) => child.update_lease_token(leadership.lease_token),
             None => self.record_end(&child),
         }
     }
@@ -117,7 +117,7 @@ impl Client {
             };
             match self.call_authority(request).await {
                 Ok(ControlResponse::Campaign(CampaignState::Elected(leadership))) => {
-                    let child = Lease::new(leadership.certificate, false);
+                    let child = Lease::new(leadership.lease_token, false);
                     let reply = Reply::Elected { epoch: leadership.epoch.0, lease: child.id().0 };
                     self.record_event(&Event::Reply(call_id, reply));
                     lease.child.replace(Some(child.clone()));
@@ -137,7 +137,7 @@ impl Client {
         let _ = self.call_authority(request).await;
     }
 
-    /// Runs attempts until one is neither aborted nor refused for a certificate that has since been renewed.
+    /// Runs attempts until one is neither aborted nor refused for a lease token that has since been renewed.
     pub(super) async fn run_attempts(
         &self,
         lease: &Lease,
@@ -145,12 +145,12 @@ impl Client {
         build_request: impl Fn(Attempt) -> DataRequest,
     ) -> Result<Outcome, Failure> {
         for retry_count in 0.. {
-            let (first_certificate, sequence) =
-                (lease.certificate.get(), lease.sequencer.borrow_mut().begin_attempt());
+            let (first_lease_token, sequence) =
+                (lease.lease_token.get(), lease.sequencer.borrow_mut().begin_attempt());
             let build_send = || {
                 let watermark = lease.sequencer.borrow().watermark();
                 Request::Data(build_request(Attempt {
-                    certificate: lease.certificate.get(),
+                    lease_token: lease.lease_token.get(),
                     sequence,
                     watermark,
                 }))
@@ -161,14 +161,14 @@ impl Client {
                 Ok(Response::Data(DataResponse::Outcome(outcome))) => return Ok(outcome),
                 Ok(other) => panic!("unexpected response={other:?}"),
                 Err(Failure::Refused(Refusal::Aborted)) if retry_count < 4 => {}
-                Err(stale @ Failure::Refused(Refusal::StaleCertificate)) => {
+                Err(stale @ Failure::Refused(Refusal::StaleLeaseToken)) => {
                     if lease.is_renewable
                         && !lease.is_abandoned.get()
-                        && lease.certificate.get() == first_certificate
+                        && lease.lease_token.get() == first_lease_token
                     {
                         self.renew_lease(lease).await;
                     }
-                    if lease.certificate.get() == first_certificate {
+                    if lease.lease_token.get() == first_lease_token {
                         return Err(stale);
                     }
                 }

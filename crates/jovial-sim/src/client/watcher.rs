@@ -70,7 +70,7 @@ impl Client {
         uppers: &mut BTreeMap<CollectionId, Timestamp>,
     ) {
         let get_table_upper = |table: CollectionId| {
-            let held = frontier.held_tables.iter().find(|(held_table, _)| *held_table == table);
+            let held = frontier.lagging_tables.iter().find(|(held_table, _)| *held_table == table);
             (table, held.map_or(frontier.table_upper, |(_, upper)| *upper))
         };
         let mut raise_upper = |(collection, upper): (CollectionId, Timestamp)| {

@@ -13,7 +13,7 @@ use jovial_storage::WritePressure;
 use jovial_types::{Error, Result, TenantId};
 use parking_lot::Mutex;
 
-use super::footprint::Footprint;
+use super::access_set::AccessSet;
 use super::limiter::{FairLimiter, Ticket};
 use super::tenants::TenantIndex;
 use crate::reads::is_unbounded;
@@ -98,18 +98,18 @@ impl Admission {
     pub(super) fn admit_data(
         self: &Arc<Self>,
         connection: ConnectionId,
-        footprint: &Footprint<'_>,
+        access_set: &AccessSet<'_>,
         tenants: &TenantIndex,
         frame_bytes: usize,
     ) -> Result<Permit> {
         let byte_cost = (frame_bytes / BYTES_PER_COST_UNIT) as u64;
         let charge_tenant = |class, count: usize| {
-            let first = footprint.try_visit(|touch| Err(touch.collection)).err();
+            let first = access_set.try_visit(|touch| Err(touch.collection)).err();
             let tenant = first.and_then(|collection| tenants.get_collection(collection));
             let key = tenant.map_or(u64::MAX, |entry| entry.tenant.0.into());
             Some(Charge { class, key, cost: count.max(1) as u64 + byte_cost })
         };
-        let charge = match footprint.0 {
+        let charge = match access_set.0 {
             DataRequest::Commit { parts, .. } => {
                 let part_cost = if parts.len() > 1 { PARTICIPANT_COST } else { 0 };
                 let is_reserved = parts.iter().any(|part| part.reservation.is_some());
@@ -139,7 +139,8 @@ impl Admission {
             }
         };
         let mut permit = self.admit(charge, frame_bytes + REQUEST_OVERHEAD_BYTES)?;
-        if let (DataRequest::Mutate { .. }, Some((_, ticket))) = (footprint.0, &mut permit.ticket) {
+        if let (DataRequest::Mutate { .. }, Some((_, ticket))) = (access_set.0, &mut permit.ticket)
+        {
             // It may be deferred until another request needs a log entry.
             ticket.sampled_from = None;
         }
@@ -216,7 +217,7 @@ pub fn describe_pressure(pressure: WritePressure) -> Error {
 /// Refuses a request that adds rows under storage pressure or over a quota. Otherwise charges the
 /// rows to their tenants' write rates.
 pub(super) fn check_new_rows(
-    footprint: &Footprint<'_>,
+    access_set: &AccessSet<'_>,
     tenants: &TenantIndex,
     pressure: Option<WritePressure>,
 ) -> Result<()> {
@@ -225,7 +226,7 @@ pub(super) fn check_new_rows(
     }
     let now = Instant::now();
     let mut writes = Vec::new();
-    footprint.try_visit(|touch| {
+    access_set.try_visit(|touch| {
         if touch.row_bytes > 0 {
             pressure.map(describe_pressure).map_or(Ok(()), Err)?;
             writes.extend(

@@ -11,7 +11,7 @@ use jovial_proto::data::DataRequest;
 use jovial_types::limits::MAX_NAME_BYTES;
 use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind};
 
-use super::footprint::Footprint;
+use super::access_set::AccessSet;
 use super::tenants::TenantIndex;
 
 /// The tenant of the tables that sessions, controllers and workers coordinate through.
@@ -132,20 +132,20 @@ fn authorize_names(principal: &Principal, names: &[String]) -> Verdict {
 
 pub fn authorize_data(
     principal: &Principal,
-    footprint: &Footprint<'_>,
+    access_set: &AccessSet<'_>,
     tenants: &TenantIndex,
 ) -> Verdict {
     if is_unrestricted(&principal.role) {
         return Ok(());
     }
-    if let DataRequest::ResolveNames(names) = footprint.0 {
+    if let DataRequest::ResolveNames(names) = access_set.0 {
         return authorize_names(principal, names);
     }
-    if let DataRequest::ListHolds { collections, .. } = footprint.0 {
+    if let DataRequest::ListHolds { collections, .. } = access_set.0 {
         let is_allowed = can_read_all(&principal.role) || !collections.is_empty();
         require(is_allowed, principal, || "list the holds of all tenants".into())?;
     }
-    footprint
+    access_set
         .try_visit(|touch| authorize_collection(principal, touch.access, touch.collection, tenants))
 }
 

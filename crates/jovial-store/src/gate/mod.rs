@@ -1,10 +1,10 @@
 //! What a request must pass before a plane sees it: validation, authorization, the check of its
-//! lease certificate, quotas and admission control. A refused request has no effect.
+//! lease token, quotas and admission control. A refused request has no effect.
 
+mod access_set;
 mod admission;
 mod authorization;
 mod capacity;
-mod footprint;
 mod limiter;
 mod signature;
 mod tenants;
@@ -23,12 +23,12 @@ use jovial_storage::Engine;
 use jovial_types::{CollectionId, TenantId};
 use parking_lot::RwLock;
 
+use self::access_set::AccessSet;
 pub use self::admission::{Admission, Flow, Permit, describe_pressure};
 pub use self::authorization::authorize_admin;
 use self::authorization::{Access, deny};
-use self::footprint::Footprint;
 use self::signature::Signer;
-pub use self::signature::VerifiedCertificates;
+pub use self::signature::VerifiedTokens;
 use self::tenants::TenantIndex;
 
 /// The client at the other end of a connection.
@@ -39,7 +39,7 @@ pub struct Requester {
     pub identity: Arc<str>,
 }
 
-pub struct Gate {
+pub struct RequestFilter {
     tenants: RwLock<TenantIndex>,
     /// Empty until a node that joined with a blank disk hears from the catalog.
     signer: OnceLock<Signer>,
@@ -47,7 +47,7 @@ pub struct Gate {
     engine: Arc<Engine>,
 }
 
-impl Gate {
+impl RequestFilter {
     pub fn new(admission: Admission, engine: Arc<Engine>) -> Self {
         Self {
             tenants: RwLock::default(),
@@ -93,31 +93,31 @@ impl Gate {
     pub fn check_data_request(
         &self,
         requester: &Requester,
-        verified: &mut VerifiedCertificates,
+        verified: &mut VerifiedTokens,
         request: &DataRequest,
         frame_bytes: usize,
     ) -> Result<Permit, Rejection> {
-        let footprint = Footprint(request);
+        let access_set = AccessSet(request);
         let tenants = self.tenants.read();
-        authorization::authorize_data(&requester.principal, &footprint, &tenants)?;
-        if let Some(certificate) = footprint.get_certificate()
-            && !verified.verify(self.get_signer()?, certificate, &requester.identity)
+        authorization::authorize_data(&requester.principal, &access_set, &tenants)?;
+        if let Some(lease_token) = access_set.get_lease_token()
+            && !verified.verify(self.get_signer()?, lease_token, &requester.identity)
         {
             let action = format!(
-                "use a certificate of lease {} that was not issued to it",
-                certificate.lease
+                "use a lease token of lease {} that was not issued to it",
+                lease_token.lease
             );
             return Err(deny(&requester.principal, &action));
         }
         let admit = || {
             let permit = self.admission.admit_data(
                 requester.connection,
-                &footprint,
+                &access_set,
                 &tenants,
                 frame_bytes,
             )?;
             jovial_core::data::validate_request(request)?;
-            admission::check_new_rows(&footprint, &tenants, self.engine.write_pressure())?;
+            admission::check_new_rows(&access_set, &tenants, self.engine.write_pressure())?;
             Ok(permit)
         };
         admit().map_err(Rejection::Failed)
@@ -155,7 +155,7 @@ impl Gate {
         })
     }
 
-    /// Signs the certificates in `response`, and removes what `requester` may not see.
+    /// Signs the lease tokens in `response`, and removes what `requester` may not see.
     pub fn prepare_response(&self, requester: &Requester, response: &mut ControlResponse) {
         authorization::redact_response(&requester.principal, response);
         if let Some(signer) = self.signer.get() {

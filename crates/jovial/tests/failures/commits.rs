@@ -16,8 +16,8 @@ use crate::store::*;
 async fn ignore_packet_delayed_past_abort_fence_and_their_cleanup() {
     let store = Store::start().await;
     let tables = store.create_table_pair("t").await;
-    let certificate = store.open_raw_lease(1).await;
-    let build_attempt = |sequence, watermark| Attempt { certificate, sequence, watermark };
+    let lease_token = store.open_raw_lease(1).await;
+    let build_attempt = |sequence, watermark| Attempt { lease_token, sequence, watermark };
     let mut aborted = build_commit(build_attempt(1, 0), &tables, 1);
     if let DataRequest::Commit { parts, .. } = &mut aborted {
         parts[1].metadata_versions.push((tables[1].id(), 1));
@@ -43,7 +43,7 @@ async fn ignore_packet_delayed_past_abort_fence_and_their_cleanup() {
     }
     assert_ignored(&aborted).await;
 
-    store.client.revoke_lease(certificate.lease).await.unwrap();
+    store.client.revoke_lease(lease_token.lease).await.unwrap();
     store.wait_for_release().await;
     for request in acquires.iter().chain([&aborted, &build_commit(build_attempt(9, 0), &tables, 2)])
     {
@@ -57,8 +57,8 @@ async fn commit_once_when_acknowledgement_is_lost_and_leader_fails() {
     let mut store = Store::start().await;
     let tables = store.create_table_pair("t").await;
     for (key, written) in [(1, &tables[..]), (2, &tables[..1])] {
-        let certificate = store.open_raw_lease(key.into()).await;
-        let commit = build_commit(Attempt { certificate, sequence: 1, watermark: 0 }, written, key);
+        let lease_token = store.open_raw_lease(key.into()).await;
+        let commit = build_commit(Attempt { lease_token, sequence: 1, watermark: 0 }, written, key);
         let outcome = store.send_attempt(&commit).await.unwrap();
         assert!(matches!(outcome, Outcome::Committed(_)));
 
@@ -78,9 +78,9 @@ async fn resume_uppers_when_coordinator_dies_at_each_sync_of_a_commit() {
     let mut committed_keys = Vec::new();
     // The votes, the decisions and the settlement are each followed by a sync.
     for sync_count in 1..=6 {
-        let (key, certificate) =
+        let (key, lease_token) =
             (sync_count as u64, store.open_raw_lease(sync_count as u128).await);
-        let commit = build_commit(Attempt { certificate, sequence: 1, watermark: 0 }, &tables, key);
+        let commit = build_commit(Attempt { lease_token, sequence: 1, watermark: 0 }, &tables, key);
         let leader = store.find_leader(tables[0].partition(), &[]).await;
         store.set_fault(leader, Fault::SyncCountdown, sync_count);
         let request = jovial_proto::Request::Data(commit);
@@ -189,7 +189,7 @@ async fn stay_atomic_when_table_is_dropped_between_vote_and_decision() {
 async fn survive_client_that_reuses_a_sequence_number() {
     let mut store = Store::start().await;
     let tables = store.create_table_pair("t").await;
-    let attempt = Attempt { certificate: store.open_raw_lease(1).await, sequence: 1, watermark: 0 };
+    let attempt = Attempt { lease_token: store.open_raw_lease(1).await, sequence: 1, watermark: 0 };
     store.send_attempt(&build_commit(attempt, &tables[..1], 1)).await.unwrap();
     let before = store.client.get_timestamp().await.unwrap();
     let _hold = hold_history(&open_lease(&store.client, "reader").await, &tables).await;
@@ -209,10 +209,10 @@ async fn survive_client_that_reuses_a_sequence_number() {
 async fn refuse_commit_that_names_a_control_group_as_participant() {
     let store = Store::start().await;
     let tables = store.create_table_pair("t").await;
-    let certificate = store.open_raw_lease(1).await;
+    let lease_token = store.open_raw_lease(1).await;
     let leader = &store.cluster.addresses()[store.find_leader(tables[0].partition(), &[]).await];
     for (sequence, group) in (1..).zip([GroupId::AUTHORITY, GroupId::CATALOG, GroupId(9999)]) {
-        let mut commit = build_commit(Attempt { certificate, sequence, watermark: 0 }, &tables, 1);
+        let mut commit = build_commit(Attempt { lease_token, sequence, watermark: 0 }, &tables, 1);
         if let DataRequest::Commit { parts, .. } = &mut commit {
             parts[1].partition = group;
         }

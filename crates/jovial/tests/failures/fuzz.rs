@@ -7,7 +7,7 @@ use jovial_proto::control::{AuthorityRequest, ControlRequest, MembershipFilter};
 use jovial_proto::data::*;
 use jovial_proto::frontier::{FrontierRequest, PartitionSubscription};
 use jovial_proto::read::{self, Cursor, Query, ReadRequest};
-use jovial_proto::{Certificate, CollectionTimes, Request};
+use jovial_proto::{CollectionTimes, LeaseToken, Request};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
@@ -80,7 +80,7 @@ fn list_requests(
     now: Timestamp,
 ) -> Vec<Request> {
     let (partition, table) = (tables[0].partition(), tables[0].id());
-    let Attempt { certificate: certificate @ Certificate { lease, .. }, .. } = attempt;
+    let Attempt { lease_token: lease_token @ LeaseToken { lease, .. }, .. } = attempt;
     let (range, collections) = (KeyRange::new("a", "c"), vec![table, source.id()]);
     let part = TransactionPart {
         partition,
@@ -102,7 +102,7 @@ fn list_requests(
         DataRequest::ListHolds { partition, collections: collections.clone() },
         DataRequest::Reserve {
             partition,
-            certificate,
+            lease_token,
             reservation: 1,
             ranges: vec![(table, range.clone())],
         },
@@ -163,12 +163,12 @@ async fn survive_mutated_requests() {
         ..store.cluster.admin().clone()
     };
     for round in 0..get_case_count() / 500 {
-        let certificate = store.open_raw_lease(round as u128).await;
+        let lease_token = store.open_raw_lease(round as u128).await;
         let now = store.client.get_timestamp().await.unwrap();
         let mut requests = Vec::new();
         for sequence in 0..500 {
             let valid_requests = list_requests(
-                Attempt { certificate, sequence, watermark: 0 },
+                Attempt { lease_token, sequence, watermark: 0 },
                 &tables,
                 &source,
                 now,

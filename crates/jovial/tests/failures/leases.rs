@@ -95,7 +95,7 @@ async fn refuse_every_mutation_of_replaced_leader_on_untouched_partitions() {
         panic!("the only candidate is not elected");
     };
     let mut attempts =
-        (1..).map(|sequence| Attempt { certificate: zombie.certificate, sequence, watermark: 0 });
+        (1..).map(|sequence| Attempt { lease_token: zombie.lease_token, sequence, watermark: 0 });
     let mut mutate = |mutation| DataRequest::Mutate {
         partition: source.partition(),
         attempt: attempts.next().unwrap(),
@@ -140,7 +140,7 @@ async fn refuse_every_mutation_of_replaced_leader_on_untouched_partitions() {
     );
     for request in requests {
         let answer = store.send_attempt(&request).await;
-        assert_eq!(answer, Err(Rejection::Refused(Refusal::StaleCertificate)), "{request:?}");
+        assert_eq!(answer, Err(Rejection::Refused(Refusal::StaleLeaseToken)), "{request:?}");
     }
     store.assert_keys(&tables, &[]).await;
 }

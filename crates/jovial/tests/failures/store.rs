@@ -10,7 +10,7 @@ use jovial_bench::{Network, Slot, Target};
 use jovial_client::*;
 use jovial_proto::control::{AuthorityRequest, ControlRequest, ControlResponse, Owner};
 use jovial_proto::data::{Attempt, DataRequest, DataResponse, Outcome, TransactionPart};
-use jovial_proto::{Certificate, Rejection, Request, Response};
+use jovial_proto::{LeaseToken, Rejection, Request, Response};
 use tokio::time::sleep;
 
 use crate::common::{EXECUTABLE, TIMEOUT, TestCluster};
@@ -203,10 +203,10 @@ impl Store {
     }
 
     /// Opens a lease without the client library, so that nothing renews it or checks its state.
-    pub async fn open_raw_lease(&self, token: u128) -> Certificate {
+    pub async fn open_raw_lease(&self, token: u128) -> LeaseToken {
         let (owner, duration) = (Owner::default(), Duration::from_secs(10));
         match self.call_authority(AuthorityRequest::OpenLease { token, owner, duration }).await {
-            ControlResponse::Lease(grant) => grant.certificate,
+            ControlResponse::Lease(grant) => grant.lease_token,
             other => panic!("expected a lease: {other:?}"),
         }
     }

@@ -29,7 +29,7 @@ impl Cluster {
             owner: Owner::default(),
             duration,
         };
-        self.request_lease(request).unwrap().certificate.lease
+        self.request_lease(request).unwrap().lease_token.lease
     }
 
     fn renew_lease(&mut self, lease: LeaseId) -> Result<LeaseGrant> {
@@ -98,7 +98,7 @@ fn hand_over_within_a_few_round_trips_of_the_expiry() {
     let mut cluster = Cluster::start(3);
     let leader = cluster.open_lease(2 * SECOND);
     let standby = cluster.open_lease(DEFAULT_LEASE_DURATION);
-    let expiry = cluster.win_election(leader).certificate.expiry;
+    let expiry = cluster.win_election(leader).lease_token.expiry;
     let campaign = cluster.send(create_campaign(standby));
     cluster
         .call(ControlRequest::Authority(AuthorityRequest::Resign { lease: leader, campaign: 1 }))
@@ -149,7 +149,7 @@ fn resume_after_a_long_outage_with_every_lease() {
         cluster.run_until(|it| it.find_leader(GroupId::AUTHORITY).is_some());
         cluster.run_for(SECOND);
         let grant = cluster.renew_lease(lease).unwrap();
-        assert!(!grant.is_ending && cluster.publish_stamp(3) < grant.certificate.expiry);
+        assert!(!grant.is_ending && cluster.publish_stamp(3) < grant.lease_token.expiry);
     }
 }
 
@@ -177,7 +177,7 @@ fn ignore_one_clock_that_is_an_hour_ahead_on_the_leader() {
     cluster.nodes.get_mut(&leader).unwrap().wall_origin = wall + 3600 * SECOND;
     cluster.run_for(SECOND);
     let lease = cluster.open_lease(SECOND);
-    assert!(cluster.renew_lease(lease).unwrap().certificate.expiry < wall + 3 * SECOND);
+    assert!(cluster.renew_lease(lease).unwrap().lease_token.expiry < wall + 3 * SECOND);
     assert!(cluster.publish_stamp(leader.0) < wall + 2 * SECOND);
 }
 
@@ -281,11 +281,11 @@ fn skip_what_a_lost_majority_issued() {
     for group in [GroupId::AUTHORITY, GroupId::CATALOG] {
         assert!(cluster.get_process(survivor).plane.host_mut().force_sole_voter(group));
     }
-    assert!(cluster.publish_stamp(3) > old.certificate.expiry);
+    assert!(cluster.publish_stamp(3) > old.lease_token.expiry);
     assert_eq!(cluster.renew_lease(lease).unwrap_err().kind, ErrorKind::Fenced);
     assert!(cluster.is_released(3, lease));
     let new_lease = cluster.open_lease(DEFAULT_LEASE_DURATION);
-    assert!(new_lease > old.certificate.lease && cluster.win_election(new_lease).epoch > old.epoch);
+    assert!(new_lease > old.lease_token.lease && cluster.win_election(new_lease).epoch > old.epoch);
     cluster.create_table("t/new");
     cluster.run_for(SECOND);
     let catalog = cluster.get_process(survivor).link.catalog();

@@ -31,7 +31,7 @@ pub struct Announcement {
     /// No collection has left the partition after this version.
     pub departure_version: u64,
     pub table_upper: Timestamp,
-    pub held_tables: Vec<(CollectionId, Timestamp)>,
+    pub lagging_tables: Vec<(CollectionId, Timestamp)>,
     pub committed_tables: Vec<CollectionId>,
     /// The replicas that push these commits, starting with the leader.
     pub announcers: Vec<NodeId>,
@@ -55,7 +55,7 @@ impl Announcements {
         update: &FrontierUpdate,
         get_status: impl FnOnce() -> Option<GroupStatus>,
     ) -> Option<Announcement> {
-        let FrontierUpdate::Advance { partition, version, table_upper, held_tables, changes } =
+        let FrontierUpdate::Advance { partition, version, table_upper, lagging_tables, changes } =
             update
         else {
             return None;
@@ -84,7 +84,7 @@ impl Announcements {
             version: *version,
             departure_version,
             table_upper: *table_upper,
-            held_tables: held_tables.clone(),
+            lagging_tables: lagging_tables.clone(),
             committed_tables,
             announcers: [leader].into_iter().chain(followers.map(|member| member.node)).collect(),
         })
@@ -112,7 +112,7 @@ mod tests {
             partition: group,
             version: 1,
             table_upper: Timestamp(1),
-            held_tables: Vec::new(),
+            lagging_tables: Vec::new(),
             changes: vec![(CollectionId(1), FrontierChange::TableCommitted)],
         };
         let build_member = |node| MemberStatus {

@@ -93,11 +93,11 @@ impl Frontiers {
         if !is_paced_update_due && !may_announce_commit {
             return;
         }
-        let mut held_tables = partition.list_held_tables(|id| decisions.contains(id));
-        held_tables.retain(|_, upper| *upper < table_upper);
+        let mut lagging_tables = partition.list_lagging_tables(|id| decisions.contains(id));
+        lagging_tables.retain(|_, upper| *upper < table_upper);
         let change_count = self.changes.len();
         self.unannounced.retain(|(table, timestamp)| {
-            let is_passed = *timestamp < held_tables.get(table).copied().unwrap_or(table_upper);
+            let is_passed = *timestamp < lagging_tables.get(table).copied().unwrap_or(table_upper);
             if is_passed {
                 self.changes.push((*table, FrontierChange::TableCommitted));
             }
@@ -105,13 +105,13 @@ impl Frontiers {
         });
         if is_paced_update_due || self.changes.len() > change_count {
             (self.announced, self.next_paced_at) = (current, context.now + PACED_INTERVAL);
-            let (held_tables, changes) =
-                (held_tables.into_iter().collect(), std::mem::take(&mut self.changes));
+            let (lagging_tables, changes) =
+                (lagging_tables.into_iter().collect(), std::mem::take(&mut self.changes));
             context.outputs.push(Output::Frontier(FrontierUpdate::Advance {
                 partition: id,
                 version,
                 table_upper,
-                held_tables,
+                lagging_tables,
                 changes,
             }));
             let sinces =

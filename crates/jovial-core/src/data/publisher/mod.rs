@@ -52,7 +52,7 @@ pub enum FrontierUpdate {
         partition: GroupId,
         version: u64,
         table_upper: Timestamp,
-        held_tables: Vec<(CollectionId, Timestamp)>,
+        lagging_tables: Vec<(CollectionId, Timestamp)>,
         changes: Vec<(CollectionId, FrontierChange)>,
     },
     Sinces {
@@ -120,7 +120,13 @@ impl Publisher {
         self.revision += 1;
         let revision = self.revision;
         match update {
-            FrontierUpdate::Advance { partition, version, table_upper, held_tables, changes } => {
+            FrontierUpdate::Advance {
+                partition,
+                version,
+                table_upper,
+                lagging_tables,
+                changes,
+            } => {
                 let is_commit = |(_, change): &(_, _)| *change == FrontierChange::TableCommitted;
                 self.has_urgent_change |=
                     !self.partitions.led.contains_key(&partition) || changes.iter().any(is_commit);
@@ -130,7 +136,7 @@ impl Publisher {
                     .led
                     .entry(partition)
                     .or_insert_with(|| PublishedPartition::new(revision));
-                partition.set_table_uppers(revision, version, table_upper, held_tables);
+                partition.set_table_uppers(revision, version, table_upper, lagging_tables);
                 changes
                     .into_iter()
                     .for_each(|(collection, change)| partition.record_change(collection, change));

@@ -22,8 +22,9 @@ pub struct Partitions {
 
 impl Partitions {
     pub fn apply_announcement(&mut self, revision: u64, node: NodeId, announcement: Announcement) {
-        let Announcement { partition: id, version, table_upper, held_tables, announcers, .. } =
-            announcement;
+        let Announcement {
+            partition: id, version, table_upper, lagging_tables, announcers, ..
+        } = announcement;
         if self.led.contains_key(&id) {
             return;
         }
@@ -31,7 +32,7 @@ impl Partitions {
             self.followed.entry(id).or_insert_with(|| PublishedPartition::new(revision));
         // A proposed decision releases tables, and may change neither of these.
         if (version, table_upper) >= (partition.version, partition.table_upper) {
-            partition.set_table_uppers(revision, version, table_upper, held_tables);
+            partition.set_table_uppers(revision, version, table_upper, lagging_tables);
             partition.required_version = Some(announcement.departure_version);
             (partition.node, partition.announcers) = (node, announcers);
             for table in announcement.committed_tables {
@@ -50,7 +51,7 @@ pub struct PublishedPartition {
     /// `None` on the leader.
     pub required_version: Option<u64>,
     pub table_upper: Timestamp,
-    pub held_tables: Vec<(CollectionId, Timestamp)>,
+    pub lagging_tables: Vec<(CollectionId, Timestamp)>,
     /// The served collections. A source has its upper and the version that set it.
     pub collections: FxHashMap<CollectionId, Option<(Timestamp, u64)>>,
     /// Changes other than commits, with the revision of each.
@@ -76,10 +77,10 @@ impl PublishedPartition {
         revision: u64,
         version: u64,
         table_upper: Timestamp,
-        held_tables: Vec<(CollectionId, Timestamp)>,
+        lagging_tables: Vec<(CollectionId, Timestamp)>,
     ) {
         (self.revision, self.version) = (revision, version);
-        (self.table_upper, self.held_tables) = (table_upper, held_tables);
+        (self.table_upper, self.lagging_tables) = (table_upper, lagging_tables);
     }
 
     /// Records a change of the current revision.

@@ -63,7 +63,7 @@ impl PartitionCursor {
             version: partition.version,
             required_version: partition.required_version,
             table_upper: partition.table_upper,
-            held_tables: self.select_times(&partition.held_tables),
+            lagging_tables: self.select_times(&partition.lagging_tables),
             ..PartitionFrontier::default()
         }
     }

@@ -9,12 +9,12 @@ const SOURCE: CollectionId = CollectionId(3);
 const CALLER: Caller = Caller { connection: ConnectionId(1), request_id: 1 };
 
 fn advance(publisher: &mut Publisher, version: u64, changes: &[(CollectionId, FrontierChange)]) {
-    let (table_upper, held_tables, changes) = (Timestamp(version), Vec::new(), changes.to_vec());
+    let (table_upper, lagging_tables, changes) = (Timestamp(version), Vec::new(), changes.to_vec());
     publisher.apply_update(FrontierUpdate::Advance {
         partition: PARTITION,
         version,
         table_upper,
-        held_tables,
+        lagging_tables,
         changes,
     });
 }
@@ -111,7 +111,7 @@ fn exactly_one_announcer_pushes_to_each_subscriber() {
         version: 11,
         departure_version: 10,
         table_upper: Timestamp(11),
-        held_tables: Vec::new(),
+        lagging_tables: Vec::new(),
         committed_tables: vec![TABLE],
         announcers: announcers.clone(),
     };

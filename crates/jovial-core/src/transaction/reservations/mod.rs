@@ -223,7 +223,7 @@ impl<R> ReservationQueue<R> {
         if !transaction.participants.is_empty() {
             let blockers = self.active.iter_mut().filter(|turn| turn.blocks(&transaction));
             blockers.for_each(|turn| turn.has_refused_write = true);
-            let (id, expiry) = (transaction.id(), transaction.attempt.certificate.expiry);
+            let (id, expiry) = (transaction.id(), transaction.attempt.lease_token.expiry);
             return Some((Command::ForceVote { id, expiry }, responder));
         }
         if let Some(index) = self.find_own_turn(&transaction) {

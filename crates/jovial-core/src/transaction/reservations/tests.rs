@@ -1,4 +1,4 @@
-use jovial_proto::Certificate;
+use jovial_proto::LeaseToken;
 use jovial_proto::data::{Attempt, Precondition};
 use jovial_types::{GroupId, Row, Rows, Timestamp};
 
@@ -39,10 +39,10 @@ fn release_writes(queue: &mut Queue, now: Monotonic) -> Vec<&'static str> {
 fn build_write(owner: u64, keys: &[&str]) -> Transaction {
     let rows: Rows =
         keys.iter().map(|key| Row { key: key.as_bytes(), value: b"", diff: 1 }).collect();
-    let certificate =
-        Certificate { lease: LeaseId(owner), expiry: Timestamp::MAX, signature: [0; 16] };
+    let lease_token =
+        LeaseToken { lease: LeaseId(owner), expiry: Timestamp::MAX, signature: [0; 16] };
     Transaction {
-        attempt: Attempt { certificate, sequence: 1, watermark: 1 },
+        attempt: Attempt { lease_token, sequence: 1, watermark: 1 },
         part: TransactionPart {
             writes: vec![(TABLE, rows)],
             reservation: Some(1),

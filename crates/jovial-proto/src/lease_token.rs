@@ -3,7 +3,7 @@ use serde::{Deserialize, Serialize};
 
 /// The authority's statement that `lease` may act at timestamps below `expiry`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Certificate {
+pub struct LeaseToken {
     pub lease: LeaseId,
     pub expiry: Timestamp,
     /// A message authentication code over `lease`, `expiry` and the owner's credential. A node

@@ -1,6 +1,6 @@
 //! The collections that a data request touches.
 
-use jovial_proto::Certificate;
+use jovial_proto::LeaseToken;
 use jovial_proto::data::{DataRequest, Mutation};
 use jovial_types::CollectionId;
 
@@ -15,15 +15,15 @@ pub struct Touch {
     pub row_bytes: usize,
 }
 
-pub struct Footprint<'a>(pub &'a DataRequest);
+pub struct AccessSet<'a>(pub &'a DataRequest);
 
-impl Footprint<'_> {
-    pub fn get_certificate(&self) -> Option<&Certificate> {
+impl AccessSet<'_> {
+    pub fn get_lease_token(&self) -> Option<&LeaseToken> {
         match self.0 {
             DataRequest::Commit { attempt, .. } | DataRequest::Mutate { attempt, .. } => {
-                Some(&attempt.certificate)
+                Some(&attempt.lease_token)
             }
-            DataRequest::Reserve { certificate, .. } => Some(certificate),
+            DataRequest::Reserve { lease_token, .. } => Some(lease_token),
             DataRequest::GetTimestamp
             | DataRequest::ResolveNames(_)
             | DataRequest::Read(_)
