@@ -20,7 +20,7 @@ pub use lease_token::LeaseToken;
 pub use rejection::{Refusal, Rejection};
 
 /// The version of every frame format. A connection's handshake refuses any other.
-pub const WIRE_VERSION: u32 = 2;
+pub const WIRE_VERSION: u32 = 3;
 
 /// A request, with an `id` that is unique on its connection.
 #[derive(Clone, Debug, Serialize, Deserialize)]
