@@ -1,6 +1,7 @@
 //! The replicas of one plane, and the batching of their messages and writes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use jovial_types::{GroupId, NodeId};
@@ -281,6 +282,11 @@ impl ReplicaHost {
         self.next_tick = Monotonic::ZERO;
     }
 
+    /// While `is_unfit`, transfers every leadership, and accepts none while another voter can lead.
+    pub fn set_unfit(&mut self, is_unfit: bool) {
+        self.node_state.is_unfit = is_unfit;
+    }
+
     /// Transfers the leadership of `group` as soon as another voter can take it.
     pub fn yield_leadership(&mut self, group: GroupId) {
         if let Some(leadership) =
@@ -318,6 +324,11 @@ impl ReplicaHost {
     /// Returns `false` if `node` is known to be down or silent.
     pub fn is_reachable(&self, node: NodeId) -> bool {
         self.node_state.is_reachable(node)
+    }
+
+    /// Returns the smoothed round trip to `node`, or `None` if no message was exchanged recently.
+    pub fn get_round_trip(&self, node: NodeId) -> Option<Duration> {
+        self.node_state.get_round_trip(node)
     }
 
     /// Returns whether new client work for `group` should be refused as overloaded, to bound the log's memory.
@@ -371,6 +382,7 @@ impl ReplicaHost {
         outputs: &mut Vec<Output>,
         events: &mut Vec<ReplicaEvent>,
     ) -> Monotonic {
+        self.node_state.set_time(now);
         if now >= self.next_tick {
             self.next_tick = (self.next_tick + TICK).max(now + TICK / 2);
             self.tick();
@@ -492,10 +504,7 @@ impl ReplicaHost {
             if let Some(offset) = last_offset.filter(|offset| offset + 1 < messages.len()) {
                 self.outgoing.insert(to, messages.split_off(offset + 1));
             }
-            let (is_healthy, hears_recipient) =
-                (self.node_state.is_healthy(), self.node_state.hears(to));
-            let message =
-                PeerMessage::Replica(ReplicaMessage { is_healthy, hears_recipient, messages });
+            let message = PeerMessage::Replica(self.node_state.create_message(to, messages));
             outputs.push(Output::Send { to, plane: self.plane, message });
         }
     }

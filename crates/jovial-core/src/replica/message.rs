@@ -14,6 +14,10 @@ pub struct ReplicaMessage {
     pub(super) is_healthy: bool,
     /// The sender has not missed the recipient's heartbeats. Reveals a one-way partition.
     pub(super) hears_recipient: bool,
+    /// The sender's monotonic clock.
+    pub(super) sent_micros: u64,
+    /// The recipient's latest `sent_micros`, plus the time since the sender received it.
+    pub(super) echo_micros: Option<u64>,
     pub(super) messages: Vec<GroupMessage>,
 }
 

@@ -1,15 +1,17 @@
 //! What all replicas of a host share: the health of this node and of its peers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use jovial_types::NodeId;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::message::{Incarnation, ReplicaMessage};
+use super::message::{GroupMessage, Incarnation, ReplicaMessage};
 use super::timing::{
     EARLY_FAILURE_TICKS, FAILURE_TICKS, HEARTBEAT_TICKS, PUNCTUAL_TICKS, STABLE_TICKS,
 };
+use crate::Monotonic;
 
 #[derive(Default)]
 struct Peer {
@@ -25,6 +27,11 @@ struct Peer {
     lagging_ticks: u32,
     /// How long it has gone without missing a heartbeat. Only its next message ends that.
     punctual_ticks: u32,
+    /// The `sent_micros` and `echo_micros` of a message that arrived since the latest poll.
+    arrival: Option<(u64, Option<u64>)>,
+    /// Its clock when it sent its latest message, minus this node's clock at the arrival.
+    clock_offset_micros: Option<u64>,
+    round_trip: Option<Duration>,
 }
 
 impl Peer {
@@ -42,6 +49,10 @@ pub struct NodeState {
     pub random: ChaCha8Rng,
     pub is_shutting_down: bool,
     pub is_sync_stalled: bool,
+    /// The driver has found that this node cannot serve, as with a full disk.
+    pub is_unfit: bool,
+    /// The time of the latest poll.
+    now_micros: u64,
     /// Leadership transfers that may still start in this tick, which spreads their elections out.
     pub transfer_budget: u32,
     tick_count: u64,
@@ -57,6 +68,8 @@ impl NodeState {
             random: ChaCha8Rng::seed_from_u64(seed),
             is_shutting_down: false,
             is_sync_stalled: false,
+            is_unfit: false,
+            now_micros: 0,
             transfer_budget: 0,
             tick_count: 0,
             lagging_counts: [0; 2],
@@ -70,7 +83,7 @@ impl NodeState {
 
     /// Returns whether this node should lead groups.
     pub fn is_healthy(&self) -> bool {
-        !self.is_shutting_down && !self.is_sync_stalled
+        !self.is_shutting_down && !self.is_sync_stalled && !self.is_unfit
     }
 
     pub fn is_heartbeat_tick(&self) -> bool {
@@ -137,12 +150,44 @@ impl NodeState {
         };
         peer.is_cut_off = !message.hears_recipient;
         peer.is_healthy = message.is_healthy;
+        peer.arrival = Some((message.sent_micros, message.echo_micros));
+    }
+
+    /// Dates the messages that arrived since the previous call.
+    pub fn set_time(&mut self, now: Monotonic) {
+        self.now_micros = (now - Monotonic::ZERO).as_micros() as u64;
+        for peer in self.peers.values_mut() {
+            let Some((sent_micros, echo_micros)) = peer.arrival.take() else { continue };
+            peer.clock_offset_micros = Some(sent_micros.wrapping_sub(self.now_micros));
+            if let Some(micros) = echo_micros.and_then(|echo| self.now_micros.checked_sub(echo)) {
+                let sample = Duration::from_micros(micros);
+                peer.round_trip = Some(peer.round_trip.map_or(sample, |it| (7 * it + sample) / 8));
+            }
+        }
+    }
+
+    pub fn get_round_trip(&self, node: NodeId) -> Option<Duration> {
+        self.peers
+            .get(&node)
+            .map_or((node == self.node).then_some(Duration::ZERO), |it| it.round_trip)
+    }
+
+    pub fn create_message(&self, to: NodeId, messages: Vec<GroupMessage>) -> ReplicaMessage {
+        let offset_micros = self.peers.get(&to).and_then(|peer| peer.clock_offset_micros);
+        ReplicaMessage {
+            is_healthy: self.is_healthy(),
+            hears_recipient: self.hears(to),
+            sent_micros: self.now_micros,
+            echo_micros: offset_micros.map(|offset| self.now_micros.wrapping_add(offset)),
+            messages,
+        }
     }
 
     pub fn record_disconnect(&mut self, node: NodeId) {
         let peer = self.peers.entry(node).or_default();
         peer.is_cut_off = true;
         peer.healthy_ticks = 0;
+        peer.clock_offset_micros = None;
         if !peer.is_shared {
             peer.silent_ticks = 0;
         }
@@ -185,7 +230,7 @@ mod tests {
 
     /// Returns the ticks at which `PEER` was overdue, in silences of `silence_ticks` each.
     fn run_silences(state: &mut NodeState, count: u32, silence_ticks: u32) -> Vec<u32> {
-        let message = ReplicaMessage { is_healthy: true, hears_recipient: true, messages: vec![] };
+        let message = NodeState::new(PEER, 0).create_message(state.node, Vec::new());
         let mut overdue_ticks = Vec::new();
         for _ in 0..count {
             for tick in 1..=silence_ticks {
