@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use jovial_proto::control::{
-    CatalogMutation, CatalogRequest, CollectionEntry, ControlRequest, ControlResponse,
-    DEFAULT_RETENTION, MAX_CATALOG_BATCH, NewCollection, split_collection_name,
+    CatalogMutation, CatalogRequest, CollectionChanges, CollectionEntry, ControlRequest,
+    ControlResponse, DEFAULT_RETENTION, MAX_CATALOG_BATCH, NewCollection, create_catalog_token,
+    split_collection_name,
 };
 use jovial_proto::data::{CollectionDescription, DataRequest, DataResponse};
-use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, Result};
+use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, GroupId, Result};
 use rand::seq::IndexedRandom;
 use tokio::time::Instant;
 
@@ -60,35 +61,55 @@ impl Client {
     /// Up to 16,000 are created all or none. More are created in batches of that size, and a
     /// failure after the first batch is `Indeterminate`.
     pub async fn create_collections(&self, specs: &[CollectionSpec]) -> Result<Vec<Collection>> {
-        self.create_in_batches(specs, false).await
+        let build =
+            |collections| CatalogMutation::CreateCollections { collections, allow_existing: false };
+        self.create_in_batches(specs, build).await
     }
 
     /// Like [`Self::create_collections`], but returns those that exist with the same kind.
     pub async fn ensure_collections(&self, specs: &[CollectionSpec]) -> Result<Vec<Collection>> {
-        self.create_in_batches(specs, true).await
+        let build =
+            |collections| CatalogMutation::CreateCollections { collections, allow_existing: true };
+        self.create_in_batches(specs, build).await
+    }
+
+    /// Like [`Self::create_collections`], but no name lookup, listing or watch shows them until
+    /// [`Self::publish_collections`]. They occupy their names and can be written and dropped.
+    /// Hidden collections with the same names are dropped. Needs an operator's credential.
+    pub async fn create_hidden_collections(
+        &self,
+        specs: &[CollectionSpec],
+    ) -> Result<Vec<Collection>> {
+        self.create_in_batches(specs, CatalogMutation::CreateHiddenCollections).await
+    }
+
+    /// Reveals hidden collections, all or none. Fails with `NotFound` if one was dropped.
+    pub async fn publish_collections(&self, collections: &[Collection]) -> Result<()> {
+        let ids = collections.iter().map(Collection::id).collect();
+        self.complete_mutation(CatalogMutation::PublishCollections(ids)).await.map(drop)
+    }
+
+    /// Returns the hidden collections of `tenant`, or of every tenant, in order of name.
+    pub async fn list_hidden_collections(&self, tenant: Option<&str>) -> Result<Vec<Collection>> {
+        let (_, mut entries) =
+            self.fetch_pages(|after| CatalogRequest::ListHiddenCollections { after }).await?;
+        entries.retain(|entry| tenant.is_none() || entry.name.split('/').next() == tenant);
+        Ok(entries.iter().map(|entry| self.shared.names.adopt(entry)).collect())
     }
 
     async fn create_in_batches(
         &self,
         specs: &[CollectionSpec],
-        allow_existing: bool,
+        build_mutation: impl Fn(Vec<NewCollection>) -> CatalogMutation,
     ) -> Result<Vec<Collection>> {
         for spec in specs {
             split_collection_name(&spec.name)?;
         }
-        self.change_collections(specs, |batch| {
-            let specs = batch.iter().cloned();
-            let collections = specs.map(|CollectionSpec { name, kind, retention }| NewCollection {
-                name,
-                kind,
-                retention,
-            });
-            CatalogMutation::CreateCollections {
-                collections: collections.collect(),
-                allow_existing,
-            }
-        })
-        .await
+        let convert =
+            |CollectionSpec { name, kind, retention }| NewCollection { name, kind, retention };
+        let build =
+            |batch: &[CollectionSpec]| build_mutation(batch.iter().cloned().map(convert).collect());
+        self.change_collections(specs, build).await
     }
 
     /// Drops collections and frees their names. Their data stays readable under existing holds.
@@ -112,39 +133,41 @@ impl Client {
         self.change_collections(&[collection.id()], build).await.map(drop)
     }
 
-    /// Changes the catalog, and waits until the affected partitions have applied the change.
     async fn change_collections<T>(
         &self,
         items: &[T],
         build_mutation: impl Fn(&[T]) -> CatalogMutation,
     ) -> Result<Vec<Collection>> {
         let mut changed = Vec::with_capacity(items.len());
-        let mark_partial = |error: Error| {
-            Error::new(ErrorKind::Indeterminate, format!("the change is incomplete: {error}"))
-        };
         for (batch_index, batch) in items.chunks(BATCH_SIZE).enumerate() {
-            let deadline = self.get_deadline();
-            let response = self.mutate_catalog(build_mutation(batch), deadline).await;
-            let response = response
+            let result = self.complete_mutation(build_mutation(batch)).await;
+            let entries = result
                 .map_err(|error| if batch_index == 0 { error } else { mark_partial(error) })?;
-            let (version, entries) = extract_response!(response,
-                ControlResponse::Collections { version, collections } => (version, collections))?;
-            let entries: Vec<_> = entries.into_iter().flatten().collect();
-            self.wait_until_applied(&entries, version, deadline).await.map_err(mark_partial)?;
-            changed.extend(entries.iter().map(|entry| self.shared.names.adopt(entry)));
+            changed.extend(entries.iter().flatten().map(|entry| self.shared.names.adopt(entry)));
         }
         Ok(changed)
     }
 
+    /// Changes the catalog, and waits until the affected partitions have applied the change.
+    async fn complete_mutation(
+        &self,
+        mutation: CatalogMutation,
+    ) -> Result<Vec<Option<CollectionEntry>>> {
+        let deadline = self.get_deadline();
+        let response = self.mutate_catalog(mutation, deadline).await?;
+        let (version, entries, partitions) = extract_response!(response,
+            ControlResponse::Collections { version, collections, affected_partitions, .. }
+                => (version, collections, affected_partitions))?;
+        self.wait_until_applied(partitions, version, deadline).await.map_err(mark_partial)?;
+        Ok(entries)
+    }
+
     async fn wait_until_applied(
         &self,
-        entries: &[CollectionEntry],
+        partitions: Vec<GroupId>,
         catalog_version: u64,
         deadline: Instant,
     ) -> Result<()> {
-        let origins = entries.iter().map(|entry| entry.partition);
-        let partitions: BTreeSet<_> =
-            origins.chain(entries.iter().filter_map(|entry| entry.moving_to)).collect();
         let mut confirmations = Vec::new();
         for partition in partitions {
             let request =
@@ -161,7 +184,11 @@ impl Client {
         mutation: CatalogMutation,
         deadline: Instant,
     ) -> Result<ControlResponse> {
-        let request = CatalogRequest::Mutate { token: rand::random(), mutation };
+        let response = self.query_catalog(CatalogRequest::ResolveIds(Vec::new()), deadline).await?;
+        let outcome_count = extract_response!(response,
+            ControlResponse::Collections { outcome_count, .. } => outcome_count)?;
+        let token = create_catalog_token(outcome_count, rand::random());
+        let request = CatalogRequest::Mutate { token, mutation };
         self.call_control(Effect::Idempotent, ControlRequest::Catalog(request), deadline).await
     }
 
@@ -308,18 +335,43 @@ impl Client {
 
     /// Like [`Self::list_collections`], with each collection's retention and placement.
     pub async fn list_catalog_entries(&self, tenant: Option<&str>) -> Result<Vec<CollectionEntry>> {
-        Ok(self.fetch_listing(tenant).await?.1)
+        Ok(self.list_versioned_entries(tenant).await?.1)
     }
 
-    /// Returns the catalog version of the first page, and the entries.
-    async fn fetch_listing(&self, tenant: Option<&str>) -> Result<(u64, Vec<CollectionEntry>)> {
+    /// Returns the entries that were created, published, changed or dropped since `version`,
+    /// linearizably. If they are too many or no longer known, the result has `is_reset`.
+    pub async fn list_catalog_changes(
+        &self,
+        tenant: Option<&str>,
+        version: u64,
+    ) -> Result<CollectionChanges> {
+        let tenant = tenant.map(str::to_owned);
+        let request =
+            CatalogRequest::WatchCollections { tenant, version, max_wait: Duration::ZERO };
+        let response = self.query_catalog(request, self.get_deadline()).await?;
+        extract_response!(response, ControlResponse::CollectionChanges(changes) => changes)
+    }
+
+    /// Like [`Self::list_catalog_entries`], with the catalog version of the first page. Later pages
+    /// may be newer.
+    pub async fn list_versioned_entries(
+        &self,
+        tenant: Option<&str>,
+    ) -> Result<(u64, Vec<CollectionEntry>)> {
+        let (tenant, limit) = (tenant.map(str::to_owned), BATCH_SIZE as u32);
+        let build =
+            |after| CatalogRequest::ListCollections { tenant: tenant.clone(), after, limit };
+        self.fetch_pages(build).await
+    }
+
+    /// `build_request` gets the last name of the previous page.
+    async fn fetch_pages(
+        &self,
+        build_request: impl Fn(Option<String>) -> CatalogRequest,
+    ) -> Result<(u64, Vec<CollectionEntry>)> {
         let (mut first_version, mut entries) = (None, Vec::<CollectionEntry>::new());
         loop {
-            let request = CatalogRequest::ListCollections {
-                tenant: tenant.map(str::to_owned),
-                after: entries.last().map(|entry| entry.name.to_string()),
-                limit: BATCH_SIZE as u32,
-            };
+            let request = build_request(entries.last().map(|entry| entry.name.to_string()));
             let response = self.query_catalog(request, self.get_deadline()).await?;
             let page = extract_response!(response, ControlResponse::CollectionPage(page) => page)?;
             let version = *first_version.get_or_insert(page.version);
@@ -370,6 +422,10 @@ impl Client {
     }
 }
 
+fn mark_partial(error: Error) -> Error {
+    Error::new(ErrorKind::Indeterminate, format!("the change is incomplete: {error}"))
+}
+
 /// The collections that appeared and disappeared since the previous change.
 #[derive(Clone, Debug, Default)]
 pub struct CatalogChange {
@@ -415,7 +471,7 @@ impl CatalogWatch {
 
     async fn reconcile_with_listing(&mut self) -> Result<CatalogChange> {
         let (version, entries) =
-            retry_transient(|| self.client.fetch_listing(self.tenant.as_deref())).await?;
+            retry_transient(|| self.client.list_versioned_entries(self.tenant.as_deref())).await?;
         self.version = Some(version);
         let listed: BTreeSet<_> = entries.iter().map(|entry| entry.id).collect();
         let unlisted = self.known.extract_if(.., |id, _| !listed.contains(id));

@@ -14,7 +14,7 @@ use super::election::Role;
 use super::lease::Lease;
 use super::membership::MembershipLog;
 use super::release::ReleaseFeed;
-use crate::control::{EventLog, RECOVERY_SKIP, is_forced_term};
+use crate::control::{EventLog, RECOVERY_SKIP, Stored, is_forced_term};
 use crate::timeline::TimelineConfig;
 
 /// How far the ceiling is above the present.
@@ -81,6 +81,14 @@ pub(crate) struct AuthorityState {
     pub(super) events: EventLog,
 }
 
+impl Stored for Command {
+    type V1 = Self;
+}
+
+impl Stored for AuthorityState {
+    type V1 = Self;
+}
+
 impl AuthorityState {
     pub fn timeline(&self) -> &TimelineConfig {
         &self.timeline
@@ -97,7 +105,7 @@ impl AuthorityState {
     /// Applies a log entry. Returns one result for each request in it.
     pub fn apply_entry(&mut self, term: u64, data: &[u8]) -> Vec<Result<ControlResponse>> {
         self.term = term;
-        self.apply_command(postcard::from_bytes(data).expect("an authority entry decodes"))
+        self.apply_command(Command::decode(data).1)
     }
 
     pub(super) fn is_initialized(&self) -> bool {

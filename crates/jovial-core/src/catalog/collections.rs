@@ -5,17 +5,26 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use jovial_proto::control::{
-    CollectionEntry, EventKind, NewCollection, Quota, TenantEntry, split_collection_name,
+    CollectionEntry, EventKind, MAX_COLLECTIONS, NewCollection, Quota, TenantEntry,
+    split_collection_name,
 };
 use jovial_types::{CollectionId, Error, ErrorKind, GroupId, Result, TenantId};
 
 use super::CatalogState;
 use super::state::Change;
+use crate::control::StoredVersion;
 
-const MAX_COLLECTIONS: usize = 2_000_000;
 /// A tenant gets another partition for its new collections when its current one has this many, and
 /// twice as many as the emptiest.
 const SPILL_COLLECTION_COUNT: usize = 16_384;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Creation {
+    Exclusive,
+    AllowExisting,
+    /// Exclusive, except that it replaces hidden collections.
+    Hidden,
+}
 
 /// The number of collections in each partition that may get more.
 struct PartitionSizes(BTreeMap<GroupId, usize>);
@@ -119,20 +128,74 @@ impl CatalogState {
         Ok(missing)
     }
 
+    /// Returns whether a collection may have had `name`. Every id up to `last_collection` has an
+    /// entry or a tombstone, unless version 1 removed it or it was skipped as possibly lost.
+    fn has_predecessor(&self, name: &str) -> bool {
+        let entry_count = self.view.iter_collections().len() as u64;
+        entry_count + self.tombstones.insertion_count() < u64::from(self.last_collection.0)
+            || self.tombstones.may_contain(name)
+            || self.view.iter_dropped(name.into()).next().is_some()
+            || self.view.find_hidden_collection(name).is_some()
+    }
+
+    /// Checks that each tenant of `counts` would use no more entries than remain free, so that no
+    /// tenant can take them all.
+    fn check_tenant_shares(&self, counts: &BTreeMap<&str, usize>) -> Result<()> {
+        let total = self.view.iter_collections().len() + counts.values().sum::<usize>();
+        let limit = MAX_COLLECTIONS.saturating_sub(total);
+        for (&tenant, count) in counts {
+            let existing = self.view.find_tenant(tenant).map(|it| self.view.count_tenant(it.id));
+            let collection_count = existing.unwrap_or(0) + count;
+            if collection_count > limit {
+                return Err(Error::invalid(format!(
+                    "tenant has too many collections: tenant={tenant:?}, \
+                     collection_count={collection_count}, limit={limit}"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that `count` tenants can be created.
+    pub(super) fn check_tenant_ids(&self, count: usize) -> Result<()> {
+        if u64::from(self.last_tenant.0) + count as u64 > u64::from(u32::MAX) {
+            return Err(Error::invalid(format!("no tenant id is left: last={}", self.last_tenant)));
+        }
+        Ok(())
+    }
+
     pub(super) fn plan_creation(
         &self,
+        version: StoredVersion,
         collections: &[NewCollection],
-        allow_existing: bool,
+        creation: Creation,
     ) -> Result<Change> {
-        let missing = self.select_missing(collections, allow_existing)?;
+        let missing = self.select_missing(collections, creation == Creation::AllowExisting)?;
+        let mut change = Change::default();
+        for (_, new) in &missing {
+            let Some(hidden) = self.view.find_hidden_collection(&new.name) else { continue };
+            if creation != Creation::Hidden {
+                let message = format!(
+                    "an unfinished restore has this name; repeat it, or drop the collection: \
+                     name={:?}",
+                    new.name
+                );
+                return Err(Error::new(ErrorKind::AlreadyExists, message));
+            }
+            change.delta.collections.push(CollectionEntry { is_dropped: true, ..hidden.clone() });
+        }
         let mut counts = BTreeMap::<&str, usize>::new();
         for (tenant, _) in &missing {
             *counts.entry(tenant).or_default() += 1;
         }
+        self.check_tenant_ids(counts.len())?;
+        if version > StoredVersion::V1 {
+            self.check_tenant_shares(&counts)?;
+        }
         // Placing the largest tenants first leaves the small ones to even out the partitions.
         let mut counts = Vec::from_iter(counts);
         counts.sort_by_key(|&(_, count)| Reverse(count));
-        let (mut change, mut sizes) = (Change::default(), self.get_partition_sizes());
+        let mut sizes = self.get_partition_sizes();
         let place = |(name, count)| (name, self.place_tenant(name, count, &mut sizes, &mut change));
         let tenants: BTreeMap<&str, TenantEntry> = counts.into_iter().map(place).collect();
         for (id, (tenant, new)) in (self.last_collection.0 + 1..).zip(missing) {
@@ -146,6 +209,8 @@ impl CatalogState {
                 moving_to: None,
                 move_count: 0,
                 is_dropped: false,
+                has_predecessor: version == StoredVersion::V1 || self.has_predecessor(&new.name),
+                is_hidden: creation == Creation::Hidden,
             });
         }
         Ok(change)
@@ -181,6 +246,13 @@ impl CatalogState {
     pub(super) fn plan_drop(&self, collections: &[CollectionId]) -> Result<Change> {
         self.plan_update(collections, (EventKind::Collection, "dropped".to_owned()), |entry| {
             entry.is_dropped = true;
+            Ok(())
+        })
+    }
+
+    pub(super) fn plan_publication(&self, collections: &[CollectionId]) -> Result<Change> {
+        self.plan_update(collections, (EventKind::Collection, "published".to_owned()), |entry| {
+            entry.is_hidden = false;
             Ok(())
         })
     }

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_proto::control::{
-    CatalogMutation, CatalogRequest, CollectionPage, ControlResponse, MAX_CATALOG_BATCH,
-    TenantDescription, split_collection_name, validate_name,
+    CatalogMutation, CatalogRequest, CollectionEntry, CollectionPage, ControlResponse,
+    MAX_CATALOG_BATCH, MAX_COLLECTIONS, TenantDescription, split_collection_name, validate_name,
 };
+use jovial_types::limits::MAX_NAME_BYTES;
 use jovial_types::{CollectionId, Error, GroupId, NodeId, Result, TenantId};
 
 use super::balancer::Balancer;
@@ -309,21 +310,18 @@ fn answer_query(
     let view = &state.view;
     Some(match request {
         CatalogRequest::ResolveNames(names) => {
-            let collections =
-                names.iter().map(|name| view.find_collection(name).cloned()).collect();
-            ControlResponse::Collections { version: view.version(), collections }
+            state.describe_entries(names.iter().map(|name| view.find_collection(name)), Vec::new())
         }
-        CatalogRequest::ResolveIds(collections) => state.resolve_ids(collections),
+        CatalogRequest::ResolveIds(ids) => {
+            state.describe_entries(ids.iter().map(|&id| view.get_collection(id)), Vec::new())
+        }
         CatalogRequest::ListCollections { tenant, after, limit } => {
-            let mut entries = view.iter_names(tenant.as_deref(), after.as_deref());
-            let limit = (*limit as usize).clamp(1, MAX_CATALOG_BATCH);
-            let collections = entries.by_ref().take(limit).cloned().collect();
-            let has_more = entries.next().is_some();
-            ControlResponse::CollectionPage(CollectionPage {
-                version: view.version(),
-                collections,
-                has_more,
-            })
+            let entries = view.iter_names(tenant.as_deref(), after.as_deref());
+            create_page(view.version(), entries, (*limit as usize).clamp(1, MAX_CATALOG_BATCH))
+        }
+        CatalogRequest::ListHiddenCollections { after } => {
+            let entries = view.iter_hidden(after.as_deref().unwrap_or_default());
+            create_page(view.version(), entries, MAX_CATALOG_BATCH / 2)
         }
         CatalogRequest::WatchCollections { tenant, version, .. } => {
             let changes = state.get_collection_changes(tenant.as_deref(), *version);
@@ -352,22 +350,40 @@ fn answer_query(
     })
 }
 
+fn create_page<'a>(
+    version: u64,
+    mut entries: impl Iterator<Item = &'a CollectionEntry>,
+    limit: usize,
+) -> ControlResponse {
+    let collections = entries.by_ref().take(limit).cloned().collect();
+    let has_more = entries.next().is_some();
+    ControlResponse::CollectionPage(CollectionPage { version, collections, has_more })
+}
+
 fn validate_request(request: &CatalogRequest) -> Result<()> {
+    let limit = match request {
+        CatalogRequest::Mutate { mutation: CatalogMutation::PublishCollections(_), .. } => {
+            MAX_COLLECTIONS
+        }
+        _ => MAX_CATALOG_BATCH,
+    };
     let check_count = |collection_count: usize| match collection_count {
-        0..=MAX_CATALOG_BATCH => Ok(()),
+        count if count <= limit => Ok(()),
         _ => Err(Error::invalid(format!(
             "too many collections in one request: collection_count={collection_count}, \
-             limit={MAX_CATALOG_BATCH}"
+             limit={limit}"
         ))),
     };
     let check_name = |name: &String| split_collection_name(name).map(drop);
     match request {
         CatalogRequest::Mutate { mutation, .. } => match mutation {
-            CatalogMutation::CreateCollections { collections, .. } => {
+            CatalogMutation::CreateCollections { collections, .. }
+            | CatalogMutation::CreateHiddenCollections(collections) => {
                 check_count(collections.len())?;
                 collections.iter().map(|new| &new.name).try_for_each(check_name)
             }
             CatalogMutation::DropCollections(collections)
+            | CatalogMutation::PublishCollections(collections)
             | CatalogMutation::SetRetention { collections, .. }
             | CatalogMutation::MoveCollections { collections, .. } => {
                 check_count(collections.len())
@@ -386,11 +402,21 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
             names.iter().try_for_each(check_name)
         }
         CatalogRequest::ResolveIds(collections) => check_count(collections.len()),
+        CatalogRequest::ListCollections { after: Some(after), .. }
+        | CatalogRequest::ListHiddenCollections { after: Some(after) }
+            if after.len() > 2 * MAX_NAME_BYTES + 1 =>
+        {
+            Err(Error::invalid(format!(
+                "after is longer than any name: byte_count={}",
+                after.len()
+            )))
+        }
         CatalogRequest::ListCollections { tenant, .. }
         | CatalogRequest::WatchCollections { tenant, .. } => {
             tenant.as_deref().map_or(Ok(()), validate_tenant)
         }
         CatalogRequest::ListTenants
+        | CatalogRequest::ListHiddenCollections { .. }
         | CatalogRequest::GetClusterStatus
         | CatalogRequest::ListEvents { .. } => Ok(()),
     }

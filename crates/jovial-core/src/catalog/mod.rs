@@ -15,6 +15,8 @@ mod placement;
 mod state;
 #[cfg(test)]
 mod tests;
+mod tombstones;
+mod v1;
 mod view;
 
 pub use health::DEFAULT_REBUILD_DELAY;

@@ -23,7 +23,7 @@ impl CatalogState {
                 entry.zone = zone;
                 entry.id
             }
-            None if node_count >= MAX_NODES => {
+            None if node_count >= MAX_NODES || self.last_node.0 == u32::MAX => {
                 return Err(Error::invalid(format!("too many nodes: limit={MAX_NODES}")));
             }
             None => {

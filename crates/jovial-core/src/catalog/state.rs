@@ -1,23 +1,30 @@
 //! The catalog's replicated state and its log entries.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 use jovial_proto::control::{
-    Bootstrap, CatalogMutation, ClusterSecret, CollectionChanges, ControlResponse, EventKind,
-    IdempotencyToken, TenantEntry, Topology,
+    Bootstrap, CatalogMutation, ClusterSecret, CollectionChanges, CollectionEntry, ControlResponse,
+    EventKind, IdempotencyToken, MAX_CATALOG_BATCH, TenantEntry, Topology, get_token_outcome_count,
 };
-use jovial_types::{CollectionId, GroupId, NodeId, Result, TenantId, Timestamp};
+use jovial_types::{CollectionId, Error, ErrorKind, GroupId, NodeId, Result, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{CatalogDelta, CatalogView, create_initial_topology};
-use crate::control::{EventLog, RECOVERY_SKIP, is_forced_term};
+use super::collections::Creation;
+use super::tombstones::Tombstones;
+use super::{CatalogDelta, CatalogView, create_initial_topology, v1};
+use crate::control::{
+    EventLog, RECOVERY_SKIP, Stored, StoredVersion, is_forced_term, skip_counter,
+};
 
 /// The number of mutations whose retries are recognized.
-const MAX_OUTCOMES: usize = 32_768;
+pub(super) const MAX_OUTCOMES: usize = 32_768;
 /// The most entries in the deltas that are kept for followers and watches.
 const MAX_HISTORY_ENTRIES: usize = 65_536;
+/// Collection ids have 32 bits, so skips follow a coarse clock, which starts on 2026-01-01.
+const ID_CLOCK_ORIGIN: Timestamp = Timestamp(1_767_225_600_000_000);
+const ID_CLOCK_RATE_PER_SEC: u64 = 4;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Command {
@@ -61,7 +68,7 @@ pub(super) struct Change {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CatalogState {
     /// The term of the latest entry.
-    term: u64,
+    pub(super) term: u64,
     pub(super) view: CatalogView,
     pub(super) secret: ClusterSecret,
     /// Groups below it may get tenants while they are new, because no others exist yet.
@@ -70,14 +77,25 @@ pub(crate) struct CatalogState {
     pub(super) last_tenant: TenantId,
     pub(super) last_collection: CollectionId,
     /// For each recent mutation, the ids of the collections that it created, or its error.
-    outcomes: BTreeMap<IdempotencyToken, Result<Range<u32>>>,
-    outcome_order: VecDeque<IdempotencyToken>,
+    pub(super) outcomes: BTreeMap<IdempotencyToken, Result<Range<u32>>>,
+    pub(super) outcome_order: VecDeque<IdempotencyToken>,
+    /// The number of outcomes ever recorded, without those of stored version 1.
+    pub(super) outcome_count: u64,
+    pub(super) tombstones: Tombstones,
     pub(super) events: EventLog,
     /// Consecutive deltas up to the current version.
     #[serde(skip)]
-    history: VecDeque<Arc<CatalogDelta>>,
+    pub(super) history: VecDeque<Arc<CatalogDelta>>,
     #[serde(skip)]
-    history_entry_count: usize,
+    pub(super) history_entry_count: usize,
+}
+
+impl Stored for Command {
+    type V1 = v1::Command;
+}
+
+impl Stored for CatalogState {
+    type V1 = v1::State;
 }
 
 impl CatalogState {
@@ -87,7 +105,8 @@ impl CatalogState {
 
     pub fn apply_entry(&mut self, term: u64, data: &[u8]) -> Result<ControlResponse> {
         self.term = term;
-        self.apply_command(postcard::from_bytes(data).expect("a catalog entry decodes"))
+        let (version, command) = Command::decode(data);
+        self.apply_command(version, command)
     }
 
     pub(super) fn is_initialized(&self) -> bool {
@@ -99,63 +118,118 @@ impl CatalogState {
         self.is_initialized() && !is_forced_term(self.term, term)
     }
 
-    pub(super) fn apply_command(&mut self, command: Command) -> Result<ControlResponse> {
+    pub(super) fn apply_command(
+        &mut self,
+        version: StoredVersion,
+        command: Command,
+    ) -> Result<ControlResponse> {
         let Command { timestamp, action } = command;
-        let change = match action {
-            Action::Initialize(bootstrap) => self.initialize(&bootstrap),
-            Action::Recover => self.recover(),
-            Action::Maintain(maintenance) => self.plan_maintenance(maintenance),
+        match action {
+            Action::Initialize(bootstrap) => self.initialize(version, timestamp, &bootstrap),
+            Action::Recover => self.recover(version, timestamp),
+            Action::Maintain(maintenance) => {
+                let change = self.plan_maintenance(maintenance);
+                if version > StoredVersion::V1 {
+                    let removed = BTreeSet::from_iter(&change.delta.removed_collections);
+                    let entries = removed.into_iter().flat_map(|&id| self.view.get_collection(id));
+                    entries.for_each(|entry| self.tombstones.insert(&entry.name));
+                }
+                self.commit_change(timestamp, None, change);
+            }
             Action::Mutate { token, principal, mutation } => {
                 if !self.outcomes.contains_key(&token) {
-                    let outcome = self.apply_mutation(timestamp, &principal, &mutation);
+                    self.check_token(token)?;
+                    let outcome = self.apply_mutation(version, timestamp, &principal, &mutation);
                     self.record_outcome(token, outcome);
+                    self.outcome_count += u64::from(version > StoredVersion::V1);
                 }
                 return self.create_response(&mutation, self.outcomes[&token].clone()?);
             }
-        };
-        self.commit_change(timestamp, None, change);
+        }
         Ok(ControlResponse::Done)
     }
 
-    fn initialize(&mut self, bootstrap: &Bootstrap) -> Change {
-        let mut change = Change::default();
-        if !self.is_initialized() {
-            let topology = create_initial_topology(bootstrap);
-            self.secret = bootstrap.secret;
-            self.initial_group_count = topology.groups.len() as u32;
-            change.delta.topology = Some(topology);
-            let message = format!("initialized the cluster with {} nodes", bootstrap.nodes.len());
-            change.events.push((EventKind::Cluster, message));
+    /// Checks that an unknown `token` has never had an outcome. That outcome would have had an index
+    /// at or above the count in the token.
+    fn check_token(&self, token: IdempotencyToken) -> Result<()> {
+        let evicted_count = self.outcome_count.saturating_sub(self.outcomes.len() as u64);
+        let token_count = get_token_outcome_count(token);
+        if token_count < evicted_count {
+            let message = format!(
+                "the catalog no longer knows whether an earlier send of this change took effect: \
+                 token_outcome_count={token_count}, evicted_count={evicted_count}"
+            );
+            return Err(Error::new(ErrorKind::Indeterminate, message));
         }
-        change
+        Ok(())
     }
 
-    /// Skips the versions and the ids that lost entries may have used.
-    fn recover(&mut self) -> Change {
-        let version = self.view.version() + RECOVERY_SKIP;
-        self.view = CatalogDelta { version, ..self.view.create_snapshot() }.into();
-        (self.history, self.history_entry_count) = Default::default();
-        for last_id in [&mut self.last_node.0, &mut self.last_tenant.0, &mut self.last_collection.0]
-        {
+    fn initialize(&mut self, version: StoredVersion, timestamp: Timestamp, bootstrap: &Bootstrap) {
+        if self.is_initialized() || bootstrap.nodes.is_empty() {
+            return;
+        }
+        let topology = create_initial_topology(bootstrap);
+        self.secret = bootstrap.secret;
+        self.initial_group_count = topology.groups.len() as u32;
+        let message = format!("initialized the cluster with {} nodes", bootstrap.nodes.len());
+        self.commit_topology(timestamp, topology, message);
+        if version > StoredVersion::V1 && bootstrap.floors.timestamp > Timestamp::MIN {
+            self.skip_issued_values(timestamp.max(bootstrap.floors.timestamp));
+            let message = "skipped the ids and versions of the earlier cluster".to_owned();
+            self.commit_topology(timestamp, self.view.topology().clone(), message);
+        }
+    }
+
+    fn recover(&mut self, version: StoredVersion, timestamp: Timestamp) {
+        if version > StoredVersion::V1 {
+            self.skip_issued_values(timestamp);
+            self.outcome_count = skip_counter(self.outcome_count, timestamp);
+        } else {
+            self.skip_issued_values(Timestamp::MIN);
+        }
+        for last_id in [&mut self.last_node.0, &mut self.last_tenant.0] {
             *last_id = last_id.saturating_add(RECOVERY_SKIP as u32);
         }
-        let event = (EventKind::Cluster, "resumed the catalog after a forced quorum".to_owned());
-        let delta =
-            CatalogDelta { topology: Some(self.view.topology().clone()), ..Default::default() };
-        Change { delta, events: vec![event] }
+        let message = "resumed the catalog after a forced quorum".to_owned();
+        self.commit_topology(timestamp, self.view.topology().clone(), message);
+    }
+
+    /// Skips the versions and the collection ids that lost entries may have used until `now`.
+    fn skip_issued_values(&mut self, now: Timestamp) {
+        let version = skip_counter(self.view.version(), now);
+        self.view = CatalogDelta { version, ..self.view.create_snapshot() }.into();
+        (self.history, self.history_entry_count) = Default::default();
+        let clock_id = now.duration_since(ID_CLOCK_ORIGIN).as_secs() * ID_CLOCK_RATE_PER_SEC;
+        // A wrong clock must not use up the ids.
+        let clock_id = clock_id.min(u64::from(u32::MAX / 4 * 3)) as u32;
+        self.last_collection.0 =
+            self.last_collection.0.max(clock_id).saturating_add(RECOVERY_SKIP as u32);
+    }
+
+    fn commit_topology(&mut self, timestamp: Timestamp, topology: Topology, message: String) {
+        let delta = CatalogDelta { topology: Some(topology), ..Default::default() };
+        let events = vec![(EventKind::Cluster, message)];
+        self.commit_change(timestamp, None, Change { delta, events });
     }
 
     /// Returns the ids of the collections that it created.
     fn apply_mutation(
         &mut self,
+        version: StoredVersion,
         timestamp: Timestamp,
         principal: &str,
         mutation: &CatalogMutation,
     ) -> Result<Range<u32>> {
         let change = match mutation {
             CatalogMutation::CreateCollections { collections, allow_existing } => {
-                self.plan_creation(collections, *allow_existing)
+                let creation =
+                    if *allow_existing { Creation::AllowExisting } else { Creation::Exclusive };
+                self.plan_creation(version, collections, creation)
             }
+            CatalogMutation::CreateHiddenCollections(collections) => {
+                self.plan_creation(version, collections, Creation::Hidden)
+            }
+            CatalogMutation::PublishCollections(collections) => self.plan_publication(collections),
             CatalogMutation::DropCollections(collections) => self.plan_drop(collections),
             CatalogMutation::SetRetention { collections, retention } => {
                 self.plan_retention(collections, *retention)
@@ -163,16 +237,18 @@ impl CatalogState {
             CatalogMutation::MoveCollections { collections, partition } => {
                 self.plan_move(collections, *partition)
             }
-            CatalogMutation::SetQuota { tenant, quota } => Ok(self.plan_quota(tenant, *quota)),
+            CatalogMutation::SetQuota { tenant, quota } => {
+                self.check_tenant_ids(1).map(|()| self.plan_quota(tenant, *quota))
+            }
             CatalogMutation::RegisterNode(node) => self.plan_registration(node),
             CatalogMutation::DrainNode { node, is_draining } => {
                 self.plan_drain(*node, *is_draining)
             }
             CatalogMutation::RemoveNode { node } => self.plan_removal(*node),
         }?;
-        let first_created = self.last_collection.0 + 1;
+        let first_created = self.last_collection.0.saturating_add(1);
         self.commit_change(timestamp, Some(principal), change);
-        Ok(first_created..self.last_collection.0 + 1)
+        Ok(first_created..self.last_collection.0.saturating_add(1))
     }
 
     fn record_outcome(&mut self, token: IdempotencyToken, outcome: Result<Range<u32>>) {
@@ -189,23 +265,31 @@ impl CatalogState {
         mutation: &CatalogMutation,
         created: Range<u32>,
     ) -> Result<ControlResponse> {
+        let get_entry = |&id: &CollectionId| self.view.get_collection(id);
         Ok(match mutation {
-            CatalogMutation::CreateCollections { collections, .. } => {
-                let created = created.filter_map(|id| self.view.get_collection(CollectionId(id)));
+            CatalogMutation::CreateCollections { collections, .. }
+            | CatalogMutation::CreateHiddenCollections(collections) => {
+                let created = created.filter_map(|id| get_entry(&CollectionId(id)));
                 let created: BTreeMap<&str, _> =
                     created.map(|entry| (&*entry.name, entry)).collect();
                 let entries = collections.iter().map(|new| {
                     let entry = created.get(&*new.name).copied();
-                    entry.or_else(|| self.view.find_collection(&new.name)).cloned()
+                    entry.or_else(|| self.view.find_collection(&new.name))
                 });
-                ControlResponse::Collections {
-                    version: self.view.version(),
-                    collections: entries.collect(),
-                }
+                let names = BTreeSet::from_iter(collections.iter().map(|new| &*new.name));
+                let dropped = names.into_iter().flat_map(|it| self.view.iter_dropped(it.into()));
+                let partitions = list_partitions(entries.clone().flatten().chain(dropped));
+                self.describe_entries(entries, partitions)
             }
             CatalogMutation::DropCollections(collections)
             | CatalogMutation::SetRetention { collections, .. }
-            | CatalogMutation::MoveCollections { collections, .. } => self.resolve_ids(collections),
+            | CatalogMutation::MoveCollections { collections, .. } => {
+                let entries = collections.iter().map(get_entry);
+                self.describe_entries(entries.clone(), list_partitions(entries.flatten()))
+            }
+            CatalogMutation::PublishCollections(collections) => {
+                self.describe_entries([], list_partitions(collections.iter().filter_map(get_entry)))
+            }
             CatalogMutation::RegisterNode(node) => self.describe_registration(node)?,
             CatalogMutation::SetQuota { .. }
             | CatalogMutation::DrainNode { .. }
@@ -213,11 +297,16 @@ impl CatalogState {
         })
     }
 
-    pub(super) fn resolve_ids(&self, collections: &[CollectionId]) -> ControlResponse {
-        let entries = collections.iter().map(|&id| self.view.get_collection(id).cloned());
+    pub(super) fn describe_entries<'a>(
+        &self,
+        entries: impl IntoIterator<Item = Option<&'a CollectionEntry>>,
+        affected_partitions: Vec<GroupId>,
+    ) -> ControlResponse {
         ControlResponse::Collections {
             version: self.view.version(),
-            collections: entries.collect(),
+            collections: entries.into_iter().map(Option::<&_>::cloned).collect(),
+            affected_partitions,
+            outcome_count: self.outcome_count,
         }
     }
 
@@ -289,12 +378,21 @@ impl CatalogState {
         match self.iter_deltas(version) {
             Some(deltas) => {
                 let entries = deltas.flat_map(|delta| &delta.collections);
-                let selected =
-                    entries.filter(|entry| tenant.is_none_or(|id| id == Some(entry.tenant)));
-                changes.collections = selected.cloned().collect();
+                let selected = entries
+                    .filter(|it| !it.is_hidden && tenant.is_none_or(|id| id == Some(it.tenant)));
+                changes.collections = selected.take(MAX_CATALOG_BATCH + 1).cloned().collect();
+                if changes.collections.len() > MAX_CATALOG_BATCH {
+                    (changes.is_reset, changes.collections) = (true, Vec::new());
+                }
             }
             None => changes.is_reset = true,
         }
         changes
     }
+}
+
+/// Returns the partitions that own or are receiving `entries`.
+fn list_partitions<'a>(entries: impl Iterator<Item = &'a CollectionEntry>) -> Vec<GroupId> {
+    let partitions = entries.flat_map(|entry| [Some(entry.partition), entry.moving_to]).flatten();
+    Vec::from_iter(BTreeSet::from_iter(partitions))
 }

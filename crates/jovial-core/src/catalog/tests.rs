@@ -10,6 +10,7 @@ use jovial_types::{CollectionKind, ErrorKind, GroupId, NodeId, Result, Timestamp
 use super::placement::{PARTITIONS_PER_NODE, ReplicaCounts};
 use super::state::{Action, Command, Maintenance};
 use super::{CatalogState, CatalogView};
+use crate::control::Stored;
 
 pub(super) struct TestCatalog {
     pub state: CatalogState,
@@ -43,7 +44,7 @@ impl TestCatalog {
     }
 
     pub fn apply(&mut self, action: Action) -> Result<ControlResponse> {
-        self.state.apply_command(Command { timestamp: Timestamp(1), action })
+        self.state.apply_entry(1, &Command { timestamp: Timestamp(1), action }.encode())
     }
 
     pub fn mutate(&mut self, mutation: CatalogMutation) -> Result<ControlResponse> {
@@ -208,8 +209,7 @@ fn rebuild_the_same_view_from_deltas_or_a_checkpoint() {
         assert!(!view.apply_delta(delta));
     }
     assert_eq!(view, catalog.state.view);
-    let restored: CatalogState =
-        postcard::from_bytes(&postcard::to_stdvec(&catalog.state).unwrap()).unwrap();
+    let (_, restored) = CatalogState::decode(&catalog.state.encode());
     assert_eq!(restored.view, view);
     assert_eq!(catalog.state.get_collection_changes(Some("u"), 1).collections.len(), 2);
     assert!(restored.get_collection_changes(None, 1).is_reset);

@@ -47,8 +47,13 @@ pub struct CatalogView {
     tenants: BTreeMap<TenantId, TenantEntry>,
     tenant_ids: BTreeMap<Arc<str>, TenantId>,
     collections: BTreeMap<CollectionId, CollectionEntry>,
-    /// The collections that are not dropped.
+    /// The collections that are neither dropped nor hidden.
     collection_ids: BTreeMap<Arc<str>, CollectionId>,
+    /// The hidden collections that are not dropped.
+    hidden_ids: BTreeMap<Arc<str>, CollectionId>,
+    dropped_ids: BTreeSet<(Arc<str>, CollectionId)>,
+    /// The number of entries of each tenant that has any.
+    tenant_sizes: BTreeMap<TenantId, usize>,
     /// Each collection under its `partition` and its `moving_to`.
     partition_collections: BTreeMap<GroupId, BTreeSet<CollectionId>>,
     moving_collections: BTreeSet<CollectionId>,
@@ -95,9 +100,30 @@ impl CatalogView {
         self.collections.get(&collection)
     }
 
-    /// Returns the collection named `TENANT/NAME`. A dropped one has no name.
+    /// Returns the collection named `TENANT/NAME`. A dropped or hidden one has no name.
     pub fn find_collection(&self, name: &str) -> Option<&CollectionEntry> {
         self.collections.get(self.collection_ids.get(name)?)
+    }
+
+    pub(super) fn find_hidden_collection(&self, name: &str) -> Option<&CollectionEntry> {
+        self.collections.get(self.hidden_ids.get(name)?)
+    }
+
+    /// Iterates in order of name over the hidden collections above `after`.
+    pub(super) fn iter_hidden(&self, after: &str) -> impl Iterator<Item = &CollectionEntry> {
+        let names = self.hidden_ids.range::<str, _>((Bound::Excluded(after), Bound::Unbounded));
+        names.map(|(_, collection)| &self.collections[collection])
+    }
+
+    /// Iterates over the dropped collections that were named `name`, until they are removed.
+    pub(super) fn iter_dropped(&self, name: Arc<str>) -> impl Iterator<Item = &CollectionEntry> {
+        let range = (name.clone(), CollectionId(0))..=(name, CollectionId(u32::MAX));
+        self.dropped_ids.range(range).map(|(_, collection)| &self.collections[collection])
+    }
+
+    /// Returns the number of entries of `tenant`, with the dropped and hidden ones.
+    pub(super) fn count_tenant(&self, tenant: TenantId) -> usize {
+        self.tenant_sizes.get(&tenant).copied().unwrap_or(0)
     }
 
     /// Iterates in order of id, with the dropped collections.
@@ -194,10 +220,17 @@ impl CatalogView {
         }
     }
 
+    fn get_name_index(&mut self, entry: &CollectionEntry) -> &mut BTreeMap<Arc<str>, CollectionId> {
+        if entry.is_hidden { &mut self.hidden_ids } else { &mut self.collection_ids }
+    }
+
     fn insert_collection(&mut self, entry: CollectionEntry) {
-        if !entry.is_dropped {
-            self.collection_ids.insert(entry.name.clone(), entry.id);
+        if entry.is_dropped {
+            self.dropped_ids.insert((entry.name.clone(), entry.id));
+        } else {
+            self.get_name_index(&entry).insert(entry.name.clone(), entry.id);
         }
+        *self.tenant_sizes.entry(entry.tenant).or_default() += 1;
         for partition in [Some(entry.partition), entry.moving_to].into_iter().flatten() {
             self.partition_collections.entry(partition).or_default().insert(entry.id);
         }
@@ -208,9 +241,15 @@ impl CatalogView {
     fn remove_collection(&mut self, collection: CollectionId) {
         let Some(entry) = self.collections.remove(&collection) else { return };
         self.moving_collections.remove(&collection);
-        if !entry.is_dropped {
-            self.collection_ids.remove(&entry.name);
+        if entry.is_dropped {
+            self.dropped_ids.remove(&(entry.name.clone(), collection));
+        } else {
+            self.get_name_index(&entry).remove(&entry.name);
         }
+        match self.count_tenant(entry.tenant) {
+            0 | 1 => self.tenant_sizes.remove(&entry.tenant),
+            count => self.tenant_sizes.insert(entry.tenant, count - 1),
+        };
         for partition in [Some(entry.partition), entry.moving_to].into_iter().flatten() {
             let collections = self.partition_collections.entry(partition).or_default();
             collections.remove(&collection);

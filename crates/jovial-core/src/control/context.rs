@@ -4,9 +4,8 @@ use jovial_proto::control::{Bootstrap, ControlResponse, Topology};
 use jovial_proto::{Rejection, Response};
 use jovial_types::{GroupId, NodeId, Result};
 use rand_chacha::ChaCha8Rng;
-use serde::Serialize;
 
-use super::{ControlMessage, GroupReport};
+use super::{ControlMessage, GroupReport, Stored};
 use crate::replica::ReplicaHost;
 use crate::{Caller, Now, Output, PlaneKind};
 
@@ -24,9 +23,8 @@ pub(crate) struct Context<'a> {
 impl<'a> Context<'a> {
     /// Appends `command` to the log of `group`. If that fails, `LeaderLost` follows, and the
     /// proposal is treated like any other whose outcome is unknown.
-    pub fn propose(&mut self, group: GroupId, command: &impl Serialize) {
-        let data = postcard::to_stdvec(command).expect("a command encodes");
-        let _ = self.host.propose(group, data.into());
+    pub fn propose(&mut self, group: GroupId, command: &impl Stored) {
+        let _ = self.host.propose(group, command.encode());
     }
 
     pub fn get_target_voters(&self, group: GroupId) -> &'a [NodeId] {

@@ -11,6 +11,7 @@ mod link;
 mod message;
 mod plane;
 mod queries;
+mod stored;
 #[cfg(test)]
 mod tests;
 mod upstream;
@@ -24,9 +25,16 @@ pub use message::{
 };
 pub use plane::{ControlPlane, ControlStats};
 pub(crate) use queries::Queries;
+pub(crate) use stored::{Stored, StoredVersion};
 
 /// After a forced quorum, every counter skips this many values, which lost entries may have used.
 pub(crate) const RECOVERY_SKIP: u64 = 10_000_000;
+
+/// Returns a value above all that a 64-bit counter at `value` may have issued in lost entries. The
+/// clock covers lost entries that skipped too, since no counter rises once per microsecond.
+pub(crate) fn skip_counter(value: u64, now: jovial_types::Timestamp) -> u64 {
+    value.saturating_add(RECOVERY_SKIP).max(now.0)
+}
 
 /// Returns whether an operator forced a quorum between the two terms. The terms are in the log, so
 /// a crash cannot separate the forcing from the recovery that must follow it.

@@ -10,10 +10,8 @@ use jovial_proto::control::{
 use jovial_types::{GroupId, NodeId, Timestamp};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
-use super::{Context, ControlMessage};
+use super::{Context, ControlMessage, Stored};
 use crate::authority::{AuthorityLeader, AuthorityState, estimate_tick_time};
 use crate::catalog::{CatalogLeader, CatalogState, DEFAULT_REBUILD_DELAY};
 use crate::replica::{GroupStatus, NodeConfig, ReplicaEvent, ReplicaHost, RestoredState};
@@ -320,8 +318,8 @@ impl Groups {
             }
             ReplicaEvent::CheckpointDue { group, index } => {
                 let state = match group {
-                    GroupId::AUTHORITY => encode_state(&self.authority),
-                    _ => encode_state(&self.catalog),
+                    GroupId::AUTHORITY => self.authority.encode(),
+                    _ => self.catalog.encode(),
                 };
                 context.host.checkpoint(group, index, state, context.outputs);
             }
@@ -375,12 +373,6 @@ impl Groups {
     }
 }
 
-fn encode_state(state: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(state).expect("a state machine encodes").into()
-}
-
-fn decode_state<S: DeserializeOwned + Default>(state: Option<Bytes>) -> S {
-    state
-        .map(|it| postcard::from_bytes(&it).expect("a checksummed checkpoint decodes"))
-        .unwrap_or_default()
+fn decode_state<S: Stored + Default>(state: Option<Bytes>) -> S {
+    state.map(|data| S::decode(&data).1).unwrap_or_default()
 }

@@ -13,41 +13,44 @@ use super::{IdempotencyToken, NodeAddress};
 pub const DEFAULT_RETENTION: Duration = Duration::from_secs(5);
 /// The most collections in one request or one page.
 pub const MAX_CATALOG_BATCH: usize = 16_384;
+/// The most collections in a cluster, with the dropped ones that are still held.
+pub const MAX_COLLECTIONS: usize = 2_000_000;
+
+/// Returns the token of a catalog mutation. `outcome_count` comes from any earlier
+/// `ControlResponse::Collections`, and `nonce` is random.
+pub fn create_catalog_token(outcome_count: u64, nonce: u64) -> IdempotencyToken {
+    u128::from(outcome_count) << 64 | u128::from(nonce)
+}
+
+/// Returns the `outcome_count` of [`create_catalog_token`].
+pub fn get_token_outcome_count(token: IdempotencyToken) -> u64 {
+    (token >> 64) as u64
+}
 
 /// Queries are linearizable, except `GetClusterStatus`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CatalogRequest {
-    Mutate {
-        token: IdempotencyToken,
-        mutation: CatalogMutation,
-    },
+    /// `token` is from [`create_catalog_token`]. If the catalog may have evicted its outcome, this
+    /// send has no effect and fails with `indeterminate`.
+    Mutate { token: IdempotencyToken, mutation: CatalogMutation },
     /// Returns `Collections`. Each name is `TENANT/NAME`. A dropped collection has no name.
     ResolveNames(Vec<String>),
     /// Returns `Collections`, with the dropped ones that are still held.
     ResolveIds(Vec<CollectionId>),
     /// Returns `CollectionPage`: up to `limit` collections with names above `after`, in order of
     /// name, without the dropped ones.
-    ListCollections {
-        tenant: Option<String>,
-        after: Option<String>,
-        limit: u32,
-    },
+    ListCollections { tenant: Option<String>, after: Option<String>, limit: u32 },
     /// Returns `CollectionChanges`, when a collection of `tenant` (or of any) has changed since
     /// `version` or after `max_wait`. Start from the version of a listing's first page.
-    WatchCollections {
-        tenant: Option<String>,
-        version: u64,
-        max_wait: Duration,
-    },
+    WatchCollections { tenant: Option<String>, version: u64, max_wait: Duration },
     /// Returns `Tenants`, in order of name.
     ListTenants,
     /// Returns `ClusterStatus`.
     GetClusterStatus,
+    /// Like `ListCollections`, for the hidden collections of every tenant.
+    ListHiddenCollections { after: Option<String> },
     /// Returns `Events`: the latest `limit` with a sequence number above `after`, oldest first.
-    ListEvents {
-        after: u64,
-        limit: u32,
-    },
+    ListEvents { after: u64, limit: u32 },
 }
 
 /// A change to the catalog. It applies to all of its collections or to none.
@@ -70,6 +73,11 @@ pub enum CatalogMutation {
     DrainNode { node: NodeId, is_draining: bool },
     /// Returns `Done`. Drains the node, alive or dead, and then deletes it from the topology.
     RemoveNode { node: NodeId },
+    /// Like `CreateCollections`, but the collections are hidden until `PublishCollections`. Drops
+    /// the hidden collections that have these names.
+    CreateHiddenCollections(Vec<NewCollection>),
+    /// Returns `Collections` with no entries. Reveals up to [`MAX_COLLECTIONS`] at one version.
+    PublishCollections(Vec<CollectionId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +103,10 @@ pub struct CollectionEntry {
     /// The number of finished moves. While it is 0, `partition` creates the collection.
     pub move_count: u32,
     pub is_dropped: bool,
+    /// The name may have belonged to another collection before. True when in doubt.
+    pub has_predecessor: bool,
+    /// It occupies its name and is writable by id, but no lookup, listing or watch shows it.
+    pub is_hidden: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

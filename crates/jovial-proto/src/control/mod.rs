@@ -61,6 +61,11 @@ pub enum ControlResponse {
     Collections {
         version: u64,
         collections: Vec<Option<CollectionEntry>>,
+        /// A mutation is complete when these have applied `version`. They include the partitions
+        /// of dropped collections whose names it reuses. Empty for a query.
+        affected_partitions: Vec<GroupId>,
+        /// The number of mutations that have had an outcome. See [`create_catalog_token`].
+        outcome_count: u64,
     },
     CollectionPage(CollectionPage),
     CollectionChanges(CollectionChanges),

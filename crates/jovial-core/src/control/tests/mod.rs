@@ -7,7 +7,7 @@ use std::time::Duration;
 use jovial_proto::control::{
     AuthorityRequest, CampaignState, CatalogMutation, CatalogRequest, ControlRequest,
     ControlResponse, DEFAULT_LEASE_DURATION, DEFAULT_RETENTION, Leadership, LeaseGrant,
-    NewCollection, NodeAddress, Owner,
+    NewCollection, NodeAddress, Owner, create_catalog_token,
 };
 use jovial_types::{CollectionKind, ErrorKind, GroupId, LeaseId, NodeId, Result, Timestamp};
 
@@ -44,7 +44,11 @@ impl Cluster {
     }
 
     fn mutate_catalog(&mut self, mutation: CatalogMutation) -> ControlResponse {
-        let token = self.now.as_micros();
+        let response = self.call(ControlRequest::Catalog(CatalogRequest::ResolveIds(Vec::new())));
+        let Ok(ControlResponse::Collections { outcome_count, .. }) = response else {
+            panic!("{response:?}")
+        };
+        let token = create_catalog_token(outcome_count, self.now.as_micros() as u64);
         self.call(ControlRequest::Catalog(CatalogRequest::Mutate { token, mutation })).unwrap()
     }
 

@@ -1,0 +1,46 @@
+//! The versioned encoding of the control groups' log entries and checkpoints.
+//!
+//! Version 1 (up to release 0.3.0) is bare postcard. Later versions start with [`MAGIC`] and the
+//! version. The files in `golden/` pin every version. When their tests fail after a change to a
+//! type, wire types included, copy its old definition into that version's module.
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// A padded varint, which postcard never writes. Every value of version 1 starts with a varint.
+const MAGIC: [u8; 2] = [0x80, 0x00];
+
+/// The version of an entry also selects its semantics, so that it replays with its first result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum StoredVersion {
+    V1 = 1,
+    V2 = 2,
+}
+
+impl StoredVersion {
+    pub const CURRENT: Self = Self::V2;
+}
+
+/// A log entry or a checkpoint.
+pub(crate) trait Stored: Serialize + DeserializeOwned {
+    type V1: DeserializeOwned + Into<Self>;
+
+    fn encode(&self) -> Bytes {
+        let header = vec![MAGIC[0], MAGIC[1], StoredVersion::CURRENT as u8];
+        postcard::to_extend(self, header).expect("a stored value encodes").into()
+    }
+
+    /// Panics if `data`, whose checksum is valid, is from a later release. Skipping it would make
+    /// the replicas diverge.
+    fn decode(data: &[u8]) -> (StoredVersion, Self) {
+        let result = match data.strip_prefix(&MAGIC) {
+            None => postcard::from_bytes::<Self::V1>(data).map(|it| (StoredVersion::V1, it.into())),
+            Some([2, body @ ..]) => postcard::from_bytes(body).map(|it| (StoredVersion::V2, it)),
+            Some(rest) => panic!("a later release wrote this data: version={:?}", rest.first()),
+        };
+        result.unwrap_or_else(|error| {
+            panic!("stored value does not decode: type={}, {error}", std::any::type_name::<Self>())
+        })
+    }
+}
