@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 /// The version of the `identity` file stands for the whole directory. It rises with every release
 /// that stores something that the previous one cannot read, which then refuses to start.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 const OLDEST_FORMAT_VERSION: u32 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -192,7 +192,7 @@ mod tests {
         let path = root.path().join("identity");
         let text = std::fs::read_to_string(&path).unwrap();
         for (from, to, expected) in
-            [("a:1", "a:2", "checksum"), ("jovial 2", "jovial 9", "version")]
+            [("a:1", "a:2", "checksum"), ("jovial 3", "jovial 9", "version")]
         {
             std::fs::write(&path, text.replace(from, to)).unwrap();
             let error = format!("{:#}", directory.read_identity().unwrap_err());
