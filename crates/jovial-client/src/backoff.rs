@@ -1,10 +1,11 @@
 //! Delays between retries.
 
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use jovial_types::{Error, ErrorKind, Result};
 use tokio::time::Instant;
+
+use crate::random;
 
 const MAX_DELAY: Duration = Duration::from_millis(400);
 /// A call that has waited for less than this, as in a failover, is sent as soon as it can be.
@@ -69,10 +70,8 @@ impl Backoff {
 /// Delays `instant` by less than `window`, to a multiple of a power of two milliseconds. The origin
 /// is random for each process, so a process's requests coincide and different processes' do not.
 pub(crate) fn align_instant(instant: Instant, window: Duration) -> Instant {
-    static ORIGIN: LazyLock<(Instant, u64)> =
-        LazyLock::new(|| (Instant::now(), rand::random_range(0..1024)));
     let Some(exponent) = window.as_millis().checked_ilog2() else { return instant };
-    let (origin, phase_ms) = *ORIGIN;
+    let (origin, phase_ms) = random::get_timer_origin();
     let elapsed_ms = instant.saturating_duration_since(origin).as_millis() as u64;
     origin
         + Duration::from_millis(
@@ -84,12 +83,12 @@ pub(crate) fn align_instant(instant: Instant, window: Duration) -> Instant {
 /// A backlog is thus sent newest first, at eight times the rate at which it arose.
 pub(crate) fn get_backlog_delay(outage_wait: Duration) -> Duration {
     let delay = outage_wait.saturating_sub(MIN_PACED_WAIT) / 8;
-    if delay > MAX_BACKLOG_DELAY { MAX_BACKLOG_DELAY.mul_f64(rand::random()) } else { delay }
+    if delay > MAX_BACKLOG_DELAY { MAX_BACKLOG_DELAY.mul_f64(random::draw()) } else { delay }
 }
 
 /// Scales `delay` by a random factor between 0.75 and 1.25.
 pub(crate) fn add_jitter(delay: Duration) -> Duration {
-    delay.mul_f64(rand::random_range(0.75..1.25))
+    delay.mul_f64(0.75 + random::draw::<f64>() / 2.0)
 }
 
 /// Returns whether the same call may succeed later.

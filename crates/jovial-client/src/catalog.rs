@@ -187,7 +187,7 @@ impl Client {
         let response = self.query_catalog(CatalogRequest::ResolveIds(Vec::new()), deadline).await?;
         let outcome_count = extract_response!(response,
             ControlResponse::Collections { outcome_count, .. } => outcome_count)?;
-        let token = create_catalog_token(outcome_count, rand::random());
+        let token = create_catalog_token(outcome_count, crate::random::draw());
         let request = CatalogRequest::Mutate { token, mutation };
         self.call_control(Effect::Idempotent, ControlRequest::Catalog(request), deadline).await
     }
@@ -297,12 +297,10 @@ impl Client {
             names.iter().map(AsRef::as_ref).filter(|name| self.shared.names.get(name).is_none());
         let missing: Vec<_> = missing.collect();
         for batch in missing.chunks(PRELOAD_BATCH_SIZE) {
-            let Some(group) = self
-                .router()
-                .get_topology()
-                .partitions()
-                .choose(&mut rand::rng())
-                .map(|placement| placement.group)
+            let topology = self.router().get_topology();
+            let Some(group) =
+                crate::random::with_generator(|generator| topology.partitions().choose(generator))
+                    .map(|placement| placement.group)
             else {
                 return;
             };

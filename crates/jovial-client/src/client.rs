@@ -197,7 +197,9 @@ impl Client {
         };
         let groups: Vec<_> =
             topology.groups.iter().map(|group| group.group).filter(is_reachable).collect();
-        groups.choose(&mut rand::rng()).copied().unwrap_or(GroupId::CATALOG)
+        crate::random::with_generator(|generator| groups.choose(generator))
+            .copied()
+            .unwrap_or(GroupId::CATALOG)
     }
 
     pub(crate) async fn call_data(

@@ -29,6 +29,7 @@ impl TimelineClock {
         }
     }
 
+    #[expect(clippy::disallowed_methods, reason = "the documented estimate before the first lease")]
     pub fn estimate_present(&self) -> Timestamp {
         let mut state = self.0.lock();
         let Some((base, sampled_at)) = state.sample else {

@@ -1,8 +1,12 @@
 //! How to reach the store.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_net::{AddressMap, Security};
+use tokio::runtime::Handle;
+
+use crate::transport::{Connector, TcpConnector};
 
 /// How to reach the store. Start from [`ClientConfig::new`].
 #[derive(Clone, Debug)]
@@ -19,6 +23,10 @@ pub struct ClientConfig {
     pub security: Security,
     /// The addresses to dial in place of advertised ones, and of those in `store` and `relays`.
     pub address_map: AddressMap,
+    /// Opens the streams to nodes. The default uses TCP.
+    pub connector: Arc<dyn Connector>,
+    /// The runtime that renews leases. By default the client starts a thread for that.
+    pub heartbeat_runtime: Option<Handle>,
 }
 
 impl ClientConfig {
@@ -30,6 +38,8 @@ impl ClientConfig {
             timeout: Duration::from_secs(10),
             security: Security::plaintext(),
             address_map: AddressMap::default(),
+            connector: Arc::new(TcpConnector),
+            heartbeat_runtime: None,
         }
     }
 }

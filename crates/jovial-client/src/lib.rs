@@ -46,6 +46,7 @@ mod hold;
 mod lease;
 mod membership;
 mod operator;
+mod random;
 mod read;
 pub mod retry;
 mod staging;
@@ -55,7 +56,7 @@ mod transport;
 mod writer;
 
 pub use bytes::Bytes;
-pub use jovial_net::{AddressMap, Security};
+pub use jovial_net::{AddressMap, Security, Transport};
 pub use jovial_proto::control::{
     CollectionEntry, DEFAULT_RETENTION, LeaseDescription, MemberFilter, MembershipFilter,
     OwnerKind, Quota, split_collection_name, validate_name,
@@ -73,10 +74,13 @@ pub use crate::hold::{HoldMode, ReadHold};
 pub use crate::lease::{Election, Leadership, Lease, LeaseOptions, LeaseState};
 pub use crate::membership::{Leader, Member, Membership, MembershipWatch};
 pub use crate::operator::{NodeSummary, name_group};
+#[doc(hidden)]
+pub use crate::random::seed_current_thread;
 pub use crate::read::{
     Listen, ListenBatch, ListenOptions, ListenStart, ReadTarget, Scan, Snapshot,
 };
 pub use crate::transaction::{Reservation, Transaction};
+pub use crate::transport::Connector;
 pub use crate::writer::{AppendBatch, AppendError, WriteHandle};
 
 /// Fails to compile if a future of the API is not `Send`, which a closure held across an `await`

@@ -8,6 +8,7 @@ pub mod authority;
 pub mod catalog;
 pub mod control;
 pub mod data;
+pub mod gateway;
 mod io;
 mod partition;
 pub mod replica;

@@ -14,6 +14,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
+use crate::principal::read_principal;
 use crate::reader::decode_payload;
 use crate::stream::{Stream, Transport};
 use crate::{Connection, Principal, Role, Security, encode_frame};
@@ -73,8 +74,17 @@ pub async fn connect(
     security: &Security,
     hello: &Hello,
 ) -> Result<(Connection, Welcome)> {
-    let open =
-        async { greet(open_socket(address).await?.into(), &Role::Store, security, hello).await };
+    connect_over(async { Ok(open_socket(address).await?.into()) }, address, security, hello).await
+}
+
+/// Like [`connect`], over the transport to `address` that `transport` opens.
+pub async fn connect_over(
+    transport: impl Future<Output = Result<Transport>>,
+    address: &str,
+    security: &Security,
+    hello: &Hello,
+) -> Result<(Connection, Welcome)> {
+    let open = async { greet(transport.await?, &Role::Store, security, hello).await };
     open.await.map_err(|error| Error {
         message: format!("cannot connect to {address}: {}", error.message),
         ..error
@@ -148,7 +158,10 @@ pub async fn accept(transport: impl Into<Transport>, security: &Security) -> Res
             socket.set_nodelay(true).map_err(convert_io_error)?;
             socket.peek(&mut first_byte).await.map_err(convert_io_error)?;
         }
-        Either::Right(channel) => first_byte = [channel.peek_byte().await.unwrap_or(0)],
+        Either::Right(Either::Left(channel)) => {
+            first_byte = [channel.peek_byte().await.unwrap_or(0)]
+        }
+        Either::Right(Either::Right(_pipe)) => {}
     }
     let config = security.get_server_config();
     let requires_tls = config.is_some();
@@ -225,7 +238,7 @@ async fn send_refusal(mut stream: Stream, error: &Error) {
 fn get_peer_principal(stream: &Stream) -> Result<Principal> {
     let Stream::Right(tls) = stream else { return Ok(Principal::local()) };
     let certificate = tls.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    Principal::from_certificate(certificate.expect("mutual TLS requires a certificate"))
+    read_principal(certificate.expect("mutual TLS requires a certificate"))
 }
 
 pub(crate) async fn write_handshake<T: Serialize>(

@@ -32,12 +32,12 @@ pub mod tunnel;
 
 pub use address_map::AddressMap;
 pub use handshake::{
-    Hello, Incoming, Purpose, Welcome, accept, accept_foreign_protocol, connect,
+    Hello, Incoming, Purpose, Welcome, accept, accept_foreign_protocol, connect, connect_over,
     connect_to_monitoring_port, open_socket,
 };
+pub use jovial_proto::{Principal, Role};
 pub use listener::{accept_sockets, run_handshake, serve_on, start_runtime};
 pub use multiplexer::{Channel, Demultiplexer, Multiplexer};
-pub use principal::{Principal, Role};
 pub use reader::FrameReader;
 pub use security::{Security, SecurityArgs};
 pub use sender::{FrameSender, encode_frame};

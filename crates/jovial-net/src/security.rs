@@ -203,7 +203,7 @@ impl CredentialFiles {
         }
         let roots = Arc::new(roots);
         let chain = parse_certificates(Security::CERTIFICATE_FILE, &self.certificate)?;
-        let principal = Principal::from_certificate(&chain[0])
+        let principal = crate::principal::read_principal(&chain[0])
             .map_err(|error| fail(Security::CERTIFICATE_FILE, &error.message))?;
         let expiry = authority_expiry.into_iter().fold(get_expiry(&chain[0]), SystemTime::min);
         let key = PrivateKeyDer::from_pem_slice(&self.key)

@@ -5,7 +5,7 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, DuplexStream};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
@@ -17,7 +17,7 @@ const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) type ReadHalf = Box<dyn AsyncRead + Send + Sync + Unpin>;
 pub(crate) type WriteHalf = Box<dyn AsyncWrite + Send + Unpin>;
-type SocketOrChannel = Either<TcpStream, Channel>;
+type SocketOrChannel = Either<TcpStream, Either<Channel, DuplexStream>>;
 pub(crate) type Stream = Either<SocketOrChannel, Box<TlsStream<SocketOrChannel>>>;
 
 /// What carries a connection: a socket of its own, or a channel of a relay's.
@@ -31,7 +31,14 @@ impl From<TcpStream> for Transport {
 
 impl From<Channel> for Transport {
     fn from(channel: Channel) -> Self {
-        Self(Either::Right(channel))
+        Self(Either::Right(Either::Left(channel)))
+    }
+}
+
+/// A pipe within the process, which is accepted in plaintext only.
+impl From<DuplexStream> for Transport {
+    fn from(pipe: DuplexStream) -> Self {
+        Self(Either::Right(Either::Right(pipe)))
     }
 }
 
@@ -45,7 +52,7 @@ impl Connection {
             Stream::Left(transport) => transport,
             Stream::Right(tls) => tls.get_ref().0,
         };
-        matches!(transport, Either::Right(_))
+        matches!(transport, Either::Right(Either::Left(_)))
     }
 
     /// Leaves the TLS session, without telling the other side.

@@ -11,17 +11,18 @@ use jovial_types::{NodeId, Result};
 use tokio::net::TcpStream;
 
 use crate::handshake::greet;
-use crate::{Connection, Hello, Incoming, Purpose, Role, Security, Welcome, connect};
+use crate::{Connection, Hello, Incoming, Purpose, Role, Security, Transport, Welcome};
 
-/// Like [`connect`], but to `destination` through the node at `intermediate_address`.
+/// Like [`connect`](crate::connect), but to `destination` through the node at the other end of
+/// `intermediate`.
 pub async fn connect_through_node(
-    intermediate_address: &str,
+    intermediate: Transport,
     destination: NodeId,
     security: &Security,
     hello: &Hello,
 ) -> Result<Connection> {
     let outer_hello = Hello { purpose: Purpose::Tunnel { to: destination }, ..*hello };
-    let (outer, _) = connect(intermediate_address, security, &outer_hello).await?;
+    let (outer, _) = greet(intermediate, &Role::Store, security, &outer_hello).await?;
     Ok(greet(outer.into_transport(), &Role::Store, security, hello).await?.0)
 }
 

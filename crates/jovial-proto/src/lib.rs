@@ -10,6 +10,7 @@ pub mod control;
 pub mod data;
 pub mod frontier;
 mod lease_token;
+mod principal;
 pub mod read;
 mod rejection;
 
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use collection_times::CollectionTimes;
 pub use lease_token::LeaseToken;
+pub use principal::{Principal, Role};
 pub use rejection::{Refusal, Rejection};
 
 /// The version of every frame format. A connection's handshake refuses any other.

@@ -14,9 +14,9 @@ use jovial_types::{Error, ErrorKind, GroupId, Result};
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 
-use crate::gate::describe_pressure;
 use crate::member::Member;
 use crate::node::Node;
+use crate::write_pressure::describe_pressure;
 
 /// The status is reported without the replicas if a plane takes longer.
 const INSPECTION_TIMEOUT: Duration = Duration::from_secs(2);

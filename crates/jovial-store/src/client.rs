@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use jovial_core::gateway::{Requester, VerifiedTokens, authorize_admin};
 use jovial_core::{Caller, ConnectionId, Input};
 use jovial_net::{Connection, FrameReader, Principal};
 use jovial_proto::admin::{AdminRequest, AdminResponse};
@@ -21,12 +22,12 @@ use tokio::sync::Semaphore;
 
 use crate::admin::handle_admin_request;
 use crate::frontier::FrontierEvent;
-use crate::gate::{Requester, VerifiedTokens, authorize_admin};
 use crate::mailbox::Mailbox;
 use crate::member::Member;
 use crate::node::Node;
 use crate::plane::Event;
 use crate::responder::{ClientHandle, MAX_QUEUED_RESPONSE_BYTES, Responder, Timing};
+use crate::write_pressure::describe_pressure;
 
 const MAX_HEARTBEAT_FRAME_BYTES: usize = 64 << 10;
 const MAX_PENDING_REQUESTS: usize = 65_536;
@@ -212,6 +213,7 @@ impl ClientConnection {
             &mut self.verified_tokens,
             &request,
             frame_bytes,
+            member.engine.write_pressure().map(describe_pressure),
         )?;
         self.has_reserved |= matches!(request, DataRequest::Reserve { .. });
         let mut responder = Responder::new(self.client.clone(), id, Some(permit));

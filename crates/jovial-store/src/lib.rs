@@ -23,7 +23,6 @@ mod counters;
 mod dialer;
 mod directory;
 mod frontier;
-mod gate;
 mod intake;
 mod join;
 mod listener;
@@ -38,6 +37,7 @@ mod reads;
 mod responder;
 mod snapshot;
 mod storage_queue;
+mod write_pressure;
 
 pub use config::StoreConfig;
 pub use node::run_store;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use jovial_core::control::ControlPlane;
 use jovial_core::data::DataPlane;
+use jovial_core::gateway::{Admission, RequestFilter};
 use jovial_core::replica::{GroupStatus, LogCommand, NodeConfig, RestoredState};
 use jovial_core::storage::StorageEvent;
 use jovial_core::{Input, PlaneKind};
@@ -19,7 +20,6 @@ use crate::clock::Clock;
 use crate::dialer::Dialer;
 use crate::directory::Identity;
 use crate::frontier::{FrontierDriver, FrontierEvent};
-use crate::gate::{Admission, RequestFilter};
 use crate::load::measure_load;
 use crate::log_writer::run_log_writer;
 use crate::mailbox::Mailbox;
@@ -126,10 +126,12 @@ impl Member {
             address_map: node.seed_client.address_map.clone(),
             topology: topology.subscribe(),
         });
-        let gate = RequestFilter::new(
-            Admission::new(config.admission_limit, config.get_memory_share(16)),
-            engine.clone(),
-        );
+        let (clock, max_request_bytes) = (node.clock, config.get_memory_share(16));
+        let gate = RequestFilter::new(Admission::new(
+            config.admission_limit,
+            max_request_bytes,
+            move || clock.read_monotonic(),
+        ));
         identity.secret.inspect(|secret| gate.set_secret(secret));
         let snapshots = SnapshotSender::new(
             engine.clone(),

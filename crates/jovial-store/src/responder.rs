@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
+use jovial_core::gateway::{Permit, Requester};
 use jovial_net::FrameSender;
 use jovial_proto::data::{DataRequest, DataResponse, Outcome};
 use jovial_proto::{Rejection, Response, ResponseFrame};
 use jovial_types::ErrorKind;
 
 use crate::counters::Counters;
-use crate::gate::{Permit, Requester};
 use crate::mailbox::Mailbox;
 
 /// While more than this is queued for a client, its requests are not read and its reads not run.

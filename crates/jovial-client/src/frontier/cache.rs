@@ -294,7 +294,7 @@ mod tests {
     /// Applies `frontier` in the current generation, and returns the uppers of tables 1 and 2.
     fn apply(cache: &mut FrontierCache, frontier: &PartitionFrontier) -> [u64; 2] {
         let generation = cache.partitions[&frontier.partition].generation;
-        cache.apply_frontier(frontier, generation, Instant::now());
+        cache.apply_frontier(frontier, generation, tokio::time::Instant::now().into_std());
         get_uppers(cache)
     }
 
@@ -333,7 +333,11 @@ mod tests {
         apply(&mut cache, &build_frontier(10, &[]));
         let old_generation = cache.last_generation;
         add_table(&mut cache, 2);
-        cache.apply_frontier(&build_frontier(20, &[]), old_generation, Instant::now());
+        cache.apply_frontier(
+            &build_frontier(20, &[]),
+            old_generation,
+            tokio::time::Instant::now().into_std(),
+        );
         assert_eq!(get_uppers(&cache), [10, 0]);
         assert_eq!(apply(&mut cache, &build_frontier(30, &[(2, 5)])), [30, 5]);
     }

@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use jovial_proto::frontier::{FrontierRequest, REPLICA_REFRESH_INTERVAL};
 use jovial_proto::{Rejection, Response};
 use jovial_types::{GroupId, NodeId};
+use tokio::time::Instant;
 
 use super::{FrontierOptions, Shared};
 use crate::Client;
@@ -32,7 +33,7 @@ pub(super) async fn run(client: Client, shared: Arc<Shared>, options: FrontierOp
         client: &client,
         shared: &shared,
         options,
-        seed: rand::random(),
+        seed: crate::random::draw(),
         subscriptions: BTreeMap::new(),
         probe_demands: Vec::new(),
     };
@@ -71,7 +72,9 @@ impl Subscriber<'_> {
         let mut desired = BTreeMap::<NodeId, (Arc<Link>, Generations)>::new();
         self.probe_demands.clear();
         for (group, generation, received_at) in partitions {
-            if received_at.is_none_or(|received_at| received_at.elapsed() > SILENCE_TIMEOUT) {
+            if received_at.is_none_or(|received_at| {
+                Instant::from_std(received_at).elapsed() > SILENCE_TIMEOUT
+            }) {
                 router.schedule_refresh();
                 if router.list_replicas(group).iter().any(|(_, link)| link.has_failed()) {
                     self.probe_demands.push(router.demand_probes(group));
@@ -126,7 +129,7 @@ fn count_frame(counters: &Counters, frame_bytes: usize) {
 fn handle_reply(shared: &Shared, generations: &Generations, reply: Reply) {
     match reply {
         Ok(Response::Frontier(frame)) if !frame.partitions.is_empty() => {
-            let (mut cache, now) = (shared.cache.lock(), Instant::now());
+            let (mut cache, now) = (shared.cache.lock(), Instant::now().into_std());
             for frontier in &frame.partitions {
                 if let Ok(index) =
                     generations.binary_search_by_key(&frontier.partition, |(group, _)| *group)

@@ -36,6 +36,12 @@ impl HeartbeatThread {
     /// Panics if the process is out of threads or file descriptors.
     pub fn spawn(router: &Router) -> Self {
         let (stop, stopped) = oneshot::channel();
+        if let Some(runtime) = router.config().heartbeat_runtime.clone() {
+            return Self {
+                lane: AuthorityLane(router.fork(Purpose::Heartbeat, runtime)),
+                _stop: stop,
+            };
+        }
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.expect("cannot create the heartbeat runtime");
         let lane = AuthorityLane(router.fork(Purpose::Heartbeat, runtime.handle().clone()));

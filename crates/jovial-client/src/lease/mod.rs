@@ -166,7 +166,7 @@ impl Client {
         let LeaseOptions { kind, name, cluster, address, duration, watchdog } = options;
         let host = nix::unistd::gethostname().unwrap_or_default().to_string_lossy().into_owned();
         let owner = Owner { kind, name, cluster, host, pid: std::process::id(), address };
-        let request = AuthorityRequest::OpenLease { token: rand::random(), owner, duration };
+        let request = AuthorityRequest::OpenLease { token: crate::random::draw(), owner, duration };
         let thread =
             self.shared.leases.thread.get_or_init(|| HeartbeatThread::spawn(self.router()));
         let sent_at = Instant::now();

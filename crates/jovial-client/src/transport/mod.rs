@@ -7,6 +7,7 @@
 mod batch;
 mod call;
 mod coalescing;
+mod connector;
 mod leader_wait;
 mod link;
 mod probe;
@@ -16,5 +17,7 @@ mod silence;
 mod tunnel;
 
 pub(crate) use call::{Call, Failure, extract_response};
+pub use connector::Connector;
+pub(crate) use connector::TcpConnector;
 pub(crate) use link::{Dialer, Link, Reply, Subscription};
 pub(crate) use router::Router;

@@ -135,7 +135,7 @@ impl RelaySelector {
                 return Ok(connection);
             }
         }
-        Ok(jovial_net::connect(direct_address, &config.security, hello).await?.0)
+        Ok(config.connect(direct_address, hello).await?.0)
     }
 
     /// Returns `None` if `relay` does not know `address`.
@@ -247,7 +247,7 @@ impl SelectorTask {
     async fn is_cut_off(&self, relay: &ConnectedRelay) -> bool {
         let Some(address) = self.reports.unreached_node.borrow().clone() else { return false };
         let hello = Hello { purpose: self.purpose, cluster_id: None };
-        let connect = jovial_net::connect(&address, &self.config.security, &hello);
+        let connect = self.config.connect(&address, &hello);
         matches!(tokio::time::timeout(DIRECT_PROBE_TIMEOUT, connect).await, Ok(Ok(_)))
             && matches!(
                 open_route(&relay.multiplexer, &address).await,

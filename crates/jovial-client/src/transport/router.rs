@@ -69,6 +69,10 @@ impl Router {
         router
     }
 
+    pub fn config(&self) -> &ClientConfig {
+        &self.dialer.config
+    }
+
     pub fn runtime(&self) -> &Handle {
         &self.dialer.runtime
     }
@@ -178,7 +182,7 @@ impl Router {
     /// `Unavailable` unless every node refuses this client for a permanent reason.
     pub async fn refresh_topology(&self, timeout: Duration) -> Result<()> {
         let mut links: Vec<_> = self.state.lock().links.values().cloned().collect();
-        links.shuffle(&mut rand::rng());
+        crate::random::with_generator(|generator| links.shuffle(generator));
         links.sort_by_cached_key(|link| (link.has_failed(), !link.is_connected()));
         let mut errors = Vec::new();
         for link in links {

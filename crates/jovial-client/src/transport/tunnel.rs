@@ -44,7 +44,10 @@ pub async fn open_tunnel(
         };
         let (config, hello) = (&dialer.config, dialer.build_hello());
         let address = config.address_map.translate(&follower_address);
-        let connect = connect_through_node(address, leader, &config.security, &hello);
+        let connect = async {
+            let follower = config.connector.open_transport(address).await?;
+            connect_through_node(follower, leader, &config.security, &hello).await
+        };
         match tokio::time::timeout(CONNECT_TIMEOUT, connect).await {
             Ok(Ok(connection)) => return connection,
             Ok(Err(error)) => tracing::debug!(%error, "cannot open a tunnel"),

@@ -10,6 +10,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use jovial_core::gateway::{Flow, is_unbounded};
 use jovial_core::{Input, PlaneKind};
 use jovial_proto::data::DataResponse;
 use jovial_proto::read::{Query, ReadPage};
@@ -19,7 +20,6 @@ use jovial_types::{Error, Result};
 
 use self::fair_queue::FairQueue;
 use crate::config::get_core_count;
-use crate::gate::Flow;
 use crate::plane::PlaneMailboxes;
 use crate::responder::{MAX_QUEUED_RESPONSE_BYTES, Responder};
 
@@ -78,11 +78,6 @@ pub fn check_congestion(responder: &Responder) -> Result<()> {
 
 pub fn convert_page(page: Result<ReadPage>) -> Result<Response, Rejection> {
     page.map(|page| Response::Data(DataResponse::Page(page))).map_err(Rejection::Failed)
-}
-
-/// Returns whether a range of `query` has no end.
-pub fn is_unbounded(query: &Query) -> bool {
-    query.targets.iter().any(|target| target.range.end.is_none())
 }
 
 /// Returns whether `query` probably fills its page.

@@ -1,7 +1,9 @@
 //! Sets the limits on work in flight from the measured throughput and latency, so that they follow
 //! the machine and the network instead of capping them.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use crate::Monotonic;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 /// The total limit is the work that completes in this time. By Little's law it bounds the latency.
@@ -38,13 +40,13 @@ pub struct Capacity {
     /// The lowest mean latency of an interval, which shows the speed of the machines.
     lowest_latency: Option<Duration>,
     /// When the work that dominant keys have started would end at the guaranteed rate.
-    dominant_work_ends_at: Instant,
+    dominant_work_ends_at: Monotonic,
     interval: Interval,
-    updated_at: Instant,
+    updated_at: Monotonic,
 }
 
 impl Capacity {
-    pub fn new(min_limit: u64, now: Instant) -> Self {
+    pub fn new(min_limit: u64, now: Monotonic) -> Self {
         Self {
             min_limit,
             limit: min_limit,
@@ -82,17 +84,17 @@ impl Capacity {
         MIN_SHARE_PERIOD.max(self.lowest_latency.unwrap_or_default() * SHARE_PERIOD_PER_LATENCY)
     }
 
-    fn get_dominant_work_end(&self, now: Instant, cost: u64) -> Instant {
+    fn get_dominant_work_end(&self, now: Monotonic, cost: u64) -> Monotonic {
         let share_count = cost as f64 / self.min_extra_share() as f64;
         self.dominant_work_ends_at.max(now) + self.get_share_period().mul_f64(share_count)
     }
 
     /// Returns whether dominant keys can start `cost` more within their guaranteed rate.
-    pub fn is_within_guaranteed_rate(&self, now: Instant, cost: u64) -> bool {
+    pub fn is_within_guaranteed_rate(&self, now: Monotonic, cost: u64) -> bool {
         self.get_dominant_work_end(now, cost) < now + self.get_share_period()
     }
 
-    pub fn record_dominant_admission(&mut self, now: Instant, cost: u64) {
+    pub fn record_dominant_admission(&mut self, now: Monotonic, cost: u64) {
         self.dominant_work_ends_at =
             self.get_dominant_work_end(now, cost).min(now + 2 * self.get_share_period());
     }
@@ -101,8 +103,8 @@ impl Capacity {
         self.interval.has_refused_dominant_key = true;
     }
 
-    pub fn update_limits(&mut self, now: Instant) {
-        let elapsed = now.saturating_duration_since(self.updated_at);
+    pub fn update_limits(&mut self, now: Monotonic) {
+        let elapsed = now.saturating_sub(self.updated_at);
         if elapsed < UPDATE_INTERVAL {
             return;
         }
@@ -161,7 +163,7 @@ mod tests {
 
     #[test]
     fn follow_throughput_above_minimum() {
-        let mut capacity = Capacity::new(3200, Instant::now());
+        let mut capacity = Capacity::new(3200, Monotonic::ZERO);
         run_intervals(&mut capacity, 40_000, 5, false);
         assert!(capacity.limit().abs_diff(60_000) <= 1, "limit={}", capacity.limit());
         run_intervals(&mut capacity, 100, 5, false);
@@ -170,7 +172,7 @@ mod tests {
 
     #[test]
     fn widen_dominant_share_only_while_others_are_not_slowed() {
-        let mut capacity = Capacity::new(3200, Instant::now());
+        let mut capacity = Capacity::new(3200, Monotonic::ZERO);
         run_intervals(&mut capacity, 100, 8, false);
         assert_eq!(capacity.extra_share(), 100);
         run_intervals(&mut capacity, 100, 11, true);
@@ -181,7 +183,7 @@ mod tests {
 
     #[test]
     fn widen_dominant_share_again_if_least_share_does_not_help_others() {
-        let mut capacity = Capacity::new(3200, Instant::now());
+        let mut capacity = Capacity::new(3200, Monotonic::ZERO);
         run_intervals(&mut capacity, 100, 5, false);
         run_intervals(&mut capacity, 100, 40, true);
         assert_eq!(capacity.extra_share(), 3200);

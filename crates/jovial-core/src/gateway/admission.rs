@@ -4,19 +4,18 @@
 //! an excess of one kind refuses only that kind. Lease requests are never refused for load.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use jovial_core::ConnectionId;
 use jovial_proto::control::{CatalogRequest, ControlRequest};
 use jovial_proto::data::{DataRequest, Mutation};
-use jovial_storage::WritePressure;
+use jovial_proto::read::Query;
 use jovial_types::{Error, Result, TenantId};
 use parking_lot::Mutex;
 
 use super::access_set::AccessSet;
 use super::limiter::{FairLimiter, Ticket};
 use super::tenants::TenantIndex;
-use crate::reads::is_unbounded;
+use crate::{ConnectionId, Monotonic};
 
 /// The unit of cost is one table write, or this many bytes of a request.
 const BYTES_PER_COST_UNIT: usize = 1024;
@@ -25,7 +24,6 @@ const PARTICIPANT_COST: usize = 4;
 /// The memory that a request in flight takes beyond its frame.
 const REQUEST_OVERHEAD_BYTES: usize = 512;
 const BUSY_RETRY_AFTER: Duration = Duration::from_millis(20);
-const FLUSH_RETRY_AFTER: Duration = Duration::from_millis(100);
 const SPACE_RETRY_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -56,6 +54,8 @@ struct Charge {
 
 pub struct Admission {
     max_bytes: usize,
+    /// A permit is released by its `Drop`, which takes no time parameter.
+    read_clock: Box<dyn Fn() -> Monotonic + Send + Sync>,
     state: Mutex<State>,
 }
 
@@ -83,16 +83,24 @@ impl Drop for Permit {
         let mut state = self.admission.state.lock();
         state.bytes_in_flight -= self.byte_count;
         if let Some((class, ticket)) = self.ticket {
-            state.limiters[class as usize].release(ticket);
+            state.limiters[class as usize].release((self.admission.read_clock)(), ticket);
         }
     }
 }
 
 impl Admission {
     /// Each class may have at least `min_limit` in flight, and all together `max_bytes` of memory.
-    pub fn new(min_limit: u64, max_bytes: usize) -> Self {
-        let limiters = std::array::from_fn(|_| FairLimiter::new(min_limit, Instant::now()));
-        Self { max_bytes, state: Mutex::new(State { bytes_in_flight: 0, limiters }) }
+    pub fn new(
+        min_limit: u64,
+        max_bytes: usize,
+        read_clock: impl Fn() -> Monotonic + Send + Sync + 'static,
+    ) -> Self {
+        let limiters = std::array::from_fn(|_| FairLimiter::new(min_limit, read_clock()));
+        Self {
+            max_bytes,
+            read_clock: Box::new(read_clock),
+            state: Mutex::new(State { bytes_in_flight: 0, limiters }),
+        }
     }
 
     pub(super) fn admit_data(
@@ -149,7 +157,7 @@ impl Admission {
 
     pub(super) fn record_applied_writes(&self, tenant: TenantId, write_count: u64) {
         let limiter = &mut self.state.lock().limiters[Class::Writes as usize];
-        limiter.record_applied_work(Instant::now(), tenant.0.into(), write_count);
+        limiter.record_applied_work((self.read_clock)(), tenant.0.into(), write_count);
     }
 
     pub(super) fn admit_control(
@@ -168,6 +176,47 @@ impl Admission {
         self.admit(Some(charge), frame_bytes + REQUEST_OVERHEAD_BYTES)
     }
 
+    /// Refuses a request that adds rows under storage pressure or over a quota. Otherwise charges the
+    /// rows to their tenants' write rates.
+    pub(super) fn check_new_rows(
+        &self,
+        access_set: &AccessSet<'_>,
+        tenants: &TenantIndex,
+        storage_refusal: Option<Error>,
+    ) -> Result<()> {
+        if storage_refusal.is_none() && !tenants.has_quotas() {
+            return Ok(());
+        }
+        let now = (self.read_clock)();
+        let mut writes = Vec::new();
+        access_set.try_visit(|touch| {
+            if touch.row_bytes > 0 {
+                storage_refusal.clone().map_or(Ok(()), Err)?;
+                writes.extend(
+                    tenants.get_owner(touch.collection).map(|tenant| (tenant, touch.row_bytes)),
+                );
+            }
+            Ok::<_, Error>(())
+        })?;
+        for (tenant, _) in &writes {
+            let (name, quota) = (&tenant.entry.name, tenant.entry.quota);
+            if let Some(limit) = quota.storage_bytes.filter(|_| tenant.entry.is_over_storage_quota)
+            {
+                let message =
+                    format!("tenant {name:?} is over its storage quota: storage_bytes={limit}");
+                return Err(Error::overloaded(message, SPACE_RETRY_AFTER));
+            }
+            if let Some((delay, limit)) = tenant.get_write_delay(now).zip(quota.write_bytes_per_sec)
+            {
+                let message =
+                    format!("tenant {name:?} is over its write quota: write_bytes_per_sec={limit}");
+                return Err(Error::overloaded(message, delay));
+            }
+        }
+        writes.into_iter().for_each(|(tenant, row_bytes)| tenant.charge_write(now, row_bytes));
+        Ok(())
+    }
+
     fn admit(self: &Arc<Self>, charge: Option<Charge>, byte_count: usize) -> Result<Permit> {
         let mut state = self.state.lock();
         // Large requests stop at half of the memory, which leaves the rest to small ones.
@@ -177,7 +226,7 @@ impl Admission {
             return Err(Error::overloaded(message, BUSY_RETRY_AFTER));
         }
         let acquire = |Charge { class, key, cost }| {
-            let ticket = state.limiters[class as usize].try_acquire(Instant::now(), key, cost);
+            let ticket = state.limiters[class as usize].try_acquire((self.read_clock)(), key, cost);
             ticket
                 .map(|ticket| (class, ticket))
                 .ok_or_else(|| Error::overloaded(class.describe_excess(), BUSY_RETRY_AFTER))
@@ -202,52 +251,7 @@ impl Class {
     }
 }
 
-/// Returns the refusal that new rows get under `pressure`.
-pub fn describe_pressure(pressure: WritePressure) -> Error {
-    match pressure {
-        WritePressure::FlushBacklog => {
-            Error::overloaded("writes are faster than the disk", FLUSH_RETRY_AFTER)
-        }
-        WritePressure::DiskNearlyFull => {
-            Error::overloaded("the disk is nearly full", SPACE_RETRY_AFTER)
-        }
-    }
-}
-
-/// Refuses a request that adds rows under storage pressure or over a quota. Otherwise charges the
-/// rows to their tenants' write rates.
-pub(super) fn check_new_rows(
-    access_set: &AccessSet<'_>,
-    tenants: &TenantIndex,
-    pressure: Option<WritePressure>,
-) -> Result<()> {
-    if pressure.is_none() && !tenants.has_quotas() {
-        return Ok(());
-    }
-    let now = Instant::now();
-    let mut writes = Vec::new();
-    access_set.try_visit(|touch| {
-        if touch.row_bytes > 0 {
-            pressure.map(describe_pressure).map_or(Ok(()), Err)?;
-            writes.extend(
-                tenants.get_owner(touch.collection).map(|tenant| (tenant, touch.row_bytes)),
-            );
-        }
-        Ok::<_, Error>(())
-    })?;
-    for (tenant, _) in &writes {
-        let (name, quota) = (&tenant.entry.name, tenant.entry.quota);
-        if let Some(limit) = quota.storage_bytes.filter(|_| tenant.entry.is_over_storage_quota) {
-            let message =
-                format!("tenant {name:?} is over its storage quota: storage_bytes={limit}");
-            return Err(Error::overloaded(message, SPACE_RETRY_AFTER));
-        }
-        if let Some((delay, limit)) = tenant.get_write_delay(now).zip(quota.write_bytes_per_sec) {
-            let message =
-                format!("tenant {name:?} is over its write quota: write_bytes_per_sec={limit}");
-            return Err(Error::overloaded(message, delay));
-        }
-    }
-    writes.into_iter().for_each(|(tenant, row_bytes)| tenant.charge_write(now, row_bytes));
-    Ok(())
+/// Returns whether a range of `query` has no end.
+pub fn is_unbounded(query: &Query) -> bool {
+    query.targets.iter().any(|target| target.range.end.is_none())
 }

@@ -12,24 +12,22 @@ mod tenants;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use jovial_core::ConnectionId;
-use jovial_core::catalog::CatalogDelta;
-use jovial_net::Principal;
-use jovial_proto::Rejection;
 use jovial_proto::control::{ClusterSecret, ControlRequest, ControlResponse};
 use jovial_proto::data::DataRequest;
 use jovial_proto::frontier::PartitionSubscription;
-use jovial_storage::Engine;
-use jovial_types::{CollectionId, TenantId};
+use jovial_proto::{Principal, Rejection};
+use jovial_types::{CollectionId, Error, TenantId};
 use parking_lot::RwLock;
 
 use self::access_set::AccessSet;
-pub use self::admission::{Admission, Flow, Permit, describe_pressure};
+pub use self::admission::{Admission, Flow, Permit, is_unbounded};
 pub use self::authorization::authorize_admin;
 use self::authorization::{Access, deny};
 use self::signature::Signer;
 pub use self::signature::VerifiedTokens;
 use self::tenants::TenantIndex;
+use crate::ConnectionId;
+use crate::catalog::CatalogDelta;
 
 /// The client at the other end of a connection.
 pub struct Requester {
@@ -44,17 +42,11 @@ pub struct RequestFilter {
     /// Empty until a node that joined with a blank disk hears from the catalog.
     signer: OnceLock<Signer>,
     admission: Arc<Admission>,
-    engine: Arc<Engine>,
 }
 
 impl RequestFilter {
-    pub fn new(admission: Admission, engine: Arc<Engine>) -> Self {
-        Self {
-            tenants: RwLock::default(),
-            signer: OnceLock::new(),
-            admission: admission.into(),
-            engine,
-        }
+    pub fn new(admission: Admission) -> Self {
+        Self { tenants: RwLock::default(), signer: OnceLock::new(), admission: admission.into() }
     }
 
     pub fn apply_catalog_delta(&self, delta: &CatalogDelta) {
@@ -89,13 +81,15 @@ impl RequestFilter {
         self.signer.get_or_init(|| Signer::new(secret));
     }
 
-    /// `frame_bytes` is the size of the encoded request.
+    /// `frame_bytes` is the size of the encoded request. `storage_refusal` is the error that new rows
+    /// get while the node's storage cannot take them.
     pub fn check_data_request(
         &self,
         requester: &Requester,
         verified: &mut VerifiedTokens,
         request: &DataRequest,
         frame_bytes: usize,
+        storage_refusal: Option<Error>,
     ) -> Result<Permit, Rejection> {
         let access_set = AccessSet(request);
         let tenants = self.tenants.read();
@@ -116,8 +110,8 @@ impl RequestFilter {
                 &tenants,
                 frame_bytes,
             )?;
-            jovial_core::data::validate_request(request)?;
-            admission::check_new_rows(&access_set, &tenants, self.engine.write_pressure())?;
+            crate::data::validate_request(request)?;
+            self.admission.check_new_rows(&access_set, &tenants, storage_refusal)?;
             Ok(permit)
         };
         admit().map_err(Rejection::Failed)

@@ -1,13 +1,12 @@
 //! What each role may do. Anything not allowed here is denied.
 
-use jovial_net::{Principal, Role};
-use jovial_proto::Rejection;
 use jovial_proto::admin::AdminRequest;
 use jovial_proto::control::{
     AuthorityRequest, CatalogMutation, CatalogRequest, ControlRequest, ControlResponse, Owner,
     OwnerKind,
 };
 use jovial_proto::data::DataRequest;
+use jovial_proto::{Principal, Rejection, Role};
 use jovial_types::limits::MAX_NAME_BYTES;
 use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind};
 

@@ -1,13 +1,15 @@
 //! The part of the catalog that authorization and quotas need.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use jovial_core::catalog::CatalogDelta;
 use jovial_proto::control::TenantEntry;
 use jovial_types::{CollectionId, CollectionKind, TenantId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+
+use crate::Monotonic;
+use crate::catalog::CatalogDelta;
 
 pub struct IndexedCollection {
     pub tenant: TenantId,
@@ -19,7 +21,7 @@ pub struct IndexedCollection {
 pub struct IndexedTenant {
     pub entry: TenantEntry,
     /// The time at which the tenant's past writes are paid for, at its write rate.
-    paid_until: Mutex<Instant>,
+    paid_until: Mutex<Monotonic>,
 }
 
 #[derive(Default)]
@@ -38,8 +40,7 @@ impl TenantIndex {
         }
         for entry in &delta.tenants {
             self.has_quotas |= entry.quota != Default::default();
-            let tenant =
-                IndexedTenant { entry: entry.clone(), paid_until: Mutex::new(Instant::now()) };
+            let tenant = IndexedTenant { entry: entry.clone(), paid_until: Mutex::default() };
             self.tenants.insert(entry.id, tenant);
         }
         for entry in &delta.collections {
@@ -76,14 +77,14 @@ impl IndexedTenant {
     const BURST: Duration = Duration::from_secs(1);
 
     /// Returns how long the tenant must wait before it may write, if it must.
-    pub fn get_write_delay(&self, now: Instant) -> Option<Duration> {
+    pub fn get_write_delay(&self, now: Monotonic) -> Option<Duration> {
         if self.entry.quota.write_bytes_per_sec? == 0 {
             return Some(Self::BURST);
         }
-        self.paid_until.lock().checked_duration_since(now + Self::BURST)
+        self.paid_until.lock().checked_sub(now + Self::BURST)
     }
 
-    pub fn charge_write(&self, now: Instant, byte_count: usize) {
+    pub fn charge_write(&self, now: Monotonic, byte_count: usize) {
         if let Some(bytes_per_sec @ 1..) = self.entry.quota.write_bytes_per_sec {
             let mut paid_until = self.paid_until.lock();
             *paid_until = now.max(*paid_until)

@@ -17,11 +17,12 @@
 //! Work counts for two epochs at most. Requests that wait for a failed partition therefore do not
 //! keep other partitions' requests out.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
 use super::capacity::Capacity;
+use crate::Monotonic;
 
 const EPOCH_DURATION: Duration = Duration::from_secs(1);
 
@@ -35,7 +36,7 @@ pub struct Ticket {
     cost: u64,
     epoch: u64,
     /// When it was admitted, if its latency shows how a dominant key affects the others.
-    pub sampled_from: Option<Instant>,
+    pub sampled_from: Option<Monotonic>,
 }
 
 #[derive(Default)]
@@ -58,7 +59,7 @@ impl Usage {
 pub struct FairLimiter {
     capacity: Capacity,
     epoch: u64,
-    epoch_started_at: Instant,
+    epoch_started_at: Monotonic,
     /// The work in flight that was admitted in epoch `e` is at index `e % 2`.
     usage: [Usage; 2],
     /// All the work that was admitted in each of these epochs.
@@ -68,7 +69,7 @@ pub struct FairLimiter {
 }
 
 impl FairLimiter {
-    pub fn new(min_limit: u64, now: Instant) -> Self {
+    pub fn new(min_limit: u64, now: Monotonic) -> Self {
         let capacity = Capacity::new(min_limit, now);
         Self {
             capacity,
@@ -81,7 +82,7 @@ impl FairLimiter {
     }
 
     /// Returns `None` if `key` has its share in flight.
-    pub fn try_acquire(&mut self, now: Instant, key: u64, cost: u64) -> Option<Ticket> {
+    pub fn try_acquire(&mut self, now: Monotonic, key: u64, cost: u64) -> Option<Ticket> {
         // One large request takes the least extra share, and no more.
         let cost = cost.min(self.capacity.min_extra_share());
         self.advance_epoch(now);
@@ -115,14 +116,16 @@ impl FairLimiter {
         Some(Ticket { key, cost, epoch: self.epoch, sampled_from: (!is_dominant).then_some(now) })
     }
 
-    pub fn record_applied_work(&mut self, now: Instant, key: u64, cost: u64) {
+    pub fn record_applied_work(&mut self, now: Monotonic, key: u64, cost: u64) {
         self.advance_epoch(now);
         self.applied[self.epoch as usize % 2].add_cost(key, cost);
     }
 
-    pub fn release(&mut self, ticket: Ticket) {
-        self.capacity
-            .record_completion(ticket.cost, ticket.sampled_from.map(|time| time.elapsed()));
+    pub fn release(&mut self, now: Monotonic, ticket: Ticket) {
+        self.capacity.record_completion(
+            ticket.cost,
+            ticket.sampled_from.map(|time| now.saturating_sub(time)),
+        );
         if ticket.epoch + 1 >= self.epoch {
             let usage = &mut self.usage[ticket.epoch as usize % 2];
             usage.total -= ticket.cost;
@@ -130,8 +133,8 @@ impl FairLimiter {
         }
     }
 
-    fn advance_epoch(&mut self, now: Instant) {
-        let elapsed = now.saturating_duration_since(self.epoch_started_at);
+    fn advance_epoch(&mut self, now: Monotonic) {
+        let elapsed = now.saturating_sub(self.epoch_started_at);
         for _ in (1..=2).take_while(|count| elapsed >= *count * EPOCH_DURATION) {
             self.epoch += 1;
             self.epoch_started_at = now;
@@ -146,24 +149,24 @@ impl FairLimiter {
 mod tests {
     use super::*;
 
-    fn fill_share(limiter: &mut FairLimiter, now: Instant, key: u64) -> Vec<Ticket> {
+    fn fill_share(limiter: &mut FairLimiter, now: Monotonic, key: u64) -> Vec<Ticket> {
         std::iter::from_fn(|| limiter.try_acquire(now, key, 1)).collect()
     }
 
     #[test]
     fn widen_share_by_work_of_other_keys() {
-        let now = Instant::now();
+        let now = Monotonic::ZERO;
         let mut limiter = FairLimiter::new(3200, now);
         for _ in 0..8000 {
             let ticket = limiter.try_acquire(now, 2, 1).unwrap();
-            limiter.release(ticket);
+            limiter.release(now, ticket);
         }
         assert_eq!(fill_share(&mut limiter, now + EPOCH_DURATION, 1).len(), 500);
     }
 
     #[test]
     fn leave_capacity_for_other_keys() {
-        let now = Instant::now();
+        let now = Monotonic::ZERO;
         let mut limiter = FairLimiter::new(900, now);
         assert_eq!(fill_share(&mut limiter, now, 1).len(), 300);
         assert_eq!(fill_share(&mut limiter, now, 2).len(), 200);
@@ -171,18 +174,18 @@ mod tests {
 
     #[test]
     fn keep_busy_key_near_active_others() {
-        let now = Instant::now();
+        let now = Monotonic::ZERO;
         let mut limiter = FairLimiter::new(3200, now);
         let bystander = limiter.try_acquire(now, 2, 10).unwrap();
         let tickets = fill_share(&mut limiter, now, 1);
         assert_eq!(tickets.len(), 110);
-        tickets.into_iter().chain([bystander]).for_each(|ticket| limiter.release(ticket));
+        tickets.into_iter().chain([bystander]).for_each(|ticket| limiter.release(now, ticket));
         assert_eq!(fill_share(&mut limiter, now, 1).len(), 100);
     }
 
     #[test]
     fn admit_guaranteed_rate_while_requests_wait() {
-        let now = Instant::now();
+        let now = Monotonic::ZERO;
         let mut limiter = FairLimiter::new(3200, now);
         limiter.try_acquire(now, 2, 1).unwrap();
         fill_share(&mut limiter, now, 1);
@@ -192,7 +195,7 @@ mod tests {
 
     #[test]
     fn protect_keys_that_other_nodes_admit() {
-        let now = Instant::now();
+        let now = Monotonic::ZERO;
         for (applied_key, expected_count) in [(1, 1067), (2, 100)] {
             let mut limiter = FairLimiter::new(3200, now);
             limiter.record_applied_work(now, applied_key, 64);
@@ -202,7 +205,7 @@ mod tests {
 
     #[test]
     fn admit_request_above_limit() {
-        let now = Instant::now();
+        let now = Monotonic::ZERO;
         let mut limiter = FairLimiter::new(900, now);
         assert!(limiter.try_acquire(now, 1, 5000).is_some());
         assert!(limiter.try_acquire(now, 2, 1).is_some());
@@ -210,13 +213,13 @@ mod tests {
 
     #[test]
     fn stop_counting_stalled_work() {
-        let now = Instant::now();
+        let now = Monotonic::ZERO;
         let mut limiter = FairLimiter::new(900, now);
         let stalled = fill_share(&mut limiter, now, 1);
         assert!(fill_share(&mut limiter, now + EPOCH_DURATION, 1).is_empty());
         let later = now + 2 * EPOCH_DURATION;
         assert_eq!(fill_share(&mut limiter, later, 1).len(), 300);
-        stalled.into_iter().for_each(|ticket| limiter.release(ticket));
+        stalled.into_iter().for_each(|ticket| limiter.release(now, ticket));
         assert!(fill_share(&mut limiter, later, 1).is_empty());
     }
 }
