@@ -240,6 +240,14 @@ impl StatusReport {
     fn add_catalog(&mut self, status: &ClusterStatus, tenants: &[TenantDescription]) {
         (self.tenant_count, self.collection_count) =
             (Some(status.tenant_count), Some(status.collection_count));
+        self.attention.extend(status.latest_timeline_jump.map(|jump| {
+            format!(
+                "the timeline jumped forward by {}, so check the nodes' clocks: from={}, to={}",
+                format_duration(jump.to.duration_since(jump.from)),
+                jump.from,
+                jump.to
+            )
+        }));
         self.add_problems(tenants.iter().filter(|tenant| tenant.entry.is_over_storage_quota).map(|tenant| {
             let (name, stored_bytes) = (&tenant.entry.name, tenant.stored_bytes.unwrap_or(0));
             format!("tenant {name} is over its storage quota, so its writes are refused: stored_bytes={stored_bytes}")

@@ -7,10 +7,9 @@ use jovial_proto::control::{
 };
 use jovial_types::{Epoch, Result};
 
-use super::{Lease, Ownership};
+use super::{Lease, LeaseState, Ownership};
 use crate::backoff::Backoff;
 use crate::client::LONG_POLL_WAIT;
-use crate::retry::Effect;
 use crate::transport::extract_response;
 
 /// The election of one role, such as `controller/c7`. See [`Lease::open_election`].
@@ -54,10 +53,9 @@ impl Lease {
     }
 
     pub(super) fn resign_in_background(&self, campaign: u64) {
+        self.owner.heartbeat.record_resignation(campaign);
         self.spawn_cleanup(move |lease| async move {
-            let request = AuthorityRequest::Resign { lease: lease.id(), campaign };
-            let lane = lease.owner.heartbeat.lane();
-            lane.call(Effect::Idempotent, request, lease.client.get_deadline()).await.map(drop)
+            lease.owner.heartbeat.send_resignation(campaign, lease.client.get_deadline()).await
         });
     }
 }
@@ -65,6 +63,7 @@ impl Lease {
 impl Election {
     /// Waits, without a deadline, until this process leads the role. Candidates win in order of
     /// arrival. Fails with `Fenced` if the lease ends first. Cancelling the call withdraws.
+    /// The result is active: an epoch that ends before this process learns of it is skipped.
     pub async fn campaign(&self) -> Result<Leadership> {
         validate_name("role", &self.role)?;
         let (lease, backoff) = (&self.lease, Backoff::default());
@@ -77,7 +76,11 @@ impl Election {
                 victory = self.wait_for_victory(candidacy.campaign) => {
                     if let Some(victory) = victory? {
                         candidacy.is_won = true;
-                        return Ok(self.assume_leadership(&victory));
+                        // The answer may have waited, in a paused process, until its epoch ended.
+                        let leadership = self.assume_leadership(&victory);
+                        if leadership.wait_for_state_change(LeaseState::Stale).await == LeaseState::Active {
+                            return Ok(leadership);
+                        }
                     }
                     backoff.wait().await;
                 }

@@ -1,7 +1,8 @@
 //! Renewal of leases, on a thread and a connection that the application's load cannot delay.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use jovial_net::Purpose;
@@ -84,6 +85,9 @@ pub(super) struct Heartbeat {
     watchdog: Option<Duration>,
     watchdog_reset_at: Mutex<Instant>,
     renewal_requested: Notify,
+    last_renewal_number: AtomicU64,
+    /// The campaigns whose resignations the authority has not acknowledged.
+    resignations: Mutex<BTreeSet<u64>>,
 }
 
 impl Heartbeat {
@@ -108,6 +112,8 @@ impl Heartbeat {
             watchdog,
             watchdog_reset_at: Mutex::new(Instant::now()),
             renewal_requested: Notify::new(),
+            last_renewal_number: AtomicU64::new(0),
+            resignations: Mutex::default(),
         });
         let task = heartbeat.clone();
         lane.0.runtime().spawn(async move {
@@ -133,6 +139,18 @@ impl Heartbeat {
 
     pub fn request_renewal(&self) {
         self.renewal_requested.notify_one();
+    }
+
+    /// Makes sure that no renewal that starts after this call extends the child lease of `campaign`.
+    pub fn record_resignation(&self, campaign: u64) {
+        self.resignations.lock().insert(campaign);
+    }
+
+    pub async fn send_resignation(&self, campaign: u64, deadline: Instant) -> Result<()> {
+        let request = AuthorityRequest::Resign { lease: self.record.id, campaign };
+        self.lane.call(Effect::Idempotent, request, deadline).await?;
+        self.resignations.lock().remove(&campaign);
+        Ok(())
     }
 
     /// Starts to follow the child lease of a won election.
@@ -212,8 +230,12 @@ impl Heartbeat {
     async fn renew(&self, sent_at: Instant) -> Result<()> {
         // Only a child that was won before the request can be declared fenced by its absence.
         let children = self.children.lock().clone();
+        let resignations = self.resignations.lock().clone().into_iter();
+        let sends = resignations.map(|it| self.send_resignation(it, sent_at + RENEWAL_TIMEOUT));
+        futures::future::try_join_all(sends).await?;
         self.counters.heartbeats.fetch_add(1, Ordering::Relaxed);
-        let request = AuthorityRequest::RenewLease { lease: self.record.id };
+        let number = self.last_renewal_number.fetch_add(1, Ordering::Relaxed) + 1;
+        let request = AuthorityRequest::RenewLease { lease: self.record.id, number };
         let response = self.lane.call(Effect::Query, request, sent_at + RENEWAL_TIMEOUT).await?;
         let grant = extract_response!(response, ControlResponse::Lease(grant) => grant)?;
         self.clock.record_sample(grant.present, sent_at);

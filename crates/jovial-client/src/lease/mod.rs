@@ -239,9 +239,14 @@ impl Lease {
     }
 
     /// Stops renewing the lease and its children, and tells the authority. Later calls under it
-    /// fail with `Invalid`. The store releases its holds after it has expired.
+    /// fail with `Invalid`. The store releases its holds after it has expired. The lease ends
+    /// even if the call fails or is cancelled.
     pub async fn close(&self) -> Result<()> {
-        self.owner.mark_closed();
+        if self.owner.mark_closed()
+            && let Some((parent, campaign)) = &self.owner.parent
+        {
+            parent.resign_in_background(*campaign);
+        }
         let (lane, request) = (self.owner.heartbeat.lane(), self.owner.build_close_request());
         match lane.call(Effect::Idempotent, request, self.client.get_deadline()).await {
             Err(error) if error.kind != ErrorKind::Fenced => Err(error),
@@ -347,11 +352,7 @@ impl Drop for Ownership {
         let was_open = self.mark_closed();
         match &self.parent {
             // The parent's heartbeat renews a child until it resigns, so this must not be lost.
-            Some((parent, campaign))
-                if self.record.get_status().end == Some(LeaseState::Closed) =>
-            {
-                parent.resign_in_background(*campaign);
-            }
+            Some((parent, campaign)) if was_open => parent.resign_in_background(*campaign),
             None if was_open => {
                 let (client, lane) = (self.client.clone(), self.heartbeat.lane().clone());
                 let request = self.build_close_request();

@@ -9,9 +9,12 @@ use serde::{Deserialize, Serialize};
 
 use super::AuthorityState;
 use super::lease::{EndCause, Lease};
+use crate::control::StoredVersion;
 
-/// The most roles. A role is never forgotten, because its epoch must not repeat.
-const MAX_ROLES: usize = 100_000;
+/// The most roles under stored version 1, which never forgot one.
+const MAX_V1_ROLES: usize = 100_000;
+/// The vacant roles are forgotten when the roles outnumber the leases and campaigns by this many.
+pub(super) const MAX_VACANT_ROLES: usize = 10_000;
 /// The most campaigns of one lease that are waiting or elected.
 const MAX_OPEN_CAMPAIGNS: usize = 1024;
 /// The ended campaigns of one lease that are remembered individually.
@@ -72,6 +75,10 @@ impl Campaigns {
         children.collect()
     }
 
+    pub fn count_waiting(&self) -> usize {
+        self.entries.values().filter(|it| matches!(it, Campaign::Waiting { .. })).count()
+    }
+
     fn iter_ended(&self) -> impl Iterator<Item = u64> {
         self.entries.iter().filter(|(_, it)| **it == Campaign::Ended).map(|(&number, _)| number)
     }
@@ -89,7 +96,8 @@ impl Campaigns {
 impl AuthorityState {
     pub(super) fn start_campaign(
         &mut self,
-        principal: &str,
+        version: StoredVersion,
+        principal: &Arc<str>,
         lease: LeaseId,
         campaign: u64,
         role: &str,
@@ -105,9 +113,15 @@ impl AuthorityState {
                 "lease has too many campaigns: lease={lease}, limit={MAX_OPEN_CAMPAIGNS}"
             )));
         }
-        if self.roles.len() >= MAX_ROLES && !self.roles.contains_key(role) {
-            return Err(Error::invalid(format!("too many roles: limit={MAX_ROLES}")));
+        if version > StoredVersion::V1 {
+            self.check_share(principal)?;
+            if self.roles.len() >= self.shares.total() + MAX_VACANT_ROLES {
+                self.forget_vacant_roles();
+            }
+        } else if self.roles.len() >= MAX_V1_ROLES && !self.roles.contains_key(role) {
+            return Err(Error::invalid(format!("too many roles: limit={MAX_V1_ROLES}")));
         }
+        self.shares.acquire(principal, 1);
         let role: Arc<str> = role.into();
         let vacant = Role::new(self.epoch_floor);
         self.roles.entry(role.clone()).or_insert(vacant).candidates.push_back((lease, campaign));
@@ -116,6 +130,13 @@ impl AuthorityState {
         self.membership.record_role(&role);
         self.elect_next_candidate(&role);
         Ok(())
+    }
+
+    /// Raises the epoch floor to the epochs that it forgets, so that none repeats.
+    fn forget_vacant_roles(&mut self) {
+        let vacant = self.roles.extract_if(.., |_, role| role.leader.is_none());
+        self.epoch_floor = vacant.map(|(_, role)| role.epoch).fold(self.epoch_floor, Ord::max);
+        self.membership.skip_to_version(self.membership.version() + 1);
     }
 
     pub(super) fn raise_epoch_floor(&mut self, principal: &str, floor: Epoch) -> Result<()> {
@@ -157,6 +178,7 @@ impl AuthorityState {
         let previous = campaigns.entries.get(&campaign).cloned();
         campaigns.mark_ended(campaign);
         if let Some(Campaign::Waiting { role }) = previous {
+            self.shares.release(&self.leases[&lease].principal, 1);
             self.get_role_mut(&role).candidates.retain(|&candidate| candidate != (lease, campaign));
             self.membership.record_role(&role);
         }
@@ -170,7 +192,7 @@ impl AuthorityState {
     }
 
     fn get_role_mut(&mut self, role: &str) -> &mut Role {
-        self.roles.get_mut(role).expect("a role is never removed")
+        self.roles.get_mut(role).expect("a role with a leader or a candidate is kept")
     }
 
     /// The child starts with its parent's expiry, so a dead candidate delays the next one by no
@@ -184,6 +206,7 @@ impl AuthorityState {
         let Some((parent, campaign)) = role.candidates.pop_front() else { return };
         role.epoch = Epoch(role.epoch.max(floor).0 + 1);
         let election = Election { parent, campaign, role: name.clone(), epoch: role.epoch };
+        self.shares.release(&self.leases[&parent].principal, 1);
         let child = self.insert_lease(Lease {
             opened_at: self.present,
             election: Some(election),

@@ -13,8 +13,8 @@ use jovial_types::{Error, GroupId, NodeId, Result, Timestamp};
 use rand::Rng;
 
 use super::AuthorityState;
-use super::state::{Batch, CEILING_MARGIN, Command};
-use crate::control::{AuthorityReport, Context, ControlMessage, GroupReport, Queries};
+use super::state::{Batch, CEILING_MARGIN, Command, JUMP_THRESHOLD};
+use crate::control::{AuthorityReport, Context, ControlMessage, FairShare, GroupReport, Queries};
 use crate::timeline::{ExchangeReply, TimelineClient};
 use crate::{Caller, Monotonic, Now, PlaneKind};
 
@@ -24,6 +24,7 @@ const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(20);
 /// The most batches in the log that are not applied. While the log stalls, so does the silence clock.
 const MAX_PROPOSED_BATCHES: usize = 2;
+/// The capacity of one batch, as a [`FairShare`].
 const MAX_QUEUED_REQUESTS: usize = 16_384;
 /// The most that one batch adds to the silence clock.
 const MAX_ELAPSED: Duration = Duration::from_secs(2);
@@ -31,6 +32,8 @@ const MAX_ELAPSED: Duration = Duration::from_secs(2);
 const OUTAGE_THRESHOLD: Duration = Duration::from_secs(1);
 /// How long owners have to find a new or resumed leader.
 const GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// How long the status shows a jump of the timeline.
+const JUMP_REPORT_PERIOD: Duration = Duration::from_secs(3600);
 /// How long a node gets updates after its last request.
 const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -42,6 +45,9 @@ struct Follower {
     read: Option<(u64, u64)>,
 }
 
+/// A request with its caller and principal.
+type PendingRequest = (Caller, Arc<str>, AuthorityRequest);
+
 /// What the followers last got: the generation, whether it was sealing, and the release version.
 type FeedVersion = (u64, bool, u64);
 
@@ -51,15 +57,18 @@ pub(crate) struct AuthorityLeader {
     elected_at: Monotonic,
     timeline: TimelineClient,
     sealer: Option<TimelineClient>,
-    queued: Vec<(Caller, Arc<str>, AuthorityRequest)>,
+    queued: Vec<PendingRequest>,
+    queued_shares: FairShare,
     /// Something in `queued` should not wait for `RENEWAL_INTERVAL`.
     is_urgent: bool,
     /// For each entry that is not applied, the callers and their requests.
-    proposed: VecDeque<Vec<(Caller, AuthorityRequest)>>,
+    proposed: VecDeque<Vec<PendingRequest>>,
     /// When the silence clock last advanced, under this leader or its predecessor.
     ticked_at: Monotonic,
     grace_until: Monotonic,
     next_fence: Option<Timestamp>,
+    /// The `present` of this leader's latest batch.
+    logged_present: Option<Timestamp>,
     /// The `published` of the latest batch.
     logged_published: Timestamp,
     queries: Queries<AuthorityRequest>,
@@ -85,6 +94,8 @@ impl AuthorityLeader {
             timeline,
             sealer: None,
             queued: Vec::new(),
+            queued_shares: FairShare::default(),
+            logged_present: None,
             is_urgent: true,
             proposed: VecDeque::new(),
             ticked_at,
@@ -102,7 +113,7 @@ impl AuthorityLeader {
         for (caller, _, _) in self.queued {
             context.reject_as_follower(caller, GroupId::AUTHORITY);
         }
-        for (caller, _) in self.proposed.into_iter().flatten() {
+        for (caller, _, _) in self.proposed.into_iter().flatten() {
             context.reject_as_unknown(caller);
         }
         self.queries.reject_all(context);
@@ -120,16 +131,17 @@ impl AuthorityLeader {
         }
         match request {
             AuthorityRequest::WatchMembership { max_wait, .. } => {
-                self.queries.add_unconfirmed(context, caller, request, max_wait);
+                self.queries.add_unconfirmed(context, (caller, principal), request, max_wait);
             }
             AuthorityRequest::ListLeases { .. } | AuthorityRequest::ListEvents { .. } => {
-                self.queries.add_unconfirmed(context, caller, request, Duration::ZERO);
+                self.queries.add_unconfirmed(context, (caller, principal), request, Duration::ZERO);
             }
-            _ if self.queued.len() >= MAX_QUEUED_REQUESTS => {
+            _ if !self.queued_shares.can_acquire(&principal, MAX_QUEUED_REQUESTS) => {
                 context.reject_as_not_ready(caller, "the authority's queue is full");
             }
             _ => {
                 self.is_urgent |= !matches!(request, AuthorityRequest::RenewLease { .. });
+                self.queued_shares.acquire(&principal, 1);
                 self.queued.push((caller, principal, request));
             }
         }
@@ -176,12 +188,12 @@ impl AuthorityLeader {
         results: Vec<Result<ControlResponse>>,
     ) {
         let callers = self.proposed.pop_front().expect("a leader applies only its own proposals");
-        for ((caller, request), result) in callers.into_iter().zip(results) {
+        for ((caller, principal, request), result) in callers.into_iter().zip(results) {
             match (&request, &result) {
                 (
                     &AuthorityRequest::Campaign { max_wait, .. },
                     Ok(ControlResponse::Campaign(CampaignState::Waiting { .. })),
-                ) => self.queries.add_confirmed(context, caller, request, max_wait),
+                ) => self.queries.add_confirmed(context, (caller, principal), request, max_wait),
                 _ => context.reply(caller, result),
             }
         }
@@ -206,12 +218,7 @@ impl AuthorityLeader {
         deadline.min(self.timeline.poll(now, None, context.outputs))
     }
 
-    fn propose(
-        &mut self,
-        context: &mut Context,
-        command: &Command,
-        callers: Vec<(Caller, AuthorityRequest)>,
-    ) {
+    fn propose(&mut self, context: &mut Context, command: &Command, callers: Vec<PendingRequest>) {
         context.propose(GroupId::AUTHORITY, command);
         self.proposed.push_back(callers);
     }
@@ -270,13 +277,25 @@ impl AuthorityLeader {
         if gap > OUTAGE_THRESHOLD || self.grace_until == Monotonic::MAX {
             self.grace_until = now.monotonic + GRACE_PERIOD;
         }
-        let split = |(caller, principal, request): (_, _, AuthorityRequest)| {
-            ((caller, request.clone()), (principal, request))
-        };
-        let (callers, requests) = self.queued.drain(..).map(split).unzip();
+        let advance = self.logged_present.replace(present).map(|it| present.duration_since(it));
+        let excess = advance.unwrap_or_default().saturating_sub(gap);
+        let jump = if excess > JUMP_THRESHOLD { excess } else { Duration::ZERO };
+        if !jump.is_zero() {
+            tracing::warn!(?jump, %present, "the timeline jumped forward, because wall clocks stepped");
+        }
+        let callers = std::mem::take(&mut self.queued);
+        self.queued_shares = FairShare::default();
+        let requests =
+            callers.iter().map(|(_, principal, it)| (principal.clone(), it.clone())).collect();
         let is_grace_period = now.monotonic < self.grace_until;
-        let batch =
-            Batch { present, published, elapsed: gap.min(MAX_ELAPSED), is_grace_period, requests };
+        let batch = Batch {
+            present,
+            published,
+            elapsed: gap.min(MAX_ELAPSED),
+            jump,
+            is_grace_period,
+            requests,
+        };
         self.propose(context, &Command::Batch(batch), callers);
         (self.ticked_at, self.is_urgent, self.logged_published) = (now.monotonic, false, published);
         // Expiries count from this clock, so the timeline must not fall behind it.
@@ -359,8 +378,13 @@ fn send_update(
     context.send(node, ControlMessage::AuthorityUpdate { timeline, releases, read_token });
     if node == context.node {
         let replicas: GroupReport = context.create_group_report(GroupId::AUTHORITY);
-        let report =
-            AuthorityReport { replicas, timeline_replicas: state.timeline.replicas.clone() };
+        let report = AuthorityReport {
+            replicas,
+            timeline_replicas: state.timeline.replicas.clone(),
+            latest_timeline_jump: state
+                .latest_jump
+                .filter(|it| state.present < it.to + JUMP_REPORT_PERIOD),
+        };
         context.send(node, ControlMessage::AuthorityReport(Box::new(report)));
     }
 }

@@ -13,9 +13,11 @@ use serde::{Deserialize, Serialize};
 
 use super::AuthorityState;
 use super::election::{Campaigns, Election};
+use crate::control::StoredVersion;
 
-/// The most unreleased leases.
-const MAX_LEASES: usize = 100_000;
+/// The most unreleased leases and waiting campaigns, as a `FairShare`.
+pub(super) const MAX_LEASES: usize = 100_000;
+const MAX_RELEASED_TOKENS: usize = 16_384;
 /// How long a lease may be overdue before grace periods stop protecting it. It exceeds what one
 /// failover and its grace period add to the silence clock, so only repeated failovers reach it.
 const MAX_GRACE: Duration = Duration::from_secs(5);
@@ -37,6 +39,8 @@ pub(super) struct Lease {
     pub expiry: Timestamp,
     /// The silence clock at the last renewal.
     pub renewed_at: Duration,
+    /// The highest number of a `RenewLease`, or 0.
+    pub renewal_number: u64,
     pub state: LeaseState,
     /// `None` while `state` is `Active`.
     pub end_cause: Option<EndCause>,
@@ -96,12 +100,27 @@ impl AuthorityState {
         let lease = self.next_lease;
         self.next_lease.0 += 1;
         self.membership.record_lease(lease, &entry);
+        self.shares.acquire(&entry.principal, 1);
         self.leases.insert(lease, entry);
         lease
     }
 
+    /// Checks that `principal` may add a lease or a campaign.
+    pub(super) fn check_share(&self, principal: &str) -> Result<()> {
+        if self.shares.can_acquire(principal, MAX_LEASES) {
+            return Ok(());
+        }
+        let (own_count, total_count) = (self.shares.get_usage(principal), self.shares.total());
+        let message = format!(
+            "principal has more leases and campaigns than remain free: principal={principal:?}, \
+             own_count={own_count}, total_count={total_count}, limit={MAX_LEASES}"
+        );
+        Err(Error::overloaded(message, Duration::from_secs(1)))
+    }
+
     pub(super) fn open_lease(
         &mut self,
+        version: StoredVersion,
         principal: &Arc<str>,
         token: IdempotencyToken,
         owner: Owner,
@@ -110,7 +129,9 @@ impl AuthorityState {
         if let Some(&lease) = self.lease_tokens.get(&token) {
             return Ok(lease);
         }
-        if self.leases.len() >= MAX_LEASES {
+        if version > StoredVersion::V1 {
+            self.check_share(principal)?;
+        } else if self.leases.len() >= MAX_LEASES {
             let message = format!("too many leases: limit={MAX_LEASES}");
             return Err(Error::overloaded(message, Duration::from_secs(1)));
         }
@@ -121,6 +142,7 @@ impl AuthorityState {
             opened_at: self.present,
             expiry: Timestamp::MIN,
             renewed_at: self.silence_clock,
+            renewal_number: 0,
             state: LeaseState::Active,
             end_cause: None,
             election: None,
@@ -131,12 +153,21 @@ impl AuthorityState {
         Ok(lease)
     }
 
-    pub(super) fn renew_lease(&mut self, principal: &str, lease: LeaseId) -> Result<LeaseGrant> {
+    /// `OpenLease` and the renewals of stored version 1 have `number` 0.
+    pub(super) fn renew_lease(
+        &mut self,
+        principal: &str,
+        lease: LeaseId,
+        number: u64,
+    ) -> Result<LeaseGrant> {
         let children = self.check_owner(principal, lease)?.campaigns.list_children();
         let (present, silence_clock) = (self.present, self.silence_clock);
+        let latest_number = &mut self.get_lease_mut(lease).renewal_number;
+        let is_late = *latest_number > 0 && number <= *latest_number;
+        *latest_number = number.max(*latest_number);
         for renewed in children.iter().map(|&(_, child)| child).chain([lease]) {
             let entry = self.get_lease_mut(renewed);
-            if entry.state == LeaseState::Active {
+            if entry.state == LeaseState::Active && !is_late {
                 entry.expiry = entry.expiry.max(present + entry.duration);
                 entry.renewed_at = silence_clock;
             }
@@ -236,7 +267,7 @@ impl AuthorityState {
         }
     }
 
-    pub(super) fn release_leases(&mut self) {
+    pub(super) fn release_leases(&mut self, version: StoredVersion) {
         let due = self.list_leases_where(|entry| {
             entry.state == LeaseState::Ended
                 && (entry.end_cause == Some(EndCause::Revoked)
@@ -244,7 +275,14 @@ impl AuthorityState {
         });
         for lease in due {
             let entry = self.leases.remove(&lease).expect("the lease was listed");
-            if let Some(token) = entry.token {
+            self.shares.release(&entry.principal, 1);
+            let mut evicted = entry.token;
+            if version > StoredVersion::V1 {
+                self.released_tokens.extend(entry.token);
+                let is_full = self.released_tokens.len() > MAX_RELEASED_TOKENS;
+                evicted = is_full.then(|| self.released_tokens.pop_front()).flatten();
+            }
+            if let Some(token) = evicted {
                 self.lease_tokens.remove(&token);
             }
             self.releases.release_lease(lease, entry.expiry);

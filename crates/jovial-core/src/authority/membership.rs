@@ -56,8 +56,8 @@ impl MembershipLog {
     }
 
     /// Makes every watch start over from a snapshot.
-    pub fn skip_versions(&mut self, count: u64) {
-        self.change_count += count;
+    pub fn skip_to_version(&mut self, version: u64) {
+        self.change_count = version - 1;
         self.history.clear();
     }
 
@@ -110,7 +110,7 @@ impl AuthorityState {
                     None => delta.departed.push(lease),
                 },
                 Change::Role(name) => {
-                    let role = &self.roles[&name];
+                    let Some(role) = self.roles.get(&name) else { continue };
                     delta.roles.push(RoleState {
                         role: name.to_string(),
                         epoch: role.epoch,

@@ -22,6 +22,7 @@ mod release;
 mod state;
 #[cfg(test)]
 mod tests;
+mod v1;
 
 pub(crate) use leader::{AuthorityLeader, estimate_tick_time};
 pub(crate) use release::ReleaseSet;

@@ -5,6 +5,8 @@ use std::collections::{BTreeSet, VecDeque};
 use jovial_types::{LeaseId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::lease::MAX_LEASES;
+
 /// The number of releases that can be sent as a delta.
 const HISTORY_LENGTH: usize = 4096;
 
@@ -49,6 +51,10 @@ impl ReleaseSet {
             ReleaseUpdate::Delta { base_version, leases, max_expiry } => {
                 let Some(known_count) = self.version.checked_sub(base_version) else { return };
                 for lease in leases.into_iter().skip(known_count as usize) {
+                    // The leases between would all be unreleased, so the update is malformed.
+                    if lease.0.saturating_sub(self.frontier.0) > 2 * MAX_LEASES as u64 {
+                        return;
+                    }
                     self.insert(lease, max_expiry);
                 }
             }
@@ -59,9 +65,9 @@ impl ReleaseSet {
     fn insert(&mut self, lease: LeaseId, expiry: Timestamp) {
         self.unreleased.remove(&lease);
         self.unreleased.extend((self.frontier.0..lease.0).map(LeaseId));
-        self.frontier = self.frontier.max(LeaseId(lease.0 + 1));
+        self.frontier = self.frontier.max(LeaseId(lease.0.saturating_add(1)));
         self.max_expiry = self.max_expiry.max(expiry);
-        self.version += 1;
+        self.version = self.version.saturating_add(1);
     }
 }
 

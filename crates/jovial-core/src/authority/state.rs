@@ -1,11 +1,12 @@
 //! The authority's replicated state and its log entries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_proto::control::{
     AuthorityRequest, ControlResponse, DEFAULT_LEASE_DURATION, EventKind, Floors, IdempotencyToken,
+    TimelineJump,
 };
 use jovial_types::{Epoch, Error, LeaseId, NodeId, Result, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -14,12 +15,17 @@ use super::election::Role;
 use super::lease::Lease;
 use super::membership::MembershipLog;
 use super::release::ReleaseFeed;
-use crate::control::{EventLog, RECOVERY_SKIP, Stored, is_forced_term};
+use super::v1;
+use crate::control::{EventLog, FairShare, Stored, StoredVersion, is_forced_term, skip_counter};
 use crate::timeline::TimelineConfig;
 
 /// How far the ceiling is above the present.
 pub(super) const CEILING_MARGIN: Duration =
     DEFAULT_LEASE_DURATION.saturating_add(Duration::from_secs(1));
+/// The least excess of the timeline over the elapsed time that is reported as a jump.
+pub(super) const JUMP_THRESHOLD: Duration = Duration::from_secs(5);
+/// Leaves a counter room to rise without overflow. No backup has a floor near it.
+const MAX_FLOOR: u64 = 1 << 63;
 /// How far above the last known ceiling the timeline resumes after a forced quorum.
 const RECOVERY_TIME_SKIP: Duration = Duration::from_secs(60);
 
@@ -54,6 +60,8 @@ pub(super) struct Batch {
     pub published: Timestamp,
     /// What the batch adds to the silence clock.
     pub elapsed: Duration,
+    /// By how much more than the elapsed time the present advanced, if that is significant.
+    pub jump: Duration,
     /// Owners may not have found this leader yet.
     pub is_grace_period: bool,
     /// Each with the principal that sent it.
@@ -79,14 +87,20 @@ pub(crate) struct AuthorityState {
     pub(super) membership: MembershipLog,
     pub(super) releases: ReleaseFeed,
     pub(super) events: EventLog,
+    /// The leases and the waiting campaigns, which become leases, of each principal.
+    pub(super) shares: FairShare,
+    /// The latest released leases that are still in `lease_tokens`, so that a late `OpenLease` does
+    /// not revive their members.
+    pub(super) released_tokens: VecDeque<IdempotencyToken>,
+    pub(super) latest_jump: Option<TimelineJump>,
 }
 
 impl Stored for Command {
-    type V1 = Self;
+    type V1 = v1::Command;
 }
 
 impl Stored for AuthorityState {
-    type V1 = Self;
+    type V1 = v1::State;
 }
 
 impl AuthorityState {
@@ -105,7 +119,8 @@ impl AuthorityState {
     /// Applies a log entry. Returns one result for each request in it.
     pub fn apply_entry(&mut self, term: u64, data: &[u8]) -> Vec<Result<ControlResponse>> {
         self.term = term;
-        self.apply_command(Command::decode(data).1)
+        let (version, command) = Command::decode(data);
+        self.apply_command(version, command)
     }
 
     pub(super) fn is_initialized(&self) -> bool {
@@ -117,13 +132,19 @@ impl AuthorityState {
         self.is_initialized() && !is_forced_term(self.term, term)
     }
 
-    pub(super) fn apply_command(&mut self, command: Command) -> Vec<Result<ControlResponse>> {
+    pub(super) fn apply_command(
+        &mut self,
+        version: StoredVersion,
+        command: Command,
+    ) -> Vec<Result<ControlResponse>> {
         match command {
             Command::Initialize { floors, timeline_replicas } => {
                 self.initialize(floors, timeline_replicas);
             }
-            Command::Recover { wall, timeline_replicas } => self.recover(wall, timeline_replicas),
-            Command::Batch(batch) => return self.apply_batch(batch),
+            Command::Recover { wall, timeline_replicas } => {
+                self.recover(version, wall, timeline_replicas)
+            }
+            Command::Batch(batch) => return self.apply_batch(version, batch),
             Command::SealTimeline { generation } => {
                 self.timeline.is_sealing |= generation == self.timeline.generation;
             }
@@ -148,28 +169,32 @@ impl AuthorityState {
             ceiling: floors.timestamp.next(),
         };
         self.present = floors.timestamp;
-        self.next_lease = LeaseId(floors.lease.0.saturating_add(1));
-        self.epoch_floor = floors.epoch;
+        self.next_lease = LeaseId(floors.lease.0.min(MAX_FLOOR) + 1);
+        self.epoch_floor = floors.epoch.min(Epoch(MAX_FLOOR));
         self.releases = ReleaseFeed::new(1, self.next_lease, floors.timestamp);
     }
 
     /// Skips everything that lost entries may have issued, and fences every lease. The previous
     /// generation cannot be sealed: the operator has promised that its majority's disks are gone for good,
     /// and has started blank nodes in their places.
-    fn recover(&mut self, wall: Timestamp, timeline_replicas: Vec<NodeId>) {
+    fn recover(&mut self, version: StoredVersion, wall: Timestamp, timeline_replicas: Vec<NodeId>) {
         self.present = self.timeline.ceiling.max(wall) + RECOVERY_TIME_SKIP;
         self.timeline.ceiling = self.present + CEILING_MARGIN;
-        self.timeline.generation += RECOVERY_SKIP;
-        self.next_lease.0 += RECOVERY_SKIP;
-        self.epoch_floor.0 += RECOVERY_SKIP;
+        let now = if version > StoredVersion::V1 { self.present } else { Timestamp::MIN };
+        let skip = |value| skip_counter(value, now);
+        self.timeline.generation = skip(self.timeline.generation);
+        self.next_lease.0 = skip(self.next_lease.0);
+        self.epoch_floor.0 = skip(self.epoch_floor.0);
         for role in self.roles.values_mut() {
-            *role = Role::new(Epoch(role.epoch.0 + RECOVERY_SKIP));
+            *role = Role::new(Epoch(skip(role.epoch.0)));
         }
         self.leases.clear();
         self.lease_tokens.clear();
-        self.membership.skip_versions(RECOVERY_SKIP);
-        let version = self.releases.version() + RECOVERY_SKIP;
-        self.releases = ReleaseFeed::new(version, self.next_lease, self.present);
+        self.released_tokens.clear();
+        self.shares = FairShare::default();
+        self.membership.skip_to_version(skip(self.membership.version()));
+        self.releases =
+            ReleaseFeed::new(skip(self.releases.version()), self.next_lease, self.present);
         let message = "fenced every lease after a forced quorum".to_owned();
         self.events.record_event(self.present, EventKind::Cluster, None, message);
         self.start_generation(timeline_replicas, self.present);
@@ -185,32 +210,53 @@ impl AuthorityState {
             TimelineConfig { generation, replicas, initial, is_sealing: false, ceiling };
     }
 
+    /// Records that the timeline jumped by `jump` to the present. A clock step that arrives in
+    /// parts is one jump in `latest_jump`.
+    fn record_jump(&mut self, jump: Duration) {
+        let (from, to) = (self.present - jump, self.present);
+        let message = format!(
+            "the timeline jumped forward by {jump:?}, because wall clocks stepped: from={from}, to={to}"
+        );
+        self.events.record_event(to, EventKind::Timeline, None, message);
+        let previous = self.latest_jump.filter(|it| from < it.to + JUMP_THRESHOLD);
+        self.latest_jump = Some(TimelineJump { from: previous.map_or(from, |it| it.from), to });
+    }
+
     /// Renewals come before expiry, so a lease whose renewal waited in the leader's queue survives.
-    fn apply_batch(&mut self, batch: Batch) -> Vec<Result<ControlResponse>> {
+    fn apply_batch(
+        &mut self,
+        version: StoredVersion,
+        batch: Batch,
+    ) -> Vec<Result<ControlResponse>> {
         self.present = self.present.max(batch.present);
         self.timeline.ceiling = self.timeline.ceiling.max(self.present + CEILING_MARGIN);
         self.silence_clock += batch.elapsed;
+        if !batch.jump.is_zero() {
+            self.record_jump(batch.jump);
+        }
         let requests = batch.requests.into_iter();
-        let results = requests.map(|(principal, request)| self.apply_request(principal, request));
+        let results =
+            requests.map(|(principal, request)| self.apply_request(version, principal, request));
         let results = results.collect();
         self.expire_silent_leases(batch.is_grace_period);
         self.end_leases(batch.published);
-        self.release_leases();
+        self.release_leases(version);
         results
     }
 
     fn apply_request(
         &mut self,
+        version: StoredVersion,
         principal: Arc<str>,
         request: AuthorityRequest,
     ) -> Result<ControlResponse> {
         match request {
             AuthorityRequest::OpenLease { token, owner, duration } => {
-                let lease = self.open_lease(&principal, token, owner, duration)?;
-                self.renew_lease(&principal, lease).map(ControlResponse::Lease)
+                let lease = self.open_lease(version, &principal, token, owner, duration)?;
+                self.renew_lease(&principal, lease, 0).map(ControlResponse::Lease)
             }
-            AuthorityRequest::RenewLease { lease } => {
-                self.renew_lease(&principal, lease).map(ControlResponse::Lease)
+            AuthorityRequest::RenewLease { lease, number } => {
+                self.renew_lease(&principal, lease, number).map(ControlResponse::Lease)
             }
             AuthorityRequest::CloseLease { lease } => {
                 self.close_lease(&principal, lease).map(|()| ControlResponse::Done)
@@ -222,7 +268,7 @@ impl AuthorityState {
                 self.raise_epoch_floor(&principal, floor).map(|()| ControlResponse::Done)
             }
             AuthorityRequest::Campaign { lease, campaign, role, .. } => {
-                self.start_campaign(&principal, lease, campaign, &role)?;
+                self.start_campaign(version, &principal, lease, campaign, &role)?;
                 self.get_campaign_state(lease, campaign).map(ControlResponse::Campaign)
             }
             AuthorityRequest::Resign { lease, campaign } => {

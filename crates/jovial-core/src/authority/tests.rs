@@ -8,6 +8,7 @@ use jovial_types::{Epoch, ErrorKind, LeaseId, NodeId, Result, Timestamp};
 
 use super::state::{Batch, Command};
 use super::{AuthorityState, ReleaseSet};
+use crate::control::StoredVersion;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -23,7 +24,10 @@ struct TestAuthority {
 impl TestAuthority {
     fn new(floors: Floors) -> Self {
         let mut state = AuthorityState::default();
-        state.apply_command(Command::Initialize { floors, timeline_replicas: vec![NodeId(1)] });
+        state.apply_command(
+            StoredVersion::CURRENT,
+            Command::Initialize { floors, timeline_replicas: vec![NodeId(1)] },
+        );
         Self {
             state,
             present: Timestamp(1_000_000),
@@ -43,13 +47,14 @@ impl TestAuthority {
             present: self.present,
             published: if self.is_publishing { self.present } else { Timestamp::MIN },
             elapsed,
+            jump: Duration::ZERO,
             is_grace_period: self.is_grace_period,
             requests: request
                 .into_iter()
                 .map(|(principal, request)| (principal.into(), request))
                 .collect(),
         };
-        let result = self.state.apply_command(Command::Batch(batch)).pop();
+        let result = self.state.apply_command(StoredVersion::CURRENT, Command::Batch(batch)).pop();
         assert!(self.state.leases.values().all(|lease| lease.expiry < self.state.timeline.ceiling));
         result
     }
@@ -78,7 +83,9 @@ impl TestAuthority {
     }
 
     fn renew(&mut self, lease: LeaseId) -> Result<LeaseGrant> {
-        self.send(AuthorityRequest::RenewLease { lease }).map(get_grant)
+        self.last_token += 1;
+        self.send(AuthorityRequest::RenewLease { lease, number: self.last_token as u64 })
+            .map(get_grant)
     }
 
     fn campaign(&mut self, lease: LeaseId, campaign: u64) -> CampaignState {
@@ -212,7 +219,7 @@ fn open_once_per_token_and_refuse_other_principals() {
     let lease = authority.open();
     assert_eq!(authority.open_as(1, Owner::default()), Ok(lease));
     for request in [
-        AuthorityRequest::RenewLease { lease },
+        AuthorityRequest::RenewLease { lease, number: 1 },
         AuthorityRequest::CloseLease { lease },
         AuthorityRequest::Resign { lease, campaign: 1 },
         AuthorityRequest::Campaign { lease, campaign: 1, role: "r".to_owned(), max_wait: SECOND },

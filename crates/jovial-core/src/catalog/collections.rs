@@ -288,10 +288,12 @@ impl CatalogState {
                     entry.name
                 ),
             )),
-            _ => {
-                entry.moving_to = Some(partition).filter(|_| partition != entry.partition);
+            None if partition != entry.partition => {
+                entry.moving_to = Some(partition);
+                entry.move_count = entry.move_count.max(self.move_id_floor);
                 Ok(())
             }
+            _ => Ok(()),
         })
     }
 
@@ -322,7 +324,7 @@ impl CatalogState {
             Some(CollectionEntry {
                 partition,
                 moving_to: None,
-                move_count: move_count + 1,
+                move_count: move_count.wrapping_add(1),
                 ..entry.clone()
             })
         });

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jovial_proto::control::{
-    ClusterStatus, GroupHealth, Liveness, NodeEntry, NodeHealth, Topology,
+    ClusterStatus, GroupHealth, Liveness, NodeEntry, NodeHealth, TimelineJump, Topology,
 };
 use jovial_types::{CollectionId, GroupId, NodeId, TenantId};
 
@@ -19,6 +19,8 @@ const REPORT_TIMEOUT: Duration = Duration::from_millis(1700);
 /// Each report contributes one part in this many to a smoothed figure, and to a long-term one.
 const SMOOTHING_DIVISOR: u64 = 4;
 const LONG_TERM_DIVISOR: u64 = 20;
+/// A reported load is cut to this, so that no sum over the cluster overflows.
+const MAX_LOAD_PER_SEC: u64 = 1 << 32;
 
 #[derive(Debug, Default)]
 pub(super) struct NodeObservation {
@@ -26,6 +28,7 @@ pub(super) struct NodeObservation {
     /// When the node first appeared in this leader's topology.
     pub known_at: Monotonic,
     pub is_stopping: bool,
+    pub is_unfit: bool,
     /// The smoothed share of time in which its data plane was busy.
     pub busy_percent: u64,
 }
@@ -49,6 +52,7 @@ pub(super) struct ClusterHealth {
     pub nodes: BTreeMap<NodeId, NodeObservation>,
     pub groups: BTreeMap<GroupId, GroupObservation>,
     pub timeline_replicas: Vec<NodeId>,
+    latest_timeline_jump: Option<TimelineJump>,
 }
 
 fn smooth(average: u64, sample: u64, divisor: u64) -> u64 {
@@ -58,7 +62,13 @@ fn smooth(average: u64, sample: u64, divisor: u64) -> u64 {
 impl ClusterHealth {
     pub fn new(rebuild_delay: Duration) -> Self {
         let (nodes, groups) = Default::default();
-        Self { rebuild_delay, nodes, groups, timeline_replicas: Vec::new() }
+        Self {
+            rebuild_delay,
+            nodes,
+            groups,
+            timeline_replicas: Vec::new(),
+            latest_timeline_jump: None,
+        }
     }
 
     /// Starts to time the silence of new nodes, and forgets removed ones.
@@ -82,9 +92,14 @@ impl ClusterHealth {
         let observation = self.nodes.entry(node).or_insert(known);
         observation.heard_at = Some(now);
         observation.is_stopping = report.is_stopping;
+        observation.is_unfit = usage.is_unfit;
         observation.busy_percent =
             smooth(observation.busy_percent, usage.busy_percent.into(), SMOOTHING_DIVISOR);
-        for partition in report.partitions {
+        for mut partition in report.partitions {
+            let loads = partition.busiest_collections.iter_mut().map(|(_, load)| load);
+            for load in loads.chain([&mut partition.load_per_sec]) {
+                *load = MAX_LOAD_PER_SEC.min(*load);
+            }
             if let Some(group) = self.record_group(now, node, partition.replicas) {
                 group.smoothed_load =
                     smooth(group.smoothed_load, partition.load_per_sec, SMOOTHING_DIVISOR);
@@ -105,6 +120,7 @@ impl ClusterHealth {
     pub fn record_authority(&mut self, now: Monotonic, node: NodeId, report: AuthorityReport) {
         if self.record_group(now, node, report.replicas).is_some() {
             self.timeline_replicas = report.timeline_replicas;
+            self.latest_timeline_jump = report.latest_timeline_jump;
         }
     }
 
@@ -143,6 +159,10 @@ impl ClusterHealth {
         }
     }
 
+    pub fn is_unfit(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|it| it.is_unfit)
+    }
+
     /// Returns whether every node has reported, or has had the time to.
     pub fn is_complete(&self, now: Monotonic) -> bool {
         self.nodes.values().all(|it| it.heard_at.is_some() || now >= it.known_at + REPORT_TIMEOUT)
@@ -159,7 +179,8 @@ impl ClusterHealth {
     pub fn sum_tenant_bytes(&self) -> BTreeMap<TenantId, u64> {
         let mut totals = BTreeMap::<TenantId, u64>::new();
         for &(tenant, byte_count) in self.groups.values().flat_map(|group| &group.tenant_bytes) {
-            *totals.entry(tenant).or_default() += byte_count;
+            let total = totals.entry(tenant).or_default();
+            *total = total.saturating_add(byte_count);
         }
         totals
     }
@@ -195,6 +216,7 @@ impl ClusterHealth {
             nodes: nodes.into_values().collect(),
             groups,
             timeline_replicas: self.timeline_replicas.clone(),
+            latest_timeline_jump: self.latest_timeline_jump,
             tenant_count: view.iter_tenants().len() as u64,
             collection_count: view.iter_collections().len() as u64,
             moving_collection_count: view.iter_moving().len() as u64,

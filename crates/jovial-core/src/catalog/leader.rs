@@ -15,11 +15,17 @@ use super::balancer::Balancer;
 use super::health::ClusterHealth;
 use super::state::{Action, Command, Maintenance};
 use super::{CatalogDelta, CatalogState};
-use crate::control::{AuthorityReport, Context, ControlMessage, NodeReport, NodeUsage, Queries};
+use crate::control::{
+    AuthorityReport, Context, ControlMessage, FairShare, NodeReport, NodeUsage, Queries,
+};
 use crate::{Caller, Monotonic, Now};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
-const MAX_PROPOSALS: usize = 1024;
+/// The capacity, as a [`FairShare`], for the weights of the mutations that are not applied.
+const MAX_PROPOSED_WEIGHT: usize = 1024;
+/// A mutation weighs 1, and 1 more for this many collections.
+const COLLECTIONS_PER_WEIGHT: usize = 256;
+const MAX_STATUS_CALLERS: usize = 1024;
 /// How long a node gets deltas after its last request.
 const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long an update may go unacknowledged before it is sent again, and how much longer per entry.
@@ -35,10 +41,18 @@ struct Follower {
 }
 
 #[derive(Debug)]
+struct Proposer {
+    caller: Caller,
+    principal: Arc<str>,
+    weight: usize,
+}
+
+#[derive(Debug)]
 pub(crate) struct CatalogLeader {
     term: u64,
     /// The caller of each entry that is not applied, or `None` for the leader's own.
-    proposed: VecDeque<Option<Caller>>,
+    proposed: VecDeque<Option<Proposer>>,
+    shares: FairShare,
     queries: Queries<CatalogRequest>,
     /// Status requests that wait for the first reports.
     status_callers: Vec<Caller>,
@@ -59,6 +73,7 @@ impl CatalogLeader {
         Self {
             term,
             proposed: VecDeque::new(),
+            shares: FairShare::default(),
             queries: Queries::new(GroupId::CATALOG),
             status_callers: Vec::new(),
             followers: BTreeMap::new(),
@@ -75,7 +90,7 @@ impl CatalogLeader {
 
     /// Answers everything that is pending, after the loss of leadership.
     pub fn reject_all(self, context: &mut Context) {
-        for caller in self.proposed.into_iter().flatten() {
+        for Proposer { caller, .. } in self.proposed.into_iter().flatten() {
             context.reject_as_unknown(caller);
         }
         for caller in self.status_callers {
@@ -95,7 +110,8 @@ impl CatalogLeader {
         if let Err(error) = validate_request(&request) {
             return context.reply(caller, Err(error));
         }
-        let is_full = self.proposed.len() + self.status_callers.len() >= MAX_PROPOSALS;
+        let is_full = !self.shares.can_acquire(&principal, MAX_PROPOSED_WEIGHT)
+            || self.status_callers.len() >= MAX_STATUS_CALLERS;
         match request {
             _ if !state.is_serving(self.term) => {
                 context.reject_as_not_ready(caller, "the cluster is starting")
@@ -106,13 +122,22 @@ impl CatalogLeader {
                 context.reject_as_not_ready(caller, "the catalog's queue is full");
             }
             CatalogRequest::Mutate { token, mutation } => {
-                self.propose(context, Some(caller), Action::Mutate { token, principal, mutation });
+                let weight = 1 + count_collections(&mutation) / COLLECTIONS_PER_WEIGHT;
+                self.shares.acquire(&principal, weight);
+                let proposer = Proposer { caller, principal: principal.clone(), weight };
+                self.propose(
+                    context,
+                    Some(proposer),
+                    Action::Mutate { token, principal, mutation },
+                );
             }
             CatalogRequest::GetClusterStatus => self.status_callers.push(caller),
             CatalogRequest::WatchCollections { max_wait, .. } => {
-                self.queries.add_unconfirmed(context, caller, request, max_wait);
+                self.queries.add_unconfirmed(context, (caller, principal), request, max_wait);
             }
-            _ => self.queries.add_unconfirmed(context, caller, request, Duration::ZERO),
+            _ => {
+                self.queries.add_unconfirmed(context, (caller, principal), request, Duration::ZERO)
+            }
         }
     }
 
@@ -121,22 +146,29 @@ impl CatalogLeader {
         now: Now,
         state: &CatalogState,
         from: NodeId,
-        report: NodeReport,
+        mut report: NodeReport,
         usage: &NodeUsage,
         authority: Option<Box<AuthorityReport>>,
     ) {
         if state.view.topology().get_node(from).is_none() {
             return;
         }
+        report.partitions.retain(|it| state.view.topology().get_group(it.replicas.group).is_some());
         for partition in &report.partitions {
-            let is_listed =
-                |&id: &CollectionId| state.view.get_collection(id).is_some_and(|it| it.is_dropped);
+            // A partition that a collection has left cannot speak for its holds.
+            let group = partition.replicas.group;
+            let is_listed = |&id: &CollectionId| {
+                let entry = state.view.get_collection(id).filter(|it| it.is_dropped);
+                entry.is_some_and(|it| it.partition == group || it.moving_to == Some(group))
+            };
             self.removed_collections
                 .extend(partition.removed_collections.iter().copied().filter(is_listed));
             self.finished_moves.extend(partition.moved_collections.iter().filter(
                 |(id, move_count)| {
                     let entry = state.view.get_collection(*id);
-                    entry.is_some_and(|it| it.moving_to.is_some() && it.move_count == *move_count)
+                    entry.is_some_and(|it| {
+                        it.moving_to == Some(group) && it.move_count == *move_count
+                    })
                 },
             ));
         }
@@ -177,9 +209,10 @@ impl CatalogLeader {
 
     /// Takes the result of this leader's oldest proposal.
     pub fn handle_applied(&mut self, context: &mut Context, result: Result<ControlResponse>) {
-        if let Some(caller) =
+        if let Some(Proposer { caller, principal, weight }) =
             self.proposed.pop_front().expect("a leader applies only its own proposals")
         {
+            self.shares.release(&principal, weight);
             context.reply(caller, result);
         }
     }
@@ -204,7 +237,7 @@ impl CatalogLeader {
                 self.send_update(context, state, node);
             }
         }
-        let is_maintaining = self.proposed.contains(&None);
+        let is_maintaining = self.proposed.iter().any(Option::is_none);
         if now >= self.maintain_at && !is_maintaining {
             self.maintain_at = now + MAINTENANCE_INTERVAL;
             self.maintain_cluster(context, state);
@@ -221,9 +254,9 @@ impl CatalogLeader {
         deadline.min(if is_maintaining { now + MAINTENANCE_INTERVAL } else { self.maintain_at })
     }
 
-    fn propose(&mut self, context: &mut Context, caller: Option<Caller>, action: Action) {
+    fn propose(&mut self, context: &mut Context, proposer: Option<Proposer>, action: Action) {
         context.propose(GroupId::CATALOG, &Command { timestamp: context.now.wall, action });
-        self.proposed.push_back(caller);
+        self.proposed.push_back(proposer);
     }
 
     fn send_update(&mut self, context: &mut Context, state: &CatalogState, node: NodeId) {
@@ -348,6 +381,21 @@ fn answer_query(
             unreachable!("not a query: {request:?}")
         }
     })
+}
+
+fn count_collections(mutation: &CatalogMutation) -> usize {
+    match mutation {
+        CatalogMutation::CreateCollections { collections, .. }
+        | CatalogMutation::CreateHiddenCollections(collections) => collections.len(),
+        CatalogMutation::DropCollections(collections)
+        | CatalogMutation::SetRetention { collections, .. }
+        | CatalogMutation::MoveCollections { collections, .. } => collections.len(),
+        // A publication is larger than a batch, and must not take the whole capacity.
+        CatalogMutation::PublishCollections(collections) => {
+            collections.len().min(MAX_CATALOG_BATCH)
+        }
+        _ => 0,
+    }
 }
 
 fn create_page<'a>(

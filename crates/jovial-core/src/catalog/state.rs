@@ -82,6 +82,8 @@ pub(crate) struct CatalogState {
     /// The number of outcomes ever recorded, without those of stored version 1.
     pub(super) outcome_count: u64,
     pub(super) tombstones: Tombstones,
+    /// The lowest id of a move that starts.
+    pub(super) move_id_floor: u32,
     pub(super) events: EventLog,
     /// Consecutive deltas up to the current version.
     #[serde(skip)]
@@ -182,7 +184,12 @@ impl CatalogState {
 
     fn recover(&mut self, version: StoredVersion, timestamp: Timestamp) {
         if version > StoredVersion::V1 {
+            // A partition creates a collection anew if lost entries had moved or removed it.
+            let mut snapshot = self.view.create_snapshot();
+            snapshot.collections.iter_mut().for_each(|entry| entry.has_predecessor = true);
+            self.view = snapshot.into();
             self.skip_issued_values(timestamp);
+            self.move_id_floor = self.last_collection.0;
             self.outcome_count = skip_counter(self.outcome_count, timestamp);
         } else {
             self.skip_issued_values(Timestamp::MIN);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use jovial_proto::control::{ClusterSecret, GroupPlacement, Topology};
+use jovial_proto::control::{ClusterSecret, GroupPlacement, TimelineJump, Topology};
 use jovial_types::{CollectionId, GroupId, NodeId, TenantId};
 use serde::{Deserialize, Serialize};
 
@@ -96,6 +96,8 @@ pub struct PartitionReport {
 pub struct NodeUsage {
     /// The share of recent time in which the data plane's thread was not waiting for input.
     pub busy_percent: u8,
+    /// The node cannot do its job, so it should lead no group and receive no replica.
+    pub is_unfit: bool,
     /// The size of each partition that the node leads.
     pub stored_bytes: Vec<(GroupId, u64)>,
 }
@@ -115,6 +117,7 @@ pub struct GroupReport {
 pub struct AuthorityReport {
     pub replicas: GroupReport,
     pub timeline_replicas: Vec<NodeId>,
+    pub latest_timeline_jump: Option<TimelineJump>,
 }
 
 impl From<&GroupStatus> for GroupReport {

@@ -7,6 +7,7 @@
 
 mod context;
 mod event_log;
+mod fair_share;
 mod link;
 mod message;
 mod plane;
@@ -18,6 +19,7 @@ mod upstream;
 
 pub(crate) use context::Context;
 pub(crate) use event_log::EventLog;
+pub(crate) use fair_share::FairShare;
 pub use link::{CatalogChanges, ControlLink, LinkConfig, REPORT_INTERVAL};
 pub use message::{
     AuthorityReport, ControlMessage, ControlOutput, GroupReport, NodeReport, NodeUsage,

@@ -1,19 +1,24 @@
 //! A leader's linearizable queries and long polls.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_proto::control::{ControlResponse, MAX_WAIT};
 use jovial_types::{GroupId, Result};
 
-use super::Context;
+use super::{Context, FairShare};
 use crate::{Caller, Monotonic};
 
-/// The most queries that wait at one leader. Further ones are answered with `NotReady`.
+/// The most queries that wait at one leader, as a [`FairShare`]. Further ones get `NotReady`.
 const MAX_QUERIES: usize = 65_536;
+/// The most queries that one poll tries, so that a change with many watchers delays no renewal.
+const MAX_TRIES_PER_POLL: usize = 64;
 
 #[derive(Debug)]
 struct Query<R> {
     caller: Caller,
+    principal: Arc<str>,
     request: R,
     deadline: Monotonic,
     /// The confirmation of leadership that must precede the answer.
@@ -29,6 +34,9 @@ pub(crate) struct Queries<R> {
     new: Vec<Query<R>>,
     /// Long polls that had no answer at `version`.
     waiting: Vec<Query<R>>,
+    /// Queries that are due to be tried.
+    ready: VecDeque<Query<R>>,
+    shares: FairShare,
     version: u64,
     /// At or before the earliest deadline in `waiting`.
     deadline: Monotonic,
@@ -43,6 +51,8 @@ impl<R> Queries<R> {
             confirmed: 0,
             new,
             waiting,
+            ready: VecDeque::new(),
+            shares: FairShare::default(),
             version: 0,
             deadline: Monotonic::MAX,
         }
@@ -68,38 +78,39 @@ impl<R> Queries<R> {
     pub fn add_unconfirmed(
         &mut self,
         context: &mut Context,
-        caller: Caller,
+        (caller, principal): (Caller, Arc<str>),
         request: R,
         max_wait: Duration,
     ) {
         let confirmation = self.request_confirmation(context);
-        self.add_query(context, caller, request, max_wait, confirmation);
+        self.add_query(context, (caller, principal), request, max_wait, confirmation);
     }
 
     /// Adds a query that has passed through the log, and so needs no confirmation.
     pub fn add_confirmed(
         &mut self,
         context: &mut Context,
-        caller: Caller,
+        (caller, principal): (Caller, Arc<str>),
         request: R,
         max_wait: Duration,
     ) {
-        self.add_query(context, caller, request, max_wait, 0);
+        self.add_query(context, (caller, principal), request, max_wait, 0);
     }
 
     fn add_query(
         &mut self,
         context: &mut Context,
-        caller: Caller,
+        (caller, principal): (Caller, Arc<str>),
         request: R,
         max_wait: Duration,
         confirmation: u64,
     ) {
-        if self.new.len() + self.waiting.len() >= MAX_QUERIES {
+        if !self.shares.can_acquire(&principal, MAX_QUERIES) {
             return context.reject_as_not_ready(caller, "too many queries are waiting");
         }
         let deadline = context.now.monotonic + max_wait.min(MAX_WAIT);
-        self.new.push(Query { caller, request, deadline, confirmation });
+        self.shares.acquire(&principal, 1);
+        self.new.push(Query { caller, principal, request, deadline, confirmation });
     }
 
     /// Calls `answer` for the newly confirmed queries, and for the long polls that are due or that
@@ -113,27 +124,30 @@ impl<R> Queries<R> {
     ) -> Monotonic {
         let now = context.now.monotonic;
         let is_changed = std::mem::replace(&mut self.version, version) != version;
-        let mut tried: Vec<_> =
-            self.new.extract_if(.., |it| it.confirmation <= self.confirmed).collect();
+        self.ready.extend(self.new.extract_if(.., |it| it.confirmation <= self.confirmed));
         if is_changed || now >= self.deadline {
-            tried.extend(self.waiting.extract_if(.., |query| is_changed || now >= query.deadline));
+            self.ready
+                .extend(self.waiting.extract_if(.., |query| is_changed || now >= query.deadline));
             self.deadline =
                 self.waiting.iter().map(|it| it.deadline).min().unwrap_or(Monotonic::MAX);
         }
-        for mut query in tried {
+        for mut query in self.ready.drain(..self.ready.len().min(MAX_TRIES_PER_POLL)) {
             match answer(&mut query.request, now >= query.deadline) {
-                Some(result) => context.reply(query.caller, result),
+                Some(result) => {
+                    self.shares.release(&query.principal, 1);
+                    context.reply(query.caller, result);
+                }
                 None => {
                     self.deadline = self.deadline.min(query.deadline);
                     self.waiting.push(query);
                 }
             }
         }
-        self.deadline
+        if self.ready.is_empty() { self.deadline } else { now }
     }
 
     pub fn reject_all(self, context: &mut Context) {
-        for query in self.new.into_iter().chain(self.waiting) {
+        for query in self.new.into_iter().chain(self.waiting).chain(self.ready) {
             context.reject_as_follower(query.caller, self.group);
         }
     }

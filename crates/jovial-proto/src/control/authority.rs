@@ -19,10 +19,12 @@ pub const HOLD_RELEASE_DELAY: Duration = Duration::from_secs(20);
 /// Others get `denied`. A lease that has ended gets `fenced`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AuthorityRequest {
-    /// Returns `Lease`. A repeated `token` renews the lease that it opened.
+    /// Returns `Lease`. A repeated `token` returns the lease that it opened, and renews it until
+    /// the first `RenewLease`.
     OpenLease { token: IdempotencyToken, owner: Owner, duration: Duration },
-    /// Returns `Lease`. Also renews the child leases that have not resigned.
-    RenewLease { lease: LeaseId },
+    /// Returns `Lease`. Also renews the child leases that have not resigned. `number`
+    /// starts at 1 and rises. A renewal that is not above every earlier one extends nothing.
+    RenewLease { lease: LeaseId, number: u64 },
     /// Returns `Done` at once, also if the lease has ended. The lease and its children are never
     /// renewed again, and end at their expiries.
     CloseLease { lease: LeaseId },
@@ -148,7 +150,7 @@ pub struct Member {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoleState {
     pub role: String,
-    /// The epoch of the latest election.
+    /// The epoch of the latest election. A role that is vacant may be forgotten; its epochs still rise.
     pub epoch: Epoch,
     /// The winner of `epoch`, with its child lease, until it is fenced.
     pub leader: Option<Member>,

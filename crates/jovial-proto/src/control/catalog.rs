@@ -100,7 +100,7 @@ pub struct CollectionEntry {
     pub partition: GroupId,
     /// The destination of the current move. A move is never cancelled or redirected.
     pub moving_to: Option<GroupId>,
-    /// The number of finished moves. While it is 0, `partition` creates the collection.
+    /// The id of the current or next move. It rises with each move, and jumps after a recovery.
     pub move_count: u32,
     pub is_dropped: bool,
     /// The name may have belonged to another collection before. True when in doubt.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use jovial_types::{GroupId, NodeId};
+use jovial_types::{GroupId, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::NodeEntry;
@@ -16,9 +16,18 @@ pub struct ClusterStatus {
     pub groups: Vec<GroupHealth>,
     /// The timeline's current replicas. Empty if the authority has not reported.
     pub timeline_replicas: Vec<NodeId>,
+    /// `None` if there was none in the last hour.
+    pub latest_timeline_jump: Option<TimelineJump>,
     pub tenant_count: u64,
     pub collection_count: u64,
     pub moving_collection_count: u64,
+}
+
+/// An interval that the timeline passed without time elapsing, because wall clocks stepped forward.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimelineJump {
+    pub from: Timestamp,
+    pub to: Timestamp,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -38,7 +38,7 @@ pub(super) struct Plan<'a> {
     pub health: &'a ClusterHealth,
     pub topology: Topology,
     pub messages: Vec<String>,
-    /// The nodes that are active and live, in order of id.
+    /// The nodes that are active, live and fit, in order of id.
     pub usable: Vec<NodeId>,
     /// Divides the nodes that stay, so a brief failure changes no cell.
     pub cells: &'a mut Cells,
@@ -55,8 +55,9 @@ impl<'a> Plan<'a> {
     ) -> Self {
         let topology = view.topology();
         let active = topology.nodes.iter().filter(|node| node.state == NodeState::Active);
-        let usable =
-            active.map(|it| it.id).filter(|&it| health.get_liveness(now, it) == Liveness::Live);
+        let usable = active
+            .map(|it| it.id)
+            .filter(|&it| health.get_liveness(now, it) == Liveness::Live && !health.is_unfit(it));
         let mut plan = Self {
             now,
             health,

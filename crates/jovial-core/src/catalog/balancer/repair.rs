@@ -113,7 +113,8 @@ impl Plan<'_> {
     pub fn repair_leader(&mut self, report: &GroupReport) {
         let placement = self.get_placement(report.group);
         let is_member = placement.replicas.contains(&placement.preferred_leader);
-        if is_member && !self.is_leaving(placement.preferred_leader) {
+        let is_unfit = self.health.is_unfit(placement.preferred_leader);
+        if is_member && !is_unfit && !self.is_leaving(placement.preferred_leader) {
             return;
         }
         let candidates =
@@ -126,7 +127,9 @@ impl Plan<'_> {
             )
         });
         if let Some(to) = best {
-            self.change_leader(report.group, to, "the node is leaving the group");
+            let reason =
+                if is_unfit { "the node is unfit" } else { "the node is leaving the group" };
+            self.change_leader(report.group, to, reason);
         }
     }
 

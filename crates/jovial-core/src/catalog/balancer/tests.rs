@@ -24,6 +24,7 @@ struct Cluster {
     balancer: Balancer,
     now: Monotonic,
     stopped: BTreeSet<NodeId>,
+    unfit: BTreeSet<NodeId>,
     collection_loads: BTreeMap<CollectionId, u64>,
     busy_percent: u8,
     stored_bytes: Vec<(GroupId, u64)>,
@@ -38,6 +39,7 @@ impl Cluster {
             balancer: Balancer::new(Monotonic::ZERO),
             now: Monotonic::ZERO,
             stopped: BTreeSet::new(),
+            unfit: BTreeSet::new(),
             collection_loads: BTreeMap::new(),
             busy_percent: 0,
             stored_bytes: Vec::new(),
@@ -99,7 +101,7 @@ impl Cluster {
                 self.health.record_authority(
                     self.now,
                     leader,
-                    AuthorityReport { replicas, timeline_replicas: voters },
+                    AuthorityReport { replicas, timeline_replicas: voters, ..Default::default() },
                 );
                 continue;
             }
@@ -123,6 +125,7 @@ impl Cluster {
             let report = reports.remove(&node.id).unwrap_or_default();
             let usage = NodeUsage {
                 busy_percent: self.busy_percent,
+                is_unfit: self.unfit.contains(&node.id),
                 stored_bytes: self.stored_bytes.clone(),
             };
             self.health.record_node(self.now, node.id, report, &usage);

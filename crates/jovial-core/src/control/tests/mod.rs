@@ -33,7 +33,10 @@ impl Cluster {
     }
 
     fn renew_lease(&mut self, lease: LeaseId) -> Result<LeaseGrant> {
-        self.request_lease(AuthorityRequest::RenewLease { lease })
+        self.request_lease(AuthorityRequest::RenewLease {
+            lease,
+            number: self.now.as_micros() as u64,
+        })
     }
 
     fn win_election(&mut self, lease: LeaseId) -> Leadership {
