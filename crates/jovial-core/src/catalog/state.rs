@@ -85,6 +85,9 @@ pub(crate) struct CatalogState {
     /// The lowest id of a move that starts.
     pub(super) move_id_floor: u32,
     pub(super) events: EventLog,
+    /// Replaces [`MAX_OUTCOMES`].
+    #[serde(skip)]
+    pub(crate) max_outcomes: Option<usize>,
     /// Consecutive deltas up to the current version.
     #[serde(skip)]
     pub(super) history: VecDeque<Arc<CatalogDelta>>,
@@ -259,7 +262,7 @@ impl CatalogState {
     }
 
     fn record_outcome(&mut self, token: IdempotencyToken, outcome: Result<Range<u32>>) {
-        if self.outcome_order.len() == MAX_OUTCOMES {
+        if self.outcome_order.len() >= self.max_outcomes.unwrap_or(MAX_OUTCOMES).max(1) {
             self.outcomes.remove(&self.outcome_order.pop_front().expect("the queue is full"));
         }
         self.outcome_order.push_back(token);

@@ -95,6 +95,12 @@ impl ControlPlane {
         self.groups.rebuild_delay = rebuild_delay;
     }
 
+    /// Makes the catalog evict outcomes early, for simulations. Every node of a cluster needs the same
+    /// `count`. Call it before the first `poll`.
+    pub fn set_max_catalog_outcomes(&mut self, count: usize) {
+        self.groups.catalog.max_outcomes = Some(count);
+    }
+
     /// Returns the newest topology that the node knows, with leader hints.
     pub fn get_topology(&self) -> Topology {
         let mut topology = self.shared.topology.clone();
@@ -332,7 +338,9 @@ impl Groups {
             self.authority = decode_state(state);
             self.authority_ticked_at = context.now.monotonic;
         } else {
+            let max_outcomes = self.catalog.max_outcomes;
             self.catalog = decode_state(state);
+            self.catalog.max_outcomes = max_outcomes;
         }
     }
 
