@@ -364,7 +364,9 @@ async fn refuse_altered_or_borrowed_lease_token() {
     }
     assert!(other.is_denied(create_commit(lease_token, &entry)).await);
     let lease = lease_token.lease;
-    assert!(other.is_denied(wrap_authority(AuthorityRequest::RenewLease { lease })).await);
+    assert!(
+        other.is_denied(wrap_authority(AuthorityRequest::RenewLease { lease, number: 1 })).await
+    );
     assert!(other.is_denied(wrap_authority(AuthorityRequest::CloseLease { lease })).await);
     assert!(!owner.is_denied(create_commit(lease_token, &entry)).await);
 }

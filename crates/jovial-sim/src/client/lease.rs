@@ -85,18 +85,23 @@ impl Client {
 
     async fn renew_lease(&self, lease: &Lease) {
         let child = lease.child.borrow().clone();
-        let leaderships =
-            match self.call_authority(AuthorityRequest::RenewLease { lease: lease.id() }).await {
-                Ok(ControlResponse::Lease(grant)) => {
-                    lease.update_lease_token(grant.lease_token);
-                    grant.leaderships
-                }
-                Err(failure) if failure.has_kind(ErrorKind::Fenced) => {
-                    self.record_end(lease);
-                    Vec::new()
-                }
-                _ => return,
-            };
+        let leaderships = match self
+            .call_authority(AuthorityRequest::RenewLease {
+                lease: lease.id(),
+                number: self.take_number(),
+            })
+            .await
+        {
+            Ok(ControlResponse::Lease(grant)) => {
+                lease.update_lease_token(grant.lease_token);
+                grant.leaderships
+            }
+            Err(failure) if failure.has_kind(ErrorKind::Fenced) => {
+                self.record_end(lease);
+                Vec::new()
+            }
+            _ => return,
+        };
         let Some(child) = child else { return };
         match leaderships.iter().find(|leadership| leadership.lease_token.lease == child.id()) {
             Some(leadership) => child.update_lease_token(leadership.lease_token),
