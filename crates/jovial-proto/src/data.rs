@@ -23,8 +23,9 @@ pub enum DataRequest {
     /// Returns `Descriptions`, linearizably. Waits until the partition has applied the catalog
     /// through `catalog_version`, so it also confirms a create, a drop or a change of retention.
     Describe { partition: GroupId, collections: Vec<CollectionId>, catalog_version: u64 },
-    /// Returns `Holds`: those on `collections`, or on every collection if it is empty.
-    ListHolds { partition: GroupId, collections: Vec<CollectionId> },
+    /// Returns `Holds`: a page of those on `collections`, or on every collection if it is empty.
+    /// `after` is the `next` of the previous page.
+    ListHolds { partition: GroupId, collections: Vec<CollectionId>, after: Option<(LeaseId, u64)> },
     /// Returns `Reserved` when it is this caller's turn on `ranges`. Until the caller commits with
     /// the same `reservation`, or for at most 250 ms, other writes to the ranges wait or conflict.
     /// Reservations affect liveness only. Take them in increasing order of partition.
@@ -47,9 +48,10 @@ pub enum DataResponse {
     Timestamp(Timestamp),
     Outcome(Outcome),
     Page(ReadPage),
-    /// In the order requested. `None` for a collection that the partition does not serve.
+    /// In the order requested, and only the first ones if their metadata is large. `None` for a
+    /// collection that the partition does not serve.
     Descriptions(Vec<Option<CollectionDescription>>),
-    Holds(Vec<HoldDescription>),
+    Holds(HoldPage),
     Reserved,
     /// In the order requested.
     Entries(Vec<Option<CollectionEntry>>),
@@ -103,15 +105,16 @@ pub enum Mutation {
     /// Returns `Done`.
     Append(Append),
     /// Adds collections to the hold set `hold`, all or none. Returns `Sinces`. A timestamp below
-    /// the collection's since is raised to it, or refused as `compacted` if `is_exact`.
+    /// the collection's since, or in a gap, is raised to the next readable one, or refused as
+    /// `compacted` if `is_exact`. An exact hold can also be refused with `NotComputed`.
     AcquireHolds { hold: u64, sinces: CollectionTimes, is_exact: bool },
     /// Raises holds of the set `hold`, and ignores lower timestamps. Returns `Missing`.
     DowngradeHolds { hold: u64, sinces: CollectionTimes },
     /// Removes collections from the set `hold`. Returns `Missing`. To cancel an `AcquireHolds`
     /// with an unknown outcome, send this with a watermark above that attempt's sequence number.
     ReleaseHolds { hold: u64, collections: Vec<CollectionId> },
-    /// Replaces the metadata if its version is `expected_version` (0 at first), which then rises
-    /// by one. Returns `Done`.
+    /// Replaces the metadata if its version is `expected_version` (0 at first), which then rises:
+    /// by one, or past the versions that a predecessor may have used. Returns `MetadataVersion`.
     SetMetadata { collection: CollectionId, expected_version: u64, metadata: Bytes },
     /// Stores one chunk of a large write, invisibly. It is dropped with the lease. Returns `Done`.
     Stage { collection: CollectionId, stage: u64, rows: Rows },
@@ -120,6 +123,8 @@ pub enum Mutation {
     /// Like `DowngradeHolds`, and fenced in the same way, but only the leader keeps `sinces`. A change
     /// of leader or a move may undo it, which delays compaction, so send `DowngradeHolds` in the end.
     DowngradeHoldsUnlogged { hold: u64, sinces: CollectionTimes },
+    /// Sets the metadata and its version on a hidden collection. Returns `Done`.
+    RestoreMetadata { collection: CollectionId, version: u64, metadata: Bytes },
 }
 
 impl Mutation {
@@ -145,7 +150,7 @@ pub struct Append {
     pub updates: Vec<(Timestamp, Rows)>,
     pub staged_updates: Vec<(Timestamp, StagedRows)>,
     /// Marks `expected_upper..readable_from` as never computed: reads at those times, and reads of
-    /// updates across them, are refused as `compacted`. Must be below `new_upper`.
+    /// updates across them, are refused as `compacted`. Must be at most `new_upper`.
     pub readable_from: Option<Timestamp>,
 }
 
@@ -160,6 +165,7 @@ pub enum Outcome {
     Sinces(CollectionTimes),
     /// The collections that the partition does not serve. Resolve them again and repeat for them.
     Missing(Vec<CollectionId>),
+    MetadataVersion(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,12 +178,20 @@ pub struct CollectionDescription {
     pub metadata: Bytes,
     /// The generation of a source's write handle, and the lease that opened it.
     pub writer: Option<(u64, LeaseId)>,
-    /// The ranges `start..end` above `since` that the source's writer could not compute.
+    /// The ranges `start..end` above `since` that were not computed or were lost.
     pub gaps: Vec<(Timestamp, Timestamp)>,
     /// The undecided transaction that keeps a table's upper back: its lease and its participants.
     pub undecided: Option<(LeaseId, Vec<GroupId>)>,
     /// The lowest hold: its owner and its timestamp.
     pub lowest_hold: Option<(LeaseId, Timestamp)>,
+    /// When the collection got its name: `MAX` while it is hidden, and `MIN` before release 0.4.0.
+    pub created_at: Timestamp,
+    /// The last timestamp at which a dropped collection existed.
+    pub dropped_at: Option<Timestamp>,
+    /// When the metadata last changed, or `MIN`.
+    pub metadata_changed_at: Timestamp,
+    /// Every later change of the metadata is above this, and a later `dropped_at` at or above it.
+    pub closed: Timestamp,
 }
 
 /// One hold set on one partition.
@@ -187,4 +201,11 @@ pub struct HoldDescription {
     pub hold: u64,
     pub acquired_at: Timestamp,
     pub sinces: CollectionTimes,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldPage {
+    pub sets: Vec<HoldDescription>,
+    /// `None` on the last page.
+    pub next: Option<(LeaseId, u64)>,
 }

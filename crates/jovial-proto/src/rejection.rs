@@ -40,4 +40,7 @@ pub enum Refusal {
     UpperMismatch { current_upper: Timestamp },
     /// An error for the caller.
     Error(Error),
+    /// The source has not reached `timestamp` and its writer may skip it, so a hold there might
+    /// never be readable. Wait for it with a read, and retry.
+    NotComputed { collection: CollectionId, timestamp: Timestamp },
 }

@@ -18,3 +18,17 @@ pub const MAX_METADATA_BYTES: usize = 64 << 10;
 pub const MAX_NAME_BYTES: usize = 255;
 /// The longest frame from a client.
 pub const MAX_FRAME_BYTES: usize = 8 << 20;
+/// The most collections of one partition in a change of holds, or in an opening of write handles.
+pub const MAX_MUTATION_COLLECTIONS: usize = 65_536;
+/// The most metadata of one tenant in one partition.
+pub const MAX_TENANT_METADATA_BYTES: usize = 8 << 20;
+/// The most metadata in one partition.
+pub const MAX_PARTITION_METADATA_BYTES: usize = 16 << 20;
+/// The most holds on one tenant's collections in one partition.
+pub const MAX_TENANT_HOLDS: usize = 2 << 20;
+/// The most holds in one partition.
+pub const MAX_PARTITION_HOLDS: usize = 4 << 20;
+/// The most outcomes of attempts that one partition keeps for a lease.
+pub const MAX_LEASE_OUTCOMES: usize = 1 << 20;
+/// The most uncommitted stages of a lease in one partition.
+pub const MAX_LEASE_STAGES: usize = 16_384;

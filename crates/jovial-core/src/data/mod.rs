@@ -288,7 +288,6 @@ impl DataPlane {
         );
         let (mut deadline, mut unpublished) =
             (Monotonic::MAX, self.outbox.get_awaited_timestamp().unwrap_or_default());
-        let mut context = create_context(now, &self.link, &mut self.outbox, outputs);
         for (id, PartitionReplica { state, applied_index, leader }) in &mut self.partitions {
             let Some(leader) = leader else { continue };
             leader.catalog_sync.follow_catalog(
@@ -298,6 +297,8 @@ impl DataPlane {
                 changes.as_ref(),
                 &mut leader.proposals,
             );
+            leader.proposals.follow_floor(self.link.timeline_mut());
+            let mut context = create_context(now, &self.link, &mut self.outbox, outputs);
             deadline = deadline.min(leader.poll(&mut context, state, *applied_index, &self.link));
             if let Some(wait_deadline) = wait_deadline {
                 deadline = deadline.min(wait_deadline);

@@ -7,9 +7,9 @@ use jovial_proto::data::{Attempt, DataRequest, DataResponse, Mutation, Transacti
 use jovial_proto::read::ReadTime;
 use jovial_types::{Error, GroupId};
 
-use super::DataPlane;
+use super::{DataPlane, PartitionReplica};
 use super::floor_queue::QueuedRequest;
-use super::leader::{Leader, Responder};
+use super::leader::{Leader, Responder, StateLimits};
 use super::outbox::Outgoing;
 use crate::partition::{Command, Partition, Transaction};
 use crate::transaction::Reservation;
@@ -73,6 +73,20 @@ impl DataPlane {
         )
     }
 
+    fn check_state_limits(&mut self, id: GroupId, request: &DataRequest) -> Result<(), Error> {
+        let Some(PartitionReplica { state, leader: Some(leader), .. }) = self.partitions.get_mut(&id)
+        else {
+            return Ok(());
+        };
+        match request {
+            DataRequest::Commit { attempt, .. } => StateLimits::check_attempt(state, attempt),
+            DataRequest::Mutate { attempt, mutation, .. } => {
+                leader.state_limits.admit_mutation(state, self.link.catalog(), attempt, mutation)
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub(super) fn admit_request(
         &mut self,
         now: Now,
@@ -81,6 +95,7 @@ impl DataPlane {
     ) -> Result<(), Rejection> {
         if let Some(partition) = get_partition(&request) {
             self.get_leader(partition)?;
+            self.check_state_limits(partition, &request).map_err(Rejection::Failed)?;
             if adds_rows(&request) && self.replicas.is_backlogged(partition) {
                 let message =
                     format!("the log of partition {partition} is growing faster than it is stored");
@@ -147,15 +162,15 @@ impl DataPlane {
                 let (state, leader) = self.get_led_partition(partition)?;
                 leader.catalog_sync.describe_at(state, catalog_version, caller, collections)?;
             }
-            DataRequest::ListHolds { partition, collections } => {
-                let responder = Responder::Holds(caller, collections);
+            DataRequest::ListHolds { partition, collections, after } => {
+                let responder = Responder::Holds(caller, collections, after);
                 self.get_leader(partition)?.proposals.submit_command(Command::Barrier, responder);
             }
             DataRequest::Reserve { partition, lease_token, reservation, ranges } => {
                 let reservation = Reservation {
                     id: (lease_token.lease, reservation),
                     connection: caller.connection,
-                    ranges,
+                    ranges: ranges.into_iter().collect(),
                 };
                 self.get_leader(partition)?.proposals.request_turn(reservation, caller);
             }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use jovial_proto::data::{Append, DataRequest, Mutation, TransactionPart};
 use jovial_proto::read::{ReadRequest, ReadTime};
 use jovial_types::limits::{
-    MAX_KEY_BYTES, MAX_METADATA_BYTES, MAX_PRECONDITIONS, MAX_REQUEST_ROW_BYTES,
+    MAX_KEY_BYTES, MAX_METADATA_BYTES, MAX_MUTATION_COLLECTIONS, MAX_PRECONDITIONS, MAX_REQUEST_ROW_BYTES,
     MAX_TRANSACTION_COLLECTIONS,
 };
 use jovial_types::{Error, GroupId, KeyRange, Result, Rows};
@@ -23,10 +23,10 @@ pub fn validate_request(request: &DataRequest) -> Result<()> {
             check_limit("range_count", ranges.len(), MAX_PRECONDITIONS)?;
             ranges.iter().try_for_each(|(_, range)| validate_range(range))
         }
-        DataRequest::GetTimestamp
-        | DataRequest::Describe { .. }
-        | DataRequest::AwaitReader { .. }
-        | DataRequest::ListHolds { .. } => Ok(()),
+        DataRequest::Describe { collections, .. } | DataRequest::ListHolds { collections, .. } => {
+            check_limit("collection_count", collections.len(), MAX_TRANSACTION_COLLECTIONS)
+        }
+        DataRequest::GetTimestamp | DataRequest::AwaitReader { .. } => Ok(()),
     }
 }
 
@@ -44,6 +44,9 @@ fn validate_rows<'a>(mut batches: impl Iterator<Item = &'a Rows> + Clone) -> Res
 }
 
 fn validate_range(range: &KeyRange) -> Result<()> {
+    if range.end.as_ref().is_some_and(|end| *end < range.start) {
+        return Err(Error::invalid("the key range ends before it starts"));
+    }
     // The end of a single-key range is one byte longer than the key.
     let bound_bytes = range.start.len().max(range.end.as_ref().map_or(0, |end| end.len()));
     check_limit("range_bound_bytes", bound_bytes, MAX_KEY_BYTES + 1)
@@ -94,17 +97,22 @@ fn validate_mutation(mutation: &Mutation) -> Result<()> {
     match mutation {
         Mutation::Append(append) => validate_append(append),
         Mutation::OpenWriters(sources) => {
+            check_limit("collection_count", sources.len(), MAX_MUTATION_COLLECTIONS)?;
             check_distinct("collection", sources.iter().map(|(source, _)| *source))
         }
-        Mutation::SetMetadata { metadata, .. } => {
+        Mutation::SetMetadata { metadata, .. } | Mutation::RestoreMetadata { metadata, .. } => {
             check_limit("metadata_bytes", metadata.len(), MAX_METADATA_BYTES)
         }
         Mutation::Stage { rows, .. } => validate_rows([rows].into_iter()),
-        Mutation::AcquireHolds { .. }
-        | Mutation::DowngradeHolds { .. }
-        | Mutation::DowngradeHoldsUnlogged { .. }
-        | Mutation::ReleaseHolds { .. }
-        | Mutation::DropStage { .. } => Ok(()),
+        Mutation::AcquireHolds { sinces, .. }
+        | Mutation::DowngradeHolds { sinces, .. }
+        | Mutation::DowngradeHoldsUnlogged { sinces, .. } => {
+            check_limit("collection_count", sinces.len(), MAX_MUTATION_COLLECTIONS)
+        }
+        Mutation::ReleaseHolds { collections, .. } => {
+            check_limit("collection_count", collections.len(), MAX_MUTATION_COLLECTIONS)
+        }
+        Mutation::DropStage { .. } => Ok(()),
     }
 }
 
@@ -117,7 +125,8 @@ fn validate_append(append: &Append) -> Result<()> {
     }
     let update_times = append.updates.iter().map(|(timestamp, _)| *timestamp);
     let staged_times = append.staged_updates.iter().map(|(timestamp, _)| *timestamp);
-    let mut timestamps = update_times.chain(staged_times).chain(append.readable_from);
+    let gap_end = append.readable_from.filter(|from| *from != new_upper);
+    let mut timestamps = update_times.chain(staged_times).chain(gap_end);
     if let Some(timestamp) =
         timestamps.find(|timestamp| !(expected_upper..new_upper).contains(timestamp))
     {

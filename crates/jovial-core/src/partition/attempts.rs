@@ -36,6 +36,14 @@ impl LeaseAttempts {
         self.outcomes.binary_search_by_key(&sequence, |(sequence, _)| *sequence)
     }
 
+    fn raise_watermark(&mut self, watermark: u64) {
+        self.watermark = self.watermark.max(watermark);
+        while self.outcomes.pop_front_if(|oldest| oldest.0 < self.watermark).is_some() {}
+        if self.outcomes.capacity() > 4 * self.outcomes.len() + MIN_SPARE_OUTCOME_COUNT {
+            self.outcomes.shrink_to(2 * self.outcomes.len());
+        }
+    }
+
     fn find_result(&mut self, sequence: u64, expiry: Timestamp) -> Option<AttemptResult> {
         if sequence < self.watermark {
             return Some(Err(Rejection::Forgotten));
@@ -74,14 +82,27 @@ impl AttemptTable {
         self.get_or_create(id.lease).find_result(id.sequence, expiry)
     }
 
+    /// Forgets the outcomes of `lease` below `watermark`.
+    pub fn raise_watermark(&mut self, lease: LeaseId, watermark: u64) {
+        self.get_or_create(lease).raise_watermark(watermark);
+    }
+
+    pub fn list_watermarks(&self) -> Vec<(LeaseId, u64)> {
+        self.leases.iter().map(|(lease, attempts)| (*lease, attempts.watermark)).collect()
+    }
+
+    /// Returns the number of outcomes that its lease keeps once `attempt` has raised the watermark.
+    pub fn count_outcomes(&self, attempt: &Attempt) -> usize {
+        self.leases.get(&attempt.lease_token.lease).map_or(0, |attempts| {
+            let (Ok(index) | Err(index)) = attempts.search(attempt.watermark);
+            attempts.outcomes.len() - index
+        })
+    }
+
     /// Forgets the outcomes below the attempt's watermark, and returns its result if it has one.
     pub fn begin_attempt(&mut self, attempt: &Attempt) -> Option<AttemptResult> {
         let attempts = self.get_or_create(attempt.lease_token.lease);
-        attempts.watermark = attempts.watermark.max(attempt.watermark);
-        while attempts.outcomes.pop_front_if(|oldest| oldest.0 < attempts.watermark).is_some() {}
-        if attempts.outcomes.capacity() > 4 * attempts.outcomes.len() + MIN_SPARE_OUTCOME_COUNT {
-            attempts.outcomes.shrink_to(2 * attempts.outcomes.len());
-        }
+        attempts.raise_watermark(attempt.watermark);
         attempts.find_result(attempt.sequence, attempt.lease_token.expiry)
     }
 

@@ -17,18 +17,25 @@ pub struct Collection {
     pub since: Timestamp,
     /// Unused for a table, whose upper follows the closed timestamp.
     pub source_upper: Timestamp,
-    /// At or above the timestamp of every update, and the end of every gap.
+    /// At or above the timestamp of every update, and the end of every gap that a writer left.
     pub last_write: Timestamp,
     /// Whether the storage engine has yet to be told of a since at or above `last_write`.
     pub has_unconsolidated_updates: bool,
     /// The generation of the write handle, and the lease that opened it.
     pub writer: Option<(u64, LeaseId)>,
-    /// The ranges `start..end` that the writer could not compute, in increasing order.
+    /// The ranges `start..end` that were not computed or were lost, in order of start.
     pub gaps: Vec<(Timestamp, Timestamp)>,
     pub metadata_version: u64,
     pub metadata: Bytes,
     /// While set, `since` stays where it is, so that the destination can copy the history.
     pub export: Option<Export>,
+    /// The next metadata version and generation are above this, which a predecessor may have used.
+    pub version_floor: u64,
+    /// When the collection got its name. `MAX` while a restore loads it, and `MIN` in version 1.
+    pub created_at: Timestamp,
+    pub metadata_changed_at: Timestamp,
+    /// The source is written and its writers have left no gap, so they may leave none under a hold.
+    pub is_contiguous: bool,
 }
 
 /// A move of a collection to `destination`.
@@ -56,6 +63,10 @@ impl Collection {
             metadata_version: 0,
             metadata: Bytes::new(),
             export: None,
+            version_floor: 0,
+            created_at: Timestamp::MIN,
+            metadata_changed_at: Timestamp::MIN,
+            is_contiguous: false,
         }
     }
 
@@ -63,8 +74,29 @@ impl Collection {
         self.dropped_at.is_some()
     }
 
+    pub fn is_hidden(&self) -> bool {
+        self.created_at == Timestamp::MAX
+    }
+
     pub fn generation(&self) -> u64 {
         self.writer.map_or(0, |(generation, _)| generation)
+    }
+
+    /// Returns the metadata version or the generation that follows `current`.
+    pub fn get_next_version(&self, current: u64) -> u64 {
+        current.max(self.version_floor) + 1
+    }
+
+    pub fn add_gap(&mut self, start: Timestamp, end: Timestamp) {
+        if start < end {
+            self.gaps.insert(self.gaps.partition_point(|gap| *gap <= (start, end)), (start, end));
+        }
+    }
+
+    /// Returns the lowest time at or above `timestamp` that is in no gap.
+    pub fn skip_gaps(&self, timestamp: Timestamp) -> Timestamp {
+        let skip_gap = |it, &(start, end): &(_, _)| if (start..end).contains(&it) { end } else { it };
+        self.gaps.iter().fold(timestamp, skip_gap)
     }
 
     /// Returns `compacted` unless the contents at every time in `first..=last` are known.
@@ -75,8 +107,10 @@ impl Collection {
             self.gaps.iter().find(|(start, end)| *start <= last && first < *end)
         {
             format!(
-                "collection {id} was not computed at these times: gap_start={start}, gap_end={end}"
+                "the history of collection {id} was not computed, was lost in a recovery, or belongs to an earlier collection of its name: gap_start={start}, gap_end={end}"
             )
+        } else if self.is_hidden() && self.kind == CollectionKind::Table && first < self.last_write {
+            format!("collection {id} was being restored: timestamp={first}")
         } else {
             return Ok(());
         };

@@ -6,7 +6,7 @@ use jovial_proto::{CollectionTimes, Refusal, Rejection};
 use jovial_types::{CollectionId, GroupId, LeaseId, Rows, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{ImportPage, Placement};
+use super::{ImportPage, Placement, Rules};
 use crate::storage::StorageCommand;
 
 /// A batch of commands.
@@ -16,16 +16,13 @@ pub struct Entry {
     /// attempt in `commands` arrived.
     pub stamp: Timestamp,
     pub commands: Vec<Command>,
+    #[serde(skip)]
+    pub(super) rules: Rules,
 }
 
 impl Entry {
-    pub fn encode(&self) -> Bytes {
-        super::encode_versioned(self)
-    }
-
-    /// The rows of the result share `bytes`.
-    pub fn decode(bytes: &Bytes) -> Self {
-        Rows::share_buffer(bytes, || super::decode_versioned(bytes))
+    pub fn new(stamp: Timestamp, commands: Vec<Command>) -> Self {
+        Self { stamp, commands, rules: Rules::Current }
     }
 }
 
@@ -60,7 +57,8 @@ pub enum Command {
         expiry: Timestamp,
     },
     AdvanceSinces,
-    /// `None` means that the catalog no longer assigns the collection to this partition.
+    /// `None` means that the catalog no longer assigns the collection to this partition. The entry
+    /// is stamped above a floor whose read began after the catalog reached `version`.
     ApplyCatalog {
         version: u64,
         placements: Vec<(CollectionId, Option<Placement>)>,
@@ -77,6 +75,10 @@ pub enum Command {
     AdmitDowngrade(Attempt),
     /// Like `AdvanceSinces`, with the leader's finding of the lowest hold on each held collection.
     AdvanceSincesBelow(CollectionTimes),
+    /// The first command of a leader. Its entry is stamped above a floor that the leader has read.
+    BeginTerm {
+        term: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use jovial_proto::data::Mutation;
 use jovial_types::{CollectionId, CollectionKind, Timestamp};
 
 use super::holds::{Durability, MergeCursor};
-use super::{Command, Effect, Partition};
+use super::{Command, Effect, Partition, Rules};
 use crate::storage::StorageCommand;
 
 /// Lists the holds that `command` may add, at or below the timestamps that they get.
@@ -47,7 +47,7 @@ impl Partition {
                 CollectionKind::Source => state.source_upper.previous().min(self.closed),
                 CollectionKind::Table => self.closed,
             };
-            (last_readable - state.retention).duration_since(state.since)
+            self.jumps.subtract(last_readable, state.retention).duration_since(state.since)
         });
         lags.max().unwrap_or_default()
     }
@@ -61,9 +61,11 @@ impl Partition {
         let mut cursor = MergeCursor::default();
         let lagging_tables = self.list_lagging_tables(|_| false);
         let (mut consolidations, mut unheld_dropped) = (Vec::new(), Vec::new());
+        let mut max_retention = Duration::ZERO;
         for (id, state) in self.collections.iter_mut() {
             let lowest_hold =
                 cursor.find_index(lowest_holds, *id).map(|index| lowest_holds[index].1);
+            max_retention = max_retention.max(state.retention);
             if state.export.is_some() {
                 continue;
             }
@@ -76,7 +78,12 @@ impl Partition {
                     lagging_tables.get(id).copied().unwrap_or(self.closed.next())
                 }
             };
-            let retained_from = upper.previous().min(self.closed) - state.retention;
+            let last_readable = upper.previous().min(self.closed);
+            let mut retained_from = self.jumps.subtract(last_readable, state.retention);
+            if self.rules == Rules::Current {
+                // A since that is readable tells callers where to start.
+                retained_from = state.skip_gaps(retained_from.max(state.since)).min(last_readable);
+            }
             let since = lowest_hold.map_or(retained_from, |held_at| held_at.min(retained_from));
             if since > state.since {
                 state.since = since;
@@ -90,12 +97,10 @@ impl Partition {
         if !consolidations.is_empty() {
             effects.push(Effect::Storage(StorageCommand::AdvanceSinces(consolidations)));
         }
-        for id in unheld_dropped {
-            if !self.has_undecided_on(id) {
-                self.remove_collection(id, effects);
-                effects.push(Effect::Removed(id));
-            }
-        }
+        self.jumps.forget_through(self.jumps.subtract(self.closed, max_retention));
+        unheld_dropped.retain(|id| !self.has_undecided_on(*id));
+        self.remove_collections(&unheld_dropped, effects);
+        effects.extend(unheld_dropped.into_iter().map(Effect::Removed));
         effects.push(Effect::SincesAdvanced);
     }
 }

@@ -3,12 +3,16 @@
 //! Most downgrades are not logged. The leader keeps them in 8 more bytes per hold, and logs only the
 //! lowest hold on each collection. Losing them delays compaction until the owner's next downgrade.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
 use jovial_proto::CollectionTimes;
-use jovial_proto::data::HoldDescription;
+use jovial_proto::data::{HoldDescription, HoldPage};
 use jovial_types::{CollectionId, LeaseId, Timestamp};
 use serde::{Deserialize, Serialize};
+
+/// The number of holds after which a page of a listing ends. It has whole sets.
+const PAGE_HOLD_COUNT: usize = 32_768;
 
 /// Identifies a hold set: its owner, and the number that the owner chose.
 pub type HoldSetId = (LeaseId, u64);
@@ -43,6 +47,26 @@ impl HoldSet {
         durability: Durability,
     ) -> impl Iterator<Item = (CollectionId, Timestamp)> {
         (0..self.sinces.len()).map(move |index| self.get_hold(index, durability))
+    }
+
+    fn find_index(&self, collection: CollectionId) -> Option<usize> {
+        self.sinces.binary_search_by_key(&collection, |(other, _)| *other).ok()
+    }
+
+    /// Returns the holds on `collections`, or all of them if it is empty, unless there is none.
+    fn describe(
+        &self,
+        (lease, hold): HoldSetId,
+        collections: &[CollectionId],
+    ) -> Option<HoldDescription> {
+        let sinces: CollectionTimes = if collections.is_empty() {
+            self.iter_holds(Durability::Unlogged).collect()
+        } else {
+            let indexes = collections.iter().filter_map(|collection| self.find_index(*collection));
+            indexes.map(|index| self.get_hold(index, Durability::Unlogged)).collect()
+        };
+        let acquired_at = self.acquired_at;
+        (!sinces.is_empty()).then_some(HoldDescription { lease, hold, acquired_at, sinces })
     }
 
     fn add_holds(&mut self, sinces: &[(CollectionId, Timestamp)]) {
@@ -155,9 +179,9 @@ impl HoldTable {
         self.sets.extract_if((lease, 0)..=(lease, u64::MAX), |_, _| true).for_each(drop);
     }
 
-    pub fn remove_collection(&mut self, removed: CollectionId) {
+    pub fn remove_collections(&mut self, removed: &BTreeSet<CollectionId>) {
         self.sets.retain(|_, set| {
-            set.retain_holds(|collection| collection != removed);
+            set.retain_holds(|collection| !removed.contains(&collection));
             !set.sinces.is_empty()
         });
     }
@@ -204,27 +228,41 @@ impl HoldTable {
         collections.iter().map(find).collect()
     }
 
-    /// Returns the holds on `collections`, or all of them if it is empty.
-    pub fn describe_sets(&self, collections: &[CollectionId]) -> Vec<HoldDescription> {
-        let describe = |(&(lease, hold), set): (&HoldSetId, &HoldSet)| {
-            let find = |collection: &CollectionId| {
-                let index =
-                    set.sinces.binary_search_by_key(collection, |(other, _)| *other).ok()?;
-                Some(set.get_hold(index, Durability::Unlogged))
-            };
-            let sinces: CollectionTimes = if collections.is_empty() {
-                set.iter_holds(Durability::Unlogged).collect()
-            } else {
-                collections.iter().filter_map(find).collect()
-            };
-            (!sinces.is_empty()).then_some(HoldDescription {
-                lease,
-                hold,
-                acquired_at: set.acquired_at,
-                sinces,
-            })
+    /// Returns the holds on `collection`.
+    pub fn describe_sets(&self, collection: CollectionId) -> Vec<HoldDescription> {
+        self.sets.iter().filter_map(|(id, set)| set.describe(*id, &[collection])).collect()
+    }
+
+    /// Returns the holds on `collections`, or on all if it is empty, in the sets that follow `after`.
+    pub fn describe_page(&self, collections: &[CollectionId], after: Option<HoldSetId>) -> HoldPage {
+        let (mut page, mut visited_count) = (HoldPage::default(), 0);
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        for (id, set) in self.sets.range((start, Bound::Unbounded)) {
+            page.sets.extend(set.describe(*id, collections));
+            visited_count += if collections.is_empty() { set.sinces.len() } else { collections.len() };
+            if visited_count >= PAGE_HOLD_COUNT {
+                page.next = Some(*id);
+                break;
+            }
+        }
+        page
+    }
+
+    /// Returns the owner of a logged hold on `collection` in `start..end`.
+    pub fn find_owner_between(
+        &self,
+        collection: CollectionId,
+        start: Timestamp,
+        end: Timestamp,
+    ) -> Option<LeaseId> {
+        let is_covered = |set: &HoldSet| {
+            set.find_index(collection).is_some_and(|index| (start..end).contains(&set.sinces[index].1))
         };
-        self.sets.iter().filter_map(describe).collect()
+        self.sets.iter().find(|(_, set)| is_covered(set)).map(|((lease, _), _)| *lease)
+    }
+
+    pub fn iter_collections(&self) -> impl Iterator<Item = CollectionId> {
+        self.sets.values().flat_map(|set| set.sinces.iter().map(|(collection, _)| *collection))
     }
 
     pub fn has_unlogged(&self) -> bool {

@@ -11,9 +11,13 @@ mod collection_table;
 mod command;
 mod compaction;
 mod holds;
+mod history;
+mod jumps;
 mod mutations;
 mod placement;
+mod range_set;
 mod stages;
+mod stored;
 #[cfg(test)]
 mod tests;
 mod transactions;
@@ -21,8 +25,7 @@ mod undecided;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
-use jovial_proto::data::{CollectionDescription, HoldDescription};
+use jovial_proto::data::{Attempt, CollectionDescription, HoldPage};
 use jovial_proto::{Refusal, Rejection};
 use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, LeaseId, Rows, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -36,35 +39,17 @@ pub use self::command::{
 };
 pub use self::holds::HoldSetId;
 use self::holds::{Durability, HoldTable};
-pub use self::placement::{Import, ImportPage, ImportProgress, Placement, PlacementRole};
+use self::jumps::TimelineJumps;
+pub use self::placement::{Import, ImportPage, ImportProgress, MovedCollection, Placement, PlacementRole};
+pub use self::range_set::RangeSet;
+use self::stored::Rules;
 use self::stages::StageTable;
 use self::transactions::Unsettled;
-pub use self::transactions::is_range_written;
 use self::undecided::UndecidedTable;
 use crate::storage::StorageCommand;
 
-/// The version of the encoding of entries and checkpoints.
-const FORMAT_VERSION: u8 = 1;
-
-fn encode_versioned(value: &impl Serialize) -> Bytes {
-    let byte_count =
-        postcard::experimental::serialized_size(value).expect("the value is serializable");
-    let mut buffer = Vec::with_capacity(byte_count + 1);
-    buffer.push(FORMAT_VERSION);
-    postcard::to_io(value, &mut buffer).expect("a Vec accepts every write");
-    buffer.into()
-}
-
-/// Panics on an unknown version, because a replica that skipped an entry would diverge.
-fn decode_versioned<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> T {
-    let Some((&FORMAT_VERSION, body)) = bytes.split_first() else {
-        panic!(
-            "unknown partition format: version={:?}, supported_version={FORMAT_VERSION}",
-            bytes.first()
-        );
-    };
-    postcard::from_bytes(body).expect("checksummed partition data is well formed")
-}
+/// The metadata and gaps at which a list of descriptions ends.
+const MAX_DESCRIPTION_BYTES: usize = 1 << 20;
 
 fn refuse(kind: ErrorKind, message: String) -> Refusal {
     Refusal::Error(Error::new(kind, message))
@@ -88,17 +73,20 @@ pub struct Partition {
     stages: StageTable,
     undecided: UndecidedTable,
     unsettled: BTreeMap<TransactionId, Unsettled>,
+    jumps: TimelineJumps,
+    /// The term of the latest `Command::BeginTerm`.
+    term: u64,
+    /// The end of the latest interval that a forced recovery lost.
+    lost_until: Option<Timestamp>,
+    /// `closed` before the entry that is being applied.
+    #[serde(skip)]
+    previous_closed: Timestamp,
+    /// Those of the entry that is being applied.
+    #[serde(skip)]
+    rules: Rules,
 }
 
 impl Partition {
-    pub fn encode(&self) -> Bytes {
-        encode_versioned(self)
-    }
-
-    pub fn decode(bytes: &[u8]) -> Self {
-        decode_versioned(bytes)
-    }
-
     /// Applies `entry`, and passes the result of each command to `handle_result`, in order.
     pub fn apply_entry(
         &mut self,
@@ -106,6 +94,7 @@ impl Partition {
         effects: &mut Vec<Effect>,
         mut handle_result: impl FnMut(Applied),
     ) {
+        (self.previous_closed, self.rules) = (self.closed, entry.rules);
         self.raise_closed(entry.stamp.previous());
         for command in &entry.commands {
             handle_result(self.apply_command(command, effects));
@@ -142,12 +131,16 @@ impl Partition {
                 self.freeze_collection(*collection, *move_id, effects)
             }
             Command::Import(page) => self.import_page(page, effects),
+            Command::BeginTerm { term } => self.begin_term(*term),
             Command::Barrier => {}
         }
         Applied::Done
     }
 
     fn raise_closed(&mut self, timestamp: Timestamp) {
+        if self.rules == Rules::Current {
+            self.jumps.record_step(self.closed, timestamp);
+        }
         self.closed = self.closed.max(timestamp);
     }
 
@@ -173,7 +166,8 @@ impl Partition {
         rows: &Rows,
         effects: &mut Vec<Effect>,
     ) {
-        if !rows.is_empty() {
+        // A forced recovery of the catalog can remove a table between a vote and its decision.
+        if !rows.is_empty() && self.collections.contains_key(&collection) {
             effects.push(Effect::Storage(StorageCommand::Write {
                 collection,
                 timestamp,
@@ -191,8 +185,7 @@ impl Partition {
         rows: Option<&Rows>,
         effects: &mut Vec<Effect>,
     ) {
-        let state =
-            self.collections.get_mut(&collection).expect("a collection outlives its writes");
+        let Some(state) = self.collections.get_mut(&collection) else { return };
         state.last_write = state.last_write.max(timestamp);
         state.has_unconsolidated_updates = true;
         if state.kind == CollectionKind::Table {
@@ -239,6 +232,10 @@ impl Partition {
         self.closed
     }
 
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
     pub fn catalog_version(&self) -> u64 {
         self.catalog_version
     }
@@ -268,10 +265,32 @@ impl Partition {
             .collect()
     }
 
+    /// Iterates over the collection of every hold.
+    pub fn iter_held_collections(&self) -> impl Iterator<Item = CollectionId> {
+        self.holds.iter_collections()
+    }
+
+    pub fn count_outcomes(&self, attempt: &Attempt) -> usize {
+        self.attempts.count_outcomes(attempt)
+    }
+
+    pub fn count_stages(&self, lease: LeaseId) -> usize {
+        self.stages.count_stages(lease)
+    }
+
+    /// Describes a prefix of `collections`, which is all of them unless their metadata is large.
     pub fn describe_collections(
         &self,
         collections: &[CollectionId],
     ) -> Vec<Option<CollectionDescription>> {
+        let mut byte_count = 0;
+        let fits = |collection: &&CollectionId| {
+            let is_below_limit = byte_count < MAX_DESCRIPTION_BYTES;
+            let state = self.collections.get(*collection);
+            byte_count += state.map_or(0, |it| it.metadata.len() + size_of_val(&it.gaps[..]));
+            is_below_limit
+        };
+        let collections = &collections[..collections.iter().take_while(fits).count()];
         let lowest_holds = self.holds.find_lowest(collections);
         let describe = |(collection, lowest_hold): (&CollectionId, _)| {
             let state = self.get_served(*collection).ok()?;
@@ -289,20 +308,25 @@ impl Partition {
                 undecided: undecided
                     .map(|transaction| (transaction.id().lease, transaction.participants.clone())),
                 lowest_hold,
+                created_at: state.created_at,
+                dropped_at: state.dropped_at,
+                metadata_changed_at: state.metadata_changed_at,
+                closed: self.closed,
             })
         };
         collections.iter().zip(lowest_holds).map(describe).collect()
     }
 
-    /// Lists the holds on `collections`, or all of them if it is empty.
+    /// Lists one page of the holds on `collections`, or on all if it is empty.
     pub fn list_holds(
         &self,
         collections: &[CollectionId],
-    ) -> Result<Vec<HoldDescription>, Rejection> {
+        after: Option<HoldSetId>,
+    ) -> Result<HoldPage, Rejection> {
         for collection in collections {
             self.get_served(*collection).map_err(Rejection::Refused)?;
         }
-        let mut sets = self.holds.describe_sets(collections);
+        let HoldPage { mut sets, next } = self.holds.describe_page(collections, after);
         for set in sets.iter_mut().filter(|_| !self.frozen.is_empty()) {
             set.sinces = set
                 .sinces
@@ -311,6 +335,6 @@ impl Partition {
                 .filter(|(collection, _)| !self.frozen.contains(collection))
                 .collect();
         }
-        Ok(sets)
+        Ok(HoldPage { sets, next })
     }
 }

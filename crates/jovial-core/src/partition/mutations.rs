@@ -5,8 +5,11 @@ use jovial_proto::{CollectionTimes, Refusal};
 use jovial_types::{CollectionId, CollectionKind, ErrorKind, LeaseId, Timestamp};
 
 use super::holds::{Durability, HoldSetId};
-use super::{Applied, Collection, Effect, Partition, TransactionId, refuse};
+use super::{Applied, Collection, Effect, Partition, Rules, TransactionId, refuse};
 use crate::storage::StageId;
+
+/// The most gaps above a source's since.
+const MAX_GAP_COUNT: usize = 1024;
 
 impl Partition {
     pub(super) fn apply_mutation(
@@ -78,6 +81,7 @@ impl Partition {
         mutation: &Mutation,
         effects: &mut Vec<Effect>,
     ) -> Result<Outcome, Refusal> {
+        let rules = self.rules;
         match mutation {
             Mutation::OpenWriters(sources) => return self.open_writers(lease, sources),
             Mutation::AcquireHolds { hold, sinces, is_exact } => {
@@ -98,8 +102,22 @@ impl Partition {
             Mutation::SetMetadata { collection, expected_version, metadata } => {
                 self.check_metadata_version(*collection, *expected_version)?;
                 let state = self.get_checked_mut(*collection);
-                state.metadata_version += 1;
+                state.metadata_version = state.get_next_version(state.metadata_version);
                 state.metadata = metadata.clone();
+                if rules == Rules::Current {
+                    state.metadata_changed_at = stamp;
+                    return Ok(Outcome::MetadataVersion(state.metadata_version));
+                }
+            }
+            Mutation::RestoreMetadata { collection, version, metadata } => {
+                if !self.get_live(*collection)?.is_hidden() || *version > stamp.0 {
+                    let message = format!(
+                        "only a hidden collection takes a version, which must be below the current timestamp: collection={collection}, version={version}"
+                    );
+                    return Err(refuse(ErrorKind::Invalid, message));
+                }
+                let state = self.get_checked_mut(*collection);
+                (state.metadata_version, state.metadata) = (*version, metadata.clone());
             }
             Mutation::Stage { collection, stage, rows } => {
                 self.get_live(*collection)?;
@@ -157,7 +175,7 @@ impl Partition {
         }
         let open_writer = |(source, _): &(CollectionId, _)| {
             let state = self.get_checked_mut(*source);
-            state.writer = Some((state.generation() + 1, lease));
+            state.writer = Some((state.get_next_version(state.generation()), lease));
             (state.generation(), state.source_upper)
         };
         Ok(Outcome::Writers(sources.iter().map(open_writer).collect()))
@@ -185,6 +203,11 @@ impl Partition {
         for (_, staged) in &append.staged_updates {
             self.stages.check_complete(lease, source, *staged)?;
         }
+        let gap_end = append.readable_from.filter(|from| *from > append.expected_upper);
+        let is_current = self.rules == Rules::Current;
+        if let Some(gap_end) = gap_end.filter(|_| is_current) {
+            self.check_gap(source, state, gap_end)?;
+        }
         for (timestamp, rows) in append.updates.iter().filter(|(_, rows)| !rows.is_empty()) {
             self.write_rows(source, *timestamp, rows, effects);
         }
@@ -192,14 +215,40 @@ impl Partition {
             self.commit_stage(StageId { lease, stage: staged.stage }, source, *timestamp, effects);
         }
         let state = self.get_checked_mut(source);
+        let is_first = state.source_upper == Timestamp::MIN && append.new_upper > Timestamp::MIN;
+        state.is_contiguous = (state.is_contiguous || is_first) && gap_end.is_none() && is_current;
         state.source_upper = append.new_upper;
-        if let Some(readable_from) =
-            append.readable_from.filter(|from| *from > append.expected_upper)
-        {
-            state.gaps.push((append.expected_upper, readable_from));
-            state.last_write = state.last_write.max(readable_from);
+        if let Some(gap_end) = gap_end {
+            match state.gaps.iter_mut().find(|(_, end)| *end == append.expected_upper) {
+                Some((_, end)) if is_current => *end = gap_end,
+                _ => state.add_gap(append.expected_upper, gap_end),
+            }
+            state.last_write = state.last_write.max(gap_end);
         }
         effects.push(Effect::Appended(source));
+        Ok(())
+    }
+
+    /// Refuses a gap from the upper of `source` to `end` that would make a granted hold unreadable.
+    fn check_gap(
+        &self,
+        source: CollectionId,
+        state: &Collection,
+        end: Timestamp,
+    ) -> Result<(), Refusal> {
+        let start = state.source_upper;
+        if state.is_contiguous
+            && let Some(owner) = self.holds.find_owner_between(source, start, end)
+        {
+            let message = format!(
+                "lease {owner} holds source {source} at a time that the append skips: gap_start={start}, gap_end={end}"
+            );
+            return Err(refuse(ErrorKind::Conflict, message));
+        }
+        if state.gaps.len() >= MAX_GAP_COUNT {
+            let message = format!("source {source} has too many gaps above its since: limit={MAX_GAP_COUNT}");
+            return Err(refuse(ErrorKind::Invalid, message));
+        }
         Ok(())
     }
 
@@ -223,7 +272,19 @@ impl Partition {
                 );
                 return Err(refuse(ErrorKind::Compacted, message));
             }
-            Ok((collection, requested.max(state.since)))
+            let timestamp = requested.max(state.since);
+            if self.rules == Rules::Version1 {
+                return Ok((collection, timestamp));
+            }
+            if !is_exact {
+                return Ok((collection, state.skip_gaps(timestamp)));
+            }
+            state.check_history(collection, timestamp, timestamp).map_err(Refusal::Error)?;
+            let may_be_skipped = state.kind == CollectionKind::Source && !state.is_contiguous;
+            if may_be_skipped && timestamp >= state.source_upper {
+                return Err(Refusal::NotComputed { collection, timestamp });
+            }
+            Ok((collection, timestamp))
         };
         let granted: CollectionTimes = sinces.iter().map(grant_hold).collect::<Result<_, _>>()?;
         self.holds.acquire_holds(id, &granted, stamp);

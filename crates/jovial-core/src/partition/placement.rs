@@ -10,15 +10,15 @@
 //!    closed timestamp, and starts to serve it.
 //! 4. The catalog assigns the collection to the destination, and the origin deletes its copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use jovial_proto::data::HoldDescription;
 use jovial_proto::read::{Cursor, ReadPage};
-use jovial_types::{CollectionId, CollectionKind, GroupId, Timestamp};
+use jovial_types::{CollectionId, CollectionKind, GroupId, LeaseId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{Collection, Effect, Export, Partition};
+use super::{Collection, Effect, Export, Partition, TimelineJumps};
 use crate::storage::StorageCommand;
 
 /// A move does not wait for a stage that has been idle for longer. Its commit then fails.
@@ -31,6 +31,9 @@ pub struct Placement {
     pub retention: Duration,
     pub is_dropped: bool,
     pub role: PlacementRole,
+    /// Another collection may have had the name.
+    pub has_predecessor: bool,
+    pub is_hidden: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +68,10 @@ pub struct MovedCollection {
     pub holds: Vec<HoldDescription>,
     /// At or above every timestamp that the origin revealed for the collection.
     pub closed: Timestamp,
+    /// The origin's watermark of each lease. Without them, a delayed send that the origin would
+    /// refuse could take effect on a partition that the collection returns to.
+    pub watermarks: Vec<(LeaseId, u64)>,
+    pub jumps: TimelineJumps,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,12 +101,14 @@ impl Partition {
             return;
         }
         self.catalog_version = version;
+        let mut removed = Vec::new();
         for (collection, placement) in placements {
             match placement {
                 Some(placement) => self.apply_placement(*collection, placement, effects),
-                None => self.remove_collection(*collection, effects),
+                None => removed.push(*collection),
             }
         }
+        self.remove_collections(&removed, effects);
     }
 
     fn apply_placement(
@@ -117,7 +126,7 @@ impl Partition {
             PlacementRole::Destination { move_id, origin } => {
                 if self.imports.get(&collection).is_none_or(|import| import.move_id != move_id) {
                     // A frozen copy remains if the collection left and now returns.
-                    self.remove_collection(collection, effects);
+                    self.remove_collections(&[collection], effects);
                     self.imports.insert(
                         collection,
                         Import { move_id, origin, progress: ImportProgress::default() },
@@ -126,18 +135,22 @@ impl Partition {
                 return;
             }
         };
-        assert!(
-            !self.imports.contains_key(&collection),
-            "collection {collection} was assigned before its import finished"
-        );
+        // The import had finished, and then began again: after this partition deleted the dropped
+        // collection, or after a forced recovery.
+        if self.imports.contains_key(&collection) {
+            self.remove_collections(&[collection], effects);
+        }
         if !self.collections.contains_key(&collection) {
             if placement.is_dropped {
                 effects.push(Effect::Removed(collection));
                 return;
             }
             effects.push(Effect::PlacementChanged(collection));
-            let state = Collection::new(placement.kind, placement.retention, self.closed);
+            let state = self.create_collection(placement);
             self.collections.insert(collection, state);
+        }
+        if !placement.is_hidden {
+            self.publish_collection(collection);
         }
         let state = self.collections.get_mut(&collection).expect("the collection exists by now");
         (state.retention, state.export) = (placement.retention, export);
@@ -156,18 +169,24 @@ impl Partition {
         }
     }
 
-    pub(super) fn remove_collection(
+    /// Takes one pass over the holds and the stages, however many `collections` there are.
+    pub(super) fn remove_collections(
         &mut self,
-        collection: CollectionId,
+        collections: &[CollectionId],
         effects: &mut Vec<Effect>,
     ) {
-        if self.collections.remove(&collection).is_some()
-            | self.imports.remove(&collection).is_some()
-        {
+        let mut remove = |id: &CollectionId| {
+            self.collections.remove(id).is_some() | self.imports.remove(id).is_some()
+        };
+        let removed: BTreeSet<_> = collections.iter().copied().filter(&mut remove).collect();
+        if removed.is_empty() {
+            return;
+        }
+        self.holds.remove_collections(&removed);
+        self.stages.drop_stages(effects, |_, staged_on| removed.contains(&staged_on));
+        for collection in removed {
             self.frozen.remove(&collection);
             self.dropped_tables.remove(&collection);
-            self.holds.remove_collection(collection);
-            self.stages.drop_stages(effects, |_, staged_on| staged_on == collection);
             effects.push(Effect::Storage(StorageCommand::DropCollection { collection }));
             effects.push(Effect::PlacementChanged(collection));
         }
@@ -207,8 +226,10 @@ impl Partition {
         (self.is_frozen(collection) && !self.has_undecided_on(collection)).then(|| {
             MovedCollection {
                 state: self.collections[&collection].clone(),
-                holds: self.holds.describe_sets(&[collection]),
+                holds: self.holds.describe_sets(collection),
                 closed: self.closed,
+                watermarks: self.attempts.list_watermarks(),
+                jumps: self.jumps.clone(),
             }
         })
     }
@@ -245,6 +266,10 @@ impl Partition {
         if let Some(moved) = &imported.moved {
             self.imports.remove(&collection);
             self.raise_closed(moved.closed);
+            self.jumps.merge(&moved.jumps);
+            for (lease, watermark) in &moved.watermarks {
+                self.attempts.raise_watermark(*lease, *watermark);
+            }
             let state = Collection {
                 export: None,
                 has_unconsolidated_updates: true,

@@ -122,6 +122,10 @@ impl StageTable {
             .any(|stage| stage.collection == collection && stage.changed_at >= timestamp)
     }
 
+    pub fn count_stages(&self, lease: LeaseId) -> usize {
+        self.stages.range(StageId { lease, stage: 0 }..=StageId { lease, stage: u64::MAX }).count()
+    }
+
     pub fn iter_owners(&self) -> impl Iterator<Item = LeaseId> {
         self.stages.keys().map(|id| id.lease)
     }
@@ -136,7 +140,11 @@ impl Partition {
         effects: &mut Vec<Effect>,
     ) {
         self.stages.claim_stage(stage);
-        effects.push(Effect::Storage(StorageCommand::CommitStage { stage, collection, timestamp }));
+        effects.push(Effect::Storage(if self.collections.contains_key(&collection) {
+            StorageCommand::CommitStage { stage, collection, timestamp }
+        } else {
+            StorageCommand::DropStage { stage }
+        }));
         self.record_write(collection, timestamp, None, effects);
     }
 }

@@ -1,16 +1,16 @@
 //! A participant's side of a transaction: the vote, the guards and the decision.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use jovial_proto::data::{Outcome, Precondition, TransactionPart};
+use jovial_proto::data::{Outcome, TransactionPart};
 use jovial_proto::{Refusal, Rejection};
-use jovial_types::{CollectionId, CollectionKind, ErrorKind, GroupId, KeyRange, Timestamp};
+use jovial_types::{CollectionId, CollectionKind, ErrorKind, GroupId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::attempts::AttemptResult;
 use super::undecided::{Undecided, iter_written};
 use super::{
-    Applied, Collection, Decision, Effect, Partition, Transaction, TransactionId, Vote, refuse,
+    Applied, Collection, Decision, Effect, Partition, RangeSet, Rules, Transaction, TransactionId, Vote, refuse,
 };
 use crate::storage::StageId;
 
@@ -20,25 +20,6 @@ use crate::storage::StageId;
 pub struct Unsettled {
     pub timestamp: Timestamp,
     pub participants: Vec<GroupId>,
-}
-
-/// Returns whether `part` may write a key in `range` of `collection`.
-pub fn is_range_written(
-    part: &TransactionPart,
-    collection: CollectionId,
-    range: &KeyRange,
-) -> bool {
-    part.staged_writes.iter().any(|(written, _)| *written == collection)
-        || part.writes.iter().any(|(written, rows)| {
-            *written == collection && rows.iter().any(|row| range.contains(row.key))
-        })
-}
-
-/// Returns a collection in which `writer` may write what `reader` requires to be unchanged.
-fn find_overlap(reader: &TransactionPart, writer: &TransactionPart) -> Option<CollectionId> {
-    let mut preconditions = reader.preconditions.iter();
-    let overlap = preconditions.find(|read| is_range_written(writer, read.collection, &read.range));
-    overlap.map(|precondition| precondition.collection)
 }
 
 fn convert_to_vote(result: AttemptResult) -> Vote {
@@ -106,7 +87,7 @@ impl Partition {
 
     /// Returns a table in which `part` writes what an undecided transaction requires to be unchanged.
     fn find_guarded_table(&self, part: &TransactionPart) -> Option<CollectionId> {
-        self.undecided.iter_guards().find_map(|guard| find_overlap(guard, part))
+        self.undecided.iter_guards().find_map(|guard| guard.find_written_table(part))
     }
 
     fn check_transaction(
@@ -130,19 +111,22 @@ impl Partition {
         }
         if let Some(read) = part.preconditions.iter().find(|read| read.read_timestamp >= stamp) {
             let message = format!(
-                "the read timestamp is in the future: read_timestamp={}, present={stamp}",
+                "the read timestamp is in the future: read_timestamp={}, current_timestamp={stamp}",
                 read.read_timestamp
             );
             return Err(refuse(ErrorKind::Invalid, message));
         }
-        let is_overwritten = |read: &&Precondition| {
-            let mut writers = self.undecided.iter_writers(read.collection);
-            writers.any(|other| {
-                is_range_written(&other.transaction.part, read.collection, &read.range)
-            })
-        };
-        let overwritten =
-            part.preconditions.iter().find(is_overwritten).map(|read| read.collection);
+        for read in part.preconditions.iter().filter(|_| self.rules == Rules::Current) {
+            let state = self.get_served(read.collection)?;
+            state.check_history(read.collection, read.read_timestamp, stamp).map_err(|error| {
+                refuse(ErrorKind::Conflict, format!("precondition failed: {}", error.message))
+            })?;
+        }
+        let ranges = RangeSet::from_preconditions(part);
+        let tables = BTreeSet::from_iter(part.preconditions.iter().map(|read| read.collection));
+        let writers = tables.into_iter().flat_map(|table| self.undecided.iter_writers(table));
+        let writers = BTreeMap::from_iter(writers.map(|it| (it.proposal, &it.transaction.part)));
+        let overwritten = writers.values().find_map(|other| ranges.find_written_table(other));
         if let Some(table) = overwritten.or_else(|| self.find_guarded_table(part)) {
             return Err(refuse(
                 ErrorKind::Conflict,
@@ -269,9 +253,6 @@ impl Partition {
     pub(super) fn has_undecided_on(&self, collection: CollectionId) -> bool {
         self.find_lowest_undecided(collection).is_some()
             || self.is_metadata_guarded(collection)
-            || self
-                .iter_undecided_parts()
-                .flat_map(|part| &part.preconditions)
-                .any(|read| read.collection == collection)
+            || self.undecided.iter_guards().any(|guard| guard.has_table(collection))
     }
 }

@@ -1,13 +1,13 @@
 //! The transactions that a partition has voted yes on, indexed so that a backlog of them does not
 //! slow the reads and writes of other tables.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use jovial_proto::data::TransactionPart;
 use jovial_types::{CollectionId, Timestamp};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::{Transaction, TransactionId};
+use super::{RangeSet, Transaction, TransactionId};
 
 /// Its tables' uppers stay at or below `proposal`, and its preconditions guard their ranges.
 #[derive(Debug, Serialize, Deserialize)]
@@ -23,9 +23,9 @@ pub struct UndecidedTable {
     /// For each written table, the writers by proposal. Proposals are distinct.
     #[serde(skip)]
     writers: BTreeMap<CollectionId, BTreeMap<Timestamp, TransactionId>>,
-    /// The transactions with a precondition.
+    /// The ranges of the transactions that have a precondition.
     #[serde(skip)]
-    guards: BTreeSet<TransactionId>,
+    guards: BTreeMap<TransactionId, RangeSet>,
 }
 
 impl<'de> Deserialize<'de> for UndecidedTable {
@@ -53,7 +53,7 @@ impl UndecidedTable {
             self.writers.entry(table).or_default().insert(undecided.proposal, id);
         }
         if !part.preconditions.is_empty() {
-            self.guards.insert(id);
+            self.guards.insert(id, RangeSet::from_preconditions(part));
         }
         self.transactions.insert(id, undecided);
     }
@@ -78,9 +78,9 @@ impl UndecidedTable {
         writers.map(|id| &self.transactions[id])
     }
 
-    /// Iterates over the parts that have a precondition.
-    pub fn iter_guards(&self) -> impl Iterator<Item = &TransactionPart> {
-        self.guards.iter().map(|id| &self.transactions[id].transaction.part)
+    /// Iterates over the ranges that each transaction requires to be unchanged.
+    pub fn iter_guards(&self) -> impl Iterator<Item = &RangeSet> {
+        self.guards.values()
     }
 
     /// Iterates over the written tables, each with its lowest proposal apart from `is_decided` ones.

@@ -7,9 +7,13 @@ use jovial_proto::Refusal;
 use jovial_proto::data::Precondition;
 use jovial_types::{CollectionId, Error, ErrorKind, Rows, Timestamp};
 
+use crate::partition::RangeSet;
+
 /// A client whose read is older than these limits checks the older writes itself.
 const MAX_AGE: Duration = Duration::from_secs(2);
 const MAX_BYTES: usize = 4 << 20;
+/// The bytes of rows and the comparisons of ranges that one check may take: about a millisecond.
+const MAX_CHECK_COST: usize = 512 << 10;
 
 #[derive(Debug)]
 struct Write {
@@ -22,6 +26,21 @@ struct Write {
 }
 
 impl Write {
+    /// Refuses if this write of `key`, or of every key, follows one of `reads`.
+    fn check_key(&self, key: Option<&[u8]>, reads: &[&Precondition]) -> Result<(), Refusal> {
+        let is_changed = |read: &&&Precondition| {
+            read.collection == self.table
+                && read.read_timestamp < self.timestamp
+                && key.is_none_or(|key| read.range.contains(key))
+        };
+        let Some(read) = reads.iter().find(is_changed) else { return Ok(()) };
+        let message = format!(
+            "table {} changed after it was read: read_timestamp={}, write_timestamp={}",
+            self.table, read.read_timestamp, self.timestamp
+        );
+        Err(Refusal::Error(Error::new(ErrorKind::Conflict, message)))
+    }
+
     fn byte_count(&self) -> usize {
         size_of::<Self>() + self.rows.as_ref().map_or(0, Rows::byte_count)
     }
@@ -64,38 +83,32 @@ impl RecentWrites {
         self.complete_after = self.complete_after.max(timestamp);
     }
 
-    /// Checks `read` against the applied writes. `last_write` is that of its table.
-    pub fn check_precondition(
+    /// Checks `reads`, whose ranges are `ranges`, against the applied writes. `reads` need not have
+    /// those whose table has had no write since the read.
+    pub fn check_preconditions(
         &self,
-        read: &Precondition,
-        last_write: Timestamp,
+        reads: &[&Precondition],
+        ranges: &RangeSet,
     ) -> Result<(), Refusal> {
-        let Precondition { collection, range, read_timestamp } = read;
-        if last_write <= *read_timestamp {
-            return Ok(());
-        }
-        let conflict =
-            self.writes.iter().rev().take_while(|write| write.closed > *read_timestamp).find(
-                |write| {
-                    write.table == *collection
-                        && write.timestamp > *read_timestamp
-                        && write
-                            .rows
-                            .as_ref()
-                            .is_none_or(|rows| rows.iter().any(|row| range.contains(row.key)))
-                },
-            );
-        if let Some(write) = conflict {
-            let message = format!(
-                "table {collection} changed after it was read: read_timestamp={read_timestamp}, write_timestamp={}",
-                write.timestamp
-            );
-            return Err(Refusal::Error(Error::new(ErrorKind::Conflict, message)));
-        }
-        if *read_timestamp < self.complete_after {
-            Err(Refusal::HistoryUnavailable)
-        } else {
+        let Some(oldest) = reads.iter().map(|read| read.read_timestamp).min() else { return Ok(()) };
+        let mut remaining_cost = MAX_CHECK_COST;
+        let mut charge = |cost: usize| {
+            remaining_cost = remaining_cost.checked_sub(cost).ok_or(Refusal::HistoryUnavailable)?;
             Ok(())
+        };
+        let writes = self.writes.iter().rev().take_while(|write| write.closed > oldest);
+        for write in writes.filter(|it| it.timestamp > oldest && ranges.has_table(it.table)) {
+            match &write.rows {
+                None => charge(reads.len()).and_then(|()| write.check_key(None, reads))?,
+                Some(rows) => {
+                    charge(rows.byte_count())?;
+                    for key in ranges.select_keys(write.table, rows) {
+                        write.check_key(Some(key), reads)?;
+                        charge(reads.len())?;
+                    }
+                }
+            }
         }
+        if oldest < self.complete_after { Err(Refusal::HistoryUnavailable) } else { Ok(()) }
     }
 }

@@ -27,6 +27,8 @@ fn find_placement(partition: GroupId, entry: &CollectionEntry) -> Option<Placeme
         retention: entry.retention,
         is_dropped: entry.is_dropped,
         role,
+        has_predecessor: entry.has_predecessor,
+        is_hidden: entry.is_hidden,
     })
 }
 
@@ -95,8 +97,7 @@ impl CatalogSync {
         for (_, caller, collections) in
             self.waiting.extract_if(.., |(version, ..)| *version <= catalog.version())
         {
-            proposals
-                .submit_command(Command::Barrier, Responder::Descriptions(caller, collections));
+            proposals.submit_barrier(Responder::Descriptions(caller, collections));
         }
     }
 
@@ -120,7 +121,7 @@ impl CatalogSync {
         }
         if !placements.is_empty() {
             let command = Command::ApplyCatalog { version: catalog.version(), placements };
-            proposals.submit_command(command, Responder::Nobody);
+            proposals.submit_after_floor(command);
         }
     }
 

@@ -7,6 +7,7 @@ mod frontiers;
 mod moves;
 mod proposals;
 mod reads;
+mod state_limits;
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -24,6 +25,7 @@ use self::moves::Imports;
 use self::proposals::Proposals;
 pub use self::proposals::Responder;
 use self::reads::Reads;
+pub use self::state_limits::StateLimits;
 use super::FrontierUpdate;
 use super::outbox::Outbox;
 use crate::catalog::CatalogView;
@@ -58,6 +60,7 @@ pub struct Leader {
     pub reads: Reads,
     pub catalog_sync: CatalogSync,
     pub imports: Imports,
+    pub state_limits: StateLimits,
     frontiers: Frontiers,
     pub announcements: Announcements,
     pub recovery: RecoveryTimer,
@@ -75,10 +78,11 @@ impl Leader {
         Self {
             id,
             term,
-            proposals: Proposals::new(partition.closed()),
+            proposals: Proposals::new(partition.closed(), term),
             reads: Reads::default(),
             catalog_sync: CatalogSync::new(partition),
             imports: Imports::default(),
+            state_limits: StateLimits::default(),
             frontiers: Frontiers::new(partition),
             announcements: Announcements::default(),
             recovery: RecoveryTimer::new(now, partition),
@@ -197,6 +201,7 @@ impl Leader {
         if self.proposals.is_stalled() {
             return;
         }
+        self.state_limits.invalidate();
         let find_expiry = |lease| Some((lease, link.get_release_expiry(lease)?));
         let (leases, expiries): (Vec<_>, Vec<_>) =
             partition.list_owners().into_iter().filter_map(find_expiry).unzip();

@@ -13,8 +13,9 @@ use crate::data::PartitionResponse;
 use crate::data::outbox::{Outbox, Outgoing};
 use crate::partition::{
     Applied, Command, Decision, Entry, HoldSetId, Partition, Transaction, TransactionId,
-    is_range_written,
+    RangeSet,
 };
+use crate::timeline::{FloorTicket, TimelineClient};
 use crate::transaction::{RecentWrites, Reservation, ReservationQueue};
 use crate::{Caller, ConnectionId, Monotonic};
 
@@ -33,7 +34,7 @@ pub enum Responder {
     Vote(NodeId, TransactionId),
     Decision(NodeId, TransactionId),
     Descriptions(Caller, Vec<CollectionId>),
-    Holds(Caller, Vec<CollectionId>),
+    Holds(Caller, Vec<CollectionId>, Option<HoldSetId>),
     Reserved(Caller),
 }
 
@@ -62,12 +63,12 @@ impl Responder {
                 caller,
                 Ok(DataResponse::Descriptions(partition.describe_collections(&collections))),
             ),
-            (Self::Holds(caller, collections), _) => {
-                Outgoing::Reply(caller, partition.list_holds(&collections).map(DataResponse::Holds))
+            (Self::Holds(caller, collections, after), _) => {
+                Outgoing::Reply(caller, partition.list_holds(&collections, after).map(DataResponse::Holds))
             }
             (Self::Reserved(caller), _) => Outgoing::Reply(caller, Ok(DataResponse::Reserved)),
-            (Self::Nobody, _) => return None,
-            (responder, applied) => unreachable!("mismatched result: {responder:?}, {applied:?}"),
+            // The others are a peer's prepare that names no participants.
+            _ => return None,
         })
     }
 
@@ -87,7 +88,7 @@ impl Responder {
             Self::Outcome(caller)
             | Self::Downgrade(caller, ..)
             | Self::Descriptions(caller, _)
-            | Self::Holds(caller, _)
+            | Self::Holds(caller, ..)
             | Self::Reserved(caller) => {
                 outbox.reject(caller, Rejection::NotLeader { group: partition, leader });
             }
@@ -130,6 +131,12 @@ fn estimate_bytes(command: &Command) -> usize {
 #[derive(Debug)]
 pub struct Proposals {
     queue: VecDeque<Proposal>,
+    /// Commands that join `queue` in order, each once a floor read that began after it has completed.
+    awaiting_floor: VecDeque<(Option<FloorTicket>, Command, Responder)>,
+    /// Whether `BeginTerm`, which precedes every other command, has joined `queue`.
+    is_begin_queued: bool,
+    /// Whether `BeginTerm` is applied. Until then, entries above the closed timestamp may be lost.
+    has_begun: bool,
     /// Commands that join the next entry but do not cause one.
     lazy_commands: Vec<Command>,
     /// The next entry also advances the sinces.
@@ -151,10 +158,13 @@ pub struct Proposals {
 }
 
 impl Proposals {
-    pub fn new(closed: Timestamp) -> Self {
+    pub fn new(closed: Timestamp, term: u64) -> Self {
         let start_barrier = StartBarrier::new(closed);
         Self {
             queue: VecDeque::new(),
+            awaiting_floor: [(None, Command::BeginTerm { term }, Responder::Nobody)].into(),
+            is_begin_queued: false,
+            has_begun: false,
             lazy_commands: Vec::new(),
             is_compaction_due: false,
             awaiting_decision: Vec::new(),
@@ -174,6 +184,36 @@ impl Proposals {
     /// Queues a command. An attempt needs a completed floor read, or `require_stamp`, first.
     pub fn submit_command(&mut self, command: Command, responder: Responder) {
         self.queue.push_back(Proposal { command, responder, ignores_reservations: false });
+    }
+
+    /// Queues a command whose stamp must be above everything that is published now.
+    pub fn submit_after_floor(&mut self, command: Command) {
+        self.awaiting_floor.push_back((None, command, Responder::Nobody));
+    }
+
+    /// Queues a `Barrier` that follows every earlier command, those that wait for a floor too.
+    pub fn submit_barrier(&mut self, responder: Responder) {
+        if self.awaiting_floor.is_empty() {
+            self.submit_command(Command::Barrier, responder);
+        } else {
+            self.awaiting_floor.push_back((Some(FloorTicket(0)), Command::Barrier, responder));
+        }
+    }
+
+    /// Starts the floor reads that commands need, and queues those whose read has completed.
+    pub fn follow_floor(&mut self, timeline: &mut TimelineClient) {
+        for (ticket, ..) in &mut self.awaiting_floor {
+            ticket.get_or_insert_with(|| timeline.request_floor());
+        }
+        let completed = Some(timeline.completed_floor());
+        while let Some((_, command, responder)) =
+            self.awaiting_floor.pop_front_if(|(ticket, ..)| *ticket <= completed)
+        {
+            self.submit_command(command, responder);
+            if !std::mem::replace(&mut self.is_begin_queued, true) {
+                self.queue.rotate_right(1);
+            }
+        }
     }
 
     pub fn submit_lazily(&mut self, command: Command) {
@@ -200,6 +240,9 @@ impl Proposals {
 
     /// Returns the highest published timestamp at or below which no further command takes a stamp.
     pub fn get_revealed_closed(&self, partition: &Partition, published: Timestamp) -> Timestamp {
+        if !self.has_begun {
+            return partition.closed().min(published);
+        }
         get_revealed_closed(partition, self.in_flight.front().map(|it| &it.entry), published)
     }
 
@@ -255,32 +298,26 @@ impl Proposals {
         if self.reservations.is_out_of_turn(transaction) {
             return conflict("it is another transaction's turn on these keys".to_owned());
         }
-        let proposed = self.iter_proposed(batch);
+        let mut reads = Vec::new();
         for read in &transaction.part.preconditions {
             // The refusal stands even if the collection arrives before the entry is applied.
-            let last_write = partition.get_served(read.collection)?.last_write;
-            self.recent_writes.check_precondition(read, last_write)?;
-            let is_overwritten = proposed.clone().any(|command| match command {
-                Command::Transaction(other) => {
-                    other.conflict.is_none()
-                        && is_range_written(&other.part, read.collection, &read.range)
-                }
-                Command::Decide { id, decision: Decision::Commit(_) } => {
-                    let decided = partition.undecided().get(id);
-                    decided.is_some_and(|other| {
-                        is_range_written(&other.transaction.part, read.collection, &read.range)
-                    })
-                }
-                _ => false,
-            });
-            if is_overwritten {
-                return conflict(format!(
-                    "table {} is being written after it was read",
-                    read.collection
-                ));
+            if partition.get_served(read.collection)?.last_write > read.read_timestamp {
+                reads.push(read);
             }
         }
-        Ok(())
+        let ranges = RangeSet::from_preconditions(&transaction.part);
+        self.recent_writes.check_preconditions(&reads, &ranges)?;
+        let mut writers = self.iter_proposed(batch).filter_map(|command| match command {
+            Command::Transaction(other) => other.conflict.is_none().then_some(other),
+            Command::Decide { id, decision: Decision::Commit(_) } => {
+                Some(&partition.undecided().get(id)?.transaction)
+            }
+            _ => None,
+        });
+        match writers.find_map(|other| ranges.find_written_table(&other.part)) {
+            Some(table) => conflict(format!("table {table} is being written after it was read")),
+            None => Ok(()),
+        }
     }
 
     /// Returns the next proposal that need not wait for a turn to end.
@@ -347,6 +384,7 @@ impl Proposals {
         self.release_writes(context.now);
         self.starts_at = self.start_barrier.get_opening_time(context.now, context.present);
         while self.starts_at.is_none()
+            && self.is_begin_queued
             && self.in_flight.len() < MAX_IN_FLIGHT_ENTRIES
             && self.in_flight.iter().map(|in_flight| in_flight.byte_count).sum::<usize>()
                 < MAX_IN_FLIGHT_BYTES
@@ -362,7 +400,7 @@ impl Proposals {
                 commands.push(partition.build_since_command(preceding));
             }
             responders.resize_with(commands.len(), || Responder::Nobody);
-            let entry = Entry { stamp: context.present.max(self.required_stamp), commands };
+            let entry = Entry::new(context.present.max(self.required_stamp), commands);
             let encoded = entry.encode();
             let Some(index) = propose(encoded.clone()) else {
                 // The leadership is ending, and `abandon` will answer these.
@@ -391,6 +429,7 @@ impl Proposals {
     pub fn take_committed(&mut self, index: u64) -> (Entry, Vec<Responder>) {
         let oldest = self.in_flight.pop_front().expect("a leader applies only its own proposals");
         assert_eq!(oldest.index, index, "a leader's entries commit in order");
+        self.has_begun = true;
         self.decisions.record_committed(&oldest.entry);
         (oldest.entry, oldest.responders)
     }
@@ -423,7 +462,8 @@ impl Proposals {
         let waiting = self.queue.into_iter().chain(self.awaiting_decision);
         let (callers, writers) = self.reservations.into_waiters();
         let turns = writers.chain(callers.map(Responder::Reserved));
-        for responder in waiting.map(|proposal| proposal.responder).chain(turns) {
+        let barriers = self.awaiting_floor.into_iter().map(|(.., responder)| responder);
+        for responder in waiting.map(|proposal| proposal.responder).chain(turns).chain(barriers) {
             responder.abandon(partition, leader, false, outbox);
         }
         for responder in self.in_flight.into_iter().flat_map(|in_flight| in_flight.responders) {

@@ -12,9 +12,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use jovial_proto::data::TransactionPart;
-use jovial_types::{CollectionId, KeyRange, LeaseId};
+use jovial_types::LeaseId;
 
-use crate::partition::{Command, Transaction, is_range_written};
+use crate::partition::{Command, RangeSet, Transaction};
 use crate::{Caller, ConnectionId, Monotonic};
 
 /// How long a stuck owner can delay other writers of its ranges.
@@ -28,7 +28,7 @@ const COOLDOWN: Duration = Duration::from_millis(750);
 pub struct Reservation {
     pub id: (LeaseId, u64),
     pub connection: ConnectionId,
-    pub ranges: Vec<(CollectionId, KeyRange)>,
+    pub ranges: RangeSet,
 }
 
 impl Reservation {
@@ -37,16 +37,11 @@ impl Reservation {
     }
 
     fn is_written_by(&self, part: &TransactionPart) -> bool {
-        self.ranges.iter().any(|(table, range)| is_range_written(part, *table, range))
-    }
-
-    fn overlaps_range(&self, table: CollectionId, range: &KeyRange) -> bool {
-        self.ranges.iter().any(|(own_table, own)| *own_table == table && own.overlaps(range))
+        self.ranges.find_written_table(part).is_some()
     }
 
     fn overlaps(&self, other: &Self) -> bool {
-        self.id != other.id
-            && other.ranges.iter().any(|(table, range)| self.overlaps_range(*table, range))
+        self.id != other.id && self.ranges.overlaps(&other.ranges)
     }
 }
 
@@ -208,7 +203,7 @@ impl<R> ReservationQueue<R> {
         // The owner is about to change what such a transaction has read.
         let is_read = |turn: &Turn| {
             let mut reads = transaction.part.preconditions.iter();
-            reads.any(|read| turn.reservation.overlaps_range(read.collection, &read.range))
+            reads.any(|read| turn.reservation.ranges.overlaps_range(read.collection, &read.range))
         };
         blockers.map(is_read).max() == Some(false)
     }

@@ -1,0 +1,75 @@
+//! Marks history that a collection cannot vouch for, so that it is refused instead of rewritten.
+//!
+//! Callers name collections, and keep timestamps, metadata versions and generations across a drop
+//! and a create, a restore or a forced recovery. None of these may match something else afterwards.
+
+use jovial_types::{CollectionId, CollectionKind, LeaseId, Timestamp};
+
+use super::{Collection, Partition, Placement, Rules};
+use crate::control::is_forced_term;
+
+/// September 2001. A source's writer chooses its timestamps, and lower ones are not times at all,
+/// so a gap in the timeline leaves them readable.
+const TIMELINE_START: Timestamp = Timestamp(1_000_000_000_000_000);
+
+impl Partition {
+    /// Returns the state of a collection that the catalog has created.
+    pub(super) fn create_collection(&mut self, placement: &Placement) -> Collection {
+        let mut state = Collection::new(placement.kind, placement.retention, self.closed);
+        if self.rules == Rules::Version1 {
+            return state;
+        }
+        let stamp = self.take_stamp();
+        state.created_at = if placement.is_hidden { Timestamp::MAX } else { stamp };
+        let has_predecessor = placement.has_predecessor || placement.is_hidden;
+        // The predecessor may also be this collection itself, whose creation a recovery has lost.
+        if let Some(start) = has_predecessor.then_some(stamp).or(self.lost_until) {
+            state.version_floor = start.0;
+            match state.kind {
+                CollectionKind::Table => state.since = state.since.max(start),
+                // A restore appends the history that its backup has.
+                CollectionKind::Source if placement.is_hidden => {}
+                CollectionKind::Source => state.add_gap(TIMELINE_START, start),
+            }
+        }
+        state
+    }
+
+    /// Keeps the times at which a hidden table was only partly loaded unreadable.
+    pub(super) fn publish_collection(&mut self, id: CollectionId) {
+        if !self.collections[&id].is_hidden() {
+            return;
+        }
+        let (stamp, has_undecided) = (self.take_stamp(), self.find_lowest_undecided(id).is_some());
+        let state = self.collections.get_mut(&id).expect("the collection exists");
+        state.created_at = stamp;
+        if state.kind == CollectionKind::Table {
+            state.add_gap(state.since, if has_undecided { stamp } else { state.last_write });
+        }
+    }
+
+    /// After a forced recovery, records that the entries up to the current timestamp may be lost.
+    pub(super) fn begin_term(&mut self, term: u64) {
+        if !is_forced_term(std::mem::replace(&mut self.term, term), term) {
+            return;
+        }
+        // The stamp of this entry has already raised `closed`.
+        let lagging_tables = self.list_lagging_tables(|_| false);
+        let (table_upper, end) = (self.previous_closed.next(), self.take_stamp());
+        self.lost_until = Some(end);
+        for (id, state) in self.collections.iter_mut() {
+            state.version_floor = state.version_floor.max(end.0);
+            match state.kind {
+                CollectionKind::Table => {
+                    let upper = lagging_tables.get(id).map_or(table_upper, |it| table_upper.min(*it));
+                    state.add_gap(upper, end);
+                }
+                CollectionKind::Source => {
+                    state.add_gap(state.source_upper.max(TIMELINE_START), end);
+                    // A lost entry may have superseded the write handle. No lease has the id 0.
+                    state.writer = state.writer.map(|(generation, _)| (generation, LeaseId(0)));
+                }
+            }
+        }
+    }
+}

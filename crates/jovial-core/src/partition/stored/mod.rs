@@ -1,0 +1,75 @@
+//! The stored form of entries and checkpoints: a version byte, and the value in `postcard`.
+//!
+//! `postcard` has no tags, so a stored enum may gain variants at its end, and any other change to a
+//! stored type needs a new version. That includes the wire types that commands embed. The tests
+//! compare both versions with golden files.
+
+#[cfg(test)]
+mod tests;
+mod version_1;
+
+use bytes::Bytes;
+use jovial_types::Rows;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{Entry, Partition};
+
+const CURRENT_VERSION: u8 = 2;
+
+/// The rules by which an entry is applied. Every replica must get the result that the first one
+/// got, so an entry keeps the rules of the release that logged it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Rules {
+    /// Releases 0.1.0 to 0.3.0.
+    Version1,
+    #[default]
+    Current,
+}
+
+fn encode_versioned(value: &impl Serialize) -> Bytes {
+    let byte_count =
+        postcard::experimental::serialized_size(value).expect("the value is serializable");
+    let mut buffer = Vec::with_capacity(byte_count + 1);
+    buffer.push(CURRENT_VERSION);
+    postcard::to_io(value, &mut buffer).expect("a Vec accepts every write");
+    buffer.into()
+}
+
+/// Panics on an unknown version, because a replica that skipped an entry would diverge.
+fn decode_versioned<Version1, Current>(bytes: &[u8]) -> Current
+where
+    Version1: DeserializeOwned + Into<Current>,
+    Current: DeserializeOwned,
+{
+    let decoded = match bytes.split_first() {
+        Some((&CURRENT_VERSION, body)) => postcard::from_bytes(body),
+        Some((1, body)) => postcard::from_bytes::<Version1>(body).map(Into::into),
+        _ => panic!(
+            "unknown partition format: version={:?}, supported_version={CURRENT_VERSION}",
+            bytes.first()
+        ),
+    };
+    decoded.expect("checksummed partition data is well formed")
+}
+
+impl Entry {
+    pub fn encode(&self) -> Bytes {
+        encode_versioned(self)
+    }
+
+    /// The rows of the result share `bytes`.
+    pub fn decode(bytes: &Bytes) -> Self {
+        Rows::share_buffer(bytes, || decode_versioned::<version_1::Entry, _>(bytes))
+    }
+}
+
+impl Partition {
+    pub fn encode(&self) -> Bytes {
+        encode_versioned(self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Self {
+        decode_versioned::<version_1::Partition, _>(bytes)
+    }
+}
