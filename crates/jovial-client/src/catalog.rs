@@ -9,6 +9,7 @@ use jovial_proto::control::{
     split_collection_name,
 };
 use jovial_proto::data::{CollectionDescription, DataRequest, DataResponse};
+use jovial_types::limits::MAX_TRANSACTION_COLLECTIONS;
 use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, GroupId, Result};
 use rand::seq::IndexedRandom;
 use tokio::time::Instant;
@@ -401,13 +402,33 @@ impl Client {
     ) -> Result<Vec<CollectionDescription>> {
         let deadline = self.get_deadline();
         let describe = |partition, indexes: Vec<usize>| async move {
-            let ids = indexes.into_iter().map(|index| collections[index].id()).collect();
-            let request = DataRequest::Describe { partition, collections: ids, catalog_version: 0 };
-            let response =
-                self.call_data(Call::new(partition, Effect::Query, deadline), request).await?;
-            Ok(
-                extract_response!(response, DataResponse::Descriptions(descriptions) => descriptions)?,
-            )
+            let ids = BTreeSet::from_iter(indexes.iter().map(|index| collections[*index].id()));
+            let (ids, mut described) = (Vec::from_iter(ids), BTreeMap::new());
+            // A response ends early if the metadata is large.
+            while described.len() < ids.len() {
+                let remaining = ids[described.len()..].iter().copied();
+                let batch: Vec<_> = remaining.take(MAX_TRANSACTION_COLLECTIONS).collect();
+                let request = DataRequest::Describe {
+                    partition,
+                    collections: batch.clone(),
+                    catalog_version: 0,
+                };
+                let response =
+                    self.call_data(Call::new(partition, Effect::Query, deadline), request).await?;
+                let page = extract_response!(response, DataResponse::Descriptions(page) => page)?;
+                if page.is_empty() {
+                    return Err(Error::new(
+                        ErrorKind::Unavailable,
+                        "a node described no collection",
+                    )
+                    .into());
+                }
+                described.extend(batch.into_iter().zip(page));
+            }
+            Ok(indexes
+                .into_iter()
+                .map(|index| described[&collections[index].id()].clone())
+                .collect())
         };
         let descriptions = self.call_partitions(collections, deadline, describe).await?;
         let descriptions = require_all(collections, descriptions)?;

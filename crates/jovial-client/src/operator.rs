@@ -11,6 +11,7 @@ use jovial_proto::control::{
 };
 use jovial_proto::data::{DataRequest, DataResponse, HoldDescription};
 use jovial_proto::{Rejection, Request, Response};
+use jovial_types::limits::MAX_TRANSACTION_COLLECTIONS;
 use jovial_types::{CollectionId, Epoch, Error, ErrorKind, GroupId, LeaseId, NodeId, Result};
 
 use crate::collection::group_by_partition;
@@ -131,19 +132,27 @@ impl Client {
             let entries =
                 self.fetch_entries(&ids, self.get_deadline()).await?.into_iter().flatten();
             for (partition, entries) in group_by_partition(entries, |entry| entry.partition) {
-                batches.push((partition, entries.iter().map(|entry| entry.id).collect()));
+                for batch in entries.chunks(MAX_TRANSACTION_COLLECTIONS) {
+                    batches.push((partition, batch.iter().map(|entry| entry.id).collect()));
+                }
             }
         }
-        let mut queries = Vec::new();
-        for (partition, collections) in batches {
-            let call = Call::new(partition, Effect::Query, self.get_deadline());
-            queries.push(self.call_data(call, DataRequest::ListHolds { partition, collections }));
-        }
-        let mut holds = Vec::new();
-        for response in futures::future::try_join_all(queries).await? {
-            holds.extend(extract_response!(response, DataResponse::Holds(holds) => holds)?);
-        }
-        Ok(holds)
+        let list_pages = async |(partition, collections): (GroupId, Vec<CollectionId>)| {
+            let (mut sets, mut after) = (Vec::new(), None);
+            loop {
+                let call = Call::new(partition, Effect::Query, self.get_deadline());
+                let request =
+                    DataRequest::ListHolds { partition, collections: collections.clone(), after };
+                let response = self.call_data(call, request).await?;
+                let page = extract_response!(response, DataResponse::Holds(page) => page)?;
+                sets.extend(page.sets);
+                after = page.next;
+                if after.is_none() {
+                    return Result::<_>::Ok(sets);
+                }
+            }
+        };
+        Ok(futures::future::try_join_all(batches.into_iter().map(list_pages)).await?.concat())
     }
 
     /// Like [`Self::resolve_collection`], but if `name` does not exist, returns the latest dropped

@@ -182,7 +182,11 @@ fn list_collection_requests(lease_token: LeaseToken, entry: &CollectionEntry) ->
             collections: vec![collection],
             catalog_version: 0,
         }),
-        Request::Data(DataRequest::ListHolds { partition, collections: vec![collection] }),
+        Request::Data(DataRequest::ListHolds {
+            partition,
+            collections: vec![collection],
+            after: None,
+        }),
         Request::Data(DataRequest::Reserve {
             partition,
             lease_token,
@@ -269,7 +273,7 @@ async fn hide_other_tenants_from_tenant() {
             version: 0,
             max_wait: Duration::ZERO,
         }),
-        Request::Data(DataRequest::ListHolds { partition, collections: Vec::new() }),
+        Request::Data(DataRequest::ListHolds { partition, collections: Vec::new(), after: None }),
         wrap_authority(AuthorityRequest::ListLeases { leases: Vec::new() }),
         watch(MembershipFilter { members: Some(MemberFilter::default()), role_prefix: None }),
         watch(MembershipFilter { members: None, role_prefix: Some("tenant/acme".into()) }),

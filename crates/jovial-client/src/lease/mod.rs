@@ -13,7 +13,7 @@ use jovial_proto::LeaseToken;
 use jovial_proto::control::{
     AuthorityRequest, ControlResponse, DEFAULT_LEASE_DURATION, Owner, OwnerKind,
 };
-use jovial_proto::data::Mutation;
+use jovial_proto::data::{Mutation, Outcome};
 use jovial_types::limits::MAX_METADATA_BYTES;
 use jovial_types::{Error, ErrorKind, LeaseId, Result};
 use parking_lot::Mutex;
@@ -271,8 +271,25 @@ impl Lease {
         }
         let mutation =
             Mutation::SetMetadata { collection: collection.id(), expected_version, metadata };
+        let outcome =
+            self.mutate_collection(collection, mutation, self.client.get_deadline()).await?;
+        extract_response!(outcome, Outcome::MetadataVersion(version) => version)
+    }
+
+    /// Gives a hidden collection the metadata and the version that a backup has.
+    pub async fn restore_metadata(
+        &self,
+        collection: &Collection,
+        version: u64,
+        metadata: impl Into<Bytes> + Send,
+    ) -> Result<()> {
+        let mutation = Mutation::RestoreMetadata {
+            collection: collection.id(),
+            version,
+            metadata: metadata.into(),
+        };
         self.mutate_collection(collection, mutation, self.client.get_deadline()).await?;
-        Ok(expected_version + 1)
+        Ok(())
     }
 
     fn record(&self) -> &LeaseRecord {

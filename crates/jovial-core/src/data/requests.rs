@@ -7,10 +7,10 @@ use jovial_proto::data::{Attempt, DataRequest, DataResponse, Mutation, Transacti
 use jovial_proto::read::ReadTime;
 use jovial_types::{Error, GroupId};
 
-use super::{DataPlane, PartitionReplica};
 use super::floor_queue::QueuedRequest;
 use super::leader::{Leader, Responder, StateLimits};
 use super::outbox::Outgoing;
+use super::{DataPlane, PartitionReplica};
 use crate::partition::{Command, Partition, Transaction};
 use crate::transaction::Reservation;
 use crate::{Caller, Now};
@@ -74,7 +74,8 @@ impl DataPlane {
     }
 
     fn check_state_limits(&mut self, id: GroupId, request: &DataRequest) -> Result<(), Error> {
-        let Some(PartitionReplica { state, leader: Some(leader), .. }) = self.partitions.get_mut(&id)
+        let Some(PartitionReplica { state, leader: Some(leader), .. }) =
+            self.partitions.get_mut(&id)
         else {
             return Ok(());
         };

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use jovial_proto::data::{Append, DataRequest, Mutation, TransactionPart};
 use jovial_proto::read::{ReadRequest, ReadTime};
 use jovial_types::limits::{
-    MAX_KEY_BYTES, MAX_METADATA_BYTES, MAX_MUTATION_COLLECTIONS, MAX_PRECONDITIONS, MAX_REQUEST_ROW_BYTES,
-    MAX_TRANSACTION_COLLECTIONS,
+    MAX_KEY_BYTES, MAX_METADATA_BYTES, MAX_MUTATION_COLLECTIONS, MAX_PRECONDITIONS,
+    MAX_REQUEST_ROW_BYTES, MAX_TRANSACTION_COLLECTIONS,
 };
 use jovial_types::{Error, GroupId, KeyRange, Result, Rows};
 

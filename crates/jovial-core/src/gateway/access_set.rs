@@ -73,7 +73,10 @@ impl AccessSet<'_> {
                 Mutation::AcquireHolds { sinces, .. } => {
                     sinces.iter().try_for_each(|(id, _)| touch(*id, Access::Read, 0))
                 }
-                Mutation::SetMetadata { collection, .. } => touch(*collection, Access::Write, 0),
+                Mutation::SetMetadata { collection, metadata, .. }
+                | Mutation::RestoreMetadata { collection, metadata, .. } => {
+                    touch(*collection, Access::Write, metadata.len())
+                }
                 Mutation::Stage { collection, rows, .. } => {
                     touch(*collection, Access::Write, rows.byte_count())
                 }

@@ -95,7 +95,8 @@ impl Collection {
 
     /// Returns the lowest time at or above `timestamp` that is in no gap.
     pub fn skip_gaps(&self, timestamp: Timestamp) -> Timestamp {
-        let skip_gap = |it, &(start, end): &(_, _)| if (start..end).contains(&it) { end } else { it };
+        let skip_gap =
+            |it, &(start, end): &(_, _)| if (start..end).contains(&it) { end } else { it };
         self.gaps.iter().fold(timestamp, skip_gap)
     }
 
@@ -109,7 +110,8 @@ impl Collection {
             format!(
                 "the history of collection {id} was not computed, was lost in a recovery, or belongs to an earlier collection of its name: gap_start={start}, gap_end={end}"
             )
-        } else if self.is_hidden() && self.kind == CollectionKind::Table && first < self.last_write {
+        } else if self.is_hidden() && self.kind == CollectionKind::Table && first < self.last_write
+        {
             format!("collection {id} was being restored: timestamp={first}")
         } else {
             return Ok(());

@@ -35,7 +35,8 @@ impl Partition {
         state
     }
 
-    /// Keeps the times at which a hidden table was only partly loaded unreadable.
+    /// Keeps unreadable the times at which a hidden table was only partly loaded, and those that a
+    /// source had reached after its backup.
     pub(super) fn publish_collection(&mut self, id: CollectionId) {
         if !self.collections[&id].is_hidden() {
             return;
@@ -43,8 +44,11 @@ impl Partition {
         let (stamp, has_undecided) = (self.take_stamp(), self.find_lowest_undecided(id).is_some());
         let state = self.collections.get_mut(&id).expect("the collection exists");
         state.created_at = stamp;
-        if state.kind == CollectionKind::Table {
-            state.add_gap(state.since, if has_undecided { stamp } else { state.last_write });
+        match state.kind {
+            CollectionKind::Table => {
+                state.add_gap(state.since, if has_undecided { stamp } else { state.last_write })
+            }
+            CollectionKind::Source => state.add_gap(state.source_upper.max(TIMELINE_START), stamp),
         }
     }
 
@@ -61,7 +65,8 @@ impl Partition {
             state.version_floor = state.version_floor.max(end.0);
             match state.kind {
                 CollectionKind::Table => {
-                    let upper = lagging_tables.get(id).map_or(table_upper, |it| table_upper.min(*it));
+                    let upper =
+                        lagging_tables.get(id).map_or(table_upper, |it| table_upper.min(*it));
                     state.add_gap(upper, end);
                 }
                 CollectionKind::Source => {

@@ -234,12 +234,17 @@ impl HoldTable {
     }
 
     /// Returns the holds on `collections`, or on all if it is empty, in the sets that follow `after`.
-    pub fn describe_page(&self, collections: &[CollectionId], after: Option<HoldSetId>) -> HoldPage {
+    pub fn describe_page(
+        &self,
+        collections: &[CollectionId],
+        after: Option<HoldSetId>,
+    ) -> HoldPage {
         let (mut page, mut visited_count) = (HoldPage::default(), 0);
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
         for (id, set) in self.sets.range((start, Bound::Unbounded)) {
             page.sets.extend(set.describe(*id, collections));
-            visited_count += if collections.is_empty() { set.sinces.len() } else { collections.len() };
+            visited_count +=
+                if collections.is_empty() { set.sinces.len() } else { collections.len() };
             if visited_count >= PAGE_HOLD_COUNT {
                 page.next = Some(*id);
                 break;
@@ -256,7 +261,8 @@ impl HoldTable {
         end: Timestamp,
     ) -> Option<LeaseId> {
         let is_covered = |set: &HoldSet| {
-            set.find_index(collection).is_some_and(|index| (start..end).contains(&set.sinces[index].1))
+            set.find_index(collection)
+                .is_some_and(|index| (start..end).contains(&set.sinces[index].1))
         };
         self.sets.iter().find(|(_, set)| is_covered(set)).map(|((lease, _), _)| *lease)
     }

@@ -10,8 +10,8 @@ mod collection;
 mod collection_table;
 mod command;
 mod compaction;
-mod holds;
 mod history;
+mod holds;
 mod jumps;
 mod mutations;
 mod placement;
@@ -40,10 +40,12 @@ pub use self::command::{
 pub use self::holds::HoldSetId;
 use self::holds::{Durability, HoldTable};
 use self::jumps::TimelineJumps;
-pub use self::placement::{Import, ImportPage, ImportProgress, MovedCollection, Placement, PlacementRole};
+pub use self::placement::{
+    Import, ImportPage, ImportProgress, MovedCollection, Placement, PlacementRole,
+};
 pub use self::range_set::RangeSet;
-use self::stored::Rules;
 use self::stages::StageTable;
+use self::stored::Rules;
 use self::transactions::Unsettled;
 use self::undecided::UndecidedTable;
 use crate::storage::StorageCommand;
@@ -230,10 +232,6 @@ impl Partition {
 
     pub fn closed(&self) -> Timestamp {
         self.closed
-    }
-
-    pub fn term(&self) -> u64 {
-        self.term
     }
 
     pub fn catalog_version(&self) -> u64 {

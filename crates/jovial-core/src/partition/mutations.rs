@@ -246,7 +246,8 @@ impl Partition {
             return Err(refuse(ErrorKind::Conflict, message));
         }
         if state.gaps.len() >= MAX_GAP_COUNT {
-            let message = format!("source {source} has too many gaps above its since: limit={MAX_GAP_COUNT}");
+            let message =
+                format!("source {source} has too many gaps above its since: limit={MAX_GAP_COUNT}");
             return Err(refuse(ErrorKind::Invalid, message));
         }
         Ok(())

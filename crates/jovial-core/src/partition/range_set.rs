@@ -10,7 +10,9 @@ pub struct RangeSet(Vec<(CollectionId, KeyRange)>);
 impl FromIterator<(CollectionId, KeyRange)> for RangeSet {
     fn from_iter<I: IntoIterator<Item = (CollectionId, KeyRange)>>(ranges: I) -> Self {
         let mut ranges = Vec::from_iter(ranges);
-        ranges.sort_unstable_by(|left, right| (left.0, &left.1.start).cmp(&(right.0, &right.1.start)));
+        ranges.sort_unstable_by(|left, right| {
+            (left.0, &left.1.start).cmp(&(right.0, &right.1.start))
+        });
         ranges.dedup_by(|(table, next), (kept_table, kept)| {
             let is_merged =
                 table == kept_table && kept.end.as_ref().is_none_or(|end| next.start <= *end);
@@ -56,7 +58,8 @@ impl RangeSet {
     /// every key.
     pub fn find_written_table(&self, part: &TransactionPart) -> Option<CollectionId> {
         let staged = part.staged_writes.iter().map(|(table, _)| *table);
-        let inline = part.writes.iter().filter(|(id, rows)| self.select_keys(*id, rows).next().is_some());
+        let inline =
+            part.writes.iter().filter(|(id, rows)| self.select_keys(*id, rows).next().is_some());
         staged.filter(|table| self.has_table(*table)).chain(inline.map(|(table, _)| *table)).min()
     }
 
@@ -68,7 +71,8 @@ impl RangeSet {
     }
 
     pub fn overlaps(&self, other: &Self) -> bool {
-        let (shorter, longer) = if self.0.len() < other.0.len() { (self, other) } else { (other, self) };
+        let (shorter, longer) =
+            if self.0.len() < other.0.len() { (self, other) } else { (other, self) };
         shorter.0.iter().any(|(table, range)| longer.overlaps_range(*table, range))
     }
 }

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::attempts::AttemptResult;
 use super::undecided::{Undecided, iter_written};
 use super::{
-    Applied, Collection, Decision, Effect, Partition, RangeSet, Rules, Transaction, TransactionId, Vote, refuse,
+    Applied, Collection, Decision, Effect, Partition, RangeSet, Rules, Transaction, TransactionId,
+    Vote, refuse,
 };
 use crate::storage::StageId;
 

@@ -90,7 +90,9 @@ impl RecentWrites {
         reads: &[&Precondition],
         ranges: &RangeSet,
     ) -> Result<(), Refusal> {
-        let Some(oldest) = reads.iter().map(|read| read.read_timestamp).min() else { return Ok(()) };
+        let Some(oldest) = reads.iter().map(|read| read.read_timestamp).min() else {
+            return Ok(());
+        };
         let mut remaining_cost = MAX_CHECK_COST;
         let mut charge = |cost: usize| {
             remaining_cost = remaining_cost.checked_sub(cost).ok_or(Refusal::HistoryUnavailable)?;

@@ -91,12 +91,16 @@ impl Client {
             match self
                 .query_partition(
                     partition,
-                    DataRequest::ListHolds { partition, collections: vec![collection] },
+                    DataRequest::ListHolds {
+                        partition,
+                        collections: vec![collection],
+                        after: None,
+                    },
                 )
                 .await?
             {
                 DataResponse::Holds(holds) => {
-                    Ok(holds.iter().map(|hold| hold.lease.0).collect::<Vec<_>>())
+                    Ok(holds.sets.iter().map(|hold| hold.lease.0).collect::<Vec<_>>())
                 }
                 other => panic!("unexpected response={other:?}"),
             }

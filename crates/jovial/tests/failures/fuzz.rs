@@ -99,7 +99,7 @@ fn list_requests(
         build_commit(attempt, &tables[..1], 1),
         DataRequest::Commit { attempt, parts: vec![part] },
         DataRequest::Describe { partition, collections: collections.clone(), catalog_version: 1 },
-        DataRequest::ListHolds { partition, collections: collections.clone() },
+        DataRequest::ListHolds { partition, collections: collections.clone(), after: None },
         DataRequest::Reserve {
             partition,
             lease_token,

@@ -12,8 +12,7 @@ use super::closing::{CLOSING_MARGIN, ProposedDecisions, StartBarrier, get_reveal
 use crate::data::PartitionResponse;
 use crate::data::outbox::{Outbox, Outgoing};
 use crate::partition::{
-    Applied, Command, Decision, Entry, HoldSetId, Partition, Transaction, TransactionId,
-    RangeSet,
+    Applied, Command, Decision, Entry, HoldSetId, Partition, RangeSet, Transaction, TransactionId,
 };
 use crate::timeline::{FloorTicket, TimelineClient};
 use crate::transaction::{RecentWrites, Reservation, ReservationQueue};
@@ -63,9 +62,10 @@ impl Responder {
                 caller,
                 Ok(DataResponse::Descriptions(partition.describe_collections(&collections))),
             ),
-            (Self::Holds(caller, collections, after), _) => {
-                Outgoing::Reply(caller, partition.list_holds(&collections, after).map(DataResponse::Holds))
-            }
+            (Self::Holds(caller, collections, after), _) => Outgoing::Reply(
+                caller,
+                partition.list_holds(&collections, after).map(DataResponse::Holds),
+            ),
             (Self::Reserved(caller), _) => Outgoing::Reply(caller, Ok(DataResponse::Reserved)),
             // The others are a peer's prepare that names no participants.
             _ => return None,

@@ -47,7 +47,9 @@ impl Usage {
             let used = self.by_tenant.get(tenant).unwrap_or(&0) + amount;
             let (scope, used, bound) = if used > limit.per_tenant {
                 ("the tenant", used, limit.per_tenant)
-            } else if total > limit.per_partition && used > limit.per_tenant / GUARANTEED_SHARE_DIVISOR {
+            } else if total > limit.per_partition
+                && used > limit.per_tenant / GUARANTEED_SHARE_DIVISOR
+            {
                 ("all tenants", total, limit.per_partition)
             } else {
                 continue;
@@ -125,21 +127,25 @@ impl StateLimits {
                 let limit = Limit { name: "hold_count", per_tenant, per_partition };
                 let measure = || {
                     let mut counts = FxHashMap::<_, usize>::default();
-                    partition.iter_held_collections().for_each(|id| *counts.entry(id).or_default() += 1);
+                    partition
+                        .iter_held_collections()
+                        .for_each(|id| *counts.entry(id).or_default() += 1);
                     counts.into_iter()
                 };
                 self.holds.admit(catalog, &limit, sinces.iter().map(|(id, _)| (*id, 1)), measure)
             }
             Mutation::SetMetadata { collection, metadata, .. }
-| Mutation::RestoreMetadata { collection, metadata, .. } => {
+            | Mutation::RestoreMetadata { collection, metadata, .. } => {
                 let current = partition.collections().get(collection);
-                let growth = metadata.len().saturating_sub(current.map_or(0, |it| it.metadata.len()));
+                let growth =
+                    metadata.len().saturating_sub(current.map_or(0, |it| it.metadata.len()));
                 let limit = Limit {
                     name: "metadata_bytes",
                     per_tenant: MAX_TENANT_METADATA_BYTES,
                     per_partition: MAX_PARTITION_METADATA_BYTES,
                 };
-                let measure = || partition.collections().iter().map(|(id, it)| (*id, it.metadata.len()));
+                let measure =
+                    || partition.collections().iter().map(|(id, it)| (*id, it.metadata.len()));
                 let amounts = (growth > 0).then_some((*collection, growth)).into_iter();
                 self.metadata.admit(catalog, &limit, amounts, measure)
             }

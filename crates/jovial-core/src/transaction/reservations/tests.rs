@@ -2,6 +2,8 @@ use jovial_proto::LeaseToken;
 use jovial_proto::data::{Attempt, Precondition};
 use jovial_types::{GroupId, Row, Rows, Timestamp};
 
+use jovial_types::{CollectionId, KeyRange};
+
 use super::*;
 
 const TABLE: CollectionId = CollectionId(1);
@@ -11,7 +13,8 @@ const START: Monotonic = Monotonic::ZERO;
 type Queue = ReservationQueue<&'static str>;
 
 fn request_turn(queue: &mut Queue, owner: u64, key: &'static str) {
-    let (connection, ranges) = (ConnectionId(owner), vec![(TABLE, KeyRange::single(key))]);
+    let (connection, ranges) =
+        (ConnectionId(owner), RangeSet::from_iter([(TABLE, KeyRange::single(key))]));
     let reservation = Reservation { id: (LeaseId(owner), 1), connection, ranges };
     queue.request_turn(reservation, Caller { connection, request_id: 1 });
 }

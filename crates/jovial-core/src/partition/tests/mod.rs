@@ -9,6 +9,8 @@ use jovial_types::{GroupId, KeyRange, Row};
 
 use super::*;
 
+mod history;
+
 const TABLE: CollectionId = CollectionId(1);
 const OTHER_TABLE: CollectionId = CollectionId(2);
 const SOURCE: CollectionId = CollectionId(3);
@@ -32,7 +34,7 @@ impl Fixture {
     }
 
     fn apply(&mut self, stamp: u64, command: Command) -> Applied {
-        let entry = Entry { stamp: Timestamp(stamp), commands: vec![command] };
+        let entry = Entry::new(Timestamp(stamp), vec![command]);
         let mut restored = Partition::decode(&self.partition.encode());
         restored.apply_entry(&Entry::decode(&entry.encode()), &mut Vec::new(), drop);
         let mut result = None;
@@ -43,13 +45,16 @@ impl Fixture {
     }
 
     fn place(&mut self, collection: CollectionId, is_dropped: bool, role: PlacementRole) {
-        let kind =
-            if collection == SOURCE { CollectionKind::Source } else { CollectionKind::Table };
-        let placement = Placement { kind, retention: Duration::from_micros(10), is_dropped, role };
-        self.apply(
+        self.apply_placement(
             0,
-            Command::ApplyCatalog { version: 1, placements: vec![(collection, Some(placement))] },
+            collection,
+            Placement { is_dropped, role, ..create_placement(collection) },
         );
+    }
+
+    fn apply_placement(&mut self, stamp: u64, collection: CollectionId, placement: Placement) {
+        let placements = vec![(collection, Some(placement))];
+        self.apply(stamp, Command::ApplyCatalog { version: 1, placements });
     }
 
     fn mutate(&mut self, stamp: u64, mutation: Mutation) -> Applied {
@@ -95,6 +100,17 @@ impl Fixture {
             )
         };
         self.effects.iter().filter(is_write).count()
+    }
+}
+
+fn create_placement(collection: CollectionId) -> Placement {
+    Placement {
+        kind: if collection == SOURCE { CollectionKind::Source } else { CollectionKind::Table },
+        retention: Duration::from_micros(10),
+        is_dropped: false,
+        role: PlacementRole::Owner(None),
+        has_predecessor: false,
+        is_hidden: false,
     }
 }
 
