@@ -44,29 +44,25 @@ pub async fn run_example(config: ClientConfig) -> Result<()> {
 /// Runs until it fails, for example with `Fenced` because another process has opened the copy.
 async fn maintain_copy(lease: &Lease, table: &Collection, copy: &Collection) -> Result<()> {
     let writer = lease.open_writer(copy).await?;
-    let start = match writer.upper() {
-        Timestamp::MIN => ListenStart::Snapshot(ReadTime::Latest),
-        upper => ListenStart::After(upper.previous()),
-    };
+    let start = ListenStart::resume_at(writer.upper());
     let mut listen = lease.listen(&[ReadTarget::all(table)], start).await?;
     let mut pending = Vec::new();
     loop {
         let batch = listen.next_batch().await?;
+        let progress = batch.get_progress();
         pending.extend(batch.updates);
-        if batch.upper <= writer.upper().max(listen.start_timestamp()) {
-            continue;
-        }
+        // A large snapshot or transaction spans batches.
+        let Some(upper) = progress else { continue };
         let mut append = writer.begin_append();
         if writer.upper() == Timestamp::MIN {
             // The copy has no history before the snapshot, so reads there must be refused.
             append.set_readable_from(listen.start_timestamp());
         }
-        // Updates at `batch.upper` itself are the first part of a large transaction.
-        for chunk in pending.extract_if(.., |chunk| chunk.timestamp < batch.upper) {
+        for chunk in pending.drain(..) {
             for row in chunk.rows.iter() {
                 append.write(chunk.timestamp, row.key, row.value, row.diff);
             }
         }
-        append.compare_and_append(writer.upper(), batch.upper).await?;
+        append.compare_and_append(writer.upper(), upper).await?;
     }
 }

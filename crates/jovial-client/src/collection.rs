@@ -73,7 +73,7 @@ impl Collection {
         Error::new(ErrorKind::NotFound, format!("collection {self} was dropped"))
     }
 
-    pub(crate) fn require_kind(&self, kind: CollectionKind) -> Result<()> {
+    fn require_kind(&self, kind: CollectionKind) -> Result<()> {
         let problem = match self.kind() {
             actual_kind if actual_kind == kind => return Ok(()),
             CollectionKind::Table => "is a table, so it is written by transactions",
@@ -186,6 +186,20 @@ fn find_mentioned_id(message: &str) -> Option<(CollectionId, Range<usize>)> {
 }
 
 impl Client {
+    /// Fails with `Invalid` unless `collection` has `kind`, or with `NotFound` if it was dropped
+    /// too, since its name may now stand for a collection of that kind.
+    pub(crate) async fn check_kind(
+        &self,
+        collection: &Collection,
+        kind: CollectionKind,
+    ) -> Result<()> {
+        let Err(mismatch) = collection.require_kind(kind) else { return Ok(()) };
+        match self.describe_live_collections(std::slice::from_ref(collection)).await {
+            Err(error) if error.kind == ErrorKind::NotFound => Err(error),
+            _ => Err(mismatch),
+        }
+    }
+
     /// Looks up `collections`, each of which its partition did not serve, and updates their
     /// placement. Returns for each whether it still exists.
     pub(crate) async fn relocate_collections(
@@ -227,8 +241,8 @@ impl Client {
     }
 
     /// Calls `send` for each partition of `collections`, concurrently, with the indexes of its
-    /// collections. `send` returns a result for each index, or `None` if the partition does not
-    /// serve it, in which case it is repeated at its new partition.
+    /// collections in increasing order. `send` returns a result for each index, or `None` if the
+    /// partition does not serve it, in which case it is repeated at its new partition.
     ///
     /// Returns `None` for the collections that no longer exist. A failure on one partition does
     /// not cancel the requests to the others.
@@ -277,6 +291,8 @@ impl Client {
                 return Ok(results);
             }
             wait_unless_moved(&unserved, &backoff, deadline).await?;
+            // Collections from several partitions may now share one.
+            remaining.sort_unstable();
         }
     }
 }

@@ -38,12 +38,13 @@ const LOGGING_INTERVAL: Duration = Duration::from_secs(5);
 /// How long after `LOGGING_INTERVAL` the owner's own next downgrade may still do the logging.
 const LOGGING_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
-/// What to do when a collection's since is already above the requested timestamp.
+/// What to do when the requested timestamp is below a collection's since, or in one of its gaps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HoldMode {
-    /// Fail with `Compacted`.
+    /// Fail with `Compacted`. The acquire also waits for a source that may still skip the timestamp,
+    /// so a hold that is granted is readable.
     Exact,
-    /// Hold the collection at its since.
+    /// Hold the collection at its since, or at the end of the gap that has the timestamp.
     AtLeast,
 }
 
@@ -103,28 +104,57 @@ impl Lease {
     }
 
     /// Picks one timestamp for `collections`, as a read at `time` would, and holds them all there.
+    /// Like an `Exact` acquire, it waits for a source that may still skip that timestamp.
     pub async fn hold_timestamp(
         &self,
         collections: &[Collection],
         time: ReadTime,
     ) -> Result<(Timestamp, ReadHold)> {
-        let timestamp =
-            self.client().choose_timestamp(collections, time, self.client().get_deadline()).await?;
-        let mode =
-            if matches!(time, ReadTime::At(_)) { HoldMode::Exact } else { HoldMode::AtLeast };
+        let deadline = self.client().get_deadline();
+        let mut timestamp = self.client().choose_timestamp(collections, time, deadline).await?;
+        // It stops the sinces, so that only a new gap can refuse the next `Exact` acquire.
+        let mut _lower_hold = None;
+        loop {
+            match self.hold_all_at(collections, timestamp, HoldMode::Exact).await {
+                Err(error)
+                    if error.kind == ErrorKind::Compacted
+                        && !matches!(time, ReadTime::At(_))
+                        && Instant::now() < deadline => {}
+                result => return Ok((timestamp, result?)),
+            }
+            let (readable_timestamp, hold) = self.hold_at_least(collections, timestamp).await?;
+            (timestamp, _lower_hold) = (readable_timestamp, Some(hold));
+        }
+    }
+
+    /// Holds `collections` at the first timestamp from `timestamp` on that none of them has
+    /// compacted or skipped. It does not wait for sources, which may still skip that timestamp.
+    pub(crate) async fn hold_at_least(
+        &self,
+        collections: &[Collection],
+        mut timestamp: Timestamp,
+    ) -> Result<(Timestamp, ReadHold)> {
+        // What one collection was granted may be in another's gap, so it is acquired on all.
+        let mut _lower_hold = None;
+        loop {
+            let hold = self.hold_all_at(collections, timestamp, HoldMode::AtLeast).await?;
+            let highest = hold.0.state.lock().holds.values().map(|hold| hold.since).max();
+            match highest.filter(|highest| *highest > timestamp) {
+                None => return Ok((timestamp, hold)),
+                Some(highest) => (timestamp, _lower_hold) = (highest, Some(hold)),
+            }
+        }
+    }
+
+    pub(crate) async fn hold_all_at(
+        &self,
+        collections: &[Collection],
+        timestamp: Timestamp,
+        mode: HoldMode,
+    ) -> Result<ReadHold> {
         let sinces: Vec<_> =
             collections.iter().map(|collection| (collection.clone(), timestamp)).collect();
-        let hold = self.acquire_holds(&sinces, mode).await?;
-        let timestamp = hold
-            .0
-            .state
-            .lock()
-            .holds
-            .values()
-            .map(|hold| hold.since)
-            .fold(timestamp, Timestamp::max);
-        hold.downgrade_all(timestamp);
-        Ok((timestamp, hold))
+        self.acquire_holds(&sinces, mode).await
     }
 }
 
@@ -171,8 +201,16 @@ impl ReadHold {
 
     /// Sends the pending downgrades and releases now, and waits until the store has accepted them.
     /// If a change of leader then undoes a downgrade, it is repeated in the background within 8 s.
+    /// A timeout is `Indeterminate`, because the changes are still sent in the background.
     pub async fn flush(&self) -> Result<()> {
-        self.0.flush(self.0.lease.client().get_deadline()).await
+        let result = self.0.flush(self.0.lease.client().get_deadline()).await;
+        result.map_err(|error| match error.kind {
+            ErrorKind::Unavailable | ErrorKind::Overloaded => Error::new(
+                ErrorKind::Indeterminate,
+                format!("the holds are changed in the background: {}", error.message),
+            ),
+            _ => error,
+        })
     }
 
     /// Like [`Lease::acquire_holds`], into this set. A collection that is already held at or below
@@ -376,9 +414,12 @@ impl HoldSet {
             let mutation =
                 Mutation::AcquireHolds { hold: self.id, sinces, is_exact: mode == HoldMode::Exact };
             let outcome = self.lease.mutate_partition(partition, mutation, deadline).await?;
-            // Both lists are in order of collection.
-            Ok(extract_response!(outcome, Outcome::Sinces(sinces) if sinces.len() == indexes.len()
-                => sinces.iter().map(|(_, since)| Some(*since)).collect())?)
+            // `collections` and `indexes` are sorted, as the outcome is.
+            let ids = || indexes.iter().map(|index| collections[*index].id());
+            Ok(
+                extract_response!(outcome, Outcome::Sinces(sinces) if sinces.iter().map(|(id, _)| *id).eq(ids())
+                => sinces.iter().map(|(_, since)| Some(*since)).collect())?,
+            )
         };
         require_all(
             collections,

@@ -157,7 +157,10 @@ impl AttemptState {
         if is_transient {
             self.last_cause = Some(error);
             Step::Resend { min_delay }
-        } else if self.effect == Effect::Sequenced && self.is_indeterminate() {
+        } else if self.is_indeterminate()
+            // A node denies a send before the authority or the catalog can repeat its answer.
+            && (self.effect == Effect::Sequenced || error.kind == ErrorKind::Denied)
+        {
             Step::Fail(build_indeterminate_error(&format!("a retry failed with {error}")))
         } else {
             Step::Fail(error)
@@ -243,6 +246,16 @@ mod tests {
         assert_eq!(reject(1, Duration::ZERO), resend);
         assert_eq!(get_failure_kind(reject(1, BUDGET)), ErrorKind::Overloaded);
         assert_eq!(reject(2, BUDGET), resend);
+    }
+
+    #[test]
+    fn report_denied_retry_of_catalog_change_as_indeterminate() {
+        let deny = |send_count| {
+            let denial = Rejection::Failed(Error::new(ErrorKind::Denied, "expired"));
+            let mut attempt = start_attempt(Effect::Idempotent, send_count);
+            get_failure_kind(attempt.handle_rejection(denial, Duration::ZERO))
+        };
+        assert_eq!([deny(1), deny(2)], [ErrorKind::Denied, ErrorKind::Indeterminate]);
     }
 
     #[test]

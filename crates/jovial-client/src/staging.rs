@@ -2,13 +2,17 @@
 //! the partition in chunks, invisibly, until the commit names them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use jovial_proto::Refusal;
 use jovial_proto::data::{Mutation, StagedRows};
 use jovial_types::limits::{MAX_REQUEST_ROW_BYTES, MAX_STAGED_BYTES};
 use jovial_types::{CollectionId, Error, ErrorKind, GroupId, Result, Rows, RowsBuilder, Timestamp};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 
+use crate::backoff::Backoff;
 use crate::transport::Failure;
 use crate::{Collection, Lease};
 
@@ -33,6 +37,26 @@ pub(crate) struct Stage {
     pub rows: StagedRows,
 }
 
+/// A stage whose chunks are being uploaded.
+struct Upload {
+    rows: StagedRows,
+    placement: Arc<Placement>,
+}
+
+/// Where a stage is. Its first chunk follows the collection's moves, and the others wait for it.
+struct Placement {
+    /// The only partition that may have chunks.
+    partition: Mutex<GroupId>,
+    /// Set once a chunk is stored, which makes `partition` final.
+    first_chunk: OnceCell<()>,
+}
+
+impl Upload {
+    fn get_stage(&self) -> Stage {
+        Stage { partition: *self.placement.partition.lock(), rows: self.rows }
+    }
+}
+
 struct Buffer {
     collection: Collection,
     builder: RowsBuilder,
@@ -46,7 +70,7 @@ pub(crate) struct RowBuffer {
     buffered_bytes: usize,
     total_bytes: u64,
     unsent_chunks: VecDeque<(Destination, Rows)>,
-    stages: BTreeMap<Destination, Stage>,
+    stages: BTreeMap<Destination, Upload>,
     /// Each task returns the size of its chunk. Tasks outlive a cancelled `stage` call.
     uploads: JoinSet<Result<usize>>,
     in_flight_bytes: usize,
@@ -146,13 +170,17 @@ impl RowBuffer {
             self.wait_for_uploads(MAX_IN_FLIGHT_BYTES).await?;
             let Some((destination, rows)) = self.unsent_chunks.pop_front() else { return Ok(()) };
             let collection = self.buffers[&destination].collection.clone();
-            let stage = self.stages.entry(destination).or_insert_with(|| Stage {
-                partition: collection.partition(),
+            let stage = self.stages.entry(destination).or_insert_with(|| Upload {
+                placement: Arc::new(Placement {
+                    partition: Mutex::new(collection.partition()),
+                    first_chunk: OnceCell::new(),
+                }),
                 rows: StagedRows { stage: self.lease.allocate_handle_id(), chunk_count: 0 },
             });
             stage.rows.chunk_count += 1;
             self.in_flight_bytes += rows.byte_count();
-            let upload = upload_chunk(self.lease.clone(), collection, *stage, rows);
+            let (lease, placement) = (self.lease.clone(), stage.placement.clone());
+            let upload = upload_chunk(lease, collection, stage.rows.stage, placement, rows);
             self.uploads.spawn_on(upload, self.lease.client().router().runtime());
         }
     }
@@ -164,7 +192,11 @@ impl RowBuffer {
                 || Err(Error::new(ErrorKind::Unavailable, "the client's runtime has stopped"));
             let result = upload
                 .unwrap_or_else(stopped)
-                .map(|chunk_bytes| self.in_flight_bytes -= chunk_bytes);
+                .map(|chunk_bytes| self.in_flight_bytes -= chunk_bytes)
+                .map_err(|error| {
+                    let collections = self.buffers.values().map(|buffer| &buffer.collection);
+                    self.lease.client().shared.names.interpret_error(error, collections)
+                });
             self.record_result(result);
         }
         self.error.clone().map_or(Ok(()), Err)
@@ -177,7 +209,8 @@ impl RowBuffer {
         let buffers = std::mem::take(&mut self.buffers).into_iter();
         buffers
             .map(|(destination, Buffer { collection, builder })| {
-                let (rows, staged) = (builder.finish(), self.stages.get(&destination).copied());
+                let (rows, staged) =
+                    (builder.finish(), self.stages.get(&destination).map(Upload::get_stage));
                 rows.validate()?;
                 Ok(Write { collection, timestamp: destination.1, rows, staged })
             })
@@ -191,15 +224,26 @@ impl RowBuffer {
 
 impl Drop for RowBuffer {
     fn drop(&mut self) {
-        self.uploads.abort_all();
-        for Stage { partition, rows } in self.stages.values().copied() {
-            self.lease.spawn_cleanup(move |lease| async move {
-                lease.wait_for_earlier_attempts().await;
-                let mutation = Mutation::DropStage { stage: rows.stage };
-                lease.mutate_partition(partition, mutation, lease.client().get_deadline()).await?;
-                Ok(())
-            });
+        if self.stages.is_empty() {
+            return;
         }
+        self.uploads.abort_all();
+        let (mut uploads, stages) =
+            (std::mem::take(&mut self.uploads), std::mem::take(&mut self.stages));
+        let lease = self.lease.clone();
+        self.lease.client().spawn_cleanup(async move {
+            // An upload that is still running could begin an attempt after the `DropStage`.
+            uploads.shutdown().await;
+            for Stage { partition, rows } in stages.values().map(Upload::get_stage) {
+                lease.spawn_cleanup(move |lease| async move {
+                    lease.wait_for_earlier_attempts().await;
+                    let mutation = Mutation::DropStage { stage: rows.stage };
+                    let deadline = lease.client().get_deadline();
+                    lease.mutate_partition(partition, mutation, deadline).await?;
+                    Ok(())
+                });
+            }
+        });
     }
 }
 
@@ -221,15 +265,37 @@ fn build_moved_error(collection: &Collection) -> Error {
 async fn upload_chunk(
     lease: Lease,
     collection: Collection,
-    stage: Stage,
+    stage: u64,
+    placement: Arc<Placement>,
     rows: Rows,
 ) -> Result<usize> {
     let (chunk_bytes, deadline) = (rows.byte_count(), lease.client().get_deadline());
-    let mutation = Mutation::Stage { collection: collection.id(), stage: stage.rows.stage, rows };
-    match lease.mutate_partition(stage.partition, mutation, deadline).await {
-        Ok(_) => Ok(chunk_bytes),
+    let mutation = Mutation::Stage { collection: collection.id(), stage, rows };
+    let mut is_stored = false;
+    let store_first_chunk = async {
+        let backoff = Backoff::default();
+        loop {
+            let partition = collection.partition();
+            *placement.partition.lock() = partition;
+            match lease.mutate_partition(partition, mutation.clone(), deadline).await {
+                Err(Failure::Refused(Refusal::Moved { .. })) => {
+                    let tried = [(&collection, partition)];
+                    lease.client().follow_moves(&tried, &backoff, deadline).await?;
+                }
+                result => return result.map(|_| is_stored = true),
+            }
+        }
+    };
+    let mut result = placement.first_chunk.get_or_try_init(|| store_first_chunk).await.map(drop);
+    let partition = *placement.partition.lock();
+    if result.is_ok() && !is_stored {
+        let deadline = lease.client().get_deadline();
+        result = lease.mutate_partition(partition, mutation, deadline).await.map(drop);
+    }
+    match result {
+        Ok(()) => Ok(chunk_bytes),
         Err(Failure::Refused(Refusal::Moved { .. })) => {
-            let tried = [(&collection, stage.partition)];
+            let (tried, deadline) = ([(&collection, partition)], lease.client().get_deadline());
             let exists = lease.client().relocate_collections(&tried, deadline).await?[0];
             Err(if exists {
                 build_moved_error(&collection)

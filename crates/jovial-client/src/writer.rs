@@ -1,12 +1,13 @@
 //! Write handles, which append to sources.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use jovial_proto::Refusal;
 use jovial_proto::data::{Append, DataRequest, DataResponse, Mutation, Outcome};
 use jovial_types::limits::MAX_REQUEST_ROW_BYTES;
 use jovial_types::{CollectionKind, Error, ErrorKind, Result, Rows, Timestamp};
+use rustc_hash::FxHashSet;
 
 use crate::backoff::{Backoff, retry_transient};
 use crate::collection::require_all;
@@ -70,8 +71,8 @@ impl Lease {
         Ok(self.supersede_writers(sources, Some(expected_generation)).await?.swap_remove(0))
     }
 
-    /// Like [`Self::open_writer`], with one request per partition. After an error, the previous
-    /// handles on some partitions may have been superseded.
+    /// Like [`Self::open_writer`], with one request per partition. An error is `Indeterminate` if
+    /// the previous handles on some partitions may have been superseded.
     pub async fn open_writers(&self, sources: &[Collection]) -> Result<Vec<WriteHandle>> {
         self.supersede_writers(sources, None).await
     }
@@ -81,21 +82,42 @@ impl Lease {
         sources: &[Collection],
         expected_generation: Option<u64>,
     ) -> Result<Vec<WriteHandle>> {
-        sources.iter().try_for_each(|source| source.require_kind(CollectionKind::Source))?;
-        let deadline = self.client().get_deadline();
+        let mut distinct = FxHashSet::default();
+        for source in sources {
+            self.client().check_kind(source, CollectionKind::Source).await?;
+            if !distinct.insert(source.id()) {
+                return Err(Error::invalid(format!("source {source} is listed twice")));
+            }
+        }
+        let (deadline, may_have_effect) = (self.client().get_deadline(), &AtomicBool::new(false));
         let open = |partition, indexes: Vec<usize>| async move {
             let writers = indexes
                 .into_iter()
                 .map(|index| (sources[index].id(), expected_generation))
                 .collect();
             let outcome =
-                self.mutate_partition(partition, Mutation::OpenWriters(writers), deadline).await?;
+                self.mutate_partition(partition, Mutation::OpenWriters(writers), deadline).await;
+            if matches!(
+                &outcome,
+                Ok(_) | Err(Failure::Error(Error { kind: ErrorKind::Indeterminate, .. }))
+            ) {
+                may_have_effect.store(true, Ordering::Relaxed);
+            }
             Ok(
-                extract_response!(outcome, Outcome::Writers(writers) => writers.into_iter().map(Some).collect())?,
+                extract_response!(outcome?, Outcome::Writers(writers) => writers.into_iter().map(Some).collect())?,
             )
         };
+        let writers = self.client().call_partitions(sources, deadline, open).await;
         let writers =
-            require_all(sources, self.client().call_partitions(sources, deadline, open).await?)?;
+            writers.and_then(|writers| require_all(sources, writers)).map_err(|error| {
+                if error.kind == ErrorKind::Indeterminate
+                    || !may_have_effect.load(Ordering::Relaxed)
+                {
+                    return error;
+                }
+                let message = format!("some write handles may have been superseded: {error}");
+                Error::new(ErrorKind::Indeterminate, message)
+            })?;
         let build_handle =
             |(source, (generation, upper)): (&Collection, (u64, Timestamp))| WriteHandle {
                 lease: self.clone(),
@@ -118,9 +140,11 @@ impl Client {
         source: &Collection,
         above: Timestamp,
     ) -> Result<Timestamp> {
-        source.require_kind(CollectionKind::Source)?;
+        self.check_kind(source, CollectionKind::Source).await?;
         loop {
-            let timestamp = retry_transient(|| self.poll_readers(source, above)).await?;
+            let timestamp = retry_transient(|| self.poll_readers(source, above))
+                .await
+                .map_err(|error| self.shared.names.interpret_error(error, [source]))?;
             if timestamp > above {
                 return Ok(timestamp);
             }

@@ -3,6 +3,9 @@
 //! A failure is named on standard error. With `--json`, standard output also gets
 //! `{"error": KIND, "message": ...}`. KIND is that of the [`Error`] in the failure's chain of
 //! causes, or `invalid` if there is none.
+//!
+//! A command prints its result after its effect, so a failed write to standard output is
+//! `indeterminate` unless the command is marked as read-only.
 
 use std::fmt::Display;
 use std::io::{self, Write};
@@ -17,11 +20,26 @@ use tabwriter::TabWriter;
 #[derive(Clone, Copy, Debug)]
 pub struct Output {
     is_json: bool,
+    is_read_only: bool,
 }
 
 impl Output {
     pub fn new(is_json: bool) -> Self {
-        Self { is_json }
+        Self { is_json, is_read_only: false }
+    }
+
+    /// Returns the output of a command that changes nothing.
+    pub fn for_read_only_command(self) -> Self {
+        Self { is_read_only: true, ..self }
+    }
+
+    /// Wraps a failure of standard output around the [`Error`] that reports it.
+    fn classify_failure(self, cause: io::Error) -> io::Error {
+        if self.is_read_only {
+            return io::Error::new(cause.kind(), format!("cannot write the output: {cause}"));
+        }
+        let message = format!("cannot write the output of a change that may be done: {cause}");
+        io::Error::new(cause.kind(), Error::new(ErrorKind::Indeterminate, message))
     }
 
     pub fn is_json(self) -> bool {
@@ -34,17 +52,20 @@ impl Output {
         records: impl IntoIterator<Item = T>,
         to_text: impl Fn(&T) -> String,
     ) -> io::Result<()> {
-        if self.is_json {
-            return print_json_lines(records);
-        }
-        let mut stdout = io::BufWriter::new(io::stdout().lock());
-        records.into_iter().try_for_each(|record| writeln!(stdout, "{}", to_text(&record)))?;
-        stdout.flush()
+        let result = if self.is_json {
+            print_json_lines(records)
+        } else {
+            let mut stdout = io::BufWriter::new(io::stdout().lock());
+            (records.into_iter())
+                .try_for_each(|record| writeln!(stdout, "{}", to_text(&record)))
+                .and_then(|()| stdout.flush())
+        };
+        result.map_err(|cause| self.classify_failure(cause))
     }
 
     /// Prints `record` as one JSON line, or else `text` and a newline.
     pub fn print(self, record: &impl Serialize, text: impl Display) -> io::Result<()> {
-        if self.is_json { print_json_lines([record]) } else { writeln!(io::stdout(), "{text}") }
+        self.print_lines([record], |_| text.to_string())
     }
 
     /// Prints one JSON line per record, or else a table with one row per record.
@@ -55,35 +76,36 @@ impl Output {
         to_row: impl Fn(&T) -> [String; N],
     ) -> io::Result<()> {
         if self.is_json {
-            print_json_lines(records)
+            self.print_lines(records, |_| String::new())
         } else {
-            writeln!(io::stdout(), "{}", format_table(header, records.iter().map(to_row)))
+            self.print(&(), format_table(header, records.iter().map(to_row)))
         }
     }
 
     /// Reports the failure of a command, and returns the exit code.
     pub fn report_failure(self, failure: &anyhow::Error) -> ExitCode {
+        let error = failure.chain().find_map(find_store_error);
         // The reader of the output has gone, as `head` does. A shell reports SIGPIPE as 141.
-        if failure
+        let is_broken_pipe = failure
             .downcast_ref::<io::Error>()
-            .is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
-        {
-            return ExitCode::from(141);
+            .is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe);
+        let exit_code = if is_broken_pipe { ExitCode::from(141) } else { ExitCode::FAILURE };
+        if is_broken_pipe && error.is_none() {
+            return exit_code;
         }
-        let causes = failure.chain().map(|cause| match cause.downcast_ref::<Error>() {
+        let causes = failure.chain().map(|cause| match find_store_error(cause) {
             Some(error) => error.message.clone(),
             None => cause.to_string(),
         });
         let message = causes.collect::<Vec<_>>().join(": ");
-        let error = failure.chain().find_map(|cause| cause.downcast_ref::<Error>());
-        let kind = error.map_or(ErrorKind::Invalid, |error| error.kind);
+        let kind = get_failure_kind(failure);
         let _ = writeln!(io::stderr(), "error: {kind}: {message}");
         self.print_json_error(&Error {
             retry_after: error.and_then(|error| error.retry_after),
             kind,
             message,
         });
-        ExitCode::FAILURE
+        exit_code
     }
 
     /// Prints a command-line error, the help or the version, and exits.
@@ -106,6 +128,16 @@ impl Output {
             let _ = print_json_lines([record]);
         }
     }
+}
+
+/// Returns the kind with which `failure` is reported.
+pub fn get_failure_kind(failure: &anyhow::Error) -> ErrorKind {
+    failure.chain().find_map(find_store_error).map_or(ErrorKind::Invalid, |error| error.kind)
+}
+
+/// An `io::Error` does not list the error that it wraps among its causes.
+fn find_store_error<'a>(cause: &'a (dyn std::error::Error + 'static)) -> Option<&'a Error> {
+    cause.downcast_ref().or_else(|| cause.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref())
 }
 
 fn print_json_lines(records: impl IntoIterator<Item = impl Serialize>) -> io::Result<()> {

@@ -344,3 +344,71 @@ fn print_completions() {
     let finished = run_command(create_command(&["completions", "bash"]), "");
     assert!(String::from_utf8(finished.0.stdout).unwrap().contains("set-retention"));
 }
+
+#[test]
+fn print_upper_only_between_timestamps_and_refuse_impossible_bounds() {
+    let cluster = TestCluster::start(3);
+    cluster.run(&["collection", "create", "a/t", "--retention", "10m"]);
+    let start = cluster.commit_row("a/t", "first", "v").to_string();
+    let build_write =
+        |key: u32| json!({"table": "a/t", "key": key.to_string(), "value": "v".repeat(1000)});
+    let line = json!({"writes": Vec::from_iter((0..1000).map(build_write))});
+    let committed = cluster.run_with_input(&["commit"], line.to_string()).expect_success();
+    let end = get_number(&committed[0], "timestamp").to_string();
+    for (option, timestamp, expected_count) in [("--after", &start, 1000), ("--at", &end, 1001)] {
+        let lines = cluster.run(&["listen", "a/t", option, timestamp, "--until", &end]);
+        let mut row_count = 0;
+        for line in &lines {
+            if line.get("upper").is_some() {
+                let is_complete = get_number(line, "upper") > end.parse().unwrap();
+                assert_eq!(row_count, if is_complete { expected_count } else { 0 }, "{line}");
+            } else {
+                row_count += 1;
+            }
+        }
+        assert!(lines.last().unwrap().get("upper").is_some());
+    }
+    for arguments in [
+        &["listen", "a/t", "--after", &end, "--until", &start][..],
+        &["listen", "a/t", "--until", &start],
+        &["listen", "a/t", "--after", &format!("{end}000")],
+        &["hold", "acquire", "a/t", "--at", &format!("{end}000")],
+        &["read", "a/t", "--from", "b", "--to", "a"],
+        &["read", "a/t", "--to", ""],
+    ] {
+        cluster.run_with_input(arguments, "").expect_error("invalid");
+    }
+}
+
+#[test]
+fn commit_short_and_long_lines_to_recreated_table() {
+    let cluster = TestCluster::start(3);
+    let mut commit = cluster.spawn(&["commit"]);
+    for row_count in [1, 1, 500, 1] {
+        cluster.run(&["collection", "create", "a/t"]);
+        let build_write =
+            |key: usize| json!({"table": "a/t", "key": key.to_string(), "value": "v".repeat(1000)});
+        commit.write_line(&json!({"writes": Vec::from_iter((0..row_count).map(build_write))}));
+        get_number(&commit.read_line(), "timestamp");
+        assert_eq!(cluster.read_keys("a/t").len(), row_count);
+        cluster.run(&["collection", "drop", "a/t"]);
+    }
+}
+
+#[test]
+fn report_unwritable_output_after_effect_as_indeterminate() {
+    let cluster = TestCluster::start(3);
+    let input = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&input, build_line("a/t", "key").to_string()).unwrap();
+    for (arguments, expected_prefix) in [
+        (&["collection", "create", "a/t"][..], "error: indeterminate: "),
+        (&["commit", input.path().to_str().unwrap()], "error: indeterminate: line 1 committed at "),
+        (&["collection", "list"], "error: invalid: "),
+    ] {
+        let full_device = std::fs::File::options().write(true).open("/dev/full").unwrap();
+        let output = cluster.create_command(arguments).stdout(full_device).output().unwrap();
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success() && message.contains(expected_prefix), "{message}");
+    }
+    assert_eq!(cluster.read_keys("a/t"), ["key"]);
+}

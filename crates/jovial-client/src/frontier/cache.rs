@@ -50,7 +50,11 @@ struct Partition {
     /// the new member, so its frames are ignored.
     generation: u64,
     version: u64,
+    /// The shared upper of the current generation, or `Timestamp::MIN` before its first frame.
     table_upper: Timestamp,
+    /// The highest upper that a member table had before the current generation. No change is
+    /// reported until `table_upper` has reached it.
+    min_reported_upper: Timestamp,
     lagging_tables: Vec<CollectionId>,
     changed_uppers: FxHashMap<CollectionId, Timestamp>,
     changed_sinces: FxHashMap<CollectionId, Timestamp>,
@@ -112,6 +116,7 @@ impl FrontierCache {
         };
         let partition = self.partitions.entry(group).or_default();
         let table_upper = std::mem::take(&mut partition.table_upper);
+        partition.min_reported_upper = partition.min_reported_upper.max(table_upper);
         if table_upper > Timestamp::MIN {
             for member in &partition.members {
                 let entry = self.entries.get_mut(member).expect("a member has an entry");
@@ -127,6 +132,14 @@ impl FrontierCache {
         let entry = self.entries.get_mut(&id).expect("the entry was found above");
         entry.partition = Some(group);
         entry.is_following = entry.collection.kind() == CollectionKind::Table;
+        if entry.is_following {
+            partition.min_reported_upper = partition.min_reported_upper.max(entry.upper);
+        } else if entry.upper > Timestamp::MIN {
+            partition.changed_uppers.insert(id, entry.upper);
+        }
+        if entry.since > Timestamp::MIN {
+            partition.changed_sinces.insert(id, entry.since);
+        }
     }
 
     fn leave_partition(&mut self, id: CollectionId) {
@@ -153,7 +166,14 @@ impl FrontierCache {
     /// Watches a departed collection on its current partition, or records that it is gone.
     pub fn resolve_departure(&mut self, id: CollectionId, exists: bool) {
         match (self.departed.remove(&id), self.entries.get_mut(&id)) {
-            (Some(_), Some(_)) if exists => self.assign_partition(id),
+            (Some(origin), Some(_)) if exists => {
+                // The destination reports them, so that they cannot follow its later values.
+                if let Some(origin) = self.partitions.get_mut(&origin) {
+                    origin.changed_uppers.remove(&id);
+                    origin.changed_sinces.remove(&id);
+                }
+                self.assign_partition(id);
+            }
             (Some(_), Some(entry)) => entry.is_dropped = true,
             _ => {}
         }
@@ -222,18 +242,30 @@ impl FrontierCache {
     }
 
     pub fn take_change(&mut self) -> Option<FrontierChange> {
-        let group = self.changed_partitions.pop_front()?;
+        loop {
+            let group = self.changed_partitions.pop_front()?;
+            if let Some(change) = self.take_partition_change(group) {
+                return Some(change);
+            }
+        }
+    }
+
+    /// Returns `None`, and leaves the change to a later frame, if it would lower a table's upper.
+    fn take_partition_change(&mut self, group: GroupId) -> Option<FrontierChange> {
         let (partition, entries) = (self.partitions.get_mut(&group)?, &self.entries);
         partition.is_changed = false;
         let is_table = |id: &CollectionId| entries[id].collection.kind() == CollectionKind::Table;
         let tables = partition
             .tables
             .get_or_insert_with(|| partition.members.iter().copied().filter(is_table).collect());
+        if partition.table_upper < partition.min_reported_upper && !tables.is_empty() {
+            return None;
+        }
         Some(FrontierChange {
             partition: group,
             received_at: partition.received_at?,
             tables: tables.clone(),
-            table_upper: partition.table_upper,
+            table_upper: partition.table_upper.max(partition.min_reported_upper),
             lagging_tables: partition
                 .lagging_tables
                 .iter()
@@ -373,6 +405,47 @@ mod tests {
         );
         assert_eq!(apply(&mut cache, &from_follower), [30, 10]);
         assert_eq!(cache.partitions[&GROUP].version, 7);
+    }
+
+    /// Takes every change, and returns the uppers that they report for `id`.
+    fn take_uppers(cache: &mut FrontierCache, id: u32) -> Vec<u64> {
+        let id = CollectionId(id);
+        let find_upper = |change: FrontierChange| {
+            let mut listed = change.lagging_tables.iter().chain(&change.source_uppers);
+            let listed = listed.find(|(listed_id, _)| *listed_id == id).map(|(_, upper)| upper.0);
+            listed.or(change.tables.contains(&id).then_some(change.table_upper.0))
+        };
+        std::iter::from_fn(|| cache.take_change()).filter_map(find_upper).collect()
+    }
+
+    #[test]
+    fn report_no_lower_upper_after_adding_table() {
+        let (mut cache, _) = build_cache();
+        apply(&mut cache, &build_frontier(10, &[]));
+        assert_eq!(take_uppers(&mut cache, 1), [10]);
+        apply(&mut cache, &build_frontier(20, &[]));
+        add_table(&mut cache, 3);
+        assert_eq!(take_uppers(&mut cache, 1), [0; 0]);
+        apply(&mut cache, &build_frontier(5, &[]));
+        assert_eq!(take_uppers(&mut cache, 1), [0; 0]);
+        apply(&mut cache, &build_frontier(30, &[(1, 15)]));
+        assert_eq!(take_uppers(&mut cache, 1), [20]);
+    }
+
+    #[test]
+    fn report_no_lower_upper_after_move_to_slower_partition() {
+        let (mut cache, moved) = build_cache();
+        apply(&mut cache, &build_frontier(20, &[]));
+        assert_eq!(take_uppers(&mut cache, 2), [20]);
+        let departure = PartitionFrontier { departed: vec![moved.id()], ..build_frontier(25, &[]) };
+        apply(&mut cache, &departure);
+        moved.set_partition(GroupId(3));
+        cache.resolve_departure(moved.id(), true);
+        for (table_upper, expected) in [(15, &[][..]), (30, &[30])] {
+            let frontier = build_frontier(table_upper, &[]);
+            apply(&mut cache, &PartitionFrontier { partition: GroupId(3), ..frontier });
+            assert_eq!(take_uppers(&mut cache, 2), expected);
+        }
     }
 
     #[test]

@@ -21,8 +21,8 @@ pub struct FrontierOptions {
     pub include_sinces: bool,
 }
 
-/// The state of one partition, and what changed on it since its previous change. All are lower
-/// bounds: keep the maximum for each collection.
+/// The state of one partition, and what changed on it since its previous change. No frontier of a
+/// collection is below one that an earlier change reported.
 #[derive(Clone, Debug)]
 pub struct FrontierChange {
     /// The partition.

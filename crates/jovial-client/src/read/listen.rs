@@ -3,6 +3,9 @@
 //! Each partition has a long poll for its next update. An update at `t` can be delivered only when
 //! every other partition is complete below `t`, so its arrival replaces their long polls with
 //! reads at `t`, which close their tables on demand. That costs one round trip, not a poll interval.
+//!
+//! Progress never covers an undelivered update, and never follows only a part of a timestamp. A
+//! batch either raises the upper above everything delivered, or leaves the upper as it was.
 
 use std::collections::VecDeque;
 use std::task::Poll;
@@ -11,7 +14,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use jovial_proto::read::{PAGE_BYTES, ReadChunk, ReadPage, ReadTime};
-use jovial_types::{CollectionKind, Error, Result, Timestamp};
+use jovial_types::{CollectionKind, Error, ErrorKind, Result, Timestamp};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -19,7 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::pager::{Pager, request_page};
 use super::{ReadTarget, Scan, build_stopped_error, list_collections};
 use crate::backoff::{Backoff, is_transient};
-use crate::{Client, Lease, ReadHold};
+use crate::{Client, Collection, HoldMode, Lease, ReadHold};
 
 /// The leader waits no longer than this for an update.
 const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
@@ -31,9 +34,19 @@ const MIN_CATCH_UP_WAIT: Duration = Duration::from_millis(250);
 pub enum ListenStart {
     /// With the contents at this time, as updates at that timestamp.
     Snapshot(ReadTime),
-    /// With the updates above this timestamp. To resume, pass the last `upper.previous()`, and
-    /// discard the updates at or above that `upper` that were received.
+    /// With the updates above this timestamp.
     After(Timestamp),
+}
+
+impl ListenStart {
+    /// Continues a listen for a consumer that has kept exactly the updates below `upper`, which is
+    /// a [`ListenBatch::upper`]. For `Timestamp::MIN`, it starts with a new snapshot.
+    pub fn resume_at(upper: Timestamp) -> Self {
+        match upper {
+            Timestamp::MIN => Self::Snapshot(ReadTime::Latest),
+            upper => Self::After(upper.previous()),
+        }
+    }
 }
 
 /// How a listen polls and holds.
@@ -62,23 +75,36 @@ impl Default for ListenOptions {
 /// Updates in timestamp order, and progress.
 #[derive(Clone, Debug)]
 pub struct ListenBatch {
-    /// None is below the previous batch's `upper`, or above this batch's. A large transaction spans
-    /// batches, which is when updates are at `upper` itself.
+    /// None is below the previous batch's `upper`. Either all are below this batch's `upper`, or
+    /// they are a part of one timestamp, such as a large snapshot or transaction, and `upper` has
+    /// not changed.
     pub updates: Vec<ReadChunk>,
-    /// Every update below this has now been delivered.
+    /// Every update below this has now been delivered. It is `Timestamp::MIN` until the snapshot is
+    /// complete.
     pub upper: Timestamp,
+}
+
+impl ListenBatch {
+    /// Returns `upper` if the listen has delivered exactly the updates below it, so that a consumer
+    /// can store its state with it. Returns `None` within a timestamp.
+    pub fn get_progress(&self) -> Option<Timestamp> {
+        self.updates.last().is_none_or(|chunk| chunk.timestamp < self.upper).then_some(self.upper)
+    }
 }
 
 /// A stream of updates. It is complete, or it ends with an error. See [`Lease::listen`].
 #[derive(Debug)]
 pub struct Listen {
+    lease: Lease,
+    /// What ended the listen. Every later call returns it.
+    error: Option<Error>,
     start_timestamp: Timestamp,
     /// The `upper` of the previous batch.
     upper: Timestamp,
     hold: Option<ReadHold>,
     batches: mpsc::Receiver<Result<ListenBatch>>,
     controls: watch::Sender<Controls>,
-    _task: AbortOnDropHandle<()>,
+    task: AbortOnDropHandle<()>,
 }
 
 /// What the owner of a listen can change while it runs.
@@ -91,7 +117,8 @@ struct Controls {
 
 impl Lease {
     /// Starts to listen to `targets`, under a hold. Fails with `Compacted` if `start` is below the
-    /// since of a target.
+    /// since of a target, and with `Invalid` if it is far in the future. The listen ends with the
+    /// lease.
     pub async fn listen(&self, targets: &[ReadTarget], start: ListenStart) -> Result<Listen> {
         self.listen_with(targets, start, ListenOptions::default()).await
     }
@@ -106,18 +133,25 @@ impl Lease {
         if targets.is_empty() {
             return Err(Error::invalid("a listen needs at least one target"));
         }
+        targets.iter().try_for_each(ReadTarget::validate)?;
+        self.get_lease_token()?;
         let (client, collections) = (self.client(), list_collections(targets));
         let time = match start {
             ListenStart::Snapshot(time) => time,
             ListenStart::After(timestamp) => ReadTime::At(timestamp),
         };
-        let (start_timestamp, hold) = if options.is_held {
-            self.hold_timestamp(&collections, time)
-                .await
-                .map(|(timestamp, hold)| (timestamp, Some(hold)))?
-        } else {
-            (client.choose_timestamp(&collections, time, client.get_deadline()).await?, None)
-        };
+        let mut start_timestamp =
+            client.choose_timestamp(&collections, time, client.get_deadline()).await?;
+        let mut hold = None;
+        // Not an `Exact` hold, which would wait for sources within the timeout. A listen has none.
+        if options.is_held {
+            let held;
+            (start_timestamp, held) = match time {
+                ReadTime::At(start) => (start, self.hold_listen_start(&collections, start).await?),
+                _ => self.hold_at_least(&collections, start_timestamp).await?,
+            };
+            hold = Some(held);
+        }
         let feeds = Pager::partition_targets(targets, Some(start_timestamp))?
             .into_iter()
             .map(Feed::new)
@@ -144,13 +178,34 @@ impl Lease {
             let _ = merger.sender.send(Err(error)).await;
         });
         Ok(Listen {
+            lease: self.clone(),
+            error: None,
             start_timestamp,
             upper: start_timestamp,
             hold,
             batches,
             controls,
-            _task: AbortOnDropHandle::new(task),
+            task: AbortOnDropHandle::new(task),
         })
+    }
+
+    async fn hold_listen_start(
+        &self,
+        collections: &[Collection],
+        start: Timestamp,
+    ) -> Result<ReadHold> {
+        let hold = self.hold_all_at(collections, start, HoldMode::AtLeast).await?;
+        let Some((collection, since)) =
+            hold.list_sinces().into_iter().find(|(_, since)| *since > start)
+        else {
+            return Ok(hold);
+        };
+        // A dropped collection is `NotFound` however far it has been compacted.
+        self.client().describe_live_collections(collections).await?;
+        let message = format!(
+            "collection {collection} is compacted or has a gap: timestamp={start}, readable_from={since}"
+        );
+        Err(Error::new(ErrorKind::Compacted, message))
     }
 }
 
@@ -178,11 +233,32 @@ impl Listen {
 
     /// Waits, without a deadline, for updates or progress. The hold moves up to the previous batch.
     /// Cancelling the call loses nothing.
+    ///
+    /// Fails with `NotFound` when a target was dropped, and with `Fenced` when the lease was. An
+    /// error is final: every later call returns it.
     pub async fn next_batch(&mut self) -> Result<ListenBatch> {
+        if let Some(error) = &self.error {
+            return Err(error.clone());
+        }
+        let result = self.receive_batch().await;
+        if let Err(error) = &result {
+            self.error = Some(error.clone());
+            self.task.abort();
+        }
+        result
+    }
+
+    async fn receive_batch(&mut self) -> Result<ListenBatch> {
         if let Some(hold) = &self.hold {
             hold.downgrade_all(self.upper.previous());
         }
-        let batch = self.batches.recv().await.ok_or_else(build_stopped_error)??;
+        let batch = tokio::select! {
+            biased;
+            batch = self.batches.recv() => batch,
+            () = self.lease.wait_until_ended() => None,
+        };
+        self.lease.get_lease_token()?;
+        let batch = batch.ok_or_else(build_stopped_error)??;
         self.upper = batch.upper;
         Ok(batch)
     }
@@ -261,6 +337,7 @@ impl Merger {
             }
             if let Some(batch) = batch {
                 self.sender.send(Ok(batch)).await.map_err(|_| build_stopped_error())?;
+                continue;
             }
             let response = std::future::poll_fn(|context| {
                 let requests = self.feeds.iter_mut().enumerate();
@@ -299,22 +376,21 @@ impl Merger {
             Err(_) if feed.has_waited_for_sources && result.as_ref().is_err_and(is_transient) => {}
             Err(error) if is_transient(&error) => drop(feed.backoff.get_or_insert_default()),
             Err(error) => {
-                return Err(self
-                    .client
-                    .shared
-                    .names
-                    .interpret_error(error, feed.pager.collections()));
+                let collections = self.feeds.iter().flat_map(|feed| feed.pager.collections());
+                return Err(self.client.shared.names.interpret_error(error, collections));
             }
         }
         Ok(())
     }
 
-    /// Takes the updates that no feed can precede.
+    /// Takes the updates below a new upper, or if the upper is unchanged, those at the upper.
     fn take_batch(&mut self) -> Option<ListenBatch> {
         let upper = self.feeds.iter().map(Feed::get_upper).min()?;
+        let has_progress = std::mem::replace(&mut self.upper, upper) < upper;
+        let last_timestamp = if has_progress { upper.previous() } else { upper };
         let mut updates = Vec::new();
         for feed in &mut self.feeds {
-            let count = feed.chunks.partition_point(|chunk| chunk.timestamp <= upper);
+            let count = feed.chunks.partition_point(|chunk| chunk.timestamp <= last_timestamp);
             updates.extend(feed.chunks.drain(..count));
         }
         updates.sort_by_key(|chunk| chunk.timestamp);
@@ -322,7 +398,6 @@ impl Merger {
             self.next_poll_at = Instant::now()
                 + self.controls.borrow().min_poll_interval.min(MAX_PROGRESS_INTERVAL);
         }
-        let has_progress = std::mem::replace(&mut self.upper, upper) < upper;
         (has_progress || !updates.is_empty()).then_some(ListenBatch { updates, upper })
     }
 
@@ -392,7 +467,8 @@ async fn deliver_snapshot(
         let first = scan.next_chunk().await?;
         let updates = first.into_iter().chain(scan.chunks.drain(..)).collect();
         let is_complete = scan.later_pages.is_none();
-        let upper = if is_complete { scan.timestamp.next() } else { scan.timestamp };
+        // The snapshot stands for every earlier update, so no upper is reached before its end.
+        let upper = if is_complete { scan.timestamp.next() } else { Timestamp::MIN };
         sender.send(Ok(ListenBatch { updates, upper })).await.map_err(|_| build_stopped_error())?;
         if is_complete {
             return Ok(());

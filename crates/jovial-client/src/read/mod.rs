@@ -3,6 +3,7 @@
 mod listen;
 mod pager;
 mod refresh;
+mod time;
 
 use std::collections::VecDeque;
 
@@ -54,6 +55,24 @@ impl ReadTarget {
     pub fn with_shard(self, index: u32, count: u32) -> Self {
         Self { shard: Some((index, count)), ..self }
     }
+
+    /// Fails with `Invalid` if the range is reversed or the shard does not exist.
+    pub(crate) fn validate(&self) -> Result<()> {
+        let Self { collection, range: KeyRange { start, end }, shard } = self;
+        if let Some(end) = end.as_ref().filter(|end| *end < start) {
+            return Err(Error::invalid(format!(
+                "a key range of {collection} ends below its start: start=\"{}\", end=\"{}\"",
+                start.escape_ascii(),
+                end.escape_ascii()
+            )));
+        }
+        match shard {
+            Some((index, count)) if index >= count => Err(Error::invalid(format!(
+                "shard index must be below the count: index={index}, count={count}"
+            ))),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// The contents of several targets at one timestamp.
@@ -83,6 +102,8 @@ pub struct Scan {
     chunks: VecDeque<ReadChunk>,
     /// The task that fetches the later pages, one ahead of the consumer. An empty page ends them.
     later_pages: Option<(mpsc::Receiver<Result<Page>>, AbortOnDropHandle<()>)>,
+    /// What ended the read early. Every later call returns it.
+    error: Option<Error>,
 }
 
 impl Scan {
@@ -94,8 +115,12 @@ impl Scan {
     /// Returns more rows, or `None` when the read is complete. The chunks of one target are in
     /// order, and those of different targets interleave. Cancelling the call loses nothing.
     pub async fn next_chunk(&mut self) -> Result<Option<ReadChunk>> {
+        if let Some(error) = &self.error {
+            return Err(error.clone());
+        }
         if let (true, Some((pages, _))) = (self.chunks.is_empty(), &mut self.later_pages) {
-            self.chunks = pages.recv().await.ok_or_else(build_stopped_error)??.into();
+            let page = pages.recv().await.unwrap_or_else(|| Err(build_stopped_error()));
+            self.chunks = page.inspect_err(|error| self.error = Some(error.clone()))?.into();
             if self.chunks.is_empty() {
                 self.later_pages = None;
             }
@@ -113,7 +138,7 @@ impl Scan {
 }
 
 fn build_stopped_error() -> Error {
-    Error::new(ErrorKind::Unavailable, "the read has failed, or the client's runtime has stopped")
+    Error::new(ErrorKind::Unavailable, "the client's runtime has stopped")
 }
 
 impl Client {
@@ -125,8 +150,10 @@ impl Client {
     /// Reads `targets` at one timestamp, page by page. The timeout applies to each page.
     ///
     /// Fails with `Compacted` below a target's since. At or above its upper, it waits for the
-    /// upper. A read of more than one page holds its targets until it ends, under the client's
-    /// latest lease, or under one that it opens.
+    /// upper, or fails with `Invalid` if the timestamp is far in the future. A dropped target fails
+    /// with `NotFound`, unless `time` is `At` a timestamp that it still has. A read of more than
+    /// one page holds its targets until it ends, under the client's latest lease, or under one that
+    /// it opens.
     pub async fn scan(&self, targets: &[ReadTarget], time: ReadTime) -> Result<Scan> {
         let deadline = self.get_deadline();
         let mut choice_count = 1;
@@ -139,9 +166,14 @@ impl Client {
                 {
                     choice_count += 1
                 }
-                result => return result,
+                result => return result.map_err(|error| self.interpret_read_error(error, targets)),
             }
         }
+    }
+
+    /// Any of the names may be stale, not only those on the partition that failed first.
+    fn interpret_read_error(&self, error: Error, targets: &[ReadTarget]) -> Error {
+        self.shared.names.interpret_error(error, targets.iter().map(|target| &target.collection))
     }
 
     /// Like [`Self::scan`], but reads the updates above `after` and at or below the timestamp.
@@ -151,7 +183,15 @@ impl Client {
         after: Timestamp,
         time: ReadTime,
     ) -> Result<Scan> {
-        self.start_scan(targets, Some(after), time, false, self.get_deadline()).await
+        if let ReadTime::At(timestamp) = time
+            && timestamp < after
+        {
+            return Err(Error::invalid(format!(
+                "the updates end before they start: after={after}, timestamp={timestamp}"
+            )));
+        }
+        let scan = self.start_scan(targets, Some(after), time, false, self.get_deadline()).await;
+        scan.map_err(|error| self.interpret_read_error(error, targets))
     }
 
     /// Fetches the first page of every partition.
@@ -164,13 +204,21 @@ impl Client {
         deadline: Instant,
     ) -> Result<Scan> {
         let mut unstarted = Pager::partition_targets(targets, after)?;
+        let collections = || targets.iter().map(|target| &target.collection);
+        if let Some(bound) =
+            if let ReadTime::At(timestamp) = time { Some(timestamp) } else { after }
+        {
+            self.check_reachable(collections(), bound).await?;
+        }
         let (mut chunks, mut unfinished) = (VecDeque::new(), Vec::new());
         // One partition picks the timestamp itself, which saves a round trip. Not so the latest
         // time of a source: each resend would pick a later one, which a lagging source never reaches.
-        let is_source = |target: &ReadTarget| target.collection.kind() == CollectionKind::Source;
-        let may_lag = time == ReadTime::Latest && targets.iter().any(is_source);
+        let latest_sources: Vec<_> = collections()
+            .filter(|source| time == ReadTime::Latest && source.kind() == CollectionKind::Source)
+            .cloned()
+            .collect();
         if let [pager] = &mut unstarted[..]
-            && !may_lag
+            && latest_sources.is_empty()
             && let Some((timestamp, page)) = pager.fetch_page(self, time, deadline).await?
         {
             (time, chunks) = (ReadTime::At(timestamp), page.into());
@@ -178,11 +226,21 @@ impl Client {
         }
         let timestamp = match time {
             ReadTime::At(timestamp) => timestamp,
-            _ => self.choose_timestamp(&list_collections(targets), time, deadline).await?,
+            ReadTime::Latest => self.get_latest_timestamp(collections().next(), deadline).await?,
+            ReadTime::Freshest => {
+                self.choose_timestamp(&list_collections(targets), time, deadline).await?
+            }
         };
+        let timestamp = timestamp.max(after.unwrap_or_default());
         let first_pages: Vec<_> =
             unstarted.into_iter().map(|pager| pager.advance(self, timestamp, deadline)).collect();
-        for (page, pagers) in futures::future::try_join_all(first_pages).await? {
+        // A dropped table's upper is below the latest time, so its partition refuses the page. A
+        // dropped source's upper may be above it.
+        let (first_pages, _) = tokio::try_join!(
+            futures::future::try_join_all(first_pages),
+            self.describe_live_collections(&latest_sources)
+        )?;
+        for (page, pagers) in first_pages {
             chunks.extend(page);
             unfinished.extend(pagers);
         }
@@ -193,7 +251,7 @@ impl Client {
             let task = self.clone().fetch_later_pages(unfinished, timestamp, hold_at, sender);
             (receiver, AbortOnDropHandle::new(self.router().runtime().spawn(task)))
         });
-        Ok(Scan { timestamp, chunks, later_pages })
+        Ok(Scan { timestamp, chunks, later_pages, error: None })
     }
 
     async fn fetch_later_pages(
@@ -233,35 +291,8 @@ impl Client {
         };
         let _ = sender.send(ending).await;
     }
-
-    /// Resolves `time` for `collections` on any partitions.
-    pub(crate) async fn choose_timestamp(
-        &self,
-        collections: &[Collection],
-        time: ReadTime,
-        deadline: Instant,
-    ) -> Result<Timestamp> {
-        match (time, collections.first()) {
-            (ReadTime::At(timestamp), _) => Ok(timestamp),
-            (_, None) => self.get_timestamp().await,
-            (ReadTime::Latest, Some(first)) => {
-                self.get_timestamp_near(first.partition(), deadline).await
-            }
-            (ReadTime::Freshest, Some(_)) => {
-                let descriptions = self.describe_collections(collections).await?;
-                let upper = descriptions
-                    .iter()
-                    .map(|description| description.upper)
-                    .fold(Timestamp::MAX, Timestamp::min);
-                Ok(descriptions
-                    .iter()
-                    .map(|description| description.since)
-                    .fold(upper.previous(), Timestamp::max))
-            }
-        }
-    }
 }
 
-fn list_collections(targets: &[ReadTarget]) -> Vec<Collection> {
+pub(crate) fn list_collections(targets: &[ReadTarget]) -> Vec<Collection> {
     targets.iter().map(|target| target.collection.clone()).collect()
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use jovial_proto::Refusal;
 use jovial_proto::data::{DataRequest, DataResponse};
 use jovial_proto::read::{self, Cursor, Query, ReadChunk, ReadPage, ReadRequest, ReadTime};
-use jovial_types::{Error, GroupId, Result, Timestamp};
+use jovial_types::{GroupId, Result, Timestamp};
 use tokio::time::Instant;
 
 use super::ReadTarget;
@@ -36,13 +36,7 @@ impl Pager {
         targets: &[ReadTarget],
         after: Option<Timestamp>,
     ) -> Result<Vec<Self>> {
-        if let Some((index, count)) =
-            targets.iter().filter_map(|target| target.shard).find(|(index, count)| index >= count)
-        {
-            return Err(Error::invalid(format!(
-                "shard index must be below the count: index={index}, count={count}"
-            )));
-        }
+        targets.iter().try_for_each(ReadTarget::validate)?;
         Ok(Self::group_targets((0..).zip(targets.iter().cloned()), after))
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jovial_proto::read::ReadTime;
-use jovial_types::{ErrorKind, Result, Row, Rows, RowsBuilder};
+use jovial_types::{Error, ErrorKind, Result, Row, Rows, RowsBuilder};
 
 use super::{ReadTarget, Snapshot};
 use crate::Client;
@@ -69,36 +69,41 @@ impl Client {
         let updates = scan.collect_rows(targets.len()).await?;
         let rows_by_target = std::iter::zip(previous.rows_by_target, updates.rows_by_target)
             .map(|(contents, updates)| apply_updates(contents, &updates))
-            .collect();
+            .collect::<Result<_>>()?;
         Ok(Snapshot { timestamp: updates.timestamp, rows_by_target })
     }
 }
 
-/// `contents` and the result are consolidated and sorted. `updates` are in any order.
-fn apply_updates(contents: Vec<Rows>, updates: &[Rows]) -> Vec<Rows> {
-    let mut diffs = BTreeMap::<_, i64>::new();
+/// `contents` and the result are consolidated and sorted. `updates` are in any order. Fails with
+/// `Invalid` if a count does not fit in 64 bits.
+fn apply_updates(contents: Vec<Rows>, updates: &[Rows]) -> Result<Vec<Rows>> {
+    let mut diffs = BTreeMap::<_, i128>::new();
     for Row { key, value, diff } in updates.iter().flat_map(Rows::iter) {
-        let sum = diffs.entry((key, value)).or_default();
-        *sum = sum.wrapping_add(diff);
+        *diffs.entry((key, value)).or_default() += i128::from(diff);
     }
     if diffs.is_empty() {
-        return contents;
+        return Ok(contents);
     }
     let (mut diffs, mut merged) = (diffs.into_iter().peekable(), RowsBuilder::default());
-    let mut push_row = |((key, value), count): ((&[u8], &[u8]), i64)| {
+    let mut push_row = |((key, value), count): ((&[u8], &[u8]), i128)| {
+        let count = i64::try_from(count).map_err(|_| {
+            let key = key.escape_ascii();
+            Error::invalid(format!("a row's count exceeds 64 bits: key=\"{key}\", count={count}"))
+        })?;
         if count != 0 {
             merged.push(key, value, count);
         }
+        Ok::<_, Error>(())
     };
     for Row { key, value, diff: count } in contents.iter().flat_map(Rows::iter) {
         while let Some(inserted) = diffs.next_if(|(row, _)| *row < (key, value)) {
-            push_row(inserted);
+            push_row(inserted)?;
         }
         let diff = diffs.next_if(|(row, _)| *row == (key, value)).map_or(0, |(_, diff)| diff);
-        push_row(((key, value), count.wrapping_add(diff)));
+        push_row(((key, value), i128::from(count) + diff))?;
     }
-    diffs.for_each(push_row);
-    vec![merged.finish()]
+    diffs.try_for_each(push_row)?;
+    Ok(vec![merged.finish()])
 }
 
 #[cfg(test)]
@@ -127,10 +132,20 @@ mod tests {
         prop::collection::vec(((uniform1(0..4u8), uniform1(0..3u8)), -2..3i64), 0..20)
     }
 
+    #[test]
+    fn refuse_count_beyond_64_bits() {
+        let encode_diffs = |diffs: &[i64]| {
+            encode_chunks(&Vec::from_iter(diffs.iter().map(|diff| (([0], [0]), *diff))))
+        };
+        let apply_diffs = |diffs| apply_updates(encode_diffs(&[i64::MAX]), &encode_diffs(diffs));
+        assert_eq!(apply_diffs(&[1]).unwrap_err().kind, ErrorKind::Invalid);
+        assert_eq!(apply_diffs(&[i64::MIN, i64::MIN, 2]).unwrap(), encode_diffs(&[i64::MIN + 1]));
+    }
+
     proptest! {
         #[test]
         fn match_consolidation_of_all_updates(earlier in generate_rows(), later in generate_rows()) {
-            let actual = apply_updates(encode_chunks(&consolidate_rows(&earlier)), &encode_chunks(&later));
+            let actual = apply_updates(encode_chunks(&consolidate_rows(&earlier)), &encode_chunks(&later)).unwrap();
             let expected = encode_chunks(&consolidate_rows(&[earlier, later].concat()));
             prop_assert!(actual.iter().flat_map(Rows::iter).eq(expected.iter().flat_map(Rows::iter)));
         }

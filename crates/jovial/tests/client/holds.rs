@@ -113,3 +113,32 @@ async fn release_cancelled_acquisition() {
     commit_key(&fixture.lease, &[&sinces[0].0], "barrier").await.unwrap();
     assert_eq!(fixture.count_holds().await, 0);
 }
+
+#[tokio::test]
+async fn keep_each_timestamp_when_moves_regroup_acquire() {
+    let fixture = Fixture::start().await;
+    let tables = [fixture.create_table("a/first").await, fixture.create_table("a/second").await];
+    // The client knows the lower id to be on the higher partition, and both then move to a third.
+    fixture.move_collection(&tables[0]).await;
+    fixture.client.describe_collections(&tables).await.unwrap();
+    if tables[0].partition() < tables[1].partition() {
+        fixture.move_collection(&tables[0]).await;
+        fixture.move_collection(&tables[1]).await;
+        fixture.client.describe_collections(&tables).await.unwrap();
+    }
+    let partition = GroupId(GroupId::FIRST_PARTITION.0 + 2);
+    assert!(tables[1].partition() < tables[0].partition() && tables[0].partition() < partition);
+    let (operator, ids) = (fixture.connect().await, tables.each_ref().map(Collection::id));
+    let mutation = CatalogMutation::MoveCollections { collections: ids.to_vec(), partition };
+    operator.change_catalog(mutation).await.unwrap();
+    wait_until("the moves", async || {
+        let moved = operator.resolve_collection_ids(&ids).await.unwrap();
+        moved.iter().all(|table| table.partition() == partition)
+    })
+    .await;
+
+    let now = fixture.client.get_timestamp().await.unwrap();
+    let sinces = [(tables[0].clone(), now.previous()), (tables[1].clone(), now)];
+    let hold = fixture.lease.acquire_holds(&sinces, HoldMode::Exact).await.unwrap();
+    assert_eq!(hold.list_sinces(), sinces);
+}

@@ -21,14 +21,17 @@ async fn receive_through(listen: &mut Listen, end: Timestamp) -> Vec<(Timestamp,
     while upper <= end {
         let batch = within_timeout(listen.next_batch()).await.unwrap();
         for chunk in &batch.updates {
-            assert!(
-                (upper..=batch.upper).contains(&chunk.timestamp),
-                "{} is outside the batch",
-                chunk.timestamp
-            );
+            let expected_range = match batch.get_progress() {
+                Some(progress) => upper..=progress.previous(),
+                None => batch.updates[0].timestamp..=batch.updates[0].timestamp,
+            };
+            assert!(expected_range.contains(&chunk.timestamp), "{chunk:?} is outside the batch");
             updates.extend(chunk.rows.iter().map(|_| (chunk.timestamp, chunk.target_index)));
         }
-        assert!(batch.upper >= upper);
+        match batch.get_progress() {
+            Some(progress) => assert!(progress > upper),
+            None => assert!(batch.upper == upper || upper == Timestamp::MIN),
+        }
         upper = batch.upper;
     }
     assert!(updates.is_sorted_by_key(|(timestamp, _)| *timestamp));
@@ -163,4 +166,121 @@ async fn refuse_listen_below_since() {
     let options = ListenOptions { is_held: false, ..ListenOptions::default() };
     let mut unheld = fixture.lease.listen_with(&targets, start, options).await.unwrap();
     assert_error_kind(within_timeout(unheld.next_batch()).await, ErrorKind::Compacted);
+}
+
+#[tokio::test]
+async fn resume_exactly_from_every_batch_of_large_snapshot_and_transaction() {
+    let fixture = Fixture::start().await;
+    let table = &fixture.create_table("a/table").await;
+    let targets = [ReadTarget::all(table)];
+    let start = commit_many_rows(&fixture, &[table]).await;
+    let end = commit_many_rows(&fixture, &[table]).await;
+    let mut listen =
+        fixture.lease.listen(&targets, ListenStart::Snapshot(ReadTime::At(start))).await.unwrap();
+    let (mut received, mut upper) = (Vec::new(), Timestamp::MIN);
+    let mut uppers = std::collections::BTreeSet::new();
+    while upper <= end {
+        let batch = within_timeout(listen.next_batch()).await.unwrap();
+        let chunks = batch.updates.iter();
+        received.extend(chunks.flat_map(|chunk| chunk.rows.iter().map(|_| chunk.timestamp)));
+        upper = batch.upper;
+        uppers.insert(upper);
+    }
+    assert_eq!(uppers.first(), Some(&Timestamp::MIN));
+    let stale_start = ListenStart::After(Timestamp::MIN);
+    assert_error_kind(fixture.lease.listen(&targets, stale_start).await, ErrorKind::Compacted);
+    for upper in uppers {
+        let mut count = received.iter().filter(|timestamp| **timestamp < upper).count() as i64;
+        let mut resumed =
+            fixture.lease.listen(&targets, ListenStart::resume_at(upper)).await.unwrap();
+        loop {
+            let batch = within_timeout(resumed.next_batch()).await.unwrap();
+            let rows = batch.updates.iter().flat_map(|chunk| chunk.rows.iter());
+            count += rows.map(|row| row.diff).sum::<i64>();
+            if batch.get_progress() > Some(end) {
+                break;
+            }
+        }
+        assert_eq!(count, 2 * ROW_COUNT as i64, "upper={upper}");
+    }
+}
+
+#[tokio::test]
+async fn refuse_impossible_bounds() {
+    let Fixture { client, lease, .. } = &Fixture::start().await;
+    let specs = [CollectionSpec::table("a/table"), CollectionSpec::source("a/closed")];
+    let collections = client.create_collections(&specs).await.unwrap();
+    let (table, closed) = (&collections[0], &collections[1]);
+    let now = commit_key(lease, &[table], "key").await.unwrap();
+    let (targets, nanoseconds) = ([ReadTarget::all(table)], Timestamp(now.0 * 1000));
+    let (future, reversed) = (ReadTime::At(nanoseconds), KeyRange::new("b", "a"));
+    for start in [ListenStart::After(nanoseconds), ListenStart::Snapshot(future)] {
+        assert_error_kind(lease.listen(&targets, start).await, ErrorKind::Invalid);
+    }
+    assert_error_kind(client.read(&targets, future).await, ErrorKind::Invalid);
+    assert_error_kind(lease.hold_timestamp(&collections[..1], future).await, ErrorKind::Invalid);
+    for (after, time) in [(nanoseconds, ReadTime::Latest), (now, ReadTime::At(now.previous()))] {
+        assert_error_kind(client.scan_updates(&targets, after, time).await, ErrorKind::Invalid);
+    }
+    let reversed_targets = [ReadTarget::range(table, reversed.clone())];
+    assert_error_kind(client.read(&reversed_targets, ReadTime::Latest).await, ErrorKind::Invalid);
+    for (range, read_timestamp) in [(reversed, now), (KeyRange::all(), nanoseconds)] {
+        let mut transaction = lease.begin_transaction();
+        transaction.require_unchanged(table, range, read_timestamp);
+        assert_error_kind(transaction.commit().await, ErrorKind::Invalid);
+    }
+
+    let writer = lease.open_writer(closed).await.unwrap();
+    writer.compare_and_append(writer.upper(), Timestamp::MAX, Vec::new()).await.unwrap();
+    let start = ListenStart::resume_at(Timestamp::MAX);
+    lease.listen(&[ReadTarget::all(closed)], start).await.unwrap();
+}
+
+#[tokio::test]
+async fn refuse_dropped_collection_as_current_on_every_path() {
+    let fixture = Fixture::start().await;
+    let Fixture { client, lease, .. } = &fixture;
+    let [table, other] = fixture.create_separate_tables().await;
+    let source = fixture.create(CollectionSpec::source("first/closed")).await;
+    let writer = lease.open_writer(&source).await.unwrap();
+    let dropped = [table, source];
+    let start = commit_key(lease, &[&dropped[0]], "old").await.unwrap();
+    let _hold = lease.hold_timestamp(&dropped[..1], ReadTime::At(start)).await.unwrap();
+    let sinces = [(dropped[1].clone(), Timestamp::MIN)];
+    let _source_hold =
+        lease.acquire_holds(&sinces, jovial_client::HoldMode::AtLeast).await.unwrap();
+    writer.compare_and_append(writer.upper(), Timestamp::MAX, Vec::new()).await.unwrap();
+    let mut running =
+        lease.listen(&[ReadTarget::all(&dropped[0])], ListenStart::After(start)).await.unwrap();
+    fixture.connect().await.drop_collections(&dropped).await.unwrap();
+
+    for time in [ReadTime::Latest, ReadTime::Freshest] {
+        for collection in &dropped {
+            for collections in [vec![collection.clone()], vec![collection.clone(), other.clone()]] {
+                let targets: Vec<_> = collections.iter().map(ReadTarget::all).collect();
+                assert_error_kind(client.read(&targets, time).await, ErrorKind::NotFound);
+                let listen = lease.listen(&targets, ListenStart::Snapshot(time)).await;
+                assert_error_kind(listen, ErrorKind::NotFound);
+                let hold = lease.hold_timestamp(&collections, time).await;
+                assert_error_kind(hold, ErrorKind::NotFound);
+            }
+        }
+    }
+    while within_timeout(running.next_batch()).await.is_ok() {}
+    assert_error_kind(running.next_batch().await, ErrorKind::NotFound);
+    assert_eq!(fixture.read_keys(&dropped[0], ReadTime::At(start)).await.unwrap(), ["old"]);
+}
+
+#[tokio::test]
+async fn end_listen_of_fenced_lease() {
+    let fixture = Fixture::start().await;
+    let targets = [ReadTarget::all(&fixture.create_table("a/table").await)];
+    let mut options = LeaseOptions::new(OwnerKind::Client, "listener");
+    options.duration = Duration::from_secs(4);
+    let lease = fixture.client.open_lease(options).await.unwrap();
+    let start = ListenStart::Snapshot(ReadTime::Latest);
+    let mut listen = lease.listen(&targets, start).await.unwrap();
+    fixture.client.revoke_lease(lease.id()).await.unwrap();
+    within_timeout(async { while listen.next_batch().await.is_ok() {} }).await;
+    assert_error_kind(listen.next_batch().await, ErrorKind::Fenced);
 }

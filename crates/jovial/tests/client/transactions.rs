@@ -168,3 +168,68 @@ async fn commit_staged_rows_atomically() {
         fixture.read_keys(&tables[1], ReadTime::At(timestamp.previous())).await.unwrap().is_empty()
     );
 }
+
+/// Runs a plan that blocks until a table with no hold has been compacted past its read, and returns
+/// how often it was called.
+async fn count_calls_of_slow_plan() -> usize {
+    let fixture = Fixture::start().await;
+    let build_spec = |name| CollectionSpec::table(name).with_retention(Duration::from_secs(3));
+    let table = &fixture.create(build_spec("a/table")).await;
+    fixture.create(build_spec("a/unheld")).await;
+    let (lease, mut call_count) = (fixture.lease.with_timeout(Duration::from_secs(3)), 0);
+    let targets = [ReadTarget::all(table)];
+    let commit = lease.read_then_write(&targets, |snapshot, transaction| {
+        common::wait_until("compaction", || {
+            let shown = fixture.cluster.run(&["collection", "show", "a/unheld"]);
+            shown[0]["since"].as_u64() > Some(snapshot.timestamp().0)
+        });
+        call_count += 1;
+        transaction.write(table, b"key", b"", 1);
+        Ok(())
+    });
+    commit.await.unwrap();
+    assert_eq!(fixture.read_keys(table, ReadTime::Latest).await.unwrap(), ["key"]);
+    call_count
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn commit_plan_that_outlasts_retention_and_timeout() {
+    assert_eq!(count_calls_of_slow_plan().await, 1);
+}
+
+#[tokio::test]
+async fn repeat_slow_plan_that_blocks_runtime_under_hold() {
+    assert!(count_calls_of_slow_plan().await <= 2);
+}
+
+async fn commit_staged_rows(lease: &Lease, table: &Collection) -> Result<Timestamp> {
+    let mut transaction = lease.begin_transaction();
+    (0..60u8).for_each(|key| transaction.write(table, &[key], &vec![7; 100_000], 1));
+    transaction.commit().await
+}
+
+#[tokio::test]
+async fn stage_rows_after_unnoticed_move() {
+    let fixture = Fixture::start().await;
+    let table = &fixture.create_table("a/table").await;
+    fixture.move_collection(table).await;
+    commit_staged_rows(&fixture.lease, table).await.unwrap();
+    assert_eq!(fixture.read_keys(table, ReadTime::Latest).await.unwrap().len(), 60);
+}
+
+#[tokio::test]
+async fn evict_stale_name_after_staged_commit_and_change_of_kind() {
+    let fixture = Fixture::start().await;
+    let operator = fixture.connect().await;
+    for spec in [CollectionSpec::table("a/table"), CollectionSpec::source("a/source")] {
+        let old = fixture.create(spec).await;
+        let sinces = [(old.clone(), Timestamp::MIN)];
+        let _hold =
+            fixture.lease.acquire_holds(&sinces, jovial_client::HoldMode::AtLeast).await.unwrap();
+        operator.drop_collections(std::slice::from_ref(&old)).await.unwrap();
+        operator.create_collections(&[CollectionSpec::table(old.name())]).await.unwrap();
+        assert_error_kind(commit_staged_rows(&fixture.lease, &old).await, ErrorKind::NotFound);
+        let new = fixture.client.resolve_collection(old.name()).await.unwrap();
+        commit_staged_rows(&fixture.lease, &new).await.unwrap();
+    }
+}

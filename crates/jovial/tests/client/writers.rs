@@ -102,3 +102,17 @@ async fn refuse_reads_below_readable_from_of_staged_append() {
         ErrorKind::Compacted,
     );
 }
+
+#[tokio::test]
+async fn report_partly_opened_writers_as_indeterminate() {
+    let fixture = Fixture::start().await;
+    let live = fixture.create(CollectionSpec::source("a/live")).await;
+    let dropped = fixture.create(CollectionSpec::source("a/dropped")).await;
+    fixture.move_collection(&dropped).await;
+    fixture.client.describe_collection(&dropped).await.unwrap();
+    let (sources, lease) = ([live.clone(), dropped], &fixture.lease);
+    fixture.client.drop_collections(&sources[1..]).await.unwrap();
+    assert_error_kind(lease.open_writers(&[live.clone(), live]).await, ErrorKind::Invalid);
+    assert_error_kind(lease.open_writers(&sources[1..]).await, ErrorKind::NotFound);
+    assert_error_kind(lease.open_writers(&sources).await, ErrorKind::Indeterminate);
+}

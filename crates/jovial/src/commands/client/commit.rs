@@ -1,5 +1,6 @@
 //! The `commit` and `elect` commands.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::path::PathBuf;
 use std::pin::pin;
@@ -7,13 +8,15 @@ use std::pin::pin;
 use anyhow::Context;
 use clap::Args;
 use futures::StreamExt;
-use jovial_client::{Client, Error, ErrorKind, KeyRange, Lease, LeaseState, Transaction};
+use jovial_client::{
+    Client, Collection, Error, ErrorKind, KeyRange, Lease, LeaseState, Timestamp, Transaction,
+};
 use jovial_services::CancellationToken;
 use serde_json::json;
 
 use super::LeaseArguments;
 use super::input::{Piece, Pieces, spawn_parser};
-use crate::output::Output;
+use crate::output::{Output, get_failure_kind};
 use crate::runtime::catch_stop_signals;
 
 #[derive(Debug, Args)]
@@ -85,7 +88,7 @@ async fn commit_input(
 ) -> anyhow::Result<()> {
     let has_failed = CancellationToken::new();
     let transactions = futures::stream::unfold(pieces, async |mut pieces| {
-        Some((read_transaction(lease, &mut pieces).await.transpose()?, pieces))
+        Some((read_line(lease, &mut pieces).await.transpose()?, pieces))
     });
     let commits = transactions
         .inspect(|result| {
@@ -96,59 +99,127 @@ async fn commit_input(
         .take_until(stop)
         .take_until(has_failed.cancelled())
         .map(async |result| {
-            let (line_number, transaction) = result?;
-            let timestamp = transaction.commit().await.inspect_err(|_| has_failed.cancel());
+            let line: Line = result?;
+            let line_number = line.number;
+            let timestamp = line.commit(lease).await.inspect_err(|_| has_failed.cancel());
             anyhow::Ok((line_number, timestamp.with_context(|| format!("line {line_number}"))?))
         });
     let (mut outcomes, mut first_error) = (pin!(commits.buffered(concurrency)), None);
     while let Some(outcome) = outcomes.next().await {
-        match (outcome, &first_error) {
-            (Ok((_, timestamp)), None) => output.print(
-                &json!({"timestamp": timestamp}),
-                format_args!("committed at {timestamp}"),
-            )?,
-            (Ok((line_number, timestamp)), Some(_)) => output.print(
-                &json!({"line": line_number, "timestamp": timestamp}),
-                format_args!("committed line {line_number} at {timestamp}"),
-            )?,
-            (Err(error), None) => first_error = Some(error),
-            (Err(error), Some(_)) => tracing::warn!("{error:#}"),
-        }
+        let result = outcome.and_then(|(line_number, timestamp)| {
+            let printed = match first_error {
+                None => output.print(
+                    &json!({"timestamp": timestamp}),
+                    format_args!("committed at {timestamp}"),
+                ),
+                Some(_) => output.print(
+                    &json!({"line": line_number, "timestamp": timestamp}),
+                    format_args!("committed line {line_number} at {timestamp}"),
+                ),
+            };
+            printed.with_context(|| format!("line {line_number} committed at {timestamp}"))
+        });
+        let Err(error) = result else { continue };
+        has_failed.cancel();
+        // The output lists what committed, so only an unknown outcome is worse than the first error.
+        let is_unknown =
+            |error: &anyhow::Error| get_failure_kind(error) == ErrorKind::Indeterminate;
+        first_error = Some(match first_error {
+            None => error,
+            Some(first) if is_unknown(&error) && !is_unknown(&first) => {
+                error.context(format!("{first:#}; and later"))
+            }
+            Some(first) => {
+                tracing::warn!("{error:#}");
+                first
+            }
+        });
     }
     first_error.map_or(Ok(()), Err)
 }
 
-/// Returns the next line's number and its transaction, or `None` at the end of the input.
-async fn read_transaction(
-    lease: &Lease,
-    pieces: &mut Pieces,
-) -> anyhow::Result<Option<(u64, Transaction)>> {
-    let mut transaction = lease.begin_transaction();
+/// The transaction of one input line.
+struct Line {
+    number: u64,
+    transaction: Transaction,
+    /// The whole line, if it is one piece. Its names were then resolved from the cache.
+    only_piece: Option<Piece>,
+}
+
+impl Line {
+    /// Repeats the line once if a cached name was stale, which the failed commit has evicted.
+    async fn commit(self, lease: &Lease) -> jovial_client::Result<Timestamp> {
+        match (self.transaction.commit().await, self.only_piece) {
+            (Err(error), Some(piece)) if error.kind == ErrorKind::NotFound => {
+                build_transaction(lease, &piece).await?.commit().await
+            }
+            (result, _) => result,
+        }
+    }
+}
+
+/// Returns `None` at the end of the input.
+async fn read_line(lease: &Lease, pieces: &mut Pieces) -> anyhow::Result<Option<Line>> {
+    let (mut transaction, mut tables) = (lease.begin_transaction(), HashMap::new());
     while let Some(piece) = pieces.recv().await.transpose()? {
-        let added = add_piece(lease.client(), &mut transaction, &piece).await;
-        added.with_context(|| format!("line {}", piece.line_number))?;
+        let number = piece.line_number;
+        let get_context = || format!("line {number}");
+        if piece.is_last && tables.is_empty() {
+            let transaction = build_transaction(lease, &piece).await.with_context(get_context)?;
+            return Ok(Some(Line { number, transaction, only_piece: Some(piece) }));
+        }
+        let staged = stage_piece(lease.client(), &mut transaction, &mut tables, &piece).await;
+        staged.with_context(get_context)?;
         if piece.is_last {
-            return Ok(Some((piece.line_number, transaction)));
+            return Ok(Some(Line { number, transaction, only_piece: None }));
         }
     }
     Ok(None)
 }
 
-async fn add_piece(
+async fn build_transaction(lease: &Lease, piece: &Piece) -> jovial_client::Result<Transaction> {
+    let tables = lease.client().resolve_collections(&list_names(piece)).await?;
+    let mut transaction = lease.begin_transaction();
+    add_piece(&mut transaction, piece, tables.iter());
+    Ok(transaction)
+}
+
+/// A line of several pieces cannot be repeated, so each of its names is checked when it first
+/// appears. `tables` has those of the earlier pieces.
+async fn stage_piece(
     client: &Client,
     transaction: &mut Transaction,
+    tables: &mut HashMap<String, Collection>,
     piece: &Piece,
 ) -> jovial_client::Result<()> {
-    let written = piece.writes.iter().map(|write| &write.table);
-    let names: Vec<_> =
-        written.chain(piece.preconditions.iter().map(|condition| &condition.table)).collect();
-    let tables = client.resolve_collections(&names).await?;
-    for (write, table) in piece.writes.iter().zip(&tables) {
+    let names = list_names(piece);
+    let mut new_names: Vec<_> =
+        names.iter().copied().filter(|name| !tables.contains_key(*name)).collect();
+    new_names.sort_unstable();
+    new_names.dedup();
+    let resolved = client.resolve_current_collections(&new_names).await?;
+    tables.extend(new_names.into_iter().map(str::to_owned).zip(resolved));
+    add_piece(transaction, piece, names.iter().map(|name| &tables[*name]));
+    transaction.stage().await
+}
+
+/// Returns the table of each write, and then that of each precondition.
+fn list_names(piece: &Piece) -> Vec<&str> {
+    let written = piece.writes.iter().map(|write| write.table.as_str());
+    written.chain(piece.preconditions.iter().map(|condition| condition.table.as_str())).collect()
+}
+
+/// `tables` are in the order of [`list_names`].
+fn add_piece<'a>(
+    transaction: &mut Transaction,
+    piece: &Piece,
+    mut tables: impl Iterator<Item = &'a Collection>,
+) {
+    for (write, table) in piece.writes.iter().zip(&mut tables) {
         transaction.write(table, &write.key, &write.value, write.diff);
     }
-    for (condition, table) in piece.preconditions.iter().zip(&tables[piece.writes.len()..]) {
+    for (condition, table) in piece.preconditions.iter().zip(tables) {
         let range = condition.key.clone().map_or_else(KeyRange::all, KeyRange::single);
         transaction.require_unchanged(table, range, condition.read_timestamp);
     }
-    transaction.stage().await
 }

@@ -93,7 +93,26 @@ pub(super) fn run_with_client(
 }
 
 impl StoreCommand {
+    fn is_read_only(&self) -> bool {
+        matches!(
+            self,
+            Self::Status(_)
+                | Self::Explain(_)
+                | Self::Collection(
+                    collection::Command::List { .. } | collection::Command::Show { .. }
+                )
+                | Self::Read(_)
+                | Self::Listen(_)
+                | Self::Frontiers(_)
+                | Self::Hold(hold::Command::List { .. })
+                | Self::Lease(operator::LeaseCommand::List)
+                | Self::Tenant(operator::TenantCommand::List)
+                | Self::Events(_)
+        )
+    }
+
     async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
+        let output = if self.is_read_only() { output.for_read_only_command() } else { output };
         match self {
             Self::Status(command) => command.run(client, output).await,
             Self::Explain(command) => command.run(client, output).await,

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use clap::Args;
+use clap::builder::NonEmptyStringValueParser;
 use jovial_api::json::text;
 use jovial_client::{
-    Client, Collection, ErrorKind, FrontierOptions, KeyRange, ListenStart, ReadChunk, ReadTarget,
-    ReadTime, Scan, Timestamp,
+    Client, Collection, Error, ErrorKind, FrontierOptions, KeyRange, ListenStart, ReadChunk,
+    ReadTarget, ReadTime, Scan, Timestamp,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -33,7 +34,7 @@ struct TargetArguments {
     #[arg(long, value_name = "KEY")]
     from: Option<String>,
     /// Only the keys below this one, in byte order
-    #[arg(long, value_name = "KEY")]
+    #[arg(long, value_name = "KEY", value_parser = NonEmptyStringValueParser::new())]
     to: Option<String>,
 }
 
@@ -216,12 +217,23 @@ impl ListenArguments {
             self.after.map_or(ListenStart::Snapshot(self.time.get_read_time()), ListenStart::After);
         let mut listen = lease.listen(&targets, start).await?;
         let end = self.until.map_or(Timestamp::MAX, Timestamp::next);
-        let mut upper = listen.start_timestamp();
+        let start_timestamp = listen.start_timestamp();
+        if let Some(until) = self.until.filter(|until| *until < start_timestamp) {
+            return Err(Error::invalid(format!(
+                "--until is below the start of the listen: until={until}, start={start_timestamp}"
+            ))
+            .into());
+        }
+        let mut upper = self.after.map_or(Timestamp::MIN, Timestamp::next);
+        if upper == end && output.is_json() {
+            output.print(&json!({"upper": upper}), "")?;
+        }
         while upper < end {
             let mut batch = tokio::select! {
                 batch = listen.next_batch() => batch?,
                 () = &mut stop => break,
             };
+            let progress = batch.get_progress();
             batch.updates.retain(|chunk| chunk.timestamp < end);
             let rows = convert_rows(&targets, &batch.updates, |timestamp, diff| Amount::Update {
                 timestamp,
@@ -229,8 +241,10 @@ impl ListenArguments {
             });
             output
                 .print_lines(rows, |row| escape_control_characters(&row.to_cells().join("  ")))?;
+            let Some(progress) = progress else { continue };
+            upper = progress.min(end);
             // People see progress in the timestamps of the updates.
-            if std::mem::replace(&mut upper, batch.upper.min(end)) < upper && output.is_json() {
+            if output.is_json() {
                 output.print(&json!({"upper": upper}), "")?;
             }
         }

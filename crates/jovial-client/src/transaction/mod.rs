@@ -1,4 +1,6 @@
-//! Transactions over any tables, and read-then-write.
+//! Transactions over any tables.
+
+mod read_then_write;
 
 use std::collections::BTreeMap;
 
@@ -15,10 +17,7 @@ use crate::retry::Effect;
 use crate::staging::{RowBuffer, Write};
 use crate::throttle::{CallClass, FlowKey, OverloadPolicy};
 use crate::transport::{Call, Failure, extract_response};
-use crate::{Collection, Lease, ReadTarget, Snapshot};
-
-/// The conflicts after which [`Lease::read_then_write`] waits for its turn.
-const CONFLICTS_BEFORE_RESERVING: u32 = 2;
+use crate::{Collection, Lease, ReadTarget};
 
 /// Writes that become visible at one timestamp, in all their tables, or not at all.
 ///
@@ -29,6 +28,8 @@ pub struct Transaction {
     preconditions: Vec<(ReadTarget, Timestamp)>,
     metadata_versions: Vec<(Collection, u64)>,
     reservation: Option<Reservation>,
+    /// The first source that was written as if it were a table.
+    written_source: Option<Collection>,
 }
 
 /// A turn on some key ranges. See [`Lease::reserve`].
@@ -46,71 +47,8 @@ impl Lease {
             preconditions: Vec::new(),
             metadata_versions: Vec::new(),
             reservation: None,
+            written_source: None,
         }
-    }
-
-    /// Reads `targets`, calls `plan`, and commits its transaction only if `targets` have not
-    /// changed. Otherwise it repeats, and after two conflicts it waits for a turn, so that a busy
-    /// key cannot starve it. A repeat of a large read fetches only the updates since the last.
-    ///
-    /// Returns the commit timestamp, or the read timestamp if `plan` wrote nothing, and the value
-    /// of the last call to `plan`. An error from `plan` abandons the transaction.
-    pub async fn read_then_write<T: Send>(
-        &self,
-        targets: &[ReadTarget],
-        mut plan: impl FnMut(&Snapshot, &mut Transaction) -> Result<T> + Send,
-    ) -> Result<(Timestamp, T)> {
-        let deadline = self.client().get_deadline();
-        let limit_to_deadline =
-            || self.with_timeout(deadline.saturating_duration_since(Instant::now()));
-        // The read would be wasted if the commit then failed without a send.
-        if let Some(ReadTarget { collection, .. }) = targets.first() {
-            let flow = FlowKey::new(collection.partition(), CallClass::Commit, collection);
-            self.client().shared.throttle.check_capacity(flow)?;
-        }
-        let (mut conflict_count, backoff, mut previous) = (0, Backoff::default(), None);
-        loop {
-            let mut transaction = self.begin_transaction();
-            if conflict_count >= CONFLICTS_BEFORE_RESERVING {
-                let lease = limit_to_deadline();
-                let turn =
-                    lease.client().refresh_until(targets, &mut previous, lease.reserve(targets));
-                transaction.use_reservation(Box::pin(turn).await?);
-            }
-            let snapshot = limit_to_deadline()
-                .client()
-                .read_latest(targets, previous, transaction.reservation.is_some())
-                .await?;
-            let value = plan(&snapshot, &mut transaction)?;
-            if transaction.rows.is_empty() && transaction.metadata_versions.is_empty() {
-                return Ok((snapshot.timestamp(), value));
-            }
-            for target in targets {
-                transaction.require_unchanged(
-                    &target.collection,
-                    target.range.clone(),
-                    snapshot.timestamp(),
-                );
-            }
-            let metadata_versions = transaction.metadata_versions.clone();
-            let conflict =
-                match transaction.commit_within(Some(deadline), OverloadPolicy::Wait).await {
-                    Err(error) if error.kind == ErrorKind::Conflict => error,
-                    result => return Ok((result?, value)),
-                };
-            (conflict_count, previous) = (conflict_count + 1, Some(snapshot));
-            let is_futile = limit_to_deadline().has_metadata_changed(&metadata_versions).await?;
-            let must_wait = conflict_count > 2 * CONFLICTS_BEFORE_RESERVING;
-            if is_futile || must_wait && backoff.wait_within(deadline, "").await.is_err() {
-                return Err(conflict);
-            }
-        }
-    }
-
-    async fn has_metadata_changed(&self, versions: &[(Collection, u64)]) -> Result<bool> {
-        let (collections, versions): (Vec<_>, Vec<u64>) = versions.iter().cloned().unzip();
-        let descriptions = self.client().describe_collections(&collections).await?;
-        Ok(descriptions.iter().map(|description| description.metadata_version).ne(versions))
     }
 
     /// Waits for a turn on the ranges of `targets`. Other writes to them then wait or conflict,
@@ -118,13 +56,14 @@ impl Lease {
     ///
     /// It only makes a conflict unlikely: the transaction still needs its preconditions.
     pub async fn reserve(&self, targets: &[ReadTarget]) -> Result<Reservation> {
+        targets.iter().try_for_each(ReadTarget::validate)?;
         let (id, deadline) = (self.allocate_handle_id(), self.client().get_deadline());
         let mut partitions = Vec::new();
         // The order of partitions rules out a deadlock.
-        for (partition, targets) in
+        for (partition, local_targets) in
             group_by_partition(targets, |target| target.collection.partition())
         {
-            let ranges = targets
+            let ranges = local_targets
                 .iter()
                 .map(|target| (target.collection.id(), target.range.clone()))
                 .collect();
@@ -136,7 +75,10 @@ impl Lease {
                 .await
             {
                 Ok(_) => partitions.push(partition),
-                Err(Failure::Error(error)) if !is_transient(&error) => return Err(error),
+                Err(Failure::Error(error)) if !is_transient(&error) => {
+                    let collections = targets.iter().map(|target| &target.collection);
+                    return Err(self.client().shared.names.interpret_error(error, collections));
+                }
                 Err(_) => {}
             }
         }
@@ -147,7 +89,9 @@ impl Lease {
 impl Transaction {
     /// Adds `diff` to the count of the row `(key, value)`: 1 inserts it, and -1 retracts it.
     pub fn write(&mut self, table: &Collection, key: &[u8], value: &[u8], diff: i64) {
-        self.rows.record_result(table.require_kind(CollectionKind::Table));
+        if table.kind() != CollectionKind::Table {
+            self.written_source.get_or_insert_with(|| table.clone());
+        }
         self.rows.push(table, Timestamp::MIN, key, value, diff);
     }
 
@@ -161,19 +105,28 @@ impl Transaction {
     }
 
     /// Makes the commit fail with `Conflict` if `range` has an update above `read_timestamp`, or if
-    /// that history has been compacted.
+    /// that history has been compacted or lost.
     pub fn require_unchanged(
         &mut self,
         table: &Collection,
         range: KeyRange,
         read_timestamp: Timestamp,
     ) {
-        self.preconditions.push((ReadTarget::range(table, range), read_timestamp));
+        let target = ReadTarget::range(table, range);
+        let count = self.preconditions.len() + 1;
+        match target.validate().and(check_count("precondition", count, MAX_PRECONDITIONS)) {
+            Ok(()) => self.preconditions.push((target, read_timestamp)),
+            error => self.rows.record_result(error),
+        }
     }
 
     /// Makes the commit fail with `Conflict` unless the metadata of `collection` has `version`.
     pub fn require_metadata_version(&mut self, collection: &Collection, version: u64) {
-        self.metadata_versions.push((collection.clone(), version));
+        let count = self.metadata_versions.len() + 1;
+        match check_count("metadata_version", count, MAX_TRANSACTION_COLLECTIONS) {
+            Ok(()) => self.metadata_versions.push((collection.clone(), version)),
+            error => self.rows.record_result(error),
+        }
     }
 
     /// Commits in the turn of `reservation`, which must be of the same lease.
@@ -185,7 +138,13 @@ impl Transaction {
     /// it between writes keeps only about 10 MiB of a transaction's rows in memory. Cancelling
     /// the call loses nothing.
     pub async fn stage(&mut self) -> Result<()> {
+        self.check_kinds().await?;
         self.rows.stage().await
+    }
+
+    async fn check_kinds(&self) -> Result<()> {
+        let Some(source) = &self.written_source else { return Ok(()) };
+        Box::pin(self.rows.lease().client().check_kind(source, CollectionKind::Table)).await
     }
 
     /// Commits, and returns the timestamp. It is above that of every commit acknowledged before.
@@ -194,20 +153,18 @@ impl Transaction {
     /// will. If the call is cancelled, the outcome is unknown. The timeout applies to each staged
     /// chunk, and then to the commit.
     pub async fn commit(self) -> Result<Timestamp> {
-        self.commit_within(None, OverloadPolicy::Fail).await
+        self.commit_with_policy(OverloadPolicy::Fail).await
     }
 
-    async fn commit_within(
-        mut self,
-        deadline: Option<Instant>,
-        policy: OverloadPolicy,
-    ) -> Result<Timestamp> {
+    async fn commit_with_policy(mut self, policy: OverloadPolicy) -> Result<Timestamp> {
+        self.check_kinds().await?;
         let writes = Box::pin(self.rows.finish()).await?;
         let client = self.rows.lease().client().clone();
-        let deadline = deadline.filter(|_| writes.iter().all(|write| write.staged.is_none()));
-        let result = self
-            .commit_writes(&writes, deadline.unwrap_or_else(|| client.get_deadline()), policy)
-            .await;
+        // No update is above a timestamp in the future, so its precondition would always pass.
+        if let Some((target, timestamp)) = self.preconditions.iter().max_by_key(|(_, time)| *time) {
+            client.check_reachable([&target.collection], *timestamp).await?;
+        }
+        let result = self.commit_writes(&writes, client.get_deadline(), policy).await;
         let timestamp = result.map_err(|error| {
             client.shared.names.interpret_error(error, self.list_collections(&writes))
         })?;
@@ -228,7 +185,7 @@ impl Transaction {
                 .list_collections(writes)
                 .map(|collection| (collection.id(), (collection, collection.partition())))
                 .collect();
-            self.check_limits(placement.len())?;
+            check_count("collection", placement.len(), MAX_TRANSACTION_COLLECTIONS)?;
             let parts = self.build_parts(writes, |collection| placement[&collection.id()].1)?;
             let Some(partition) = parts.first().map(|coordinator| coordinator.partition) else {
                 return Err(Error::invalid("the transaction has no write and no precondition"));
@@ -278,19 +235,6 @@ impl Transaction {
         written.chain(read).chain(self.metadata_versions.iter().map(|(collection, _)| collection))
     }
 
-    fn check_limits(&self, collection_count: usize) -> Result<()> {
-        let counts = [
-            ("collection", collection_count, MAX_TRANSACTION_COLLECTIONS),
-            ("precondition", self.preconditions.len(), MAX_PRECONDITIONS),
-        ];
-        match counts.into_iter().find(|(_, count, limit)| count > limit) {
-            None => Ok(()),
-            Some((subject, count, limit)) => Err(Error::invalid(format!(
-                "transaction is too large: {subject}_count={count}, limit={limit}"
-            ))),
-        }
-    }
-
     /// Puts the part with the most rows first, so that the coordinator forwards the fewest bytes.
     fn build_parts(
         &self,
@@ -334,6 +278,7 @@ impl Transaction {
     }
 
     /// Checks the preconditions against stored updates, and moves them to the time of that check.
+    /// History that is compacted or in a gap may have had updates, so it is a conflict.
     async fn advance_preconditions(&mut self, deadline: Instant) -> Result<()> {
         let client = self
             .rows
@@ -373,6 +318,15 @@ impl Transaction {
         }
         Ok(())
     }
+}
+
+fn check_count(subject: &str, count: usize, limit: usize) -> Result<()> {
+    if count > limit {
+        return Err(Error::invalid(format!(
+            "transaction is too large: {subject}_count={count}, limit={limit}"
+        )));
+    }
+    Ok(())
 }
 
 fn get_or_add_part(parts: &mut Vec<TransactionPart>, partition: GroupId) -> &mut TransactionPart {

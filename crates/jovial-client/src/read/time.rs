@@ -1,0 +1,147 @@
+//! Chooses the timestamp of a read, a listen or a hold, and refuses one that cannot be reached.
+//!
+//! A dropped collection stays readable at its old timestamps while it is held, and a partition
+//! cannot tell whether `ReadTime::At` stands for the present. So whoever turns `Latest` or
+//! `Freshest` into a timestamp also checks that no collection is dropped.
+
+use std::time::Duration;
+
+use jovial_proto::data::CollectionDescription;
+use jovial_proto::read::ReadTime;
+use jovial_types::{Error, Result, Timestamp};
+use tokio::time::Instant;
+
+use crate::{Client, Collection};
+
+/// A timestamp may be this far ahead of the present, or the client's timeout if that is longer.
+const MIN_ALLOWED_LEAD: Duration = Duration::from_secs(10);
+
+impl Client {
+    /// Resolves `time` for `collections` on any partitions. Fails with `NotFound` if one is
+    /// dropped, unless `time` is `At`.
+    pub(crate) async fn choose_timestamp(
+        &self,
+        collections: &[Collection],
+        time: ReadTime,
+        deadline: Instant,
+    ) -> Result<Timestamp> {
+        match time {
+            ReadTime::At(timestamp) => {
+                self.check_reachable(collections, timestamp).await.map(|()| timestamp)
+            }
+            ReadTime::Freshest if !collections.is_empty() => {
+                Ok(find_freshest_timestamp(&self.describe_live_collections(collections).await?))
+            }
+            ReadTime::Latest | ReadTime::Freshest => {
+                let timestamp = self.get_latest_timestamp(collections.first(), deadline);
+                Ok(tokio::try_join!(timestamp, self.describe_live_collections(collections))?.0)
+            }
+        }
+    }
+
+    /// Asks the leader of the partition of `nearby`, which the caller needs anyway.
+    pub(super) async fn get_latest_timestamp(
+        &self,
+        nearby: Option<&Collection>,
+        deadline: Instant,
+    ) -> Result<Timestamp> {
+        match nearby {
+            Some(collection) => self.get_timestamp_near(collection.partition(), deadline).await,
+            None => self.get_timestamp().await,
+        }
+    }
+
+    /// Fails with `NotFound` if one of `collections` is dropped.
+    pub(crate) async fn describe_live_collections(
+        &self,
+        collections: &[Collection],
+    ) -> Result<Vec<CollectionDescription>> {
+        if collections.is_empty() {
+            return Ok(Vec::new());
+        }
+        let descriptions = Box::pin(self.describe_collections(collections)).await?;
+        match descriptions.iter().position(|description| description.is_dropped) {
+            Some(index) => Err(collections[index].build_dropped_error()),
+            None => Ok(descriptions),
+        }
+    }
+
+    /// Fails with `Invalid` if `timestamp` is far in the future, as one in nanoseconds is, and not
+    /// below the upper of each of `collections`. Sends no request for any other timestamp.
+    pub(crate) async fn check_reachable<'a>(
+        &self,
+        collections: impl IntoIterator<Item = &'a Collection>,
+        timestamp: Timestamp,
+    ) -> Result<()> {
+        let allowed_lead = self.timeout().max(MIN_ALLOWED_LEAD);
+        if timestamp <= self.estimate_timestamp() + allowed_lead {
+            return Ok(());
+        }
+        let collections: Vec<_> = collections.into_iter().cloned().collect();
+        let present = Box::pin(self.get_timestamp()).await?;
+        if timestamp <= present + allowed_lead {
+            return Ok(());
+        }
+        let descriptions = Box::pin(self.describe_collections(&collections)).await?;
+        match collections.iter().zip(descriptions).find(|(_, state)| state.upper <= timestamp) {
+            None => Ok(()),
+            Some((collection, state)) if state.is_dropped => Err(collection.build_dropped_error()),
+            Some((collection, state)) => Err(Error::invalid(format!(
+                "the timestamp is in the future of {collection}; timestamps are microseconds since \
+                 the Unix epoch: timestamp={timestamp}, upper={}, present={present}",
+                state.upper
+            ))),
+        }
+    }
+}
+
+fn find_freshest_timestamp(descriptions: &[CollectionDescription]) -> Timestamp {
+    let since = descriptions.iter().map(|state| state.since).fold(Timestamp::MIN, Timestamp::max);
+    let upper = descriptions.iter().map(|state| state.upper).fold(Timestamp::MAX, Timestamp::min);
+    let gaps: Vec<_> = descriptions.iter().flat_map(|state| &state.gaps).copied().collect();
+    find_readable_timestamp(since, upper, &gaps)
+}
+
+/// Returns the highest timestamp in `since..upper` that is in none of `gaps`. If there is none,
+/// returns the first that will become readable.
+fn find_readable_timestamp(
+    since: Timestamp,
+    upper: Timestamp,
+    gaps: &[(Timestamp, Timestamp)],
+) -> Timestamp {
+    let find_gap = |timestamp| gaps.iter().find(|(start, end)| (*start..*end).contains(&timestamp));
+    let mut end = upper;
+    while end > since {
+        match find_gap(end.previous()) {
+            Some((start, _)) => end = *start,
+            None => return end.previous(),
+        }
+    }
+    let mut timestamp = since;
+    while let Some((_, end)) = find_gap(timestamp) {
+        timestamp = *end;
+    }
+    timestamp
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn choose_freshest_timestamp_outside_gaps() {
+        for (since, upper, gaps, expected) in [
+            (10, 50, &[][..], 49),
+            (60, 50, &[], 60),
+            (0, 0, &[], 0),
+            (10, 50, &[(20, 30)], 49),
+            (10, 50, &[(30, 45), (40, 70)], 29),
+            (10, 50, &[(0, 60), (55, 70)], 70),
+        ] {
+            let gaps: Vec<_> =
+                gaps.iter().map(|(start, end)| (Timestamp(*start), Timestamp(*end))).collect();
+            let actual = find_readable_timestamp(Timestamp(since), Timestamp(upper), &gaps);
+            assert_eq!(actual, Timestamp(expected), "since={since}, upper={upper}, gaps={gaps:?}");
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! The loop of reading, planning and committing.
+//!
+//! A precondition needs the history from its read timestamp on, and a plan may outlast the
+//! retention. A task therefore holds the timestamp of a plan that has proved slow. That task cannot
+//! run while the plan blocks its thread, so a slow plan that conflicts repeats under a hold.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use jovial_types::{ErrorKind, Result, Timestamp};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Transaction;
+use crate::backoff::Backoff;
+use crate::read::list_collections;
+use crate::throttle::{CallClass, FlowKey, OverloadPolicy};
+use crate::{Collection, HoldMode, Lease, ReadHold, ReadTarget, Snapshot};
+
+/// The conflicts after which [`Lease::read_then_write`] waits for its turn.
+const CONFLICTS_BEFORE_RESERVING: u32 = 2;
+/// A plan that runs at two consecutive checks is slow.
+const PLAN_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+
+impl Lease {
+    /// Reads `targets`, calls `plan`, and commits its transaction only if `targets` have not
+    /// changed. Otherwise it repeats, and after two conflicts it waits for a turn, so that a busy
+    /// key cannot starve it. A repeat of a large read fetches only the updates since the last.
+    ///
+    /// Returns the commit timestamp, or the read timestamp if `plan` wrote nothing, and the value
+    /// of the last call to `plan`. An error from `plan` abandons the transaction.
+    ///
+    /// The timeout limits the repeats after conflicts. Each commit has the whole timeout to itself,
+    /// so a slow `plan` does not make its outcome unknown. `plan` may outlast the retention.
+    pub async fn read_then_write<T: Send>(
+        &self,
+        targets: &[ReadTarget],
+        mut plan: impl FnMut(&Snapshot, &mut Transaction) -> Result<T> + Send,
+    ) -> Result<(Timestamp, T)> {
+        // The read would be wasted if the commit then failed without a send.
+        if let Some(ReadTarget { collection, .. }) = targets.first() {
+            let flow = FlowKey::new(collection.partition(), CallClass::Commit, collection);
+            self.client().shared.throttle.check_capacity(flow)?;
+        }
+        let mut deadline = self.client().get_deadline();
+        let (mut conflict_count, backoff, mut previous) = (0, Backoff::default(), None);
+        let mut hold = None;
+        loop {
+            let limit_to_deadline =
+                move || self.with_timeout(deadline.saturating_duration_since(Instant::now()));
+            let mut transaction = self.begin_transaction();
+            if conflict_count >= CONFLICTS_BEFORE_RESERVING {
+                let lease = limit_to_deadline();
+                let turn =
+                    lease.client().refresh_until(targets, &mut previous, lease.reserve(targets));
+                transaction.use_reservation(Box::pin(turn).await?);
+            }
+            // Started before the read, so that the task is on a timer by the time `plan` blocks.
+            let monitor = PlanMonitor::start(self, targets);
+            let snapshot = limit_to_deadline()
+                .client()
+                .read_latest(targets, previous, transaction.reservation.is_some())
+                .await?;
+            let timestamp = snapshot.timestamp();
+            let started_at = Instant::now();
+            let value = monitor.run_plan(timestamp, || plan(&snapshot, &mut transaction))?;
+            let is_slow = started_at.elapsed() >= PLAN_CHECK_INTERVAL;
+            if transaction.rows.is_empty() && transaction.metadata_versions.is_empty() {
+                return Ok((timestamp, value));
+            }
+            for target in targets {
+                transaction.require_unchanged(&target.collection, target.range.clone(), timestamp);
+            }
+            let metadata_versions = transaction.metadata_versions.clone();
+            let conflict = match transaction.commit_with_policy(OverloadPolicy::Wait).await {
+                Err(error) if error.kind == ErrorKind::Conflict => error,
+                result => return Ok((result?, value)),
+            };
+            if is_slow && hold.is_none() {
+                let acquired = Box::pin(self.hold_history(list_collections(targets), timestamp));
+                let sinces = hold.insert(acquired.await?).list_sinces();
+                // Compaction may be all that the commit conflicted with.
+                if sinces.iter().any(|(_, since)| *since > timestamp) {
+                    (deadline, previous) = (self.client().get_deadline(), None);
+                    continue;
+                }
+            }
+            (conflict_count, previous) = (conflict_count + 1, Some(snapshot));
+            let must_wait = conflict_count > 2 * CONFLICTS_BEFORE_RESERVING;
+            if Instant::now() >= deadline
+                || limit_to_deadline().has_metadata_changed(&metadata_versions).await?
+                || must_wait && backoff.wait_within(deadline, "").await.is_err()
+            {
+                return Err(conflict);
+            }
+        }
+    }
+
+    /// Holds whatever history `collections` have from `timestamp` on.
+    async fn hold_history(
+        &self,
+        collections: Vec<Collection>,
+        timestamp: Timestamp,
+    ) -> Result<ReadHold> {
+        self.hold_all_at(&collections, timestamp, HoldMode::AtLeast).await.map_err(|mut error| {
+            // The hold is released in the background, and the transaction has not committed.
+            if error.kind == ErrorKind::Indeterminate {
+                error.kind = ErrorKind::Unavailable;
+                error.message.insert_str(0, "cannot hold the read timestamp: ");
+            }
+            error
+        })
+    }
+
+    async fn has_metadata_changed(&self, versions: &[(Collection, u64)]) -> Result<bool> {
+        let (collections, versions): (Vec<_>, Vec<u64>) = versions.iter().cloned().unzip();
+        let descriptions = self.client().describe_collections(&collections).await?;
+        Ok(descriptions.iter().map(|description| description.metadata_version).ne(versions))
+    }
+}
+
+/// Holds the read timestamp of a slow plan until it is dropped. A fast plan causes no request.
+struct PlanMonitor {
+    /// The read timestamp, while the plan runs.
+    running: Arc<Mutex<Option<Timestamp>>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl PlanMonitor {
+    fn start(lease: &Lease, targets: &[ReadTarget]) -> Self {
+        let running = Arc::new(Mutex::new(None));
+        let (owner, collections, observed) =
+            (lease.clone(), list_collections(targets), running.clone());
+        let task = lease.client().router().runtime().spawn(async move {
+            let mut previous = None;
+            let timestamp = loop {
+                tokio::time::sleep(PLAN_CHECK_INTERVAL).await;
+                let current = *observed.lock();
+                if let Some(timestamp) = std::mem::replace(&mut previous, current).and(current) {
+                    break timestamp;
+                }
+            };
+            // Without the hold, the commit is still exact or refused.
+            let _hold = Box::pin(owner.hold_history(collections, timestamp)).await;
+            std::future::pending().await
+        });
+        Self { running, _task: AbortOnDropHandle::new(task) }
+    }
+
+    fn run_plan<T>(&self, read_timestamp: Timestamp, plan: impl FnOnce() -> T) -> T {
+        *self.running.lock() = Some(read_timestamp);
+        let output = plan();
+        *self.running.lock() = None;
+        output
+    }
+}
