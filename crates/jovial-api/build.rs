@@ -8,6 +8,23 @@ use protox::prost_reflect::{FieldDescriptor, Kind};
 
 const PROTO_DIRECTORY: &str = "../../proto";
 
+/// The fields that JSON must have, by message. Any other field defaults as in protobuf.
+const REQUIRED_FIELDS: &[(&str, &[&str])] = &[
+    ("Write", &["table", "key", "value"]),
+    ("WriteBatch", &["table", "keys", "values", "diffs"]),
+    ("Shard", &["index", "count"]),
+    ("Target", &["collection"]),
+    ("Precondition", &["table", "read_timestamp"]),
+    ("MetadataVersion", &["collection", "version"]),
+    ("GetOutcomeRequest", &["idempotency_key"]),
+    ("RenewHoldRequest", &["hold"]),
+    ("ReleaseHoldRequest", &["hold"]),
+    ("SetMetadataRequest", &["name", "metadata", "expected_version"]),
+];
+
+/// The optional fields for which `null` is refused, since their absence changes what is written.
+const NON_NULL_FIELDS: &[&str] = &["diff", "key", "idempotency_key", "attempt_id"];
+
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed={PROTO_DIRECTORY}");
     let mut compiler = protox::Compiler::new([PROTO_DIRECTORY])?;
@@ -18,30 +35,39 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let mut builder = tonic_prost_build::configure()
         .build_transport(false)
+        .codec_path("crate::codec::BoundedCodec")
         .bytes(".")
         .type_attribute(".", "#[derive(serde::Serialize, serde::Deserialize)]")
         .enum_attribute(".", r#"#[serde(rename_all = "snake_case")]"#)
-        .message_attribute(".", "#[serde(default, deny_unknown_fields)]");
+        .message_attribute(".", "#[serde(deny_unknown_fields)]");
     for message in compiler.descriptor_pool().all_messages() {
         for field in message.fields() {
-            if let Some(attribute) = get_serde_attribute(&field) {
-                builder = builder.field_attribute(format!(".{}", field.full_name()), attribute);
-            }
+            let attribute = format!("#[serde({})]", list_serde_options(&field).join(", "));
+            builder = builder.field_attribute(format!(".{}", field.full_name()), attribute);
         }
     }
     Ok(builder.compile_fds(descriptors)?)
 }
 
-fn get_serde_attribute(field: &FieldDescriptor) -> Option<String> {
+fn list_serde_options(field: &FieldDescriptor) -> Vec<String> {
+    let is_required = REQUIRED_FIELDS.iter().any(|(message, fields)| {
+        *message == field.parent_message().name() && fields.contains(&field.name())
+    });
+    let is_non_null = field.supports_presence() && NON_NULL_FIELDS.contains(&field.name());
+    let is_row_batch = field.kind().as_message().is_some_and(|kind| kind.name() == "RowBatch");
     let module = match field.kind() {
-        Kind::Bytes if field.is_list() => "text_list".to_owned(),
-        Kind::Bytes if field.supports_presence() => "optional_text".to_owned(),
-        Kind::Bytes => "text".to_owned(),
-        Kind::Enum(enumeration) => format!("Enumeration::<{}>", enumeration.name()),
-        Kind::Message(message) if message.name() == "RowBatch" => {
-            return Some(r#"#[serde(skip_serializing_if = "Vec::is_empty")]"#.to_owned());
-        }
-        _ => return None,
+        Kind::Bytes if field.is_list() => Some("text_list".to_owned()),
+        Kind::Bytes if is_non_null => Some("non_null_text".to_owned()),
+        Kind::Bytes if field.supports_presence() => Some("optional_text".to_owned()),
+        Kind::Bytes => Some("text".to_owned()),
+        Kind::Enum(enumeration) => Some(format!("Enumeration::<{}>", enumeration.name())),
+        _ => is_non_null.then(|| "non_null".to_owned()),
     };
-    Some(format!(r#"#[serde(with = "crate::json::{module}")]"#))
+    let options = [
+        (!is_required).then(|| "default".to_owned()),
+        is_non_null.then(|| r#"skip_serializing_if = "Option::is_none""#.to_owned()),
+        is_row_batch.then(|| r#"skip_serializing_if = "Vec::is_empty""#.to_owned()),
+        module.map(|module| format!(r#"with = "crate::json::{module}""#)),
+    ];
+    options.into_iter().flatten().collect()
 }

@@ -2,7 +2,9 @@
 
 import signal
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import pytest
 from conftest import Cluster, start_cluster
@@ -92,6 +94,62 @@ def test_serialize_concurrent_increments(client: jovial.Client, table: str) -> N
     assert sorted(values) == list(range(80))
 
 
+@pytest.mark.parametrize(("retention_ms", "max_call_count"), [(None, 1), (0, 2)])
+def test_commit_plan_that_outlasts_retention(
+    client: jovial.Client, table: str, retention_ms: int | None, max_call_count: int
+) -> None:
+    guarded, witness = f"{table}-guarded", f"{table}-witness"
+    client.create_collections(guarded, witness, retention_ms=retention_ms)
+    timestamps = []
+
+    def wait_for_compaction(snapshot: jovial.Snapshot, transaction: jovial.Transaction) -> None:
+        timestamps.append(snapshot.timestamp)
+        while client.describe_collection(witness).since <= snapshot.timestamp + 3_000_000:
+            commit_row(client, guarded, "other")
+            time.sleep(0.1)
+        transaction.write(table, "key", "")
+
+    client.read_then_write([jovial.Target(guarded, key="key")], wait_for_compaction)
+    assert read_keys(client, table) == [b"key"]
+    assert len(timestamps) <= max_call_count
+
+
+def test_refuse_missing_and_empty_arguments(client: jovial.Client, table: str) -> None:
+    missing: Any = None
+    calls: list[Callable[[], object]] = [
+        lambda: client.transaction(""),
+        lambda: client.get_outcome(""),
+        lambda: client.transaction().require_unchanged(table, missing),
+        lambda: client.transaction().require_metadata_version(table, missing),
+        lambda: client.set_metadata(table, missing, expected_version=0),
+        lambda: client.set_metadata(table, "schema", expected_version=missing),
+        lambda: client.read(jovial.Target(table, start="b", end="a")),
+        lambda: client.drop_collections(),
+        lambda: jovial.Client(""),
+        lambda: jovial.Client("127.0.0.1:1", timeout=0),
+    ]
+    for call in calls:
+        with pytest.raises(jovial.InvalidError):
+            call()
+
+
+def test_add_no_row_for_zero_diff(client: jovial.Client, table: str) -> None:
+    with client.transaction() as transaction:
+        transaction.write(table, "key", "", diff=0)
+    assert read_keys(client, table) == []
+
+
+def test_repeat_large_transaction_with_key_after_session_dies() -> None:
+    with start_cluster() as cluster, jovial.Client(cluster.sessions) as client:
+        client.create_collections("a/table")
+        with pytest.raises(jovial.UnavailableError), client.transaction("a/key") as transaction:
+            write_large_rows(transaction, "a/table")
+            cluster.signal_session(0, signal.SIGKILL)
+        with client.transaction("a/key") as transaction:
+            write_large_rows(transaction, "a/table")
+        assert sum(row.row_count for row in client.scan("a/table")) == LARGE_ROW_COUNT
+
+
 def test_raise_typed_errors(client: jovial.Client, table: str) -> None:
     with pytest.raises(jovial.AlreadyExistsError):
         client.create_collections(table)
@@ -109,7 +167,9 @@ def test_raise_typed_errors(client: jovial.Client, table: str) -> None:
     assert read_keys(client, table) == []
 
 
-@pytest.mark.parametrize("call", ["commit", "read", "listen", "hold", "describe", "set", "drop"])
+@pytest.mark.parametrize(
+    "call", ["commit", "stream", "read", "listen", "hold", "describe", "set", "drop"]
+)
 def test_follow_table_that_another_session_recreates(
     cluster: Cluster, table: str, call: str
 ) -> None:
@@ -124,6 +184,10 @@ def test_follow_table_that_another_session_recreates(
                 case "commit":
                     commit_row(first, table, "newer")
                     assert read_keys(second, table) == [b"new", b"newer"]
+                case "stream":
+                    with first.transaction() as transaction:
+                        write_large_rows(transaction, table)
+                    assert len(read_keys(second, table)) == LARGE_ROW_COUNT + 1
                 case "read":
                     assert read_keys(first, table) == [b"new"]
                 case "listen":
@@ -141,6 +205,16 @@ def test_follow_table_that_another_session_recreates(
                 case _:
                     first.drop_collections(table)
                     assert second.list_collections(table.partition("/")[0]) == []
+
+
+def test_write_table_that_replaces_cached_source(cluster: Cluster, table: str) -> None:
+    name = f"{table}-source"
+    with jovial.Client(cluster.sessions[0]) as first, jovial.Client(cluster.sessions[1]) as second:
+        first.create_collections(name, kind="source")
+        second.drop_collections(name)
+        second.create_collections(name)
+        commit_row(first, name, "key")
+        assert read_keys(second, name) == [b"key"]
 
 
 def test_commit_transactions_without_writes(client: jovial.Client, table: str) -> None:

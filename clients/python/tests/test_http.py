@@ -26,7 +26,20 @@ def post(cluster: Cluster, call: str, body: bytes, **headers: str) -> tuple[int,
         ("commit", b'{"writes": ' + b"[" * 100_000, "malformed JSON"),
         ("commit", b" " * ((4 << 20) + 1), "at most 4194304 bytes"),
         ("commit", b'{"idempotency_key": "no-tenant"}', "TENANT/KEY"),
+        ("commit", b'{"idempotency_key": ""}', "TENANT/KEY"),
+        ("commit", b'{"idempotency_key": null}', "null"),
+        ("commit", b'{"attempt_id": "first"}', "needs an idempotency_key"),
+        ("commit", b"", "expected an object"),
+        ("commit", b"[]", "expected an object"),
+        ("commit", b'{"writes": [{"table": "a/t", "key": "k"}]}', "missing field `value`"),
+        ("commit", b'{"writes": [{"table": "a/t", "value": "v"}]}', "missing field `key`"),
+        ("commit", b'{"preconditions": [{"table": "a/t"}]}', "missing field `read_timestamp`"),
+        ("commit", b'{"metadata_versions": [{"collection": "a/t"}]}', "missing field `version`"),
         ("commit-stream", b"{}\n{\n", "line 2"),
+        ("commit-stream", b'{"is_last": true}\n{}\n', "follows the one with is_last"),
+        ("set-metadata", b'{"name": "a/t", "expected_version": 0}', "missing field `metadata`"),
+        ("release-hold", b"", "missing field `hold`"),
+        ("drop-collections", b'{"names": []}', "names must have 1 to"),
         ("read", b"{}", "targets must have 1 to 4096"),
         ("read", b'{"freshness": "stale"}', "expected `latest` or `available`"),
         (
@@ -48,7 +61,8 @@ def test_reject_invalid_request(
 def test_commit_stream_only_with_last_part(
     cluster: Cluster, client: jovial.Client, table: str
 ) -> None:
-    part = json.dumps({"part": {"writes": [{"table": table, "key": "ключ"}]}}, ensure_ascii=False)
+    write = {"table": table, "key": "ключ", "value": ""}
+    part = json.dumps({"part": {"writes": [write]}}, ensure_ascii=False)
     lines = f"\ufeff{part}\r\n\r\n".encode()
     assert post(cluster, "commit-stream", lines)[0] == 400
     assert client.read(table).rows == []
@@ -76,6 +90,44 @@ def test_commit_batch_only_with_equal_columns(
             post(cluster, "commit", json.dumps({"batches": [batch]}).encode())[0] == expected_status
         )
     assert [row.row_count for row in client.read(table).rows] == [1, 2]
+
+
+@pytest.mark.parametrize(
+    ("fields", "part_count", "expected_message"),
+    [
+        ({"range": {"start": "b", "end": "a"}}, 1, "range is reversed"),
+        ({"read_timestamp": 0}, 1, "no read_timestamp"),
+        ({"read_timestamp": 1 << 62}, 1, "in the future"),
+        ({"key": "k" * 9000}, 1, "key is too large"),
+        ({}, 4097, "precondition_count=4097"),
+        ({"key": "k" * 8000}, 525, "precondition_key_bytes"),
+    ],
+)
+def test_reject_invalid_preconditions(
+    cluster: Cluster,
+    client: jovial.Client,
+    table: str,
+    fields: dict[str, Any],
+    part_count: int,
+    expected_message: str,
+) -> None:
+    precondition = {"table": table, "read_timestamp": client.read(table).timestamp} | fields
+    lines = f"{json.dumps({'part': {'preconditions': [precondition]}})}\n" * part_count
+    status, response = post(cluster, "commit-stream", f'{lines}{{"is_last": true}}'.encode())
+    assert (status, response["error"]) == (400, "invalid")
+    assert expected_message in response["message"]
+
+
+def test_abort_attempt_and_keep_key_usable(cluster: Cluster, table: str) -> None:
+    first, second = (
+        json.dumps({"idempotency_key": f"{table}-key", "attempt_id": attempt_id}).encode()
+        for attempt_id in ("first", "second")
+    )
+    assert not post(cluster, "get-outcome", first)[1]["is_committed"]
+    assert post(cluster, "commit", first)[1]["error"] == "fenced"
+    commit = post(cluster, "commit", second)[1]
+    assert not commit["is_duplicate"]
+    assert post(cluster, "get-outcome", second)[1]["timestamp"] == commit["timestamp"]
 
 
 def test_refuse_unknown_call_and_browser_request(cluster: Cluster) -> None:

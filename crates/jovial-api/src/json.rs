@@ -74,6 +74,36 @@ pub mod optional_text {
     }
 }
 
+/// An optional field that may be absent, but not `null`.
+pub mod non_null {
+    use super::*;
+
+    pub fn serialize<S: Serializer, T: Serialize>(
+        value: &Option<T>,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        value.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+        deserializer: D,
+    ) -> Result<Option<T>, D::Error> {
+        T::deserialize(deserializer).map(Some)
+    }
+}
+
+/// Like [`non_null`], for a byte string.
+pub mod non_null_text {
+    pub use super::optional_text::serialize;
+    use super::*;
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Option<Bytes>, D::Error> {
+        text::deserialize(deserializer).map(Some)
+    }
+}
+
 pub mod text_list {
     use super::*;
 
@@ -119,12 +149,25 @@ mod tests {
 
     #[test]
     fn decode_enumerations_and_optional_bytes() {
-        let request =
-            json!({"freshness": "available", "targets": [{"key": ""}, {"collection": "a/b"}]});
+        let targets = json!([{"collection": "a/b", "key": ""}, {"collection": "a/b"}]);
+        let request = json!({"freshness": "available", "targets": targets});
         let request: ReadRequest = from_value(request).unwrap();
         assert_eq!(request.freshness(), Freshness::Available);
         assert_eq!(request.targets[0].key, Some("".into()));
         assert_eq!(request.targets[1].key, None);
+    }
+
+    #[test]
+    fn reject_missing_and_null_fields_of_write() {
+        let complete = json!({"table": "a/b", "key": "", "value": "", "diff": -1});
+        assert_eq!(from_value::<Write>(complete.clone()).unwrap().diff, Some(-1));
+        for field in ["table", "key", "value", "diff"] {
+            let mut write = complete.clone();
+            write[field].take();
+            assert!(from_value::<Write>(write.clone()).is_err(), "null field={field}");
+            write.as_object_mut().unwrap().remove(field);
+            assert_eq!(from_value::<Write>(write).is_ok(), field == "diff", "field={field}");
+        }
     }
 
     #[test]

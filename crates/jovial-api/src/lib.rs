@@ -2,6 +2,7 @@
 //!
 //! Every message also implements `serde`, which gives the JSON of the HTTP API.
 
+pub mod codec;
 pub mod json;
 
 include!(concat!(env!("OUT_DIR"), "/jovial.v1.rs"));

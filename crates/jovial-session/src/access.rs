@@ -12,6 +12,14 @@ use crate::idempotency;
 pub struct Caller(pub Principal);
 
 impl Caller {
+    /// Returns the tenant whose share of the session's capacities the caller uses, if any.
+    pub fn tenant(&self) -> Option<&str> {
+        match &self.0.role {
+            Role::Tenant { tenant } => Some(tenant),
+            _ => None,
+        }
+    }
+
     /// Returns the caller's own tenant, or `None` if it may use all.
     fn get_own_tenant(&self) -> Result<Option<&str>> {
         match &self.0.role {

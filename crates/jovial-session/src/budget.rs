@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_client::{Error, Result};
-use jovial_net::Role;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -38,17 +37,18 @@ impl Budget {
     /// Fails with `overloaded` instead of waiting.
     pub fn take_units(&self, caller: &Caller, unit_count: usize) -> Result<Permit> {
         let take = |semaphore: &Arc<Semaphore>, subject: &str, limit: usize| {
-            Arc::clone(semaphore).try_acquire_many_owned(unit_count as u32).map_err(|_| {
+            let unit_count = u32::try_from(unit_count).unwrap_or(u32::MAX);
+            Arc::clone(semaphore).try_acquire_many_owned(unit_count).map_err(|_| {
                 let message = format!("{subject} is at capacity: {}={limit}", self.name);
                 Error::overloaded(message, RETRY_AFTER)
             })
         };
         let mut tenant_permit = None;
-        if let Role::Tenant { tenant } = &caller.0.role {
+        if let Some(tenant) = caller.tenant() {
             let limit = self.limit / TENANT_SHARE_DIVISOR;
             let mut tenants = self.tenants.lock();
             let share =
-                tenants.entry(tenant.clone()).or_insert_with(|| Semaphore::new(limit).into());
+                tenants.entry(tenant.to_owned()).or_insert_with(|| Semaphore::new(limit).into());
             tenant_permit = Some(take(share, "the tenant's share of the session", limit)?);
         }
         Ok(Permit { total: take(&self.total, "the session", self.limit)?, tenant: tenant_permit })

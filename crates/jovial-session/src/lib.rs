@@ -6,6 +6,7 @@
 //! `transport` adapts them to the two protocols.
 
 mod access;
+mod backlog;
 mod budget;
 mod calls;
 mod idempotency;

@@ -8,18 +8,27 @@ pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 pub const MAX_BUFFERED_REQUEST_BYTES: usize = 128 << 20;
 /// What a call counts toward `MAX_BUFFERED_REQUEST_BYTES` before it has sent anything.
 pub const CALL_OVERHEAD_BYTES: usize = 8 << 10;
+/// The most bytes that calls keep beyond their request bytes: decoded entries, the conditions of
+/// streamed commits, and the targets of reads, listens and holds.
+pub const MAX_CALL_STATE_BYTES: usize = 256 << 20;
+/// What each target, condition or held collection counts toward `MAX_CALL_STATE_BYTES`, without keys.
+pub const TARGET_OVERHEAD_BYTES: usize = 256;
+/// The most bytes that wait for callers to read them.
+pub const MAX_UNSENT_RESPONSE_BYTES: usize = 128 << 20;
 /// The size at which a message of a read or a listen ends.
 pub const PAGE_BYTES: usize = 256 << 10;
-/// Further connections wait in the listen backlog.
+/// Further connections wait in the listen backlog. A low descriptor limit lowers it.
 pub const MAX_CONNECTIONS: usize = 4096;
 /// The most listens, and reads of several pages, in progress.
 pub const MAX_STREAMS: usize = 1024;
 /// The most holds, and separately the most reservations.
 pub const MAX_HANDLES: usize = 16_384;
-/// One tenant's credentials can take this fraction of the request bytes, streams and handles.
+/// One tenant's credentials can take this fraction of each capacity.
 pub const TENANT_SHARE_DIVISOR: usize = 4;
 /// The most targets of a read or a listen, and the most collections of a hold.
 pub const MAX_TARGETS: usize = 4096;
+/// The most collections that one call creates or drops.
+pub const MAX_CHANGED_COLLECTIONS: usize = 200_000;
 
 /// A hold that is not renewed, or a stream that is not read, is released after this long.
 pub const CALLER_TIMEOUT: Duration = Duration::from_secs(20);

@@ -7,9 +7,11 @@ use jovial_client::{Client, Error, ErrorKind, Lease, LeaseState, ReadHold, Reser
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
-use crate::budget::Budget;
-use crate::limits::{CALLER_TIMEOUT, MAX_STREAMS};
+use crate::backlog::Backlog;
+use crate::budget::{Budget, Permit};
+use crate::limits::{CALLER_TIMEOUT, MAX_CALL_STATE_BYTES, MAX_STREAMS, MAX_UNSENT_RESPONSE_BYTES};
 use crate::registry::Registry;
 use crate::{SessionOptions, idempotency};
 
@@ -25,9 +27,13 @@ pub struct Session {
     pub client: Client,
     pub options: SessionOptions,
     pub shutdown: CancellationToken,
-    pub holds: Registry<(Lease, ReadHold)>,
+    pub holds: Registry<(Lease, ReadHold, Permit)>,
     pub reservations: Registry<Reservation>,
     pub streams: Budget,
+    pub call_state: Budget,
+    pub backlog: Backlog,
+    /// The calls that run to completion whether or not their callers wait.
+    pub detached_calls: TaskTracker,
     lease: watch::Sender<Option<Lease>>,
 }
 
@@ -40,6 +46,9 @@ impl Session {
             holds: Registry::new("max_holds", CALLER_TIMEOUT),
             reservations: Registry::new("max_reservations", RESERVATION_TIMEOUT),
             streams: Budget::new("max_streams", MAX_STREAMS),
+            call_state: Budget::new("max_call_state_bytes", MAX_CALL_STATE_BYTES),
+            backlog: Backlog::new(MAX_UNSENT_RESPONSE_BYTES),
+            detached_calls: TaskTracker::new(),
             lease: watch::Sender::default(),
         }
     }
@@ -55,7 +64,7 @@ impl Session {
 
     async fn expire_handles(&self) -> Infallible {
         loop {
-            self.holds.remove_expired(Instant::now(), |(lease, _)| !has_ended(lease));
+            self.holds.remove_expired(Instant::now(), |(lease, ..)| !has_ended(lease));
             self.reservations.remove_expired(Instant::now(), |_| true);
             tokio::time::sleep(EXPIRY_INTERVAL).await;
         }

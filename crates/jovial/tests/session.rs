@@ -22,7 +22,7 @@ async fn start_store() -> (Fleet, Collection) {
 fn create_commit(key: &str, value_bytes: usize) -> api::CommitRequest {
     let (table, value) = ("t/table".into(), vec![0; value_bytes].into());
     let writes = vec![api::Write { table, key: key.to_owned().into(), value, diff: None }];
-    api::CommitRequest { writes, idempotency_key: format!("t/{key}"), ..Default::default() }
+    api::CommitRequest { writes, idempotency_key: Some(format!("t/{key}")), ..Default::default() }
 }
 
 #[tokio::test]
@@ -32,8 +32,13 @@ async fn agree_on_outcome_when_commits_and_query_race() {
     let (_, mut second) = fleet.spawn_session(&[]).await.unwrap();
     let mut querier = first.clone();
     for index in 0..100 {
-        let request = create_commit(&index.to_string(), 1);
-        let query = api::GetOutcomeRequest { idempotency_key: request.idempotency_key.clone() };
+        let mut request = create_commit(&index.to_string(), 1);
+        // Half of the queries abort the attempt instead of the key.
+        request.attempt_id = (index % 8 < 4).then(|| "attempt".into());
+        let query = api::GetOutcomeRequest {
+            idempotency_key: request.idempotency_key.clone().unwrap(),
+            attempt_id: request.attempt_id.clone(),
+        };
         let (first_result, second_result, outcome) =
             tokio::join!(first.commit(request.clone()), second.commit(request), async {
                 sleep(Duration::from_millis(index % 4)).await;

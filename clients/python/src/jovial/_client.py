@@ -1,6 +1,7 @@
 """The client."""
 
 import contextlib
+import functools
 import itertools
 import os
 import time
@@ -10,8 +11,8 @@ from typing import Literal, Self, TypeVar
 
 from jovial._connection import TRANSIENT_ERRORS, Connection, Response, Session
 from jovial._decoding import decode_rows, decode_updates
-from jovial._errors import ConflictError
-from jovial._hold import Hold
+from jovial._errors import CompactedError, ConflictError, InvalidError
+from jovial._hold import DeferredHolds, Hold
 from jovial._transaction import Transaction
 from jovial._types import (
     Batch,
@@ -27,6 +28,7 @@ from jovial._types import (
     View,
     encode_data,
     encode_target,
+    require_arguments,
 )
 from jovial.v1 import session_pb2 as api
 
@@ -47,6 +49,9 @@ class Client:
         tls_directory: str | os.PathLike[str] | None = None,
         timeout: float = 30,
     ) -> None:
+        if tls_directory == "":
+            raise InvalidError("tls_directory must be a directory or None, not empty")
+        self._deferred_holds = DeferredHolds()
         self._connection = Connection(
             addresses.split(",") if isinstance(addresses, str) else addresses,
             None if tls_directory is None else Path(tls_directory),
@@ -67,7 +72,10 @@ class Client:
         return Transaction(self._connection, idempotency_key)
 
     def get_outcome(self, idempotency_key: str) -> int | None:
-        """Returns the key's commit timestamp, or None if it has not committed and never will."""
+        """Returns the key's commit timestamp, or None if it has not committed and never will.
+
+        After None the key is unusable. To retry a transaction, repeat it with its key instead.
+        """
         return self._connection.get_outcome(idempotency_key)
 
     def read_then_write(
@@ -75,25 +83,40 @@ class Client:
     ) -> T:
         """Reads `targets`, calls `plan`, and commits its writes only if `targets` are unchanged.
 
-        After a conflict it waits for a turn on `targets` and repeats, so `plan` may run several
-        times. Returns what `plan` returned for the transaction that committed.
+        After a conflict it reserves `targets` and repeats, so `plan` may run several times. A slow
+        `plan` gets a hold on its snapshot. Returns what `plan` returned for the transaction that
+        committed.
         """
         deadline = time.monotonic() + self._connection.timeout
         request = _create_read_request(targets, None, "latest")
+        acquire_hold = functools.partial(self.hold, *{t.collection for t in request.targets})
+        is_held = False
         while True:
-            pages = self._read_pages(request)
-            snapshot = Snapshot(pages[0].timestamp, list(decode_rows(pages)))
-            with Transaction(self._connection, None, pages[0].reservation) as transaction:
+            with contextlib.ExitStack() as stack:
+                if is_held:
+                    stack.enter_context(acquire_hold())
+                pages = self._read_pages(request)
+                timestamp = pages[0].timestamp
+                if not is_held:
+                    hold_snapshot = functools.partial(acquire_hold, timestamp=timestamp)
+                    stack.enter_context(self._deferred_holds.defer_hold(hold_snapshot))
+                transaction = Transaction(self._connection, None, pages[0].reservation)
+                stack.enter_context(transaction)
                 for target in targets:
-                    transaction.require_unchanged(target, snapshot.timestamp)
-                result = plan(snapshot, transaction)
+                    transaction.require_unchanged(target, timestamp)
+                result = plan(Snapshot(timestamp, list(decode_rows(pages))), transaction)
                 try:
                     transaction.commit()
                     return result
+                except CompactedError:
+                    # The deferred hold came after a short retention, or ended with its session.
+                    if is_held:
+                        raise
+                    is_held = True
                 except ConflictError:
                     if time.monotonic() > deadline:
                         raise
-            request.reserve = True
+                    request.reserve = True
 
     def read(
         self, *targets: Target | str, timestamp: int | None = None, freshness: Freshness = "latest"
@@ -181,6 +204,7 @@ class Client:
 
     def set_metadata(self, name: str, metadata: Data, *, expected_version: int) -> int:
         """Returns the new version. Raises `ConflictError` if `expected_version` is not current."""
+        require_arguments(metadata=metadata, expected_version=expected_version)
         request = api.SetMetadataRequest(
             name=name, metadata=encode_data(metadata), expected_version=expected_version
         )

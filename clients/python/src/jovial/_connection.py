@@ -1,6 +1,10 @@
 """Channels to sessions, failover between them, and the translation of gRPC errors."""
 
+import contextlib
+import math
 import random
+import ssl
+import threading
 import time
 from collections.abc import Callable, Generator, Iterator, Sequence
 from pathlib import Path
@@ -53,32 +57,67 @@ def translate_error(error: grpc.RpcError) -> JovialError:
     return IndeterminateError(f"no answer from the session: {error.code().name}: {message}")
 
 
+def read_credential_files(tls_directory: Path) -> list[bytes]:
+    return [(tls_directory / name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt")]
+
+
 class Session:
     """The channel to one session."""
 
-    def __init__(self, address: str, credentials: grpc.ChannelCredentials | None) -> None:
-        if credentials is None:
-            self.channel = grpc.insecure_channel(address, CHANNEL_OPTIONS)
+    def __init__(self, address: str, tls_directory: Path | None) -> None:
+        self._address = address
+        self._tls_directory = tls_directory
+        self._files = None if tls_directory is None else read_credential_files(tls_directory)
+        self._lock = threading.Lock()
+        self._channels: list[grpc.Channel] = []
+        self._open_channel()
+
+    def _open_channel(self) -> None:
+        if self._files is None:
+            channel = grpc.insecure_channel(self._address, CHANNEL_OPTIONS)
         else:
-            self.channel = grpc.secure_channel(address, credentials, CHANNEL_OPTIONS)
+            credentials = grpc.ssl_channel_credentials(*self._files)
+            channel = grpc.secure_channel(self._address, credentials, CHANNEL_OPTIONS)
+        # The previous channel stays open for the calls in progress on it.
+        self._channels = [*self._channels[-1:], channel]
         self._methods: dict[str, Any] = {}
+
+    def reload_credential(self) -> None:
+        """Opens a new channel if the files have changed. Ignores a renewal that is incomplete."""
+        if (directory := self._tls_directory) is None:
+            return
+        with self._lock, contextlib.suppress(OSError):
+            files = read_credential_files(directory)
+            if self._tls_directory is not None and files != self._files:
+                # Raises unless the key matches the certificate.
+                context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+                context.load_cert_chain(directory / "tls.crt", directory / "tls.key")
+                self._files = files
+                self._open_channel()
+
+    def close(self) -> None:
+        with self._lock:
+            self._tls_directory = None
+            for channel in self._channels:
+                channel.close()
 
     def _get_method(self, request_type: type[Message], response_type: type[Message]) -> Any:
         """Returns the stub of the call that takes `request_type`, which is named after it."""
         name = request_type.__name__.removesuffix("Request")
-        if name not in self._methods:
+        methods = self._methods
+        if name not in methods:
             service = api.DESCRIPTOR.services_by_name["Session"]
             method = service.methods_by_name[name]
             arities = [
                 "stream" if flag else "unary"
                 for flag in (method.client_streaming, method.server_streaming)
             ]
-            self._methods[name] = getattr(self.channel, "_".join(arities))(
+            methods[name] = getattr(self._channels[-1], "_".join(arities))(
                 f"/{service.full_name}/{name}",
                 request_serializer=request_type.SerializeToString,
                 response_deserializer=response_type.FromString,
             )
-        return self._methods[name]
+        return methods[name]
 
     def call(self, request: Message, response_type: type[Response], timeout: float) -> Response:
         try:
@@ -116,21 +155,18 @@ class Connection:
     """Uses one session until it fails, and then the next."""
 
     def __init__(self, addresses: Sequence[str], tls_directory: Path | None, timeout: float):
-        if not addresses:
-            raise InvalidError("addresses must name at least one session")
-        credentials = None
-        if tls_directory is not None:
-            files = [
-                (tls_directory / name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt")
-            ]
-            credentials = grpc.ssl_channel_credentials(*files)
+        addresses = [address.strip() for address in addresses]
+        if not addresses or not all(addresses):
+            raise InvalidError(f"addresses must be one or more HOST:PORT: addresses={addresses}")
+        if not (timeout > 0 and math.isfinite(timeout)):
+            raise InvalidError(f"timeout must be a finite number above 0: timeout={timeout}")
         self.timeout = timeout
-        self._sessions = [Session(address, credentials) for address in addresses]
+        self._sessions = [Session(address, tls_directory) for address in addresses]
         self._index = 0
 
     def close(self) -> None:
         for session in self._sessions:
-            session.channel.close()
+            session.close()
 
     def retry(
         self,
@@ -145,6 +181,7 @@ class Connection:
             try:
                 return attempt(self._sessions[index], deadline - time.monotonic())
             except TRANSIENT_ERRORS as error:
+                self._sessions[index].reload_credential()
                 self._index = (index + 1) % len(self._sessions)
                 delay = (error.retry_after or 0) + random.uniform(0, max_delay)
                 if not isinstance(error, retried_errors) or time.monotonic() + delay >= deadline:
@@ -173,7 +210,7 @@ class Connection:
             (OverloadedError, UnavailableError),
         )
 
-    def get_outcome(self, idempotency_key: str) -> int | None:
-        request = api.GetOutcomeRequest(idempotency_key=idempotency_key)
+    def get_outcome(self, idempotency_key: str, attempt_id: str | None = None) -> int | None:
+        request = api.GetOutcomeRequest(idempotency_key=idempotency_key, attempt_id=attempt_id)
         _, response = self.query(request, api.GetOutcomeResponse)
         return response.timestamp if response.is_committed else None

@@ -2,6 +2,8 @@
 
 import contextlib
 import threading
+import time
+from collections.abc import Callable, Iterator
 from typing import Self
 
 from jovial._connection import Session
@@ -9,6 +11,8 @@ from jovial._errors import JovialError
 from jovial.v1 import session_pb2 as api
 
 RENEWALS_PER_TIMEOUT = 4
+HOLD_DELAY_SECS = 0.25
+"""A block gets its deferred hold after one to two times this, within the default retention."""
 
 
 class Hold:
@@ -24,7 +28,7 @@ class Hold:
         self._id = response.hold
         self._interval = response.timeout_ms / 1000 / RENEWALS_PER_TIMEOUT
         self._is_released = threading.Event()
-        threading.Thread(target=self._renew_until_released, name="jovial-hold", daemon=True).start()
+        _start_thread(self._renew_until_released)
 
     def __enter__(self) -> Self:
         return self
@@ -50,3 +54,51 @@ class Hold:
         # gRPC raises ValueError once the client is closed.
         with contextlib.suppress(JovialError, ValueError):
             self._session.call(request, response_type, self._interval)
+
+
+class DeferredHolds:
+    """Acquires holds for blocks that run long. A short block costs no request and no thread."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        # The start time and the function of each block that has no hold yet, by its end event.
+        self._pending: dict[threading.Event, tuple[float, Callable[[], Hold]]] = {}
+        self._is_polling = False
+
+    @contextlib.contextmanager
+    def defer_hold(self, acquire_hold: Callable[[], Hold]) -> Iterator[None]:
+        """Calls `acquire_hold` if the block runs long, and releases that hold at its end."""
+        has_ended = threading.Event()
+        with self._lock:
+            self._pending[has_ended] = (time.monotonic(), acquire_hold)
+            if not self._is_polling:
+                _start_thread(self._poll_until_idle)
+                self._is_polling = True
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._pending.pop(has_ended, None)
+            has_ended.set()
+
+    def _poll_until_idle(self) -> None:
+        while True:
+            time.sleep(HOLD_DELAY_SECS)
+            with self._lock:
+                for has_ended, (started_at, acquire_hold) in list(self._pending.items()):
+                    if time.monotonic() - started_at >= HOLD_DELAY_SECS:
+                        del self._pending[has_ended]
+                        _start_thread(_keep_hold, acquire_hold, has_ended)
+                if not self._pending:
+                    self._is_polling = False
+                    return
+
+
+def _start_thread(target: Callable[..., None], *arguments: object) -> None:
+    threading.Thread(target=target, args=arguments, name="jovial-hold", daemon=True).start()
+
+
+def _keep_hold(acquire_hold: Callable[[], Hold], has_ended: threading.Event) -> None:
+    # Without the hold, the block's calls are still exact or refused.
+    with contextlib.suppress(JovialError, ValueError), acquire_hold():
+        has_ended.wait()

@@ -10,7 +10,7 @@ import grpc
 
 from jovial._connection import Connection, Session, assume_no_effect, translate_error
 from jovial._errors import IndeterminateError, InvalidError, JovialError
-from jovial._types import Data, Target, encode_target
+from jovial._types import Data, Target, encode_target, require_arguments
 from jovial.v1 import session_pb2 as api
 
 PART_BYTES = 1 << 20
@@ -57,11 +57,15 @@ class Transaction:
     """
 
     def __init__(self, connection: Connection, idempotency_key: str | None, reservation: int = 0):
+        if idempotency_key is not None and not idempotency_key:
+            raise InvalidError("idempotency_key must be TENANT/KEY or None, not empty")
         self.idempotency_key = idempotency_key
         """`TENANT/KEY`. If none was given, it is generated when the transaction is sent."""
         self.is_duplicate = False
         """Whether the commit found that the key had already committed, so it wrote nothing."""
         self._connection = connection
+        # An unanswered commit is aborted by this name, so that the caller's key stays usable.
+        self._attempt_id = None if idempotency_key is None else uuid.uuid4().hex
         self._request = api.CommitStreamRequest(part=api.CommitRequest(reservation=reservation))
         self._part = self._request.part
         # The keys, values and diffs of each table that are not in `_part` yet.
@@ -115,6 +119,7 @@ class Transaction:
     def require_unchanged(self, target: Target | str, read_timestamp: int) -> None:
         """Makes the commit raise `ConflictError` if `target` changed after `read_timestamp`."""
         self._check_not_finished()
+        require_arguments(read_timestamp=read_timestamp)
         encoded = encode_target(target)
         self._part.preconditions.add(
             table=encoded.collection,
@@ -126,6 +131,7 @@ class Transaction:
     def require_metadata_version(self, collection: str, version: int) -> None:
         """Makes the commit raise `ConflictError` unless the metadata has `version`."""
         self._check_not_finished()
+        require_arguments(version=version)
         self._part.metadata_versions.add(collection=collection, version=version)
 
     def abort(self) -> None:
@@ -138,7 +144,8 @@ class Transaction:
         """Returns the commit timestamp.
 
         Every error but `IndeterminateError` means that this transaction did not commit and never
-        will. After that one, pass `idempotency_key` to `Client.get_outcome`.
+        will. After that one, repeat it with the same `idempotency_key`, or pass that to
+        `Client.get_outcome`. No error makes a key that the caller gave unusable.
         """
         self._check_not_finished()
         try:
@@ -163,7 +170,10 @@ class Transaction:
             if self.idempotency_key is None and self._columns:
                 tenant = next(iter(self._columns)).partition("/")[0]
                 self.idempotency_key = f"{tenant}/{uuid.uuid4().hex}"
-            self._part.idempotency_key = self.idempotency_key or ""
+            if self.idempotency_key is not None:
+                self._part.idempotency_key = self.idempotency_key
+            if self._attempt_id is not None:
+                self._part.attempt_id = self._attempt_id
         for table, (keys, values, diffs) in self._columns.items():
             self._part.batches.add(table=table, keys=keys, values=values, diffs=diffs)
         self._columns.clear()
@@ -216,7 +226,7 @@ class Transaction:
         """Makes the outcome final after an unanswered attempt. Raises `cause` if it failed."""
         try:
             key = self.idempotency_key
-            timestamp = None if key is None else self._connection.get_outcome(key)
+            timestamp = None if key is None else self._connection.get_outcome(key, self._attempt_id)
         except JovialError as error:
             message = f"the outcome is unknown: idempotency_key={self.idempotency_key}: {cause}"
             raise IndeterminateError(message) from error

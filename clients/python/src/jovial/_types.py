@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
+from jovial._errors import InvalidError
 from jovial.v1 import session_pb2 as api
 
 Data = bytes | str
@@ -12,6 +13,13 @@ Freshness = Literal["latest", "available"]
 """`latest` is at or above every acknowledged commit. `available` needs no wait."""
 
 Kind = Literal["table", "source"]
+
+
+def require_arguments(**arguments: object) -> None:
+    """Refuses None, which protobuf would send as an empty string or as 0."""
+    for name, argument in arguments.items():
+        if argument is None:
+            raise InvalidError(f"{name} must not be None")
 
 
 def encode_data(data: Data) -> bytes:

@@ -8,8 +8,9 @@ use jovial_client::{
 };
 use jovial_reconciler::ViewSpec;
 
-use super::retry_stale_names;
+use super::{check_entry_count, retry_stale_names};
 use crate::access::Caller;
+use crate::limits::MAX_CHANGED_COLLECTIONS;
 use crate::session::{Session, translate_fenced};
 
 impl Session {
@@ -18,7 +19,9 @@ impl Session {
         caller: &Caller,
         request: api::CreateCollectionsRequest,
     ) -> Result<api::CreateCollectionsResponse> {
+        check_entry_count("names", request.names.len(), MAX_CHANGED_COLLECTIONS)?;
         caller.authorize_collections(&request.names)?;
+        let permit = self.take_name_memory(caller, &request.names)?;
         let create_spec = match api::CollectionKind::try_from(request.kind) {
             Ok(api::CollectionKind::Table) => CollectionSpec::table,
             Ok(api::CollectionKind::Source) => CollectionSpec::source,
@@ -28,7 +31,9 @@ impl Session {
             let retention = request.retention_ms.map_or(spec.retention, Duration::from_millis);
             spec.with_retention(retention)
         });
-        self.client.create_collections(&specs.collect::<Vec<_>>()).await?;
+        let (client, specs) = (self.client.clone(), specs.collect::<Vec<_>>());
+        let create = async move { client.create_collections(&specs).await };
+        self.run_to_completion(caller, permit, create).await?;
         Ok(api::CreateCollectionsResponse {})
     }
 
@@ -37,8 +42,12 @@ impl Session {
         caller: &Caller,
         request: api::DropCollectionsRequest,
     ) -> Result<api::DropCollectionsResponse> {
+        check_entry_count("names", request.names.len(), MAX_CHANGED_COLLECTIONS)?;
+        let permit = self.take_name_memory(caller, &request.names)?;
         let collections = self.resolve_current_collections(caller, &request.names).await?;
-        self.client.drop_collections(&collections).await?;
+        let client = self.client.clone();
+        let remove = async move { client.drop_collections(&collections).await };
+        self.run_to_completion(caller, permit, remove).await?;
         Ok(api::DropCollectionsResponse {})
     }
 
@@ -98,12 +107,13 @@ impl Session {
     ) -> Result<api::CreateViewResponse> {
         caller.authorize_collection(&request.name)?;
         caller.authorize_collections(&request.inputs)?;
+        let permit = self.take_name_memory(caller, &request.inputs)?;
         let api::CreateViewRequest { name, cluster, op, inputs } = request;
         let specs = [ViewSpec { name, cluster, plan: op, inputs }];
-        let (lease, workload) = (self.get_lease().await?, &*self.options.workload);
-        jovial_reconciler::create_views(&lease, workload, &specs)
-            .await
-            .map_err(translate_fenced)?;
+        let (lease, workload) = (self.get_lease().await?, self.options.workload.clone());
+        let create =
+            async move { jovial_reconciler::create_views(&lease, &*workload, &specs).await };
+        self.run_to_completion(caller, permit, create).await.map_err(translate_fenced)?;
         Ok(api::CreateViewResponse {})
     }
 
@@ -114,7 +124,9 @@ impl Session {
     ) -> Result<api::DropViewResponse> {
         caller.authorize_collection(&request.name)?;
         let lease = self.get_lease().await?;
-        jovial_reconciler::drop_view(&lease, &request.name).await.map_err(translate_fenced)?;
+        let permit = self.take_name_memory(caller, std::slice::from_ref(&request.name))?;
+        let remove = async move { jovial_reconciler::drop_view(&lease, &request.name).await };
+        self.run_to_completion(caller, permit, remove).await.map_err(translate_fenced)?;
         Ok(api::DropViewResponse {})
     }
 

@@ -1,14 +1,19 @@
 //! `Commit`, `CommitStream` and `GetOutcome`.
 
+use std::collections::HashMap;
 use std::pin::pin;
 
+use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use jovial_api as api;
-use jovial_client::{Collection, Error, ErrorKind, Result, Timestamp, Transaction};
+use jovial_client::limits::{MAX_FRAME_BYTES, MAX_PRECONDITIONS, MAX_TRANSACTION_COLLECTIONS};
+use jovial_client::{Collection, CollectionKind, Error, ErrorKind, Result, Timestamp, Transaction};
 
-use super::{retry_stale_names, to_key_range};
+use super::{count_key_bytes, retry_stale_names, to_key_range};
 use crate::access::Caller;
+use crate::budget::Permit;
 use crate::idempotency::{IdempotencyKey, KeyState};
+use crate::limits::{MAX_CALL_STATE_BYTES, TARGET_OVERHEAD_BYTES, TENANT_SHARE_DIVISOR};
 use crate::session::{Session, translate_fenced};
 
 impl Session {
@@ -17,8 +22,9 @@ impl Session {
         caller: &Caller,
         request: api::CommitRequest,
     ) -> Result<api::CommitResponse> {
+        let _permit = self.take_part_memory(caller, &request)?;
         retry_stale_names(|| async {
-            let mut commit = PendingCommit::begin(self, caller).await?;
+            let mut commit = PendingCommit::begin(self, caller, true).await?;
             match commit.add_part(&request).await? {
                 Some(duplicate) => Ok(duplicate),
                 None => commit.finish().await,
@@ -34,13 +40,20 @@ impl Session {
         requests: impl Stream<Item = Result<api::CommitStreamRequest>>,
     ) -> Result<api::CommitResponse> {
         let mut requests = pin!(requests);
-        let mut commit = PendingCommit::begin(self, caller).await?;
-        while let Some(request) = requests.try_next().await? {
-            if let Some(duplicate) = commit.add_part(&request.part.unwrap_or_default()).await? {
-                return Ok(duplicate);
+        let mut commit = PendingCommit::begin(self, caller, false).await?;
+        while let Some(api::CommitStreamRequest { part, is_last }) = requests.try_next().await? {
+            if let Some(part) = part {
+                let _permit = self.take_part_memory(caller, &part)?;
+                if let Some(duplicate) = commit.add_part(&part).await? {
+                    return Ok(duplicate);
+                }
             }
-            if request.is_last {
-                return commit.finish().await;
+            if is_last {
+                // The stream may have outlasted the history in which the key is checked.
+                return match commit.read_key_state().await? {
+                    Some(duplicate) => Ok(duplicate),
+                    None => commit.finish().await,
+                };
             }
             commit.transaction.stage().await.map_err(translate_fenced)?;
         }
@@ -53,80 +66,186 @@ impl Session {
         caller: &Caller,
         request: api::GetOutcomeRequest,
     ) -> Result<api::GetOutcomeResponse> {
-        let key = IdempotencyKey::resolve(self, caller, &request.idempotency_key).await?;
-        let timestamp = key.decide_outcome().await.map_err(translate_fenced)?;
+        let decide = retry_stale_names(|| async {
+            let (text, attempt_id) = (&request.idempotency_key, request.attempt_id.as_deref());
+            IdempotencyKey::resolve(self, caller, text, attempt_id).await?.decide_outcome().await
+        });
+        let timestamp = decide.await.map_err(translate_fenced)?;
         Ok(api::GetOutcomeResponse {
             is_committed: timestamp.is_some(),
             timestamp: timestamp.unwrap_or_default().0,
         })
+    }
+
+    /// Takes the memory of the decoded entries of `part`, which is far above their encoded size.
+    fn take_part_memory(&self, caller: &Caller, part: &api::CommitRequest) -> Result<Permit> {
+        let batch_bytes = part.batches.iter().map(|batch| {
+            (batch.keys.len() + batch.values.len()) * size_of::<Bytes>()
+                + size_of_val(&batch.diffs[..])
+        });
+        let byte_count = size_of_val(&part.writes[..])
+            + size_of_val(&part.batches[..])
+            + size_of_val(&part.preconditions[..])
+            + size_of_val(&part.metadata_versions[..])
+            + batch_bytes.sum::<usize>();
+        // A larger request would be `overloaded` for ever.
+        let limit_bytes = MAX_CALL_STATE_BYTES / TENANT_SHARE_DIVISOR * 3 / 4;
+        check_limit("decoded_bytes", byte_count, limit_bytes)?;
+        self.call_state.take_units(caller, byte_count)
     }
 }
 
 struct PendingCommit<'a> {
     session: &'a Session,
     caller: &'a Caller,
+    /// Whether the call can start again after it has used a stale name.
+    is_repeatable: bool,
     transaction: Transaction,
-    /// Whether no part has had a write, a condition or a key.
+    /// What each name means in all parts.
+    collections: HashMap<String, Collection>,
+    /// Whether no part has had a row or a condition.
     is_empty: bool,
+    precondition_count: usize,
+    precondition_key_bytes: usize,
+    metadata_version_count: usize,
+    /// The memory of the collections and the conditions, which stay until the commit.
+    permit: Permit,
     /// The idempotency key, and a timestamp at which it was unused.
     key: Option<(IdempotencyKey, Timestamp)>,
 }
 
 impl<'a> PendingCommit<'a> {
-    async fn begin(session: &'a Session, caller: &'a Caller) -> Result<Self> {
-        let transaction = session.get_lease().await?.begin_transaction();
-        Ok(Self { session, caller, transaction, is_empty: true, key: None })
+    async fn begin(session: &'a Session, caller: &'a Caller, is_repeatable: bool) -> Result<Self> {
+        Ok(Self {
+            session,
+            caller,
+            is_repeatable,
+            transaction: session.get_lease().await?.begin_transaction(),
+            collections: HashMap::new(),
+            is_empty: true,
+            precondition_count: 0,
+            precondition_key_bytes: 0,
+            metadata_version_count: 0,
+            permit: session.call_state.take_units(caller, 0)?,
+            key: None,
+        })
     }
 
     /// Returns the earlier commit if the part's idempotency key has one. The key is checked first,
     /// because that commit may be the reason why the rest of the part no longer applies.
     async fn add_part(&mut self, part: &api::CommitRequest) -> Result<Option<api::CommitResponse>> {
-        let Self { session, caller, transaction, is_empty, key } = self;
-        *is_empty &=
-            *part == api::CommitRequest { reservation: part.reservation, ..Default::default() };
-        if !part.idempotency_key.is_empty() {
-            if key.is_some() {
+        match (&part.idempotency_key, part.attempt_id.as_deref()) {
+            (None, None) => {}
+            (None, Some(_)) => return Err(Error::invalid("attempt_id needs an idempotency_key")),
+            (Some(_), _) if self.key.is_some() => {
                 return Err(Error::invalid("more than one part has an idempotency_key"));
             }
-            let resolved = IdempotencyKey::resolve(session, caller, &part.idempotency_key).await?;
-            match resolved.read_state().await? {
-                KeyState::Unused(timestamp) => *key = Some((resolved, timestamp)),
-                state => return get_earlier_commit(state),
+            (Some(text), attempt_id) => {
+                let (session, caller) = (self.session, self.caller);
+                let read_key = retry_stale_names(|| async {
+                    let key = IdempotencyKey::resolve(session, caller, text, attempt_id).await?;
+                    Ok((key.read_state().await?, key))
+                });
+                match read_key.await? {
+                    (KeyState::Unused(timestamp), key) => self.key = Some((key, timestamp)),
+                    (state, _) => return get_earlier_commit(state),
+                }
             }
         }
+        self.resolve_names(part).await?;
         for writes in part.writes.chunk_by(|left, right| left.table == right.table) {
-            let table = session.resolve_collection(caller, &writes[0].table).await?;
+            let table = &self.collections[&writes[0].table];
             for write in writes {
-                transaction.write(&table, &write.key, &write.value, write.diff.unwrap_or(1));
+                self.transaction.write(table, &write.key, &write.value, write.diff.unwrap_or(1));
             }
         }
         for batch in &part.batches {
-            write_batch(
-                transaction,
-                &session.resolve_collection(caller, &batch.table).await?,
-                batch,
-            )?;
+            write_batch(&mut self.transaction, &self.collections[&batch.table], batch)?;
         }
-        for precondition in &part.preconditions {
-            let table = session.resolve_collection(caller, &precondition.table).await?;
-            let range = to_key_range(&precondition.key, &precondition.range)?;
-            transaction.require_unchanged(&table, range, Timestamp(precondition.read_timestamp));
-        }
-        for requirement in &part.metadata_versions {
-            let collection = session.resolve_collection(caller, &requirement.collection).await?;
-            transaction.require_metadata_version(&collection, requirement.version);
-        }
-        if let Some(reservation) = session.reservations.remove_handle(caller, part.reservation) {
-            transaction.use_reservation(reservation);
+        self.add_conditions(part)?;
+        self.is_empty &= part.writes.is_empty()
+            && part.batches.iter().all(|batch| batch.keys.is_empty())
+            && self.precondition_count + self.metadata_version_count == 0;
+        let reservations = &self.session.reservations;
+        if let Some(reservation) = reservations.remove_handle(self.caller, part.reservation) {
+            self.transaction.use_reservation(reservation);
         }
         Ok(None)
+    }
+
+    /// Adds the names of `part` to `collections`.
+    async fn resolve_names(&mut self, part: &api::CommitRequest) -> Result<()> {
+        let (session, caller) = (self.session, self.caller);
+        let written = part.writes.iter().map(|write| &write.table);
+        let names = written
+            .chain(part.batches.iter().map(|batch| &batch.table))
+            .chain(part.preconditions.iter().map(|precondition| &precondition.table))
+            .chain(part.metadata_versions.iter().map(|requirement| &requirement.collection));
+        let mut names: Vec<_> = names.collect();
+        names.dedup();
+        names.retain(|name| !self.collections.contains_key(*name));
+        names.sort_unstable();
+        names.dedup();
+        let collection_count = self.collections.len() + names.len();
+        check_limit("collection_count", collection_count, MAX_TRANSACTION_COLLECTIONS)?;
+        caller.authorize_collections(&names)?;
+        self.take_memory(names.len() * TARGET_OVERHEAD_BYTES)?;
+        let mut collections = session.client.resolve_collections(&names).await?;
+        // A write to a source is refused without a request, which would evict no stale name.
+        let has_source = collections.iter().any(|it| it.kind() == CollectionKind::Source);
+        if has_source || !(self.is_repeatable || names.is_empty()) {
+            collections = session.client.resolve_current_collections(&names).await?;
+        }
+        self.collections.extend(names.into_iter().cloned().zip(collections));
+        Ok(())
+    }
+
+    fn add_conditions(&mut self, part: &api::CommitRequest) -> Result<()> {
+        self.precondition_count += part.preconditions.len();
+        self.metadata_version_count += part.metadata_versions.len();
+        check_limit("precondition_count", self.precondition_count, MAX_PRECONDITIONS)?;
+        let version_count = self.metadata_version_count;
+        check_limit("metadata_version_count", version_count, MAX_TRANSACTION_COLLECTIONS)?;
+        let mut key_bytes = 0;
+        for api::Precondition { table, key, range, read_timestamp } in &part.preconditions {
+            if *read_timestamp == 0 {
+                let message = format!("a precondition has no read_timestamp: table={table:?}");
+                return Err(Error::invalid(message));
+            }
+            let range = to_key_range(key, range)?;
+            key_bytes += count_key_bytes(&range);
+            let (table, read_timestamp) = (&self.collections[table], Timestamp(*read_timestamp));
+            self.transaction.require_unchanged(table, range, read_timestamp);
+        }
+        for api::MetadataVersion { collection, version } in &part.metadata_versions {
+            self.transaction.require_metadata_version(&self.collections[collection], *version);
+        }
+        self.precondition_key_bytes += key_bytes;
+        check_limit("precondition_key_bytes", self.precondition_key_bytes, MAX_FRAME_BYTES)?;
+        let condition_count = part.preconditions.len() + part.metadata_versions.len();
+        self.take_memory(key_bytes + condition_count * TARGET_OVERHEAD_BYTES)
+    }
+
+    fn take_memory(&mut self, byte_count: usize) -> Result<()> {
+        self.permit.merge(self.session.call_state.take_units(self.caller, byte_count)?);
+        Ok(())
+    }
+
+    /// Reads the idempotency key again, if there is one. Returns its earlier commit.
+    async fn read_key_state(&mut self) -> Result<Option<api::CommitResponse>> {
+        let Some((key, read_timestamp)) = &mut self.key else { return Ok(None) };
+        let state = key.read_state().await?;
+        if let KeyState::Unused(timestamp) = state {
+            *read_timestamp = timestamp;
+        }
+        get_earlier_commit(state)
     }
 
     async fn finish(mut self) -> Result<api::CommitResponse> {
         if let Some((key, read_timestamp)) = &self.key {
             key.claim_for_commit(&mut self.transaction, *read_timestamp);
         }
-        let result = if self.is_empty {
+        let result = if self.is_empty && self.key.is_none() {
             self.session.client.get_timestamp().await
         } else {
             self.transaction.commit().await
@@ -135,12 +254,22 @@ impl<'a> PendingCommit<'a> {
             (Ok(timestamp), _) => {
                 Ok(api::CommitResponse { timestamp: timestamp.0, is_duplicate: false })
             }
-            (Err(error), Some((key, _))) if error.kind == ErrorKind::Conflict => {
+            (Err(error), Some((key, _)))
+                if matches!(error.kind, ErrorKind::Conflict | ErrorKind::Compacted) =>
+            {
                 get_earlier_commit(key.read_state().await?)?.ok_or(error)
             }
             (Err(error), _) => Err(translate_fenced(error)),
         }
     }
+}
+
+fn check_limit(subject: &str, actual: usize, limit: usize) -> Result<()> {
+    if actual > limit {
+        let message = format!("transaction is too large: {subject}={actual}, limit={limit}");
+        return Err(Error::invalid(message));
+    }
+    Ok(())
 }
 
 fn write_batch(
@@ -170,7 +299,8 @@ fn get_earlier_commit(state: KeyState) -> Result<Option<api::CommitResponse>> {
         }
         KeyState::Aborted => Err(Error::new(
             ErrorKind::Fenced,
-            "GetOutcome has reported the idempotency key as not committed: use a new key",
+            "GetOutcome has reported the idempotency_key, or its attempt_id, as not committed: \
+             use a new one",
         )),
     }
 }

@@ -5,7 +5,7 @@ use jovial_client::{Error, ErrorKind, Result};
 
 use super::{check_entry_count, to_read_time};
 use crate::access::Caller;
-use crate::limits::CALLER_TIMEOUT;
+use crate::limits::{CALLER_TIMEOUT, MAX_TARGETS};
 use crate::session::{Session, translate_fenced};
 
 impl Session {
@@ -15,13 +15,14 @@ impl Session {
         request: api::AcquireHoldRequest,
     ) -> Result<api::AcquireHoldResponse> {
         let time = to_read_time(request.timestamp, request.freshness)?;
-        check_entry_count("collections", request.collections.len())?;
+        check_entry_count("collections", request.collections.len(), MAX_TARGETS)?;
+        let permit = self.take_name_memory(caller, &request.collections)?;
         let collections = self.resolve_current_collections(caller, &request.collections).await?;
         let lease = self.get_lease().await?;
         let (timestamp, hold) =
             lease.hold_timestamp(&collections, time).await.map_err(translate_fenced)?;
         Ok(api::AcquireHoldResponse {
-            hold: self.holds.insert_handle(caller, (lease, hold))?,
+            hold: self.holds.insert_handle(caller, (lease, hold, permit))?,
             timestamp: timestamp.0,
             timeout_ms: CALLER_TIMEOUT.as_millis() as u32,
         })

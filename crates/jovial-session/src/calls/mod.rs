@@ -9,11 +9,13 @@ mod stream;
 
 use bytes::Bytes;
 use jovial_api as api;
+use jovial_client::limits::MAX_KEY_BYTES;
 use jovial_client::{Collection, Error, ErrorKind, KeyRange, ReadTime, Result, Timestamp};
 
 pub use self::stream::ResponseStream;
 use crate::access::Caller;
-use crate::limits::MAX_TARGETS;
+use crate::budget::Permit;
+use crate::limits::{CALL_OVERHEAD_BYTES, TARGET_OVERHEAD_BYTES};
 use crate::session::Session;
 
 impl Session {
@@ -31,12 +33,34 @@ impl Session {
         caller.authorize_collections(names)?;
         self.client.resolve_current_collections(names).await
     }
+
+    /// Takes the memory for a call that keeps `names`, or their collections.
+    fn take_name_memory(&self, caller: &Caller, names: &[String]) -> Result<Permit> {
+        self.call_state.take_units(caller, names.len() * TARGET_OVERHEAD_BYTES)
+    }
+
+    /// Runs a `change` of several steps in a task, which a cancellation of the call does not stop.
+    async fn run_to_completion<T: Send + 'static>(
+        &self,
+        caller: &Caller,
+        mut permit: Permit,
+        change: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        permit.merge(self.call_state.take_units(caller, CALL_OVERHEAD_BYTES)?);
+        let task = self.detached_calls.spawn(async move {
+            let _permit = permit;
+            change.await
+        });
+        task.await.map_err(|error| {
+            Error::new(ErrorKind::Indeterminate, format!("the change was interrupted: {error}"))
+        })?
+    }
 }
 
-fn check_entry_count(field: &str, entry_count: usize) -> Result<()> {
-    if !(1..=MAX_TARGETS).contains(&entry_count) {
+fn check_entry_count(field: &str, entry_count: usize, limit: usize) -> Result<()> {
+    if !(1..=limit).contains(&entry_count) {
         return Err(Error::invalid(format!(
-            "{field} must have 1 to {MAX_TARGETS} entries: entry_count={entry_count}"
+            "{field} must have 1 to {limit} entries: entry_count={entry_count}"
         )));
     }
     Ok(())
@@ -51,13 +75,33 @@ async fn retry_stale_names<T, F: Future<Output = Result<T>>>(call: impl Fn() -> 
     }
 }
 
+/// Copies the keys, since a slice would keep its whole message in memory.
 fn to_key_range(key: &Option<Bytes>, range: &Option<api::KeyRange>) -> Result<KeyRange> {
+    let copy_key = |key: &Bytes| match key.len() {
+        // The bound that follows the longest key has one more byte.
+        key_bytes if key_bytes > MAX_KEY_BYTES + 1 => Err(Error::invalid(format!(
+            "key is too large: key_bytes={key_bytes}, limit={MAX_KEY_BYTES}"
+        ))),
+        _ => Ok(Bytes::copy_from_slice(key)),
+    };
     match (key, range) {
         (None, None) => Ok(KeyRange::all()),
-        (Some(key), None) => Ok(KeyRange::single(key.clone())),
-        (None, Some(range)) => Ok(KeyRange { start: range.start.clone(), end: range.end.clone() }),
+        (Some(key), None) => Ok(KeyRange::single(copy_key(key)?)),
+        (None, Some(range)) => {
+            let start = copy_key(&range.start)?;
+            match range.end.as_ref().map(copy_key).transpose()? {
+                Some(end) if end < start => Err(Error::invalid(format!(
+                    "the range is reversed: start={start:?}, end={end:?}"
+                ))),
+                end => Ok(KeyRange { start, end }),
+            }
+        }
         (Some(_), Some(_)) => Err(Error::invalid("give either key or range, not both")),
     }
+}
+
+fn count_key_bytes(range: &KeyRange) -> usize {
+    range.start.len() + range.end.as_ref().map_or(0, Bytes::len)
 }
 
 fn to_read_time(timestamp: Option<u64>, freshness: i32) -> Result<ReadTime> {

@@ -1,13 +1,27 @@
 //! `Read` and `Listen`.
 
+use std::collections::HashSet;
+
 use futures::{StreamExt, TryStreamExt};
 use jovial_api as api;
-use jovial_client::{Collection, Error, ListenStart, ReadTarget, ReadTime, Result, Timestamp};
+use jovial_client::{
+    Collection, Error, ErrorKind, Lease, LeaseState, Listen, ListenBatch, ListenStart, ReadTarget,
+    ReadTime, Result, Timestamp,
+};
 
 use super::page::{Page, PageBuilder};
-use super::{ResponseStream, check_entry_count, retry_stale_names, to_key_range, to_read_time};
+use super::{
+    ResponseStream, check_entry_count, count_key_bytes, retry_stale_names, to_key_range,
+    to_read_time,
+};
 use crate::access::Caller;
+use crate::budget::Permit;
+use crate::limits::{MAX_TARGETS, PAGE_BYTES, TARGET_OVERHEAD_BYTES};
 use crate::session::{Session, translate_fenced};
+
+const TARGET_COPY_COUNT: usize = 3;
+/// The pages per partition in the library's requests and queues, and in the session's.
+const PREFETCH_PAGE_COUNT: usize = 6;
 
 impl Session {
     pub async fn read(
@@ -29,6 +43,8 @@ impl Session {
         caller.authorize_collections(&names)?;
         let targets =
             to_read_targets(&request.targets, self.client.resolve_collections(&names).await?)?;
+        let permit = self.take_target_memory(caller, &targets)?;
+        let prefetch_bytes = estimate_prefetch_bytes(&targets);
         let mut reservation = 0;
         if request.reserve {
             let handle = self.get_lease().await?.reserve(&targets).await?;
@@ -41,6 +57,7 @@ impl Session {
 
         // Each item is a page and whether it is the last.
         let mut pages = Box::pin(async_stream::try_stream! {
+            let _permit = permit;
             while let Some(chunk) = scan.next_chunk().await? {
                 for page in builder.add_chunk(&chunk) {
                     yield (page, false);
@@ -55,7 +72,8 @@ impl Session {
         if is_last {
             return Ok(first.boxed());
         }
-        self.spawn_stream(caller, first.chain(pages.map_ok(move |(page, _)| to_response(page))))
+        let responses = first.chain(pages.map_ok(move |(page, _)| to_response(page)));
+        self.spawn_stream(caller, prefetch_bytes, responses)
     }
 
     pub async fn listen(
@@ -73,14 +91,16 @@ impl Session {
             &request.targets,
             self.resolve_current_collections(caller, &names).await?,
         )?;
-        let mut listen =
-            self.get_lease().await?.listen(&targets, start).await.map_err(translate_fenced)?;
-        self.spawn_stream(caller, async_stream::try_stream! {
+        let permit = self.take_target_memory(caller, &targets)?;
+        let (lease, as_batches) = (self.get_lease().await?, request.as_batches);
+        let mut listen = lease.listen(&targets, start).await.map_err(translate_fenced)?;
+        self.spawn_stream(caller, estimate_prefetch_bytes(&targets), async_stream::try_stream! {
+            let _permit = permit;
             // An upper at or below the snapshot's timestamp is not a point to resume from.
             let mut sent_upper = listen.start_timestamp();
-            let mut builder = PageBuilder::new(targets, request.as_batches);
+            let mut builder = PageBuilder::new(targets, as_batches);
             loop {
-                let batch = listen.next_batch().await?;
+                let batch = receive_batch(&lease, &mut listen).await?;
                 let complete_count = batch.updates.partition_point(|c| c.timestamp < batch.upper);
                 let (complete, partial) = batch.updates.split_at(complete_count);
                 let upper = (batch.upper > sent_upper).then_some(batch.upper.0);
@@ -98,11 +118,36 @@ impl Session {
             }
         })
     }
+
+    /// Takes the memory of `targets`, of which the library and its requests keep several copies.
+    fn take_target_memory(&self, caller: &Caller, targets: &[ReadTarget]) -> Result<Permit> {
+        let sizes = targets.iter().map(|it| TARGET_OVERHEAD_BYTES + count_key_bytes(&it.range));
+        self.call_state.take_units(caller, TARGET_COPY_COUNT * sizes.sum::<usize>())
+    }
+}
+
+/// Fails once `lease` has run out. A session that is cut off from the store would otherwise be
+/// silent, and its caller could not tell that another session has the updates.
+async fn receive_batch(lease: &Lease, listen: &mut Listen) -> Result<ListenBatch> {
+    tokio::select! {
+        biased;
+        batch = listen.next_batch() => batch,
+        state = lease.wait_for_state_change(LeaseState::Active) => Err(Error::new(
+            ErrorKind::Unavailable,
+            format!("the session cannot renew its lease on the store: lease_state={state:?}"),
+        )),
+    }
+}
+
+/// Returns what the library fetches ahead of a caller who does not read.
+fn estimate_prefetch_bytes(targets: &[ReadTarget]) -> usize {
+    let partitions: HashSet<_> = targets.iter().map(|it| it.collection.partition()).collect();
+    partitions.len() * PREFETCH_PAGE_COUNT * PAGE_BYTES
 }
 
 /// Returns the collection of each target.
 fn list_names(targets: &[api::Target]) -> Result<Vec<&String>> {
-    check_entry_count("targets", targets.len())?;
+    check_entry_count("targets", targets.len(), MAX_TARGETS)?;
     Ok(targets.iter().map(|target| &target.collection).collect())
 }
 

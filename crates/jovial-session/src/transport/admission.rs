@@ -46,12 +46,17 @@ async fn admit_request(
     request: Request,
     next: Next,
 ) -> Response {
+    let encode_error = get_error_encoder(&request);
+    serve_within_budget(budget, request, next).await.unwrap_or_else(encode_error)
+}
+
+/// Returns the function that reports an error in the protocol of `request`.
+pub fn get_error_encoder(request: &Request) -> fn(Error) -> Response {
     let content_type = request.headers().get(header::CONTENT_TYPE);
-    let is_grpc =
-        content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"));
-    serve_within_budget(budget, request, next).await.unwrap_or_else(|error| {
-        if is_grpc { grpc::to_status(error).into_http() } else { http::to_error_response(&error) }
-    })
+    if content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc")) {
+        return |error| grpc::to_status(error).into_http();
+    }
+    |error| http::to_error_response(&error)
 }
 
 async fn serve_within_budget(

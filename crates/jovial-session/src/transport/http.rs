@@ -1,5 +1,6 @@
 //! The HTTP API: each call is `POST /v1/<name in kebab case>`, with its messages as JSON.
 
+use std::any::TypeId;
 use std::convert::Infallible;
 use std::future::ready;
 use std::io;
@@ -78,9 +79,11 @@ pub fn to_error_response(error: &Error) -> Response {
         ErrorKind::Denied => StatusCode::FORBIDDEN,
         ErrorKind::Overloaded => StatusCode::TOO_MANY_REQUESTS,
         ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
-        ErrorKind::Indeterminate => StatusCode::GATEWAY_TIMEOUT,
+        // Clients and proxies repeat a request after 408, 409, 425, 429 or any 5xx.
+        ErrorKind::Indeterminate => StatusCode::FAILED_DEPENDENCY,
     };
-    let seconds = error.retry_after.map(|duration| duration.as_secs_f64().ceil().to_string());
+    let retry_after = error.retry_after.filter(|_| error.kind != ErrorKind::Indeterminate);
+    let seconds = retry_after.map(|duration| duration.as_secs_f64().ceil().to_string());
     let retry_after = seconds.map(|seconds| [(header::RETRY_AFTER, seconds)]);
     (status, retry_after, Extension(error.kind), to_response(JSON, encode_error(error)))
         .into_response()
@@ -104,13 +107,17 @@ fn to_response(content_type: &'static str, body: impl Into<Body>) -> Response {
     ([(header::CONTENT_TYPE, content_type)], body.into()).into_response()
 }
 
-/// Decodes a message. Blank text is the message with every field at its default.
-fn decode_message<T: DeserializeOwned + Default>(text: &str) -> Result<T> {
-    let text = text.trim_start_matches(BYTE_ORDER_MARK);
-    if text.trim().is_empty() {
-        return Ok(T::default());
+fn trim_text(text: &str) -> &str {
+    text.trim_start_matches(BYTE_ORDER_MARK).trim()
+}
+
+fn decode_message<T: DeserializeOwned>(text: &str) -> Result<T> {
+    // `serde` would also take an array, as the fields in order.
+    if !trim_text(text).starts_with('{') {
+        return Err(Error::invalid("malformed JSON: expected an object, such as {}"));
     }
-    serde_json::from_str(text).map_err(|error| Error::invalid(format!("malformed JSON: {error}")))
+    serde_json::from_str(text.trim_start_matches(BYTE_ORDER_MARK))
+        .map_err(|error| Error::invalid(format!("malformed JSON: {error}")))
 }
 
 fn describe_unreadable_request(cause: impl std::fmt::Display) -> Error {
@@ -119,10 +126,13 @@ fn describe_unreadable_request(cause: impl std::fmt::Display) -> Error {
     ))
 }
 
-async fn read_request<T: DeserializeOwned + Default>(body: Body) -> Result<T> {
+/// A blank body is `{}`, except for a commit, whose caller would take it for a successful write.
+async fn read_request<T: DeserializeOwned + 'static>(body: Body) -> Result<T> {
     let bytes = axum::body::to_bytes(body, MAX_MESSAGE_BYTES).await;
     let bytes = bytes.map_err(describe_unreadable_request)?;
-    decode_message(str::from_utf8(&bytes).map_err(describe_unreadable_request)?)
+    let text = str::from_utf8(&bytes).map_err(describe_unreadable_request)?;
+    let is_commit = TypeId::of::<T>() == TypeId::of::<api::CommitRequest>();
+    decode_message(if trim_text(text).is_empty() && !is_commit { "{}" } else { text })
 }
 
 async fn handle_commit_stream(
@@ -132,10 +142,21 @@ async fn handle_commit_stream(
 ) -> Result<Response, HttpError> {
     let reader = StreamReader::new(body.into_data_stream().map_err(io::Error::other));
     let lines = FramedRead::new(reader, LinesCodec::new_with_max_length(MAX_MESSAGE_BYTES));
-    let requests = lines.enumerate().map(|(index, line)| {
+    let lines = lines
+        .enumerate()
+        .filter(|(_, line)| ready(!line.as_ref().is_ok_and(|line| trim_text(line).is_empty())));
+    let mut messages = lines.map(|(index, line)| {
         let request = line.map_err(describe_unreadable_request).and_then(|l| decode_message(&l));
         request.map_err(|error| Error::invalid(format!("line {}: {}", index + 1, error.message)))
     });
+    let requests = async_stream::try_stream! {
+        while let Some(request @ api::CommitStreamRequest { is_last, .. }) = messages.try_next().await? {
+            if is_last && messages.try_next().await?.is_some() {
+                Err(Error::invalid("a line follows the one with is_last: nothing was committed"))?;
+            }
+            yield request;
+        }
+    };
     Ok(to_response(JSON, encode_line(&session.commit_stream(&caller, requests).await?)))
 }
 
@@ -204,4 +225,19 @@ async fn handle_health_check(session: State<Arc<Session>>) -> Result<Response, H
 async fn reject_unknown_call(method: Method, uri: Uri) -> HttpError {
     let message = format!("no call is {method} {:?}: calls are like POST /v1/commit", uri.path());
     Error::new(ErrorKind::NotFound, message).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn report_indeterminate_with_status_that_is_not_retried() {
+        let error = Error::overloaded("no answer", Duration::from_secs(1));
+        let response = to_error_response(&Error { kind: ErrorKind::Indeterminate, ..error });
+        assert_eq!(response.status().as_u16(), 424);
+        assert!(!response.headers().contains_key(header::RETRY_AFTER));
+    }
 }

@@ -2,35 +2,27 @@
 
 mod accounting;
 mod admission;
+mod connection;
 mod grpc;
 mod http;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
-use axum::extract::Request;
-use hyper::body::Incoming;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use hyper_util::server::conn::auto;
-use hyper_util::server::graceful::{GracefulShutdown, Watcher};
-use hyper_util::service::TowerToHyperService;
-use jovial_net::Security;
-use jovial_reconciler::metrics::GaugeShare;
-use tokio::net::{TcpListener, TcpStream};
+use hyper_util::server::graceful::GracefulShutdown;
+use nix::sys::resource::{Resource, getrlimit};
+use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
-use tower::{BoxError, ServiceExt};
 
-use crate::access::Caller;
+use self::connection::ConnectionServer;
+use crate::budget::Budget;
 use crate::limits::MAX_CONNECTIONS;
-use crate::metrics::METRICS;
 use crate::session::Session;
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(20);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_CALLS_PER_CONNECTION: u32 = 1024;
+/// The descriptors that callers cannot take: for the links to the store, credentials and metrics.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 256;
 
 /// Expands `$generate!` with the name, request type and response type of each unary call.
 macro_rules! for_unary_calls {
@@ -60,7 +52,10 @@ pub async fn serve_connections(listener: TcpListener, session: Arc<Session>) {
     let router = admission::limit_requests(grpc_router.merge(http::create_router(&session)));
     let router = router.layer(axum::middleware::from_fn(accounting::record_call));
     let connections = GracefulShutdown::new();
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    let max_connections = get_connection_limit();
+    let permits = Arc::new(Semaphore::new(max_connections));
+    let budget = Budget::new("max_connections", max_connections);
+    let server = Arc::new(ConnectionServer { session: Arc::clone(&session), router, budget });
     let accept = async {
         while let Ok(permit) = Arc::clone(&permits).acquire_owned().await {
             let (socket, peer) = match listener.accept().await {
@@ -71,10 +66,9 @@ pub async fn serve_connections(listener: TcpListener, session: Arc<Session>) {
                     continue;
                 }
             };
-            let security = session.options.security.clone();
-            let serve = serve_socket(socket, security, router.clone(), connections.watcher());
+            let (server, watcher) = (Arc::clone(&server), connections.watcher());
             tokio::spawn(async move {
-                if let Err(error) = serve.await {
+                if let Err(error) = server.serve_socket(socket, watcher).await {
                     tracing::debug!(%peer, %error, "connection failed");
                 }
                 drop(permit);
@@ -83,30 +77,21 @@ pub async fn serve_connections(listener: TcpListener, session: Arc<Session>) {
     };
     session.shutdown.run_until_cancelled(futures::future::join(accept, report_health)).await;
     drop(listener);
-    let _ = tokio::time::timeout(DRAIN_TIMEOUT, connections.shutdown()).await;
+    session.detached_calls.close();
+    let drain = async {
+        connections.shutdown().await;
+        session.detached_calls.wait().await;
+    };
+    let _ = tokio::time::timeout(DRAIN_TIMEOUT, drain).await;
 }
 
-async fn serve_socket(
-    socket: TcpStream,
-    security: Security,
-    router: Router,
-    watcher: Watcher,
-) -> Result<(), BoxError> {
-    let handshake = jovial_net::accept_foreign_protocol(socket, &security, &["h2", "http/1.1"]);
-    let (stream, principal) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-    let _connection_count = GaugeShare::new(&METRICS.connections, 1);
-    let service = router.map_request(move |mut request: Request<Incoming>| {
-        request.extensions_mut().insert(Caller(principal.clone()));
-        request
-    });
-    let mut builder = auto::Builder::new(TokioExecutor::new());
-    builder.http1().timer(TokioTimer::new());
-    builder
-        .http2()
-        .timer(TokioTimer::new())
-        .keep_alive_interval(KEEP_ALIVE_INTERVAL)
-        .max_concurrent_streams(MAX_CALLS_PER_CONNECTION);
-    let connection =
-        builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(service));
-    watcher.watch(connection).await
+/// Returns `MAX_CONNECTIONS`, or as many as the process's descriptor limit allows.
+fn get_connection_limit() -> usize {
+    let descriptor_limit = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
+    let available_count = descriptor_limit - RESERVED_DESCRIPTOR_COUNT.min(descriptor_limit / 2);
+    let max_connections = available_count.min(MAX_CONNECTIONS as u64) as usize;
+    if max_connections < MAX_CONNECTIONS {
+        tracing::warn!(descriptor_limit, max_connections, "the descriptor limit is low");
+    }
+    max_connections
 }

@@ -94,20 +94,22 @@ class MetadataVersion(_message.Message):
     def __init__(self, collection: _Optional[str] = ..., version: _Optional[int] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ("writes", "preconditions", "metadata_versions", "idempotency_key", "reservation", "batches")
+    __slots__ = ("writes", "preconditions", "metadata_versions", "idempotency_key", "reservation", "batches", "attempt_id")
     WRITES_FIELD_NUMBER: _ClassVar[int]
     PRECONDITIONS_FIELD_NUMBER: _ClassVar[int]
     METADATA_VERSIONS_FIELD_NUMBER: _ClassVar[int]
     IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
     RESERVATION_FIELD_NUMBER: _ClassVar[int]
     BATCHES_FIELD_NUMBER: _ClassVar[int]
+    ATTEMPT_ID_FIELD_NUMBER: _ClassVar[int]
     writes: _containers.RepeatedCompositeFieldContainer[Write]
     preconditions: _containers.RepeatedCompositeFieldContainer[Precondition]
     metadata_versions: _containers.RepeatedCompositeFieldContainer[MetadataVersion]
     idempotency_key: str
     reservation: int
     batches: _containers.RepeatedCompositeFieldContainer[WriteBatch]
-    def __init__(self, writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., preconditions: _Optional[_Iterable[_Union[Precondition, _Mapping]]] = ..., metadata_versions: _Optional[_Iterable[_Union[MetadataVersion, _Mapping]]] = ..., idempotency_key: _Optional[str] = ..., reservation: _Optional[int] = ..., batches: _Optional[_Iterable[_Union[WriteBatch, _Mapping]]] = ...) -> None: ...
+    attempt_id: str
+    def __init__(self, writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., preconditions: _Optional[_Iterable[_Union[Precondition, _Mapping]]] = ..., metadata_versions: _Optional[_Iterable[_Union[MetadataVersion, _Mapping]]] = ..., idempotency_key: _Optional[str] = ..., reservation: _Optional[int] = ..., batches: _Optional[_Iterable[_Union[WriteBatch, _Mapping]]] = ..., attempt_id: _Optional[str] = ...) -> None: ...
 
 class CommitStreamRequest(_message.Message):
     __slots__ = ("part", "is_last")
@@ -126,10 +128,12 @@ class CommitResponse(_message.Message):
     def __init__(self, timestamp: _Optional[int] = ..., is_duplicate: _Optional[bool] = ...) -> None: ...
 
 class GetOutcomeRequest(_message.Message):
-    __slots__ = ("idempotency_key",)
+    __slots__ = ("idempotency_key", "attempt_id")
     IDEMPOTENCY_KEY_FIELD_NUMBER: _ClassVar[int]
+    ATTEMPT_ID_FIELD_NUMBER: _ClassVar[int]
     idempotency_key: str
-    def __init__(self, idempotency_key: _Optional[str] = ...) -> None: ...
+    attempt_id: str
+    def __init__(self, idempotency_key: _Optional[str] = ..., attempt_id: _Optional[str] = ...) -> None: ...
 
 class GetOutcomeResponse(_message.Message):
     __slots__ = ("is_committed", "timestamp")

@@ -1,0 +1,156 @@
+//! The removal of expired keys, by one elected session.
+
+use std::collections::HashSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use jovial_client::{
+    Client, Collection, CollectionSpec, Error, ErrorKind, KeyRange, Lease, ReadTarget, ReadTime,
+    Result, Row, Timestamp,
+};
+use jovial_reconciler::{SYSTEM_TENANT, ensure_table};
+use tokio::sync::watch;
+
+use super::age::{AgeIndex, get_tick_interval};
+use super::{Record, TABLE_NAME};
+
+/// The session that wins this role removes the expired keys.
+const EXPIRY_ROLE: &str = "session/idempotency";
+
+/// The table of the system tenant, and the row in it, that pass the [`AgeIndex`] to a successor.
+const AGE_TABLE_NAME: &str = "idempotency";
+const AGE_ROW_KEY: &[u8] = b"ages.v1";
+
+const MAX_EXPIRY_BATCH: usize = 1000;
+
+/// Campaigns among the sessions, and while elected removes the keys older than `retention`.
+pub async fn expire_keys(lease: &Lease, retention: Duration) -> Result<Infallible> {
+    let election = lease.open_election(EXPIRY_ROLE);
+    loop {
+        let leadership = election.campaign().await?;
+        let (cutoff_sender, cutoff_receiver) = watch::channel(Timestamp::MIN);
+        tokio::select! {
+            () = leadership.wait_until_ended() => {}
+            never = advance_cutoff(&leadership, retention, cutoff_sender) => match never {},
+            () = retract_keys_at_each_cutoff(&leadership, cutoff_receiver) => {}
+        }
+    }
+}
+
+/// Sends the highest timestamp that is older than `retention`, whenever it rises.
+async fn advance_cutoff(
+    lease: &Lease,
+    retention: Duration,
+    cutoffs: watch::Sender<Timestamp>,
+) -> Infallible {
+    let (mut previous_tick, mut has_key_tables) = (None, false);
+    loop {
+        tokio::time::sleep(get_tick_interval(retention)).await;
+        has_key_tables = has_key_tables || !list_key_tables(lease.client()).await.is_empty();
+        if !has_key_tables {
+            continue;
+        }
+        match record_tick(lease, previous_tick.take(), retention).await {
+            Ok((timestamp, cutoff)) => {
+                previous_tick = Some(timestamp);
+                if let Some(cutoff) = cutoff.filter(|cutoff| *cutoff > *cutoffs.borrow()) {
+                    cutoffs.send_replace(cutoff);
+                }
+            }
+            Err(error) => tracing::warn!(%error, "cannot record the ages of idempotency keys"),
+        }
+    }
+}
+
+/// Applies [`AgeIndex::record_tick`] to the stored index. Returns the tick and the cutoff.
+async fn record_tick(
+    lease: &Lease,
+    previous: Option<Timestamp>,
+    retention: Duration,
+) -> Result<(Timestamp, Option<Timestamp>)> {
+    let spec = CollectionSpec::table(format!("{SYSTEM_TENANT}/{AGE_TABLE_NAME}"));
+    let table = ensure_table(lease.client(), spec).await?;
+    let targets = [ReadTarget::key(&table, AGE_ROW_KEY)];
+    let update = lease.read_then_write(&targets, |snapshot, transaction| {
+        // An index that cannot be decoded starts again, which only delays the expiry.
+        let mut index = AgeIndex::default();
+        for row in snapshot.rows(0) {
+            index = serde_json::from_slice(row.value).unwrap_or_default();
+            transaction.write(&table, row.key, row.value, row.diff.wrapping_neg());
+        }
+        let cutoff = index.record_tick(previous, snapshot.timestamp(), retention);
+        let value = serde_json::to_vec(&index).expect("an index has only integers");
+        transaction.write(&table, AGE_ROW_KEY, &value, 1);
+        Ok(cutoff)
+    });
+    update.await
+}
+
+async fn retract_keys_at_each_cutoff(lease: &Lease, mut cutoffs: watch::Receiver<Timestamp>) {
+    while cutoffs.changed().await.is_ok() {
+        let cutoff = *cutoffs.borrow_and_update();
+        for table in list_key_tables(lease.client()).await {
+            if let Err(error) = retract_old_keys(lease, &table, cutoff).await {
+                tracing::warn!(table = table.name(), %error, "cannot expire idempotency keys");
+            }
+        }
+    }
+}
+
+async fn list_key_tables(client: &Client) -> Vec<Collection> {
+    let mut collections = client.list_collections(None).await.unwrap_or_else(|error| {
+        tracing::warn!(%error, "cannot list the tables of idempotency keys");
+        Vec::new()
+    });
+    collections
+        .retain(|table| table.name().split_once('/').is_some_and(|name| name.1 == TABLE_NAME));
+    collections
+}
+
+/// Retracts the rows that were committed at or below `cutoff`.
+async fn retract_old_keys(lease: &Lease, table: &Collection, cutoff: Timestamp) -> Result<()> {
+    let mut scan = lease.client().scan(&[ReadTarget::all(table)], ReadTime::Latest).await?;
+    while let Some(chunk) = scan.next_chunk().await? {
+        let candidates = chunk.rows.iter().filter(|row| {
+            Record::decode(row.value).is_ok_and(|it| it.estimate_commit_timestamp() <= cutoff)
+        });
+        for rows in candidates.collect::<Vec<_>>().chunks(MAX_EXPIRY_BATCH) {
+            let recent_indexes = find_updated_rows(lease.client(), table, rows, cutoff).await?;
+            if recent_indexes.len() == rows.len() {
+                continue;
+            }
+            let mut transaction = lease.begin_transaction();
+            for (_, row) in (0..).zip(rows).filter(|(index, _)| !recent_indexes.contains(index)) {
+                // An earlier retraction with an unknown outcome must not be repeated.
+                let range = KeyRange::single(row.key.to_vec());
+                transaction.require_unchanged(table, range, scan.timestamp());
+                transaction.write(table, row.key, row.value, row.diff.wrapping_neg());
+            }
+            transaction.commit().await?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the indexes of the `rows` that have an update in the retained history above `cutoff`. A
+/// record's own timestamps were taken before its commit, which may have been slow.
+async fn find_updated_rows(
+    client: &Client,
+    table: &Collection,
+    rows: &[Row<'_>],
+    cutoff: Timestamp,
+) -> Result<HashSet<u32>> {
+    let targets: Vec<_> = rows.iter().map(|row| ReadTarget::key(table, row.key)).collect();
+    let mut indexes = HashSet::new();
+    let collect_indexes = async {
+        let mut scan = client.scan_updates(&targets, cutoff, ReadTime::Latest).await?;
+        while let Some(chunk) = scan.next_chunk().await? {
+            indexes.insert(chunk.target_index);
+        }
+        Ok::<_, Error>(())
+    };
+    match collect_indexes.await {
+        Err(error) if error.kind != ErrorKind::Compacted => Err(error),
+        _ => Ok(indexes),
+    }
+}

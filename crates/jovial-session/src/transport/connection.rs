@@ -1,0 +1,134 @@
+//! One connection: its authentication, its share of the session, and what closes it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::Request;
+use axum::response::Response;
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::{Body as _, Incoming};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
+use hyper_util::server::graceful::Watcher;
+use hyper_util::service::TowerToHyperService;
+use jovial_reconciler::metrics::GaugeShare;
+use tokio::net::TcpStream;
+use tokio_util::sync::CancellationToken;
+use tower::{BoxError, ServiceExt};
+
+use super::admission::get_error_encoder;
+use crate::access::Caller;
+use crate::backlog::{Backlog, BacklogGuard};
+use crate::budget::Budget;
+use crate::metrics::METRICS;
+use crate::session::Session;
+
+/// The time for the first byte and the TLS handshake.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a connection above its tenant's share stays open, to receive that error.
+const REFUSAL_TIMEOUT: Duration = Duration::from_millis(500);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(20);
+const MAX_CALLS_PER_CONNECTION: u32 = 1024;
+/// The next frame of a response is not produced while this much of it is unsent.
+const SEND_BUFFER_BYTES: usize = 64 << 10;
+/// The memory of a response frame, apart from its contents.
+const FRAME_OVERHEAD_BYTES: usize = 4 << 10;
+
+pub struct ConnectionServer {
+    pub session: Arc<Session>,
+    pub router: Router,
+    /// The authenticated connections.
+    pub budget: Budget,
+}
+
+impl ConnectionServer {
+    pub async fn serve_socket(&self, socket: TcpStream, watcher: Watcher) -> Result<(), BoxError> {
+        let handshake = async {
+            socket.peek(&mut [0]).await?;
+            let (security, protocols) = (&self.session.options.security, ["h2", "http/1.1"]);
+            let accept = jovial_net::accept_foreign_protocol(socket, security, &protocols);
+            Ok::<_, BoxError>(accept.await?)
+        };
+        let (stream, principal) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        let _connection_count = GaugeShare::new(&METRICS.connections, 1);
+        let caller = Caller(principal);
+        let permit = self.budget.take_units(&caller, 1);
+        let router = match permit.as_ref().map_err(Clone::clone) {
+            Ok(_) => self.router.clone(),
+            Err(error) => Router::new()
+                .fallback(async move |request: Request| get_error_encoder(&request)(error)),
+        };
+        let eviction = CancellationToken::new();
+        let account = Arc::new(ResponseAccount {
+            backlog: self.session.backlog.clone(),
+            caller: caller.clone(),
+            eviction: eviction.clone(),
+        });
+        let service = router
+            .map_request(move |mut request: Request<Incoming>| {
+                request.extensions_mut().insert(caller.clone());
+                request
+            })
+            .map_response(move |response| Arc::clone(&account).track_response(response));
+        let builder = configure_protocols();
+        let connection =
+            builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(service));
+        tokio::select! {
+            result = watcher.watch(connection) => result,
+            () = eviction.cancelled() => Err("its responses were not read".into()),
+            () = tokio::time::sleep(REFUSAL_TIMEOUT), if permit.is_err() => {
+                Err("its tenant has too many connections".into())
+            }
+        }
+    }
+}
+
+fn configure_protocols() -> auto::Builder<TokioExecutor> {
+    let mut builder = auto::Builder::new(TokioExecutor::new());
+    builder.http1().timer(TokioTimer::new()).max_buf_size(SEND_BUFFER_BYTES);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+        .max_send_buf_size(SEND_BUFFER_BYTES)
+        .max_concurrent_streams(MAX_CALLS_PER_CONNECTION);
+    builder
+}
+
+/// Puts the response frames of one connection in the backlog, until they are written to it.
+struct ResponseAccount {
+    backlog: Backlog,
+    caller: Caller,
+    eviction: CancellationToken,
+}
+
+struct TrackedFrame {
+    bytes: Bytes,
+    _guard: BacklogGuard,
+}
+
+impl AsRef<[u8]> for TrackedFrame {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl ResponseAccount {
+    fn track_response(self: Arc<Self>, response: Response) -> Response {
+        response.map(|body| match body.is_end_stream() {
+            true => body,
+            false => Body::new(
+                body.map_frame(move |frame| frame.map_data(|bytes| self.track_frame(bytes))),
+            ),
+        })
+    }
+
+    fn track_frame(&self, bytes: Bytes) -> Bytes {
+        let byte_count = FRAME_OVERHEAD_BYTES + bytes.len();
+        let _guard = self.backlog.add_entry(&self.caller, byte_count, &self.eviction);
+        Bytes::from_owner(TrackedFrame { bytes, _guard })
+    }
+}
