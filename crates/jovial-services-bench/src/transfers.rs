@@ -174,7 +174,7 @@ impl Caller {
                     continue;
                 }
             };
-            request.idempotency_key.clone_from(&idempotency_key);
+            request.idempotency_key = Some(idempotency_key.clone());
             match self.sessions[self.current_index].commit(request).await.map(|r| r.into_inner()) {
                 Ok(response) => {
                     self.counts.recovered_commits += usize::from(response.is_duplicate);
@@ -236,7 +236,7 @@ impl Caller {
     }
 
     async fn get_outcome(&mut self, idempotency_key: String) -> Result<Option<Timestamp>> {
-        let request = api::GetOutcomeRequest { idempotency_key };
+        let request = api::GetOutcomeRequest { idempotency_key, attempt_id: None };
         loop {
             match self.sessions[self.current_index].get_outcome(request.clone()).await {
                 Ok(response) => {
