@@ -1,13 +1,13 @@
 //! Exact sums of decimal numbers.
 
-use std::num::Wrapping;
+use crate::integer::CheckedInteger;
 
 const FRACTION_DIGITS: usize = 18;
 const FRACTION_UNITS: i128 = 10i128.pow(FRACTION_DIGITS as u32);
 
 /// An integer part, and a fraction in units of 10^-18. The two are summed separately, so the
 /// fraction of a sum can exceed one and differ in sign from the integer part.
-pub type Decimal = (Wrapping<i128>, Wrapping<i128>);
+pub type Decimal = (CheckedInteger, CheckedInteger);
 
 /// Parses `[+-]DIGITS[.DIGITS]`, with an integer part of 64 bits and at most 18 fraction digits.
 pub fn parse_decimal(text: &[u8]) -> Option<Decimal> {
@@ -19,19 +19,21 @@ pub fn parse_decimal(text: &[u8]) -> Option<Decimal> {
     let sign = if integer.starts_with('-') { -1 } else { 1 };
     let scale = 10i128.pow((FRACTION_DIGITS - fraction.len()) as u32);
     let fraction = sign * fraction.parse::<i128>().ok()? * scale;
-    Some((Wrapping(integer.parse::<i64>().ok()?.into()), Wrapping(fraction)))
+    Some((CheckedInteger::new(integer.parse::<i64>().ok()?), CheckedInteger::new(fraction)))
 }
 
-/// Formats a sum with no trailing zeros, and with no decimal point if it is an integer.
-pub fn format_decimal((integer, fraction): Decimal) -> String {
-    let floor = (integer + Wrapping(fraction.0.div_euclid(FRACTION_UNITS))).0;
-    let fraction = fraction.0.rem_euclid(FRACTION_UNITS);
+/// Formats a sum with no trailing zeros, and with no decimal point if it is an integer. Returns
+/// `None` if the sum has overflowed.
+pub fn format_decimal((integer, fraction): Decimal) -> Option<String> {
+    let fraction = fraction.get_value()?;
+    let floor = (integer + CheckedInteger::new(fraction.div_euclid(FRACTION_UNITS))).get_value()?;
+    let fraction = fraction.rem_euclid(FRACTION_UNITS);
     let text = match (fraction, floor < 0) {
-        (0, _) => return floor.to_string(),
+        (0, _) => return Some(floor.to_string()),
         (_, false) => format!("{floor}.{fraction:0FRACTION_DIGITS$}"),
         (_, true) => format!("-{}.{:0FRACTION_DIGITS$}", -(floor + 1), FRACTION_UNITS - fraction),
     };
-    text.trim_end_matches('0').to_owned()
+    Some(text.trim_end_matches('0').to_owned())
 }
 
 #[cfg(test)]
@@ -40,7 +42,7 @@ mod tests {
 
     fn sum_numbers(numbers: &[&str]) -> String {
         let parsed = numbers.iter().map(|number| parse_decimal(number.as_bytes()).unwrap());
-        format_decimal(parsed.fold(Decimal::default(), |a, b| (a.0 + b.0, a.1 + b.1)))
+        format_decimal(parsed.fold(Decimal::default(), |a, b| (a.0 + b.0, a.1 + b.1))).unwrap()
     }
 
     #[test]

@@ -14,12 +14,14 @@
 //! let input = Rows::from_iter([Row { key: b"k", value: b"v", diff: 2 }]);
 //! dataflow.insert_rows(0, Timestamp(5), &input);
 //! let expected = Rows::from_iter([Row { key: b"k", value: b"2", diff: 1 }]);
-//! assert_eq!(dataflow.advance_to(Timestamp(6)), [(Timestamp(5), expected)]);
+//! assert_eq!(dataflow.advance_to(Timestamp(6)).unwrap(), [(Timestamp(5), expected)]);
 //! ```
 
 mod dataflow;
 mod decimal;
+mod integer;
 mod operator;
+mod output_counts;
 
 pub use dataflow::OperatorDataflow;
 pub use operator::Operator;

@@ -1,4 +1,5 @@
-use std::num::Wrapping;
+use std::cell::Cell;
+use std::rc::Rc;
 use std::str::FromStr;
 
 use differential_dataflow::operators::CountTotal;
@@ -7,13 +8,19 @@ use jovial_types::{Error, Result};
 use timely::dataflow::operators::vec::Map;
 
 use crate::decimal::{Decimal, format_decimal, parse_decimal};
+use crate::integer::CheckedInteger;
 
 pub(crate) type KeyValue = (Vec<u8>, Vec<u8>);
-pub(crate) type Diff = Wrapping<i64>;
+pub(crate) type Diff = CheckedInteger;
 pub(crate) type Relation<'scope> = VecCollection<'scope, u64, KeyValue, Diff>;
 
 /// The row count of a key, the count of its rows that are not numbers, and the sum of the others.
 type Accumulator = (Diff, Diff, Decimal);
+
+/// The memory that the joins of one dataflow may fill with rows between two advances of its upper.
+pub(crate) const MAX_JOIN_OUTPUT_BYTES: usize = 1 << 30;
+/// The memory of a buffered update, apart from the bytes of its key and value.
+const UPDATE_OVERHEAD_BYTES: usize = 128;
 
 /// What a view computes from its inputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,12 +60,21 @@ impl Operator {
     }
 
     /// Adds the operator to the dataflow of `inputs`, which must not be empty.
-    pub(crate) fn render(self, inputs: Vec<Relation<'_>>) -> Relation<'_> {
+    ///
+    /// A join adds the size of its rows to `joined_bytes`, and omits them once that is above
+    /// `MAX_JOIN_OUTPUT_BYTES`. The output is then invalid.
+    pub(crate) fn render<'scope>(
+        self,
+        inputs: Vec<Relation<'scope>>,
+        joined_bytes: &Rc<Cell<usize>>,
+    ) -> Relation<'scope> {
         let inputs = inputs.into_iter();
         let output = match self {
             Self::Count | Self::Sum => inputs.reduce(Relation::concat).map(|i| self.aggregate(i)),
             Self::Union => inputs.reduce(Relation::concat),
-            Self::Join => inputs.map(escape_values).reduce(join_by_key),
+            Self::Join => inputs
+                .map(escape_values)
+                .reduce(|left, right| join_by_key(left, right, Rc::clone(joined_bytes))),
         };
         output.expect("a view has at least one input")
     }
@@ -70,7 +86,10 @@ impl Operator {
         });
         let totals = accumulators.as_collection().count_total();
         let output = totals.inner.map(move |((key, total), timestamp, diff)| {
-            ((key, self.format_total(total).into_bytes()), timestamp, Wrapping(diff as i64))
+            match self.format_total(total) {
+                Some(text) => ((key, text.into_bytes()), timestamp, Diff::new(diff as i64)),
+                None => ((key, Vec::new()), timestamp, Diff::OVERFLOW),
+            }
         });
         output.as_collection()
     }
@@ -78,18 +97,18 @@ impl Operator {
     fn create_accumulator(self, value: &[u8], diff: Diff) -> Accumulator {
         let number =
             if self == Self::Sum { parse_decimal(value) } else { Some(Decimal::default()) };
-        let factor = Wrapping(i128::from(diff.0));
         match number {
-            Some((integer, fraction)) => (diff, Wrapping(0), (integer * factor, fraction * factor)),
+            Some((integer, fraction)) => (diff, Diff::default(), (integer * diff, fraction * diff)),
             None => (diff, diff, Decimal::default()),
         }
     }
 
-    fn format_total(self, (row_count, malformed_count, sum): Accumulator) -> String {
+    /// Returns `None` after an overflow.
+    fn format_total(self, (row_count, malformed_count, sum): Accumulator) -> Option<String> {
         match self {
-            Self::Sum if malformed_count.0 != 0 => "NaN".to_owned(),
+            Self::Sum if malformed_count.get_value()? != 0 => Some("NaN".to_owned()),
             Self::Sum => format_decimal(sum),
-            _ => row_count.to_string(),
+            _ => Some(row_count.get_value()?.to_string()),
         }
     }
 }
@@ -107,6 +126,15 @@ fn escape_values(input: Relation<'_>) -> Relation<'_> {
     })
 }
 
-fn join_by_key<'scope>(left: Relation<'scope>, right: Relation<'scope>) -> Relation<'scope> {
-    left.join_map(right, |key, left, right| (key.clone(), [left, &b","[..], right].concat()))
+fn join_by_key<'scope>(
+    left: Relation<'scope>,
+    right: Relation<'scope>,
+    joined_bytes: Rc<Cell<usize>>,
+) -> Relation<'scope> {
+    left.join_core(right.arrange_by_key(), move |key, left, right| {
+        let row_bytes = UPDATE_OVERHEAD_BYTES + key.len() + left.len() + right.len();
+        joined_bytes.set(joined_bytes.get().saturating_add(row_bytes));
+        (joined_bytes.get() <= MAX_JOIN_OUTPUT_BYTES)
+            .then(|| (key.clone(), [left, &b","[..], right].concat()))
+    })
 }

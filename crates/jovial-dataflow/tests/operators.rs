@@ -70,12 +70,12 @@ proptest! {
             let timestamp = Timestamp(index as u64);
             dataflow.insert_rows(*input_index, timestamp, &create_rows(key, &value.to_string(), *diff));
             if index % batch_size == 0 {
-                let batches = dataflow.advance_to(timestamp);
+                let batches = dataflow.advance_to(timestamp).unwrap();
                 prop_assert!(batches.iter().all(|batch| batch.0 < timestamp));
                 output.extend(batches);
             }
         }
-        output.extend(dataflow.advance_to(Timestamp(updates.len() as u64)));
+        output.extend(dataflow.advance_to(Timestamp(updates.len() as u64)).unwrap());
         let (mut inputs, mut actual) = (<[Contents; 2]>::default(), Contents::new());
         for (index, (input_index, key, value, diff)) in updates.iter().enumerate() {
             add_row(&mut inputs[*input_index], key, &value.to_string(), *diff);
@@ -90,11 +90,17 @@ fn report_nan_until_malformed_number_is_retracted() {
     let mut dataflow = OperatorDataflow::new(Operator::Sum, 1);
     dataflow.insert_rows(0, Timestamp(1), &create_rows("k", "1.5", 3));
     dataflow.insert_rows(0, Timestamp(1), &create_rows("k", "text", 1));
-    assert_eq!(dataflow.advance_to(Timestamp(2)), [(Timestamp(1), create_rows("k", "NaN", 1))]);
+    assert_eq!(
+        dataflow.advance_to(Timestamp(2)).unwrap(),
+        [(Timestamp(1), create_rows("k", "NaN", 1))]
+    );
     dataflow.insert_rows(0, Timestamp(2), &create_rows("k", "text", -1));
     let expected =
         [Row { key: b"k", value: b"4.5", diff: 1 }, Row { key: b"k", value: b"NaN", diff: -1 }];
-    assert_eq!(dataflow.advance_to(Timestamp(3)), [(Timestamp(2), Rows::from_iter(expected))]);
+    assert_eq!(
+        dataflow.advance_to(Timestamp(3)).unwrap(),
+        [(Timestamp(2), Rows::from_iter(expected))]
+    );
 }
 
 #[test]
@@ -104,5 +110,68 @@ fn escape_separators_in_joined_values() {
         dataflow.insert_rows(input_index, Timestamp(1), &create_rows("k", value, 2));
     }
     let expected = create_rows("k", r"a\,b,c\\,", 8);
-    assert_eq!(dataflow.advance_to(Timestamp(2)), [(Timestamp(1), expected)]);
+    assert_eq!(dataflow.advance_to(Timestamp(2)).unwrap(), [(Timestamp(1), expected)]);
+}
+
+/// Applies each list of `(input_index, value, diff)` at its own timestamp, all with one key.
+fn compute_output(
+    operator: Operator,
+    input_count: usize,
+    steps: &[&[(usize, &str, i64)]],
+) -> Result<Vec<(String, i64)>, String> {
+    let (mut dataflow, mut output) =
+        (OperatorDataflow::new(operator, input_count), Contents::new());
+    for (updates, timestamp) in steps.iter().zip((0..).map(Timestamp)) {
+        for (input_index, value, diff) in *updates {
+            dataflow.insert_rows(*input_index, timestamp, &create_rows("k", value, *diff));
+        }
+        let batches = dataflow.advance_to(timestamp.next()).map_err(|error| error.message)?;
+        batches.iter().for_each(|(_, rows)| add_rows(&mut output, rows));
+    }
+    Ok(output.into_iter().map(|((_, value), count)| (value, count)).collect())
+}
+
+const MAX: i64 = i64::MAX;
+const MAX_TEXT: &str = "9223372036854775807";
+
+#[test]
+fn compute_exact_results_from_counts_at_the_limit() {
+    let wrapping_to_zero: &[_] = &[(0, "1", MAX), (0, "2", MAX), (1, "3", 2)];
+    let cases: [(_, &[&[_]], _); 5] = [
+        (Operator::Count, &[wrapping_to_zero], ("18446744073709551616", 1)),
+        (Operator::Sum, &[wrapping_to_zero], ("27670116110564327427", 1)),
+        (Operator::Sum, &[&[(0, MAX_TEXT, MAX)]], ("85070591730234615847396907784232501249", 1)),
+        (Operator::Union, &[&[(0, "v", MAX)], &[(1, "v", -MAX)], &[(1, "v", MAX)]], ("v", MAX)),
+        (Operator::Join, &[&[(0, "a", MAX), (1, "b", -1)]], ("a,b", -MAX)),
+    ];
+    for (operator, steps, (value, count)) in cases {
+        assert_eq!(compute_output(operator, 2, steps), Ok(vec![(value.to_owned(), count)]));
+    }
+}
+
+#[test]
+fn refuse_results_that_overflow() {
+    let cases: [(_, _, &[&[_]]); 8] = [
+        (Operator::Sum, 3, &[&[(0, MAX_TEXT, MAX), (1, MAX_TEXT, MAX), (2, MAX_TEXT, MAX)]]),
+        (Operator::Union, 2, &[&[(0, "v", MAX), (1, "v", MAX)]]),
+        (Operator::Union, 2, &[&[(0, "v", MAX)], &[(1, "v", 1)]]),
+        (Operator::Union, 2, &[&[(0, "v", 1)], &[(1, "v", MAX)]]),
+        (Operator::Union, 1, &[&[(0, "v", i64::MIN)]]),
+        (Operator::Join, 2, &[&[(0, "a", 1 << 32), (1, "b", 1 << 32)]]),
+        (Operator::Join, 2, &[&[(0, "a", 1 << 31), (1, "b", 1 << 31)], &[(0, "a", 1 << 31)]]),
+        // The product is 2^186, which is 0 modulo 2^128.
+        (Operator::Join, 3, &[&[(0, "a", 1 << 62), (1, "b", 1 << 62), (2, "c", 1 << 62)]]),
+    ];
+    for (operator, input_count, steps) in cases {
+        let message = compute_output(operator, input_count, steps).unwrap_err();
+        assert!(message.contains("overflow"), "steps={steps:?}: {message}");
+    }
+}
+
+#[test]
+fn refuse_join_whose_output_exceeds_the_memory_limit() {
+    let values: Vec<_> = (0..400).map(|index| format!("{index:050000}")).collect();
+    let updates = (0..2).flat_map(|input| values.iter().map(move |value| (input, &**value, 1)));
+    let message = compute_output(Operator::Join, 2, &[&updates.collect::<Vec<_>>()]).unwrap_err();
+    assert!(message.contains("too large"), "{message}");
 }

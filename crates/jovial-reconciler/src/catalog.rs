@@ -1,17 +1,23 @@
 //! Creating, listing and dropping views.
+//!
+//! A view is a source and a definition, which no transaction can change together. It exists while
+//! it has both. A creation makes the source hidden, commits the definition and publishes the source;
+//! a drop drops the source and retracts the definition. [`repair_views`] does the last step of
+//! either after a crash.
 
+use std::collections::BTreeSet;
 use std::slice;
 
 use jovial_client::{
-    Client, Collection, CollectionSpec, Error, ErrorKind, Lease, ReadTarget, ReadTime, Result,
-    validate_name,
+    Client, Collection, CollectionId, CollectionSpec, Error, ErrorKind, HoldMode, Lease, ReadHold,
+    ReadTarget, ReadTime, Result, Timestamp, validate_name,
 };
 use serde::de::DeserializeOwned;
 
 use crate::definition::{
     decode_records, encode_record, get_assignments_table_spec, get_views_table_spec,
 };
-use crate::{Assignment, ViewDefinition, Workload};
+use crate::{Assignment, CollectionReference, ViewDefinition, Workload};
 
 /// The most inputs of one view.
 const MAX_INPUT_COUNT: usize = 64;
@@ -29,11 +35,10 @@ pub struct ViewSpec {
     pub inputs: Vec<String>,
 }
 
-/// Creates the views' sources, and then their definitions in one transaction. A view is readable
-/// from the time of this call, once a worker has computed it.
+/// Creates views, all or none. A view is readable from the end of this call, once a worker has
+/// computed it.
 ///
-/// A crash between the two steps leaves sources without definitions, which can be dropped like any
-/// collection.
+/// A cancelled or crashed call leaves complete views, or hidden sources that a repeat replaces.
 pub async fn create_views(
     lease: &Lease,
     workload: &dyn Workload,
@@ -47,7 +52,7 @@ pub async fn create_views(
     }
     let created_at = client.get_timestamp().await?;
     let sources: Vec<_> = specs.iter().map(|spec| CollectionSpec::source(&spec.name)).collect();
-    let outputs = client.create_collections(&sources).await?;
+    let outputs = client.create_hidden_collections(&sources).await?;
 
     let mut definitions = Vec::new();
     for ((spec, inputs), output) in specs.iter().zip(&inputs).zip(&outputs) {
@@ -59,13 +64,22 @@ pub async fn create_views(
             created_at,
         });
     }
-    match define_views(lease, &definitions).await {
-        Err(error) if error.kind != ErrorKind::Indeterminate => {
-            client.drop_collections(&outputs).await?;
-            Err(error)
-        }
-        result => result.map(|()| definitions),
+    let complete = async {
+        define_views(lease, &definitions).await?;
+        client.publish_collections(&outputs).await
+    };
+    let Err(error) = complete.await else { return Ok(definitions) };
+    let mut is_undone = true;
+    for output in outputs.chunks(1) {
+        is_undone &= ignore_not_found(client.drop_collections(output).await).is_ok();
     }
+    Err(match error.kind {
+        _ if !is_undone => {
+            Error::new(ErrorKind::Indeterminate, format!("the view may exist: {}", error.message))
+        }
+        ErrorKind::NotFound => Error::new(ErrorKind::Conflict, "another call is creating the view"),
+        _ => error,
+    })
 }
 
 /// Writes `definitions` in one transaction. Their outputs must exist and have no definition yet.
@@ -76,6 +90,40 @@ pub async fn define_views(lease: &Lease, definitions: &[ViewDefinition]) -> Resu
         transaction.write(&table, definition.output.name.as_bytes(), &encode_record(definition), 1);
     }
     transaction.commit().await.map(drop)
+}
+
+/// Publishes the hidden outputs of `definitions`, and retracts the definitions whose outputs are
+/// dropped.
+pub(crate) async fn repair_views(lease: &Lease, definitions: &[ViewDefinition]) -> Result<()> {
+    let client = lease.client();
+    let ids: Vec<_> = definitions.iter().map(|view| view.output.id).collect();
+    let mut hidden_ids = Vec::new();
+    for (view, entry) in definitions.iter().zip(client.get_catalog_entries(&ids).await?) {
+        match entry.filter(|entry| !entry.is_dropped) {
+            None => retract_definition(lease, &view.output).await?,
+            Some(entry) if entry.is_hidden => hidden_ids.push(entry.id),
+            Some(_) => {}
+        }
+    }
+    if !hidden_ids.is_empty() {
+        client.publish_collections(&client.resolve_collection_ids(&hidden_ids).await?).await?;
+    }
+    Ok(())
+}
+
+async fn retract_definition(lease: &Lease, output: &CollectionReference) -> Result<()> {
+    let table = ensure_table(lease.client(), get_views_table_spec()).await?;
+    let target = ReadTarget::key(&table, output.name.as_bytes());
+    let retract = lease.read_then_write(slice::from_ref(&target), |snapshot, transaction| {
+        for row in snapshot.rows(0) {
+            // Only a row with a positive count is decoded, so its negation cannot overflow.
+            if decode_records([row]).iter().any(|view: &ViewDefinition| view.output == *output) {
+                transaction.write(&table, row.key, row.value, -row.diff);
+            }
+        }
+        Ok(())
+    });
+    retract.await.map(drop)
 }
 
 fn validate_spec(workload: &dyn Workload, spec: &ViewSpec) -> Result<()> {
@@ -89,47 +137,69 @@ fn validate_spec(workload: &dyn Workload, spec: &ViewSpec) -> Result<()> {
     workload.validate_plan(&spec.plan, input_count)
 }
 
-/// Drops the view's source, and then its definition, so a call that failed can be repeated. Fails
-/// with `conflict` if another view reads it.
+/// Drops a view. Fails with `conflict` if another view reads it.
 pub async fn drop_view(lease: &Lease, name: &str) -> Result<()> {
     let client = lease.client();
     let views = list_views(client).await?;
-    let outputs: Vec<_> =
-        views.iter().filter(|view| view.output.name == name).map(|view| view.output.id).collect();
-    if outputs.is_empty() {
+    let Some(ViewDefinition { output, .. }) = views.iter().find(|view| view.output.name == name)
+    else {
         return Err(Error::new(ErrorKind::NotFound, format!("view does not exist: name={name:?}")));
-    }
-    let is_reader = |view: &&ViewDefinition| view.inputs.iter().any(|i| outputs.contains(&i.id));
-    let reader_count = views.iter().filter(is_reader).count();
+    };
+    let reader_count = views.iter().filter(|view| view.inputs.contains(output)).count();
     if reader_count > 0 {
         return Err(Error::new(
             ErrorKind::Conflict,
             format!("drop the views that read {name:?} first: reader_count={reader_count}"),
         ));
     }
-    for output in &outputs {
-        let drop_source = async {
-            client.drop_collections(&client.resolve_collection_ids(&[*output]).await?).await
-        };
-        ignore_not_found(drop_source.await)?;
+    client.drop_collections(&client.resolve_collection_ids(&[output.id]).await?).await?;
+    if let Err(error) = retract_definition(lease, output).await {
+        tracing::warn!(view = name, %error, "leaving a dropped view's definition to its controller");
     }
-    let table = ensure_table(client, get_views_table_spec()).await?;
-    let target = ReadTarget::key(&table, name.as_bytes());
-    let retract = lease.read_then_write(slice::from_ref(&target), |snapshot, transaction| {
-        for row in snapshot.rows(0) {
-            let is_dropped = |view: &ViewDefinition| outputs.contains(&view.output.id);
-            if decode_records([row]).iter().any(is_dropped) {
-                transaction.write(&table, row.key, row.value, -row.diff);
-            }
-        }
-        Ok(())
-    });
-    retract.await.map(|_| ())
+    Ok(())
 }
 
 /// Returns every view, in order of name.
 pub async fn list_views(client: &Client) -> Result<Vec<ViewDefinition>> {
-    read_records(client, &get_views_table_spec().name).await
+    let views: Vec<ViewDefinition> = read_records(client, &get_views_table_spec().name).await?;
+    let ids: Vec<_> = views.iter().map(|view| view.output.id).collect();
+    let pairs = views.into_iter().zip(client.get_catalog_entries(&ids).await?);
+    let pairs =
+        pairs.filter(|(_, entry)| entry.as_ref().is_some_and(|it| !it.is_dropped && !it.is_hidden));
+    Ok(pairs.map(|(view, _)| view).collect())
+}
+
+/// Keeps the view definitions readable at every timestamp from its creation on.
+#[derive(Debug)]
+pub struct DefinitionHistory {
+    client: Client,
+    /// `None` if no view had been defined yet.
+    _hold: Option<ReadHold>,
+}
+
+impl DefinitionHistory {
+    /// Holds the table of definitions, if it exists.
+    pub async fn hold(lease: &Lease) -> Result<Self> {
+        let client = lease.client().clone();
+        let acquire = async {
+            let table = client.resolve_collection(&get_views_table_spec().name).await?;
+            lease.acquire_holds(&[(table, Timestamp::MIN)], HoldMode::AtLeast).await
+        };
+        let hold = ignore_not_found(acquire.await)?;
+        Ok(Self { client, _hold: hold })
+    }
+
+    /// Returns the definitions at `timestamp`, also those whose outputs were hidden or dropped.
+    pub async fn read_at(self, timestamp: Timestamp) -> Result<Vec<ViewDefinition>> {
+        let table = self.client.resolve_collection(&get_views_table_spec().name).await;
+        let Some(table) = ignore_not_found(table)? else { return Ok(Vec::new()) };
+        if self.client.describe_collection(&table).await?.created_at > timestamp {
+            return Ok(Vec::new());
+        }
+        let snapshot =
+            self.client.read(&[ReadTarget::all(&table)], ReadTime::At(timestamp)).await?;
+        Ok(decode_records(snapshot.rows(0)))
+    }
 }
 
 /// Returns the current assignments of `cluster`, in order of view name.
@@ -151,6 +221,16 @@ pub async fn ensure_table(client: &Client, spec: CollectionSpec) -> Result<Colle
         Some(table) => Ok(table),
         None => Ok(client.ensure_collections(&[spec]).await?.remove(0)),
     }
+}
+
+/// Returns those of `ids` whose collections exist and are not dropped.
+pub(crate) async fn select_live_ids(
+    client: &Client,
+    ids: impl Iterator<Item = CollectionId>,
+) -> Result<BTreeSet<CollectionId>> {
+    let ids = Vec::from_iter(BTreeSet::from_iter(ids));
+    let entries = client.get_catalog_entries(&ids).await?.into_iter().flatten();
+    Ok(entries.filter(|entry| !entry.is_dropped).map(|entry| entry.id).collect())
 }
 
 pub(crate) fn ignore_not_found<T>(result: Result<T>) -> Result<Option<T>> {

@@ -24,7 +24,8 @@ mod worker;
 mod workload;
 
 pub use catalog::{
-    ViewSpec, create_views, define_views, drop_view, ensure_table, list_assignments, list_views,
+    DefinitionHistory, ViewSpec, create_views, define_views, drop_view, ensure_table,
+    list_assignments, list_views,
 };
 pub use controller::run_controller;
 pub use definition::{Assignment, CollectionReference, SYSTEM_TENANT, ViewDefinition};
@@ -32,4 +33,4 @@ pub use retry::{retry_transient, serve_under_leases};
 pub use status::report_status;
 pub use tokio_util::sync::CancellationToken;
 pub use worker::run_worker;
-pub use workload::{Dataflow, ProcessOptions, Workload};
+pub use workload::{Dataflow, DataflowTask, ProcessOptions, Workload};

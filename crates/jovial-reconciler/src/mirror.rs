@@ -41,20 +41,21 @@ async fn listen_to_table<T: DeserializeOwned>(
     let options = ListenOptions { progress_interval, is_held: false, ..ListenOptions::default() };
     let start = ListenStart::Snapshot(ReadTime::Latest);
     let mut listen = lease.listen_with(&targets, start, options).await?;
-    let mut counts = BTreeMap::<(Vec<u8>, Vec<u8>), i64>::new();
+    let mut counts = BTreeMap::<(Vec<u8>, Vec<u8>), i128>::new();
     let mut unpublished_timestamp = Some(listen.start_timestamp());
     loop {
         let batch = listen.next_batch().await?;
         for chunk in &batch.updates {
             unpublished_timestamp = Some(chunk.timestamp);
             for row in chunk.rows.iter() {
-                let count = counts.entry((row.key.into(), row.value.into())).or_default();
-                *count = count.wrapping_add(row.diff);
+                *counts.entry((row.key.into(), row.value.into())).or_default() +=
+                    i128::from(row.diff);
             }
         }
         if unpublished_timestamp.take_if(|timestamp| *timestamp < batch.upper).is_some() {
             counts.retain(|_, count| *count != 0);
-            let rows = counts.iter().map(|((key, value), &diff)| Row { key, value, diff });
+            let records = counts.iter().filter(|(_, count)| **count > 0);
+            let rows = records.map(|((key, value), _)| Row { key, value, diff: 1 });
             publish(decode_records(rows));
         }
     }

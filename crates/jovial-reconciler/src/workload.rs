@@ -1,7 +1,9 @@
 //! What an embedding program supplies.
 
+use std::io;
 use std::time::Duration;
 
+use futures::future::LocalBoxFuture;
 use jovial_client::{Lease, LeaseOptions, OwnerKind, Result, Rows, Timestamp};
 
 use crate::ViewDefinition;
@@ -18,7 +20,16 @@ pub trait Workload: Send + Sync + 'static {
     fn estimate_load(&self, _view: &ViewDefinition) -> u32 {
         1
     }
+
+    /// Runs `task`, which builds and drives one dataflow. By default it gets a thread of its own.
+    fn spawn_dataflow(&self, task: DataflowTask) -> io::Result<()> {
+        let thread = std::thread::Builder::new().name("dataflow".into());
+        thread.spawn(move || futures::executor::block_on(task())).map(drop)
+    }
 }
+
+/// Creates the future that runs one dataflow. The future needs no runtime, and may block.
+pub type DataflowTask = Box<dyn FnOnce() -> LocalBoxFuture<'static, ()> + Send>;
 
 /// The incremental computation of one view. It has its own thread, so its methods may block.
 ///
@@ -31,6 +42,13 @@ pub trait Dataflow {
     /// Declares the inputs complete below `upper`, and returns the new output updates below it.
     /// Not called while the inputs have no updates.
     fn advance_to(&mut self, upper: Timestamp) -> Vec<(Timestamp, Rows)>;
+
+    /// Called after each [`Self::advance_to`]. An error means that the output cannot be computed,
+    /// as after an overflow. The worker then discards that output and the dataflow, and refuses
+    /// reads of the view until a new dataflow succeeds at a later timestamp.
+    fn check_output(&self) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// The identity and the lease of a controller or a worker.

@@ -21,19 +21,30 @@ impl Workload for OperatorWorkload {
 
     fn build_dataflow(&self, view: &ViewDefinition) -> Result<Box<dyn Dataflow>> {
         self.validate_plan(&view.plan, view.inputs.len())?;
-        Ok(Box::new(OperatorAdapter(OperatorDataflow::new(view.plan.parse()?, view.inputs.len()))))
+        let dataflow = OperatorDataflow::new(view.plan.parse()?, view.inputs.len());
+        Ok(Box::new(OperatorAdapter { dataflow, error: None }))
     }
 }
 
-struct OperatorAdapter(OperatorDataflow);
+struct OperatorAdapter {
+    dataflow: OperatorDataflow,
+    error: Option<Error>,
+}
 
 impl Dataflow for OperatorAdapter {
     fn insert_rows(&mut self, input_index: usize, timestamp: Timestamp, rows: &Rows) {
-        self.0.insert_rows(input_index, timestamp, rows);
+        self.dataflow.insert_rows(input_index, timestamp, rows);
     }
 
     fn advance_to(&mut self, upper: Timestamp) -> Vec<(Timestamp, Rows)> {
-        self.0.advance_to(upper)
+        self.dataflow.advance_to(upper).unwrap_or_else(|error| {
+            self.error = Some(error);
+            Vec::new()
+        })
+    }
+
+    fn check_output(&self) -> Result<()> {
+        self.error.clone().map_or(Ok(()), Err)
     }
 }
 

@@ -8,7 +8,10 @@ use jovial_client::{
     ReadTime, Result, Timestamp,
 };
 use jovial_cluster::Signal;
-use jovial_services::{OperatorWorkload, ViewSpec, create_views, drop_view, list_assignments};
+use jovial_services::{
+    OperatorWorkload, ViewDefinition, ViewSpec, create_views, define_views, drop_view,
+    list_assignments, list_views,
+};
 use jovial_services_bench::Fleet;
 use jovial_services_bench::views::{check_view, start_hanging_controller};
 
@@ -296,6 +299,82 @@ async fn release_inputs_when_view_or_its_source_is_dropped() {
 
     client.drop_collections(std::slice::from_ref(&fixture.view)).await.unwrap();
     wait_until("the release", async || fixture.list_holders().await.is_empty()).await;
-    drop_view(lease, "t/view").await.unwrap();
+    assert_eq!(list_views(client).await, Ok(vec![]));
     wait_until("no assignments", async || list_assignments(client, "c1").await == Ok(vec![])).await;
+}
+
+#[tokio::test]
+async fn refuse_reads_during_overflow_and_recover_after_it() {
+    let mut fixture = Fixture::start().await;
+    fixture.start_cluster().await;
+    let (lease, inputs) = (&fixture.fleet.lease, vec!["t/input".to_owned(); 2]);
+    let spec =
+        ViewSpec { name: "t/union".into(), cluster: "c1".into(), plan: "union".into(), inputs };
+    create_views(lease, &OperatorWorkload, &[spec]).await.unwrap();
+    let union = lease.client().resolve_collection("t/union").await.unwrap();
+    let downstream = create_view(&fixture.fleet, "t/downstream", "c1", &["t/union"]).await;
+    let commit_diff = async |diff| {
+        let mut transaction = lease.begin_transaction();
+        transaction.write(&fixture.input, b"key", b"value", diff);
+        ReadTime::At(transaction.commit().await.unwrap())
+    };
+    fixture.read_count(&downstream, ReadTime::Latest).await.unwrap();
+    assert_eq!(fixture.read_count(&downstream, commit_diff(1).await).await.unwrap(), ["2"]);
+
+    let overflow_time = commit_diff(i64::MAX - 1).await;
+    for view in [&union, &downstream] {
+        let error = fixture.read_count(view, overflow_time).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Compacted, "{error}");
+    }
+    let count = fixture.read_count(&fixture.view, overflow_time).await.unwrap();
+    assert_eq!(count, [i64::MAX.to_string()]);
+
+    commit_diff(3 - i64::MAX).await;
+    let read_latest = async || fixture.read_count(&downstream, ReadTime::Latest).await;
+    wait_until("the recomputation", async || read_latest().await.is_ok()).await;
+    assert_eq!(read_latest().await.unwrap(), ["6"]);
+}
+
+#[tokio::test]
+async fn refuse_reads_after_input_is_created_again_and_recompute_new_view() {
+    let mut fixture = Fixture::start().await;
+    fixture.start_cluster().await;
+    let old_commit = ReadTime::At(fixture.commit_row().await);
+    assert_eq!(fixture.read_count(&fixture.view, old_commit).await.unwrap(), ["1"]);
+    let client = fixture.fleet.client.clone();
+    client.drop_collections(std::slice::from_ref(&fixture.input)).await.unwrap();
+    let specs = [CollectionSpec::table("t/input")];
+    fixture.input = client.create_collections(&specs).await.unwrap().remove(0);
+    fixture.commit_row().await;
+    let new_commit = ReadTime::At(fixture.commit_row().await);
+    let error = fixture.read_count(&fixture.view, new_commit).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Compacted, "{error}");
+
+    client.drop_collections(std::slice::from_ref(&fixture.view)).await.unwrap();
+    let view = create_view(&fixture.fleet, "t/view", "c1", &["t/input"]).await;
+    assert_eq!(list_views(&client).await.unwrap().len(), 1);
+    assert_eq!(fixture.read_count(&view, ReadTime::Latest).await.unwrap(), ["2"]);
+    assert_eq!(fixture.read_count(&view, old_commit).await.unwrap_err().kind, ErrorKind::Compacted);
+}
+
+#[tokio::test]
+async fn repeat_or_complete_interrupted_creation() {
+    let mut fixture = Fixture::start().await;
+    let (client, lease) = (fixture.fleet.client.clone(), fixture.fleet.lease.clone());
+    let specs = ["t/undefined", "t/unpublished"].map(CollectionSpec::source);
+    let outputs = client.create_hidden_collections(&specs).await.unwrap();
+    let first_view = list_views(&client).await.unwrap().remove(0);
+    let definition = ViewDefinition { output: (&outputs[1]).into(), ..first_view.clone() };
+    define_views(&lease, &[definition]).await.unwrap();
+    assert_eq!(list_views(&client).await.unwrap(), [first_view]);
+    assert_eq!(client.list_collections(Some("t")).await.unwrap().len(), 2);
+
+    let repeated = create_view(&fixture.fleet, "t/undefined", "c1", &["t/input"]).await;
+    fixture.start_cluster().await;
+    wait_until("the publication", async || list_views(&client).await.unwrap().len() == 3).await;
+    fixture.commit_row().await;
+    for view in [&repeated, &outputs[1]] {
+        assert_eq!(fixture.read_count(view, ReadTime::Latest).await.unwrap(), ["1"]);
+    }
+    assert_eq!(client.list_hidden_collections(None).await, Ok(vec![]));
 }

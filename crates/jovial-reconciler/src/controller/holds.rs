@@ -6,21 +6,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::slice;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::join_all;
 use jovial_client::{
-    Client, Collection, CollectionId, ErrorKind, FrontierOptions, FrontierWatch, HoldMode, Lease,
-    ReadHold, Result, Timestamp,
+    Collection, CollectionId, ErrorKind, FrontierOptions, FrontierWatch, HoldMode, Lease, ReadHold,
+    Result, Timestamp,
 };
+use tokio::time::Instant;
 
 use crate::ViewDefinition;
-use crate::catalog::ignore_not_found;
+use crate::catalog::{ignore_not_found, select_live_ids};
 
 pub(super) const DOWNGRADE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// How long a view's upper stands still before the controller looks for a dropped collection.
-const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often the controller looks for dropped collections, with one request for all its views.
+pub(super) const DROP_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Bounds the delay that an unavailable partition adds to one round of downgrades.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -30,8 +31,12 @@ struct HeldView {
     inputs: Vec<Collection>,
     upper: Timestamp,
     discovered_at: Instant,
-    /// When `upper` last advanced, or the collections were last found to exist.
-    checked_at: Instant,
+}
+
+impl HeldView {
+    fn iter_collection_ids(&self) -> impl Iterator<Item = CollectionId> {
+        self.inputs.iter().chain([&self.output]).map(Collection::id)
+    }
 }
 
 pub(super) struct InputHolds {
@@ -40,22 +45,33 @@ pub(super) struct InputHolds {
     /// By output. `None` for a view that has a dropped collection.
     views: BTreeMap<CollectionId, Option<HeldView>>,
     hold: Option<ReadHold>,
+    drops_checked_at: Instant,
 }
 
 impl InputHolds {
     pub fn new(lease: &Lease) -> Self {
         let frontiers = lease.client().watch_frontiers(&[], FrontierOptions::default());
         let lease = lease.with_timeout(CALL_TIMEOUT);
-        Self { lease, frontiers, views: BTreeMap::new(), hold: None }
+        Self {
+            lease,
+            frontiers,
+            views: BTreeMap::new(),
+            hold: None,
+            drops_checked_at: Instant::now(),
+        }
     }
 
     /// Acquires, downgrades and releases holds for `definitions`. Fails only with `denied` or
     /// `fenced`. The next call repeats whatever else failed.
     pub async fn reconcile(&mut self, definitions: &[ViewDefinition]) -> Result<()> {
         self.track_views(definitions).await?;
-        self.refresh_uppers().await;
+        if self.drops_checked_at.elapsed() > DROP_CHECK_INTERVAL {
+            self.drops_checked_at = Instant::now();
+            tolerate_failure(self.release_stopped_views().await)?;
+        }
         let mut sinces = BTreeMap::<Collection, Timestamp>::new();
-        for view in self.views.values().flatten() {
+        for view in self.views.values_mut().flatten() {
+            view.upper = view.upper.max(self.frontiers.get_upper(&view.output));
             for input in &view.inputs {
                 let since = sinces.entry(input.clone()).or_insert(Timestamp::MAX);
                 *since = view.upper.previous().min(*since);
@@ -92,8 +108,7 @@ impl InputHolds {
             let Some(collections) = tolerate_failure(result)? else { continue };
             let view = collections.map(|(output, inputs)| {
                 added.push(output.clone());
-                let (upper, now) = (Timestamp::MIN, Instant::now());
-                HeldView { output, inputs, upper, discovered_at: now, checked_at: now }
+                HeldView { output, inputs, upper: Timestamp::MIN, discovered_at: Instant::now() }
             });
             self.views.insert(id, view);
         }
@@ -103,24 +118,20 @@ impl InputHolds {
         Ok(())
     }
 
-    async fn refresh_uppers(&mut self) {
-        let (client, frontiers) = (self.lease.client(), &self.frontiers);
-        join_all(self.views.values_mut().map(|entry| async move {
-            let Some(view) = entry else { return };
-            let upper = frontiers.get_upper(&view.output);
-            if upper > view.upper {
-                (view.upper, view.checked_at) = (upper, Instant::now());
-            } else if view.checked_at.elapsed() > STALL_TIMEOUT {
-                view.checked_at = Instant::now();
-                if has_dropped_collection(client, view).await {
-                    let name = view.output.name();
-                    tracing::warn!(view = name, "releasing a view that has a dropped collection");
-                    frontiers.remove_collections(slice::from_ref(&view.output));
-                    *entry = None;
-                }
+    /// Stops tracking the views that have a dropped input or output.
+    async fn release_stopped_views(&mut self) -> Result<()> {
+        let ids = self.views.values().flatten().flat_map(HeldView::iter_collection_ids);
+        let live_ids = select_live_ids(self.lease.client(), ids).await?;
+        for entry in self.views.values_mut() {
+            let is_stopped =
+                |view: &mut HeldView| view.iter_collection_ids().any(|id| !live_ids.contains(&id));
+            if let Some(view) = entry.take_if(is_stopped) {
+                let name = view.output.name();
+                tracing::warn!(view = name, "releasing a view that has a dropped collection");
+                self.frontiers.remove_collections(slice::from_ref(&view.output));
             }
-        }))
-        .await;
+        }
+        Ok(())
     }
 
     async fn update_hold(&mut self, sinces: BTreeMap<Collection, Timestamp>) -> Result<()> {
@@ -141,14 +152,6 @@ impl InputHolds {
             }
         }
         if unused.is_empty() { Ok(()) } else { hold.remove(&unused).await }
-    }
-}
-
-async fn has_dropped_collection(client: &Client, view: &HeldView) -> bool {
-    let collections = [&view.inputs, slice::from_ref(&view.output)].concat();
-    match client.describe_collections(&collections).await {
-        Ok(descriptions) => descriptions.iter().any(|description| description.is_dropped),
-        Err(error) => error.kind == ErrorKind::NotFound,
     }
 }
 

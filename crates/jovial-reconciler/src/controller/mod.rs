@@ -22,7 +22,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use self::holds::InputHolds;
-use crate::catalog::ensure_table;
+use crate::catalog::{ensure_table, repair_views};
 use crate::definition::{
     decode_records, encode_record, get_assignments_table_spec, get_views_table_spec,
 };
@@ -127,11 +127,22 @@ impl Controller<'_> {
                     }
                 }
                 () = leadership.wait_until_ended() => {}
+                never = self.repair_views_periodically(&leadership) => match never {},
                 () = self.hand_over_after(shutdown, &leadership) => {}
             }
             tracing::info!(cluster = self.cluster, %epoch, "no longer elected");
         }
         Ok(())
+    }
+
+    async fn repair_views_periodically(&self, leadership: &Leadership) -> Infallible {
+        loop {
+            tokio::time::sleep(holds::DROP_CHECK_INTERVAL).await;
+            let views = self.views.borrow().clone().unwrap_or_default();
+            if let Err(error) = repair_views(leadership, &views).await {
+                tracing::warn!(%error, "retrying to complete interrupted changes to views");
+            }
+        }
     }
 
     async fn hand_over_after(&self, shutdown: &CancellationToken, leadership: &Leadership) {
@@ -217,7 +228,8 @@ fn replace_contents<'a>(
     let mut diffs: BTreeMap<_, i64> = rows.map(|row| (row, 1)).collect();
     for row in snapshot.rows(0) {
         let diff = diffs.entry((row.key, row.value.to_vec())).or_default();
-        *diff = diff.wrapping_sub(row.diff);
+        // The next reconciliation writes the rest of a saturated difference.
+        *diff = diff.saturating_sub(row.diff);
     }
     diffs.retain(|_, diff| *diff != 0);
     for ((key, value), diff) in &diffs {

@@ -1,6 +1,6 @@
 //! The listen to the inputs of a view, and its pace.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -8,9 +8,10 @@ use jovial_client::{
     Client, Collection, Lease, Listen, ListenBatch, ListenOptions, ListenStart, ReadHold,
     ReadTarget, ReadTime, Result, Timestamp,
 };
+use tokio::time::Instant;
 
 /// How often the upper of a view advances while its inputs have no updates and no read waits.
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A view of a busy input waits between batches for this multiple of the time that an append takes,
 /// so views ask less of a store that is slower.

@@ -1,11 +1,14 @@
 //! Appends to the output of a view.
 //!
-//! Invariant: at every readable timestamp, and so at `upper - 1`, the output equals the view's
-//! function of its inputs. Updates that another worker has already appended are therefore skipped.
+//! Invariants:
+//!
+//! - At every readable timestamp, the output equals the view's function of its inputs. Updates that
+//!   another worker has already appended are therefore skipped.
+//! - If a gap ends at the upper, the stored updates sum to nothing, so a successor need not read them.
 
 use jovial_client::{
-    AppendBatch, AppendError, Collection, Error, ErrorKind, Lease, ReadTarget, ReadTime, Result,
-    Rows, Timestamp, WriteHandle,
+    AppendBatch, AppendError, Collection, CollectionDescription, Error, ErrorKind, Lease,
+    ReadTarget, ReadTime, Result, Rows, Timestamp, WriteHandle,
 };
 
 use super::dataflow_thread::Updates;
@@ -17,6 +20,12 @@ pub(super) struct ViewOutput {
     lease: Lease,
     writer: WriteHandle,
     upper: Timestamp,
+}
+
+/// Returns whether the output has a readable timestamp just below its upper.
+pub(super) fn has_contents(description: &CollectionDescription) -> bool {
+    description.upper > Timestamp::MIN
+        && description.gaps.iter().all(|(_, end)| *end != description.upper)
 }
 
 impl ViewOutput {
@@ -59,13 +68,16 @@ impl ViewOutput {
                     self.upper = new_upper;
                     METRICS.appends.inc();
                 }
-                // An earlier attempt with an unknown outcome took effect.
-                Err(AppendError::UpperMismatch { current_upper }) => self.upper = current_upper,
+                // An earlier attempt with an unknown outcome took effect. Any other upper means
+                // that the store has lost appends, which `updates` does not have.
+                Err(AppendError::UpperMismatch { current_upper }) if current_upper == new_upper => {
+                    self.upper = new_upper;
+                }
                 Err(AppendError::Other(error)) if is_transient(error.kind) => {
                     tracing::warn!(%error, "retrying an append");
                     tokio::time::sleep(error.retry_after.unwrap_or(RETRY_DELAY)).await;
                 }
-                Err(AppendError::Other(error)) => return Err(error),
+                Err(error) => return Err(error.into()),
             }
         }
         Ok(())
@@ -78,15 +90,7 @@ impl ViewOutput {
         timestamp: Timestamp,
         contents: &[(Timestamp, Rows)],
     ) -> Result<()> {
-        let mut batch = self.writer.begin_append();
-        if self.upper > Timestamp::MIN {
-            let targets = [ReadTarget::all(self.writer.source())];
-            let time = ReadTime::At(self.upper.previous());
-            let mut previous_contents = self.lease.client().scan(&targets, time).await?;
-            while let Some(chunk) = previous_contents.next_chunk().await? {
-                write_rows(&mut batch, timestamp, &chunk.rows, -1).await?;
-            }
-        }
+        let mut batch = self.retract_contents(timestamp).await?;
         for (_, rows) in contents {
             write_rows(&mut batch, timestamp, rows, 1).await?;
         }
@@ -94,6 +98,31 @@ impl ViewOutput {
         batch.compare_and_append(self.upper, timestamp.next()).await?;
         self.upper = timestamp.next();
         Ok(())
+    }
+
+    /// Marks the timestamps from the upper through `timestamp` as never computed.
+    pub async fn skip_through(&mut self, timestamp: Timestamp) -> Result<()> {
+        if self.upper <= timestamp {
+            let mut batch = self.retract_contents(timestamp).await?;
+            batch.set_readable_from(timestamp.next());
+            batch.compare_and_append(self.upper, timestamp.next()).await?;
+            self.upper = timestamp.next();
+        }
+        Ok(())
+    }
+
+    /// Begins an append that empties the output at `timestamp`.
+    async fn retract_contents(&self, timestamp: Timestamp) -> Result<AppendBatch<'_>> {
+        let (client, source) = (self.lease.client(), self.writer.source());
+        let mut batch = self.writer.begin_append();
+        if has_contents(&client.describe_collection(source).await?) {
+            let time = ReadTime::At(self.upper.previous());
+            let mut contents = client.scan(&[ReadTarget::all(source)], time).await?;
+            while let Some(chunk) = contents.next_chunk().await? {
+                write_rows(&mut batch, timestamp, &chunk.rows, -1).await?;
+            }
+        }
+        Ok(batch)
     }
 }
 
@@ -104,7 +133,10 @@ async fn write_rows(
     sign: i64,
 ) -> Result<()> {
     for row in rows.iter() {
-        batch.write(timestamp, row.key, row.value, row.diff.wrapping_mul(sign));
+        let diff = row.diff.checked_mul(sign).ok_or_else(|| {
+            Error::invalid(format!("a count cannot be negated in 64 bits: count={}", row.diff))
+        })?;
+        batch.write(timestamp, row.key, row.value, diff);
         batch.stage().await?;
     }
     Ok(())

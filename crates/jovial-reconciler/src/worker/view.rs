@@ -5,19 +5,23 @@
 //! or an upstream view has skipped later timestamps, it *recomputes*: it builds the dataflow at the
 //! latest timestamp, replaces the output there, and marks the timestamps in between as never
 //! computed. A new view has an upper of 0, and is computed in the same way at its creation time.
+//!
+//! While the view cannot be computed at all, because of an overflow, a dropped input or an upstream
+//! view in that state, the task *refuses reads*: it extends a gap to the present, and tries to
+//! recompute with a backoff.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jovial_client::{ErrorKind, Lease, ReadTime, Result, Timestamp};
+use jovial_client::{Error, ErrorKind, Lease, ReadTime, Result, Timestamp};
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tracing::Instrument;
 
 use super::dataflow_thread::DataflowThread;
-use super::inputs::ViewInputs;
-use super::output::ViewOutput;
+use super::inputs::{PROGRESS_INTERVAL, ViewInputs};
+use super::output::{ViewOutput, has_contents};
 use crate::metrics::{GaugeShare, METRICS};
 use crate::{Assignment, Workload};
 
@@ -32,6 +36,8 @@ struct ViewTask {
     initial_upper: Option<Timestamp>,
     /// The view is recomputed, and not resumed, if its output has this upper.
     unresumable_upper: Option<Timestamp>,
+    /// Whether the latest run started at the latest timestamp, and has appended nothing yet.
+    is_recomputing: bool,
 }
 
 /// Maintains the view whenever it is assigned to `lease`, and after that until it is superseded.
@@ -41,8 +47,14 @@ pub(super) async fn maintain_view(
     assignment: watch::Receiver<Assignment>,
 ) {
     let span = tracing::info_span!("view", name = assignment.borrow().view.output.name);
-    let task =
-        ViewTask { lease, workload, assignment, initial_upper: None, unresumable_upper: None };
+    let task = ViewTask {
+        lease,
+        workload,
+        assignment,
+        initial_upper: None,
+        unresumable_upper: None,
+        is_recomputing: false,
+    };
     task.restart_while_assigned().instrument(span).await;
 }
 
@@ -60,14 +72,38 @@ impl ViewTask {
                     METRICS.view_failures.inc();
                 }
             }
-            if error.kind == ErrorKind::Compacted {
-                self.unresumable_upper = self.initial_upper;
-            }
-            if started_at.elapsed() > MAX_RESTART_DELAY {
+            let is_uncomputable = match error.kind {
+                ErrorKind::Compacted => {
+                    self.unresumable_upper = self.initial_upper;
+                    self.is_recomputing
+                }
+                kind => matches!(kind, ErrorKind::Invalid | ErrorKind::NotFound),
+            };
+            if started_at.elapsed() > MAX_RESTART_DELAY && !self.is_recomputing {
                 delay = MIN_RESTART_DELAY;
             }
-            tokio::time::sleep(delay).await;
+            let restart_at = Instant::now() + delay;
+            if is_uncomputable && let Err(error) = self.refuse_reads_until(restart_at).await {
+                tracing::warn!(%error, "cannot mark the view as not computed");
+            }
+            tokio::time::sleep_until(restart_at).await;
             delay = MAX_RESTART_DELAY.min(delay * 2);
+        }
+    }
+
+    async fn refuse_reads_until(&self, deadline: Instant) -> Result<()> {
+        let (client, view) = (self.lease.client(), self.assignment.borrow().view.clone());
+        let source = client.resolve_collection_ids(&[view.output.id]).await?.remove(0);
+        let mut output = ViewOutput::open(&self.lease, &view.cluster, &source).await?;
+        loop {
+            let present = client.get_timestamp().await?;
+            output.skip_through(present).await?;
+            let wake_at = deadline.min(Instant::now() + PROGRESS_INTERVAL);
+            let reader = tokio::time::timeout_at(wake_at, client.wait_for_reader(&source, present));
+            reader.await.ok().transpose()?;
+            if Instant::now() >= deadline {
+                return Ok(());
+            }
         }
     }
 
@@ -78,13 +114,17 @@ impl ViewTask {
         let (source, collections) = view.resolve_collections(client).await?;
         let mut dataflow = DataflowThread::start(Arc::clone(&self.workload), view.clone()).await?;
 
-        let initial_upper = client.describe_collection(&source).await?.upper;
+        let description = client.describe_collection(&source).await?;
+        let initial_upper = description.upper;
         self.initial_upper = Some(initial_upper);
-        let time = if self.initial_upper == self.unresumable_upper {
-            ReadTime::Latest
-        } else {
-            ReadTime::At(initial_upper.previous().max(view.created_at))
-        };
+        // A gap that ends above the upper is an interval that a recovery or a restore has lost.
+        let gap_ends = description.gaps.iter().map(|(_, end)| *end);
+        let first_timestamp =
+            gap_ends.fold(initial_upper.previous().max(view.created_at), Ord::max);
+        self.is_recomputing = self.initial_upper == self.unresumable_upper
+            || (initial_upper > Timestamp::MIN && !has_contents(&description));
+        let time =
+            if self.is_recomputing { ReadTime::Latest } else { ReadTime::At(first_timestamp) };
         let mut inputs = ViewInputs::open(&self.lease, &collections, time, &source).await?;
         let snapshot_timestamp = inputs.snapshot_timestamp();
         let (updates, upper) = loop {
@@ -99,10 +139,14 @@ impl ViewTask {
             tracing::info!(upper = %output.upper(), %snapshot_timestamp, "computed from a snapshot");
             let contents = updates.partition_point(|update| update.0 == snapshot_timestamp);
             output.replace_contents(snapshot_timestamp, &updates[..contents]).await?;
-        } else {
+        } else if has_contents(&client.describe_collection(&source).await?) {
             tracing::info!(upper = %output.upper(), "resumed");
+        } else {
+            let message = format!("another worker skipped timestamps: upper={}", output.upper());
+            return Err(Error::new(ErrorKind::Conflict, message));
         }
         output.append_updates(updates, upper).await?;
+        self.is_recomputing = false;
         loop {
             let (updates, upper) = dataflow.process_batch(inputs.next_batch().await?).await?;
             let started_at = Instant::now();

@@ -1,0 +1,77 @@
+//! The integer of every count and sum in a dataflow.
+
+use std::ops::{Add, Mul};
+
+use differential_dataflow::difference::{Abelian, IsZero, Monoid, Multiply, Semigroup};
+use serde::{Deserialize, Serialize};
+
+/// A 128-bit integer that is exact or has overflowed. Every operation on an overflowed value
+/// overflows, and such a value is not zero, so consolidation cannot hide it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct CheckedInteger(i128);
+
+impl CheckedInteger {
+    pub const OVERFLOW: Self = Self(i128::MIN);
+
+    pub fn new(value: impl Into<i128>) -> Self {
+        Self(value.into())
+    }
+
+    /// Returns `None` after an overflow.
+    pub fn get_value(self) -> Option<i128> {
+        (self != Self::OVERFLOW).then_some(self.0)
+    }
+
+    fn apply_operation(self, other: Self, operation: fn(i128, i128) -> Option<i128>) -> Self {
+        let operands = self.get_value().zip(other.get_value());
+        operands.and_then(|(left, right)| operation(left, right)).map_or(Self::OVERFLOW, Self)
+    }
+}
+
+impl Add for CheckedInteger {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        self.apply_operation(other, i128::checked_add)
+    }
+}
+
+impl Mul for CheckedInteger {
+    type Output = Self;
+
+    fn mul(self, other: Self) -> Self {
+        self.apply_operation(other, i128::checked_mul)
+    }
+}
+
+impl IsZero for CheckedInteger {
+    fn is_zero(&self) -> bool {
+        self.0 == 0
+    }
+}
+
+impl Semigroup for CheckedInteger {
+    fn plus_equals(&mut self, other: &Self) {
+        *self = *self + *other;
+    }
+}
+
+impl Monoid for CheckedInteger {
+    fn zero() -> Self {
+        Self(0)
+    }
+}
+
+impl Abelian for CheckedInteger {
+    fn negate(&mut self) {
+        *self = *self * Self(-1);
+    }
+}
+
+impl Multiply for CheckedInteger {
+    type Output = Self;
+
+    fn multiply(self, other: &Self) -> Self {
+        self * *other
+    }
+}
