@@ -20,10 +20,11 @@ use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt, BufWriter};
 
-use crate::checksum::Contents;
+use crate::checksum::{Checksum, Contents};
 use crate::files::{sync_file, write_atomically};
 
-const FORMAT_VERSION: u32 = 1;
+/// Version 1 has no `later_updates` and no `imports`.
+const FORMAT_VERSION: u32 = 2;
 const MANIFEST_NAME: &str = "manifest.json";
 
 /// The number of collections that are read or written at a time.
@@ -56,10 +57,45 @@ pub(crate) struct CollectionRecord {
     pub metadata_version: u64,
     #[serde(with = "text")]
     pub metadata: Bytes,
-    /// The rows are the contents just below it. Only a source can lag the backup's timestamp.
+    /// Only a source can lag the backup's timestamp, or be ahead of it, as a closed one is.
     pub upper: Timestamp,
+    /// The timestamp of the rows, if it is not just below `upper`.
+    #[serde(default)]
+    pub snapshot_timestamp: Option<Timestamp>,
     pub contents: Contents,
     pub extent: Extent,
+    /// The updates between `snapshot_timestamp` and `upper`, in order of timestamp.
+    #[serde(default)]
+    pub later_updates: Vec<UpdateRecord>,
+    /// The number of rows that each import had added to the table.
+    #[serde(default)]
+    pub imports: BTreeMap<String, u64>,
+}
+
+/// Updates of a source at one timestamp, which the next record may share.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct UpdateRecord {
+    pub timestamp: Timestamp,
+    pub contents: Contents,
+    pub extent: Extent,
+}
+
+impl CollectionRecord {
+    /// Returns the rows, as updates.
+    pub fn get_snapshot(&self) -> UpdateRecord {
+        let timestamp = self.snapshot_timestamp.unwrap_or(self.upper.previous());
+        UpdateRecord { timestamp, contents: self.contents, extent: self.extent }
+    }
+
+    /// Returns the snapshot, followed by `later_updates`.
+    pub fn iter_updates(&self) -> impl Iterator<Item = UpdateRecord> {
+        std::iter::once(self.get_snapshot()).chain(self.later_updates.iter().copied())
+    }
+
+    /// Returns the checksum of the contents just below `upper`.
+    pub fn compute_final_checksum(&self) -> Checksum {
+        self.iter_updates().map(|updates| updates.contents.checksum).sum()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,6 +127,19 @@ pub struct BackupSummary {
     pub row_count: u64,
     /// The size of the rows.
     pub byte_count: u64,
+}
+
+/// A collection in a backup.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SavedCollection {
+    /// `TENANT/NAME`.
+    pub name: String,
+    /// How the collection is written.
+    pub kind: CollectionKind,
+    /// The saved updates are those below it.
+    pub upper: Timestamp,
+    /// The metadata at the backup's timestamp.
+    pub metadata: Bytes,
 }
 
 /// A complete backup in a directory.
@@ -136,24 +185,64 @@ impl Backup {
             collection_count: collections.len(),
             view_count: views.len(),
             row_count: collections.iter().map(|record| record.contents.row_count).sum(),
-            byte_count: collections.iter().map(|record| record.extent.length).sum(),
+            byte_count: collections
+                .iter()
+                .flat_map(CollectionRecord::iter_updates)
+                .map(|it| it.extent.length)
+                .sum(),
         }
+    }
+
+    /// Returns the collections, in order of name.
+    pub fn list_collections(&self) -> Vec<SavedCollection> {
+        let records = self.manifest.collections.iter().cloned();
+        let convert = |CollectionRecord { name, kind, upper, metadata, .. }| SavedCollection {
+            name,
+            kind,
+            upper,
+            metadata,
+        };
+        records.map(convert).collect()
+    }
+
+    /// Reads the collection `name` into memory: its rows, as updates at their timestamp, and then
+    /// any later updates of a source.
+    pub async fn read_updates(&self, name: &str) -> Result<Vec<(Timestamp, Rows)>> {
+        let record = self.manifest.collections.iter().find(|record| record.name == name);
+        let record = record.with_context(|| format!("the backup has no collection {name:?}"))?;
+        let mut chunks = Vec::new();
+        for updates in record.iter_updates() {
+            let mut reader = self.read_rows(name, updates);
+            while let Some(rows) = reader.read_chunk().await? {
+                chunks.push((updates.timestamp, rows));
+            }
+        }
+        Ok(chunks)
     }
 
     /// Reads every row, and checks it against the manifest.
     pub async fn verify_rows(&self) -> Result<()> {
-        let verify_collection = async |record| {
-            let mut reader = self.read_rows(record);
-            while reader.read_chunk().await?.is_some() {}
+        let verify_collection = async |record: &CollectionRecord| {
+            for updates in record.iter_updates() {
+                let mut reader = self.read_rows(&record.name, updates);
+                while reader.read_chunk().await?.is_some() {}
+            }
             Ok(())
         };
         let collections = futures::stream::iter(&self.manifest.collections);
         collections.map(Ok).try_for_each_concurrent(CONCURRENCY, verify_collection).await
     }
 
-    pub(crate) fn read_rows<'a>(&self, record: &'a CollectionRecord) -> RowReader<'a> {
+    pub(crate) fn read_rows<'a>(&self, name: &'a str, record: UpdateRecord) -> RowReader<'a> {
         let path = get_part_path(&self.directory, record.extent.part);
-        RowReader { path, record, file: None, consumed_bytes: 0, contents: Contents::default() }
+        RowReader {
+            path,
+            name,
+            record,
+            file: None,
+            consumed_bytes: 0,
+            contents: Contents::default(),
+        }
     }
 }
 
@@ -164,8 +253,8 @@ fn decode_manifest(text: &str) -> Result<Manifest> {
     }
     let Versioned { format_version } = serde_json::from_str(text)?;
     ensure!(
-        format_version == FORMAT_VERSION,
-        "unsupported format: format_version={format_version}, supported_version={FORMAT_VERSION}"
+        (1..=FORMAT_VERSION).contains(&format_version),
+        "unsupported format: format_version={format_version}, max_supported_version={FORMAT_VERSION}"
     );
     let Envelope { sha256, manifest, .. } = serde_json::from_str(text)?;
     ensure!(compute_sha256(manifest.get()) == sha256, "the manifest fails its checksum");
@@ -194,7 +283,7 @@ impl PartWriter {
     }
 
     /// Returns the extent of the chunks since the previous call.
-    pub fn finish_collection(&mut self) -> Extent {
+    pub fn finish_extent(&mut self) -> Extent {
         let Extent { part, offset, length } = self.extent;
         std::mem::replace(&mut self.extent, Extent { part, offset: offset + length, length: 0 })
     }
@@ -208,7 +297,8 @@ impl PartWriter {
 /// Reads the rows of one collection.
 pub(crate) struct RowReader<'a> {
     path: PathBuf,
-    record: &'a CollectionRecord,
+    name: &'a str,
+    record: UpdateRecord,
     file: Option<File>,
     consumed_bytes: u64,
     contents: Contents,
@@ -218,12 +308,12 @@ impl RowReader<'_> {
     /// Returns the next chunk, or `None` at the end if all rows match the manifest.
     pub async fn read_chunk(&mut self) -> Result<Option<Rows>> {
         let result = self.decode_chunk().await;
-        let (path, name) = (self.path.display(), &self.record.name);
+        let (path, name) = (self.path.display(), self.name);
         result.with_context(|| format!("the backup of {name} in {path} is damaged"))
     }
 
     async fn decode_chunk(&mut self) -> Result<Option<Rows>> {
-        let CollectionRecord { extent, contents: expected, .. } = *self.record;
+        let UpdateRecord { extent, contents: expected, .. } = self.record;
         if self.consumed_bytes >= extent.length {
             ensure!(self.contents == expected, "expected {expected}, found {}", self.contents);
             return Ok(None);

@@ -1,6 +1,6 @@
 //! Takes a backup while the store keeps serving.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime};
@@ -8,28 +8,22 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use fs_err::tokio as fs;
 use jovial_client::{
-    Client, Collection, CollectionDescription, CollectionKind, Error, ErrorKind, HoldMode, Lease,
-    Quota, ReadHold, ReadTarget, ReadTime, Timestamp,
+    Client, Collection, CollectionDescription, CollectionKind, Error, ErrorKind, Lease, Quota,
+    ReadTarget, ReadTime, Timestamp,
 };
-use jovial_reconciler::{SYSTEM_TENANT, ViewDefinition, list_views};
+use jovial_reconciler::{DefinitionHistory, ViewDefinition};
 
-use crate::archive::{Backup, CONCURRENCY, CollectionRecord, Manifest, PartWriter, ViewRecord};
+use crate::archive::{
+    Backup, CONCURRENCY, CollectionRecord, Manifest, PartWriter, UpdateRecord, ViewRecord,
+};
 use crate::checksum::Contents;
+use crate::cut::{Cut, choose_cut};
 use crate::files::sync_parent_directory;
-use crate::import::PROGRESS_TABLE_NAME;
-
-/// How often a timestamp is chosen again because the catalog or some metadata changed around it.
-const MAX_ATTEMPT_COUNT: u32 = 10;
+use crate::idempotency::CommitTimestamps;
+use crate::import::{is_progress_table, read_import_progress};
 
 pub(crate) fn read_wall_clock() -> Timestamp {
     Timestamp::MIN + SystemTime::UNIX_EPOCH.elapsed().unwrap_or(Duration::ZERO)
-}
-
-/// A timestamp, with the collections that existed then, held at or below it.
-struct Cut {
-    timestamp: Timestamp,
-    collections: Vec<(Collection, CollectionDescription)>,
-    hold: ReadHold,
 }
 
 /// Writes the store, or only `tenant`, to `directory`, which must be empty or missing.
@@ -42,22 +36,31 @@ pub async fn create_backup(
     tenant: Option<&str>,
 ) -> Result<Backup> {
     let client = lease.client();
-    let tenants = list_quotas(client, tenant).await?;
+    let mut tenants = list_quotas(client, tenant).await?;
     fs::create_dir_all(directory).await?;
     let is_empty = fs::read_dir(directory).await?.next_entry().await?.is_none();
     ensure!(is_empty, "the backup directory {} is not empty", directory.display());
     sync_parent_directory(directory).await?;
 
-    let cut = choose_cut(lease, tenant).await?;
+    let (mut cut, views) = choose_cut_with_views(lease, tenant).await?;
     let wall_clock = read_wall_clock();
-    let views = list_view_records(client, &cut).await?;
+    let later_tenants = client.list_tenants().await?.into_iter().map(|it| it.entry);
+    let later_tenants = later_tenants.filter(|it| tenant.is_none_or(|tenant| *it.name == *tenant));
+    tenants.extend(later_tenants.map(|entry| (entry.name.to_string(), entry.quota)));
+    let mut imports = BTreeMap::new();
+    for (table, _) in cut.collections.extract_if(.., |(table, _)| is_progress_table(table)) {
+        imports.extend(read_import_progress(client, &table, cut.timestamp).await?);
+        cut.hold.downgrade(&table, Timestamp::MAX);
+    }
     let next_index = AtomicUsize::new(0);
     let parts = (0..CONCURRENCY.min(cut.collections.len())).map(async |part| {
         let mut writer = PartWriter::create(directory, part).await?;
         let mut records = Vec::new();
         while let Some(entry) = cut.collections.get(next_index.fetch_add(1, Ordering::Relaxed)) {
-            let record = copy_collection(client, cut.timestamp, entry, &mut writer).await;
-            records.push(record.with_context(|| format!("cannot back up {}", entry.0))?);
+            let record = copy_collection(client, &cut, entry, &mut writer).await;
+            let mut record = record.with_context(|| format!("cannot back up {}", entry.0))?;
+            record.imports = imports.get(&entry.0.id()).cloned().unwrap_or_default();
+            records.push(record);
             cut.hold.downgrade(&entry.0, Timestamp::MAX);
         }
         writer.finish().await.map(|()| records)
@@ -83,126 +86,127 @@ async fn list_quotas(client: &Client, tenant: Option<&str>) -> Result<BTreeMap<S
     Ok(quotas)
 }
 
-/// Lists the collections to back up. It omits the tables whose rows name the ids of collections and
-/// leases, which mean nothing in another cluster.
-async fn list_collections(
-    client: &Client,
+/// Returns a cut, and the views that have their output and all their inputs in it.
+async fn choose_cut_with_views(
+    lease: &Lease,
     tenant: Option<&str>,
-) -> jovial_client::Result<Vec<Collection>> {
-    let mut collections = client.list_collections(tenant).await?;
-    collections.retain(|collection| match collection.name().split_once('/') {
-        Some((SYSTEM_TENANT, name)) if name == "views" || name.starts_with("assignments.") => false,
-        Some((_, name)) => name != PROGRESS_TABLE_NAME,
-        None => true,
-    });
-    Ok(collections)
-}
-
-async fn choose_cut(lease: &Lease, tenant: Option<&str>) -> jovial_client::Result<Cut> {
-    let mut attempt_count = 0;
-    loop {
-        attempt_count += 1;
-        let is_last_attempt = attempt_count == MAX_ATTEMPT_COUNT;
-        match attempt_cut(lease, tenant).await {
-            Ok((cut, true)) => return Ok(cut),
-            Ok((cut, false)) if is_last_attempt => {
-                tracing::warn!("metadata keeps changing, so some of it is newer than the rows");
-                return Ok(cut);
-            }
-            Err(error) if is_last_attempt => return Err(error),
-            // A collection was dropped, or a new one was compacted, before it could be held.
-            Err(error) if !matches!(error.kind, ErrorKind::NotFound | ErrorKind::Compacted) => {
-                return Err(error);
-            }
-            Ok(_) | Err(_) => {}
-        }
-    }
-}
-
-/// Returns a cut, and whether its metadata is known to be that of its timestamp.
-async fn attempt_cut(lease: &Lease, tenant: Option<&str>) -> jovial_client::Result<(Cut, bool)> {
+) -> Result<(Cut, Vec<ViewRecord>)> {
     let client = lease.client();
-    let earlier = list_collections(client, tenant).await?;
-    let sinces: Vec<_> = earlier.iter().map(|it| (it.clone(), Timestamp::MIN)).collect();
-    let hold = lease.acquire_holds(&sinces, HoldMode::AtLeast).await?;
-    let descriptions = client.describe_collections(&earlier).await?;
-    let versions = descriptions.iter().map(|description| description.metadata_version);
-    let earlier_versions: HashMap<_, _> = earlier.iter().zip(versions).collect();
-
-    let timestamp = client.get_timestamp().await?;
-
-    // A collection created since the first listing may have a transaction below `timestamp`.
-    let current = list_collections(client, tenant).await?;
-    let created = current.iter().filter(|collection| !earlier_versions.contains_key(collection));
-    let sinces: Vec<_> = created.map(|collection| (collection.clone(), Timestamp::MIN)).collect();
-    hold.add(&sinces, HoldMode::AtLeast).await?;
-    let descriptions = client.describe_collections(&current).await?;
-    let collections: Vec<_> = current.into_iter().zip(descriptions).collect();
-    if let Some((collection, _)) = collections.iter().find(|(_, it)| it.since > timestamp) {
-        let message = format!("collection {collection} is compacted: timestamp={timestamp}");
-        return Err(Error::new(ErrorKind::Compacted, message));
+    // The hold keeps the definition of a view that is dropped just after the cut.
+    let definitions = DefinitionHistory::hold(lease).await?;
+    let cut = choose_cut(lease, tenant).await?;
+    let mut views = definitions.read_at(cut.timestamp).await?;
+    let mut present: HashSet<_> = cut.collections.iter().map(|(it, _)| it.id()).collect();
+    views.retain(|view| present.contains(&view.output.id));
+    if tenant.is_some() {
+        // An input may belong to another tenant.
+        let inputs = views.iter().flat_map(|view| &view.inputs).map(|input| input.id);
+        let entries = client.get_catalog_entries(&inputs.collect::<Vec<_>>()).await?;
+        present.extend(entries.iter().flatten().filter(|it| !it.is_dropped).map(|it| it.id));
     }
-    let is_metadata_stable = collections.iter().all(|(collection, description)| {
-        description.metadata_version == earlier_versions.get(collection).copied().unwrap_or(0)
-    });
-    Ok((Cut { timestamp, collections, hold }, is_metadata_stable))
-}
-
-/// Returns the views whose outputs are in `cut`, except those that have lost an input.
-async fn list_view_records(client: &Client, cut: &Cut) -> Result<Vec<ViewRecord>> {
-    let mut views = list_views(client).await?;
-    let outputs: HashSet<_> =
-        cut.collections.iter().map(|(collection, _)| collection.id()).collect();
-    views.retain(|view| outputs.contains(&view.output.id));
-    let inputs: Vec<_> = views.iter().flat_map(|view| &view.inputs).map(|input| input.id).collect();
-    let entries = client.get_catalog_entries(&inputs).await?.into_iter().flatten();
-    let live: HashSet<_> =
-        entries.filter(|entry| !entry.is_dropped).map(|entry| entry.id).collect();
-    views.retain(|view| view.inputs.iter().all(|input| live.contains(&input.id)));
+    views.retain(|view| view.inputs.iter().all(|input| present.contains(&input.id)));
     let convert_view = |ViewDefinition { output, cluster, plan, inputs, .. }| {
         let inputs = inputs.into_iter().map(|input| input.name).collect();
         ViewRecord { name: output.name, cluster, plan, inputs }
     };
-    Ok(views.into_iter().map(convert_view).collect())
+    Ok((cut, views.into_iter().map(convert_view).collect()))
 }
 
-/// Returns the upper of the copy: just above `timestamp`, unless a source has not computed that.
-fn choose_upper(
-    collection: &Collection,
+/// Returns the timestamp at which to read a source that is held at `since`, and the upper of the
+/// copy. The timestamp is the last readable one up to `timestamp`, or else the first after it.
+/// Returns `None` if none is readable.
+fn choose_source_bounds(
     description: &CollectionDescription,
+    since: Timestamp,
     timestamp: Timestamp,
-) -> Timestamp {
-    if collection.kind() == CollectionKind::Table {
-        return timestamp.next();
-    }
-    let gap = description.gaps.iter().find(|(start, end)| (*start..*end).contains(&timestamp));
-    gap.map_or(timestamp, |(_, end)| *end).next().min(description.upper)
+) -> Option<(Timestamp, Timestamp)> {
+    let CollectionDescription { upper, closed, gaps, .. } = description;
+    let is_ahead = *upper > closed.next();
+    // The updates of a source that is ahead are copied too, and they cannot be read across a gap.
+    let last_gap_end = gaps.iter().map(|(_, end)| *end).filter(|end| is_ahead && end < upper).max();
+    let target = timestamp.max(last_gap_end.unwrap_or_default()).min(upper.previous());
+    let is_readable = |time: &Timestamp| {
+        (since..*upper).contains(time)
+            && gaps.iter().all(|(start, end)| !(start..end).contains(&time))
+    };
+    let boundaries = gaps.iter().flat_map(|(start, end)| [start.previous(), *end]);
+    let candidates = boundaries.chain([target, since]).filter(is_readable);
+    let time = candidates.min_by_key(|time| (*time > target, time.0.abs_diff(target.0)))?;
+    let has_later_gap = gaps.iter().any(|(start, _)| time < *start && start < upper);
+    Some((time, if is_ahead && !has_later_gap { *upper } else { time.next() }))
 }
 
 async fn copy_collection(
     client: &Client,
-    timestamp: Timestamp,
-    (collection, description): &(Collection, CollectionDescription),
+    cut: &Cut,
+    entry: &(Collection, CollectionDescription),
     writer: &mut PartWriter,
 ) -> Result<CollectionRecord> {
-    let upper = choose_upper(collection, description, timestamp);
+    let (collection, description) = entry;
+    let since = cut.hold.get_since(collection).context("the collection is not held")?;
+    let bounds = match collection.kind() {
+        CollectionKind::Table => Some((cut.timestamp, cut.timestamp.next())),
+        CollectionKind::Source => choose_source_bounds(description, since, cut.timestamp),
+    };
     let mut contents = Contents::default();
-    if upper > Timestamp::MIN {
-        let time = ReadTime::At(upper.previous());
-        let mut scan = client.scan(&[ReadTarget::all(collection)], time).await?;
+    if let Some((timestamp, _)) = bounds {
+        let commit_timestamps = CommitTimestamps::read(client, entry, since, timestamp).await?;
+        let mut scan = client.scan(&[ReadTarget::all(collection)], ReadTime::At(timestamp)).await?;
         while let Some(chunk) = scan.next_chunk().await? {
-            contents.add_rows(&chunk.rows);
-            writer.write_chunk(&chunk.rows).await?;
+            let rows = match &commit_timestamps {
+                Some(timestamps) => timestamps.annotate_rows(&chunk.rows),
+                None => chunk.rows,
+            };
+            contents.add_rows(&rows);
+            writer.write_chunk(&rows).await?;
         }
+    } else if description.upper > Timestamp::MIN {
+        tracing::warn!(
+            source = collection.name(),
+            "no timestamp is readable, so it is saved as unwritten"
+        );
     }
-    Ok(CollectionRecord {
+    let mut record = CollectionRecord {
         name: collection.name().to_owned(),
         kind: collection.kind(),
         retention: description.retention,
         metadata_version: description.metadata_version,
         metadata: description.metadata.clone(),
-        upper,
+        upper: bounds.map_or(Timestamp::MIN, |(_, upper)| upper),
+        snapshot_timestamp: None,
         contents,
-        extent: writer.finish_collection(),
-    })
+        extent: writer.finish_extent(),
+        later_updates: Vec::new(),
+        imports: BTreeMap::new(),
+    };
+    if let Some((timestamp, upper)) = bounds.filter(|(timestamp, upper)| timestamp.next() < *upper)
+    {
+        record.snapshot_timestamp = Some(timestamp);
+        record.later_updates = copy_updates(client, collection, timestamp, upper, writer).await?;
+    }
+    Ok(record)
+}
+
+/// Writes the updates of `source` above `after` and below `upper`.
+async fn copy_updates(
+    client: &Client,
+    source: &Collection,
+    after: Timestamp,
+    upper: Timestamp,
+    writer: &mut PartWriter,
+) -> Result<Vec<UpdateRecord>> {
+    let (targets, time) = ([ReadTarget::all(source)], ReadTime::At(upper.previous()));
+    let mut scan = client.scan_updates(&targets, after, time).await?;
+    let mut records = Vec::new();
+    while let Some(chunk) = scan.next_chunk().await? {
+        let mut contents = Contents::default();
+        contents.add_rows(&chunk.rows);
+        writer.write_chunk(&chunk.rows).await?;
+        records.push(UpdateRecord {
+            timestamp: chunk.timestamp,
+            contents,
+            extent: writer.finish_extent(),
+        });
+    }
+    Ok(records)
 }

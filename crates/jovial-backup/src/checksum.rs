@@ -25,6 +25,12 @@ impl Checksum {
     }
 }
 
+impl std::iter::Sum for Checksum {
+    fn sum<I: Iterator<Item = Self>>(checksums: I) -> Self {
+        Self(checksums.fold(0, |sum, checksum| sum.wrapping_add(checksum.0)))
+    }
+}
+
 impl fmt::Display for Checksum {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{:032x}", self.0)

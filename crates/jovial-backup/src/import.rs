@@ -3,23 +3,23 @@
 //! Each batch commits together with the import's row in the tenant's progress table, on condition
 //! that this row is unchanged. So neither a repeat nor a concurrent import adds a row twice.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use jovial_client::{
-    Collection, CollectionSpec, Error, ErrorKind, Lease, ReadTarget, ReadTime, Rows, Snapshot,
-    Timestamp, split_collection_name,
+    Client, Collection, CollectionId, CollectionSpec, Error, ErrorKind, Lease, ReadTarget,
+    ReadTime, Row, Rows, Snapshot, Timestamp, split_collection_name,
 };
-use jovial_reconciler::ensure_table;
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 
 use crate::checksum::Contents;
-use crate::load::retry_overloaded;
+use crate::load::{mark_incomplete, retry_overloaded};
 use crate::row_file::read_batches;
 
 /// Has one row for each import: its table and the hash of its file, and the rows that are done.
-pub(crate) const PROGRESS_TABLE_NAME: &str = "_imports";
+const PROGRESS_TABLE_NAME: &str = "_imports";
 
 /// The result of an import.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -44,31 +44,37 @@ pub async fn import_file(
     label: &str,
 ) -> Result<ImportSummary> {
     let client = lease.client();
-    let (tenant, _) = split_collection_name(name)?;
+    split_collection_name(name)?;
     let is_file = fs_err::tokio::metadata(path).await?.is_file();
     ensure!(is_file, "{} is not a regular file, and an import reads it twice", path.display());
     let (contents, file_hash) = inspect_file(path).await?;
 
-    let progress_name = format!("{tenant}/{PROGRESS_TABLE_NAME}");
     let table = client.ensure_collections(&[CollectionSpec::table(name)]).await?.remove(0);
-    let progress_table = ensure_table(client, CollectionSpec::table(progress_name)).await?;
-    let progress_key = format!("{}/{file_hash}/{label}", table.id());
-    let import = Import { lease, table, progress_table, progress_key };
-    let progress = client.read(&[import.get_progress_target()], ReadTime::Latest).await?;
+    let import = Import::open(lease, table, &format!("{file_hash}/{label}")).await?;
+    let progress = import.read_progress().await?;
     let (mut timestamp, skipped_row_count) = (progress.timestamp(), decode_progress(&progress)?);
 
     let (mut batches, mut current) = (read_batches(path), Contents::default());
-    while let Some(rows) = batches.recv().await.transpose()? {
-        let first_row = current.row_count.max(skipped_row_count);
-        let new_rows: Rows = rows.iter().skip((first_row - current.row_count) as usize).collect();
-        current.add_rows(&rows);
-        if !new_rows.is_empty() {
-            let commit =
-                async || import.commit_batch(&new_rows, first_row, current.row_count).await;
-            timestamp = retry_overloaded(commit).await?;
+    let mut has_committed = false;
+    let commit_batches = async {
+        while let Some(rows) = batches.recv().await.transpose()? {
+            let first_row = current.row_count.max(skipped_row_count);
+            let new_rows: Rows =
+                rows.iter().skip((first_row - current.row_count) as usize).collect();
+            current.add_rows(&rows);
+            if !new_rows.is_empty() {
+                let commit =
+                    async || import.commit_batch(&new_rows, first_row, current.row_count).await;
+                timestamp = retry_overloaded(commit).await?;
+                has_committed = true;
+            }
         }
-    }
-    ensure!(current == contents, "{} changed during the import", path.display());
+        ensure!(current == contents, "{} changed during the import", path.display());
+        Ok(())
+    };
+    let result = commit_batches.await;
+    result
+        .map_err(|error| if has_committed { mark_incomplete("import", &error) } else { error })?;
     Ok(ImportSummary { timestamp, contents, skipped_row_count })
 }
 
@@ -84,9 +90,54 @@ async fn inspect_file(path: &Path) -> Result<(Contents, String)> {
 }
 
 fn decode_progress(snapshot: &Snapshot) -> jovial_client::Result<u64> {
-    let Some(row) = snapshot.rows(0).next() else { return Ok(0) };
-    let value = String::from_utf8_lossy(row.value);
+    snapshot.rows(0).next().map_or(Ok(0), |row| decode_row_count(row.value))
+}
+
+fn decode_row_count(value: &[u8]) -> jovial_client::Result<u64> {
+    let value = String::from_utf8_lossy(value);
     value.parse().map_err(|_| Error::invalid(format!("malformed import progress: value={value:?}")))
+}
+
+pub(crate) fn is_progress_table(table: &Collection) -> bool {
+    table.name().split_once('/').is_some_and(|(_, name)| name == PROGRESS_TABLE_NAME)
+}
+
+/// Returns, for each table, the number of rows that each of its imports had added at `timestamp`.
+pub(crate) async fn read_import_progress(
+    client: &Client,
+    progress_table: &Collection,
+    timestamp: Timestamp,
+) -> Result<BTreeMap<CollectionId, BTreeMap<String, u64>>> {
+    let snapshot = client.read(&[ReadTarget::all(progress_table)], ReadTime::At(timestamp)).await?;
+    let decode_row = |row: Row<'_>| {
+        let (table, import_id) = str::from_utf8(row.key).ok()?.split_once('/')?;
+        Some((
+            CollectionId(table.parse().ok()?),
+            import_id.to_owned(),
+            decode_row_count(row.value).ok()?,
+        ))
+    };
+    let mut imports = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for (table, import_id, row_count) in snapshot.rows(0).filter_map(decode_row) {
+        imports.entry(table).or_default().insert(import_id, row_count);
+    }
+    Ok(imports)
+}
+
+/// Records `imports`, from [`read_import_progress`], for `table`, which is not published yet.
+pub(crate) async fn restore_import_progress(
+    lease: &Lease,
+    table: &Collection,
+    imports: &BTreeMap<String, u64>,
+) -> jovial_client::Result<()> {
+    for (import_id, row_count) in imports {
+        let import = Import::open(lease, table.clone(), import_id).await?;
+        let (first_row, no_rows) =
+            (decode_progress(&import.read_progress().await?)?, Rows::default());
+        retry_overloaded(async || import.commit_batch(&no_rows, first_row, *row_count).await)
+            .await?;
+    }
+    Ok(())
 }
 
 struct Import<'a> {
@@ -96,7 +147,24 @@ struct Import<'a> {
     progress_key: String,
 }
 
-impl Import<'_> {
+impl<'a> Import<'a> {
+    /// `import_id` is the hash of the file and the label.
+    async fn open(
+        lease: &'a Lease,
+        table: Collection,
+        import_id: &str,
+    ) -> jovial_client::Result<Self> {
+        let (tenant, _) = split_collection_name(table.name())?;
+        let spec = CollectionSpec::table(format!("{tenant}/{PROGRESS_TABLE_NAME}"));
+        let progress_table = lease.client().ensure_collections(&[spec]).await?.remove(0);
+        let progress_key = format!("{}/{import_id}", table.id());
+        Ok(Self { lease, table, progress_table, progress_key })
+    }
+
+    async fn read_progress(&self) -> jovial_client::Result<Snapshot> {
+        self.lease.client().read(&[self.get_progress_target()], ReadTime::Latest).await
+    }
+
     fn get_progress_target(&self) -> ReadTarget {
         ReadTarget::key(&self.progress_table, self.progress_key.as_bytes())
     }
@@ -119,7 +187,10 @@ impl Import<'_> {
                 return Err(Error::new(ErrorKind::Conflict, message));
             }
             for row in snapshot.rows(0) {
-                transaction.write(&self.progress_table, row.key, row.value, -row.diff);
+                let diff = row.diff.checked_neg().ok_or_else(|| {
+                    Error::invalid(format!("malformed import progress: count={}", row.diff))
+                })?;
+                transaction.write(&self.progress_table, row.key, row.value, diff);
             }
             let (key, value) = (self.progress_key.as_bytes(), end_row.to_string());
             transaction.write(&self.progress_table, key, value.as_bytes(), 1);

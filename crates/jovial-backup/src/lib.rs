@@ -12,14 +12,16 @@
 mod archive;
 mod backup;
 mod checksum;
+mod cut;
 mod export;
 mod files;
+mod idempotency;
 mod import;
 mod load;
 mod restore;
 mod row_file;
 
-pub use archive::{Backup, BackupSummary};
+pub use archive::{Backup, BackupSummary, SavedCollection};
 pub use backup::create_backup;
 pub use checksum::{Checksum, Contents, compute_collection_checksum};
 pub use export::{ExportSummary, export_collection};

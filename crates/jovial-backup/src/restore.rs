@@ -1,30 +1,33 @@
 //! Restores a backup into a running store.
 //!
-//! A restore keeps no record of its progress. Rows are written in the order of the backup, so an
-//! interrupted restore leaves a prefix in each collection, which the next one recognizes by its
+//! A restore loads hidden collections, reads them back, and publishes them all at once.
+//!
+//! It keeps no record of its progress. Rows are written in the order of the backup, so an
+//! interrupted restore leaves a prefix in each hidden table, which the next one recognizes by its
 //! checksum. An election fences the interrupted one, so none of its writes can arrive later.
 
-use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::slice;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt};
 use jovial_client::{
-    Client, Collection, CollectionDescription, CollectionKind, CollectionSpec, Epoch, Error,
-    ErrorKind, Lease, LeaseId, Quota, ReadTime, Timestamp, validate_name,
+    Client, Collection, CollectionKind, CollectionSpec, Epoch, Error, ErrorKind, Lease, LeaseId,
+    Quota, ReadTime, Timestamp, validate_name,
 };
-use jovial_proto::control::{CatalogMutation, Floors, MAX_CATALOG_BATCH};
+use jovial_proto::control::Floors;
 use jovial_reconciler::{ViewDefinition, define_views, list_views};
 
 use crate::archive::{Backup, CONCURRENCY, CollectionRecord, Manifest};
 use crate::backup::read_wall_clock;
 use crate::checksum::{Contents, compute_collection_checksum};
-use crate::load::load_rows;
+use crate::import::restore_import_progress;
+use crate::load::{load_rows, mark_incomplete, retry_overloaded};
 
 const ROLE: &str = "restore";
 /// How far the old cluster's timeline may have run ahead of what the clocks suggest.
 const CLOCK_MARGIN: Duration = Duration::from_secs(60);
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Returns the floors for a new cluster that succeeds the one that `backup` came from, and may have
 /// run on after it. That cluster issued no timestamp above `min_timestamp` or the estimate.
@@ -67,39 +70,49 @@ impl Backup {
 /// Restores the collections, metadata, quotas and views of `backup`, and reads the rows back.
 /// Call [`Backup::verify_rows`] first, so that a damaged backup changes nothing.
 ///
-/// Fails with `already_exists`, before any change, if a collection exists and has anything but what
-/// an interrupted restore would leave. Afterwards, a read of a time before the restore is refused.
+/// Fails with `already_exists`, before any change, if a collection exists and differs from the
+/// backup. The others become visible together, and reads of the times that they lost are refused.
 pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
     let client = lease.client();
     let (present, timestamp) = (client.get_timestamp().await?, backup.manifest.timestamp);
     ensure!(
         present >= timestamp,
         "the store's time is before the backup's, so create the cluster with \
-         `jovial init --from-backup`: 
+         `jovial init --from-backup`: \
          store_timestamp={present}, backup_timestamp={timestamp}"
     );
     let leadership = lease.open_election(ROLE).campaign().await?;
     let restore = Restore { lease: &leadership, backup };
-    let present_row_counts = restore.inspect_existing_collections().await?;
+    let missing = restore.select_missing_records().await?;
     client.raise_epoch_floor(Epoch(present.0)).await?;
+    let result = async {
+        let destinations = restore.prepare_destinations(&missing).await?;
+        futures::stream::iter(destinations.iter().map(Ok))
+            .try_for_each_concurrent(CONCURRENCY, async |destination: &Destination<'_>| {
+                let result = restore.restore_collection(destination).await;
+                result.with_context(|| format!("cannot restore {}", destination.collection))
+            })
+            .await?;
+        let collections: Vec<_> = destinations.into_iter().map(|it| it.collection).collect();
+        if !collections.is_empty() {
+            client.publish_collections(&collections).await?;
+        }
+        restore.restore_views().await?;
+        restore.restore_quotas().await
+    };
+    result.await.map_err(|error| mark_incomplete("restore", &error))
+}
 
-    let records = &backup.manifest.collections;
-    let specs = records.iter().map(|CollectionRecord { name, kind, .. }| CollectionSpec {
-        name: name.clone(),
-        kind: *kind,
-        retention: Duration::ZERO,
-    });
-    let collections = client.ensure_collections(&specs.collect::<Vec<_>>()).await?;
-    futures::stream::iter(records.iter().zip(&collections).map(Ok))
-        .try_for_each_concurrent(CONCURRENCY, async |(record, collection)| {
-            let row_count = present_row_counts.get(&record.name).copied();
-            let result = restore.restore_collection(record, collection, row_count).await;
-            result.with_context(|| format!("cannot restore {collection}"))
-        })
-        .await?;
-    restore.compact_partial_states(&collections).await?;
-    restore.restore_settings(&collections).await?;
-    restore.restore_views().await
+/// The hidden collection that receives `record`.
+struct Destination<'a> {
+    record: &'a CollectionRecord,
+    collection: Collection,
+    /// The number of rows that an interrupted restore has written.
+    present_row_count: u64,
+}
+
+fn index_by_name(collections: Vec<Collection>) -> HashMap<String, Collection> {
+    collections.into_iter().map(|collection| (collection.name().to_owned(), collection)).collect()
 }
 
 struct Restore<'a> {
@@ -107,54 +120,105 @@ struct Restore<'a> {
     backup: &'a Backup,
 }
 
-impl Restore<'_> {
+impl<'a> Restore<'a> {
     fn client(&self) -> &Client {
         self.lease.client()
     }
 
-    async fn list_collections_by_name(&self) -> Result<HashMap<String, Collection>> {
-        let collections = self.client().list_collections(None).await?.into_iter();
-        Ok(collections.map(|collection| (collection.name().to_owned(), collection)).collect())
-    }
-
-    /// Returns the number of rows that each existing collection of the backup already has.
-    async fn inspect_existing_collections(&self) -> Result<HashMap<String, u64>> {
-        let existing = self.list_collections_by_name().await?;
-        let records = self.backup.manifest.collections.iter();
-        let pairs = records.filter_map(|record| Some((record, existing.get(&record.name)?)));
-        let inspections = futures::stream::iter(pairs).map(async |(record, collection)| {
-            let row_count =
-                self.count_restored_rows(record, collection).await?.ok_or_else(|| {
-                    let message = format!(
-                        "collection {collection} exists and differs from the backup; \
-                     drop it, or restore its tenant under another name"
-                    );
-                    Error::new(ErrorKind::AlreadyExists, message)
-                })?;
-            Ok((record.name.clone(), row_count))
+    /// Returns the records that have no visible collection. Fails if a visible one differs.
+    async fn select_missing_records(&self) -> Result<Vec<&'a CollectionRecord>> {
+        let visible = index_by_name(self.client().list_collections(None).await?);
+        let Manifest { collections, views, .. } = &self.backup.manifest;
+        // The output of a view changes as soon as it is defined.
+        let saved_views: HashMap<_, _> = views.iter().map(|view| (&view.name, view)).collect();
+        let mut defined_views = list_views(self.client()).await?;
+        defined_views.retain(|view| {
+            saved_views.get(&view.output.name).is_some_and(|saved| {
+                saved.plan == view.plan
+                    && saved.inputs.iter().eq(view.inputs.iter().map(|it| &it.name))
+            })
         });
-        inspections.buffer_unordered(CONCURRENCY).try_collect().await
+        let defined_outputs: HashSet<_> = defined_views.iter().map(|view| view.output.id).collect();
+        let pairs =
+            collections.iter().filter_map(|record| Some((record, visible.get(&record.name)?)));
+        let pairs = pairs.filter(|(_, collection)| !defined_outputs.contains(&collection.id()));
+        futures::stream::iter(pairs.map(Ok))
+            .try_for_each_concurrent(CONCURRENCY, async |(record, collection)| {
+                if self.is_restored(record, collection).await? {
+                    return anyhow::Ok(());
+                }
+                let message = format!(
+                    "collection {collection} exists and differs from the backup; \
+                     drop it, or restore its tenant under another name"
+                );
+                Err(Error::new(ErrorKind::AlreadyExists, message).into())
+            })
+            .await?;
+        Ok(collections.iter().filter(|record| !visible.contains_key(&record.name)).collect())
     }
 
-    /// Returns the number of rows in `collection`, if a restore of `record` could have left it so.
+    async fn is_restored(
+        &self,
+        record: &CollectionRecord,
+        collection: &Collection,
+    ) -> Result<bool> {
+        let description = self.client().describe_collection(collection).await?;
+        Ok(collection.kind() == record.kind
+            && description.metadata == record.metadata
+            && (record.kind == CollectionKind::Table || description.upper == record.upper)
+            && self.compute_contents(record, collection).await?.checksum
+                == record.compute_final_checksum())
+    }
+
+    /// Continues the hidden tables that an interrupted restore left, and creates the others.
+    async fn prepare_destinations(
+        &self,
+        records: &[&'a CollectionRecord],
+    ) -> Result<Vec<Destination<'a>>> {
+        let hidden = index_by_name(self.client().list_hidden_collections(None).await?);
+        let pairs = records.iter().filter_map(|record| Some((*record, hidden.get(&record.name)?)));
+        let inspections = futures::stream::iter(pairs).map(async |(record, collection)| {
+            let row_count = self.count_restored_rows(record, collection).await?;
+            anyhow::Ok(row_count.map(|present_row_count| {
+                (
+                    &record.name,
+                    Destination { record, collection: collection.clone(), present_row_count },
+                )
+            }))
+        });
+        let continued: Vec<_> = inspections.buffer_unordered(CONCURRENCY).try_collect().await?;
+        let continued: BTreeMap<_, _> = continued.into_iter().flatten().collect();
+        let records: Vec<_> =
+            records.iter().filter(|it| !continued.contains_key(&it.name)).collect();
+        let specs = records.iter().map(|CollectionRecord { name, kind, retention, .. }| {
+            CollectionSpec { name: name.clone(), kind: *kind, retention: *retention }
+        });
+        let created = self.client().create_hidden_collections(&specs.collect::<Vec<_>>()).await?;
+        let created = records.into_iter().zip(created);
+        let created = created.map(|(record, collection)| Destination {
+            record,
+            collection,
+            present_row_count: 0,
+        });
+        Ok(continued.into_values().chain(created).collect())
+    }
+
+    /// Returns the number of rows in `collection`, if it is a table with a prefix of `record`.
     async fn count_restored_rows(
         &self,
         record: &CollectionRecord,
         collection: &Collection,
     ) -> Result<Option<u64>> {
         let description = self.client().describe_collection(collection).await?;
-        let is_metadata_compatible = description.metadata_version == 0
-            || (description.metadata_version <= record.metadata_version
-                && description.metadata == record.metadata);
-        if collection.kind() != record.kind || !is_metadata_compatible {
+        let is_compatible = [collection.kind(), record.kind] == [CollectionKind::Table; 2]
+            && description.retention == record.retention
+            && (description.metadata_version == 0 || description.metadata == record.metadata);
+        if !is_compatible {
             return Ok(None);
         }
-        let actual = self.compute_contents(collection, description.upper).await?;
-        if record.kind == CollectionKind::Source && description.upper >= record.upper {
-            let is_complete = description.upper == record.upper && actual == record.contents;
-            return Ok(is_complete.then_some(actual.row_count));
-        }
-        let (mut reader, mut prefix) = (self.backup.read_rows(record), Contents::default());
+        let actual = self.compute_contents(record, collection).await?;
+        let mut reader = self.backup.read_rows(&record.name, record.get_snapshot());
+        let mut prefix = Contents::default();
         while prefix.row_count < actual.row_count {
             let Some(rows) = reader.read_chunk().await? else { break };
             let missing_count = (actual.row_count - prefix.row_count) as usize;
@@ -163,97 +227,48 @@ impl Restore<'_> {
         Ok((prefix == actual).then_some(actual.row_count))
     }
 
-    /// Returns the latest contents of a table, or those just below `source_upper` of a source.
+    /// Returns the latest contents of a table, or those of a source just below `record.upper`.
     async fn compute_contents(
-        &self,
-        collection: &Collection,
-        source_upper: Timestamp,
-    ) -> Result<Contents> {
-        let time = match collection.kind() {
-            CollectionKind::Table => ReadTime::Latest,
-            CollectionKind::Source if source_upper == Timestamp::MIN => {
-                return Ok(Contents::default());
-            }
-            CollectionKind::Source => ReadTime::At(source_upper.previous()),
-        };
-        Ok(compute_collection_checksum(self.client(), collection, time).await?.1)
-    }
-
-    /// `present_row_count` is `None` for a collection that this restore created.
-    async fn restore_collection(
         &self,
         record: &CollectionRecord,
         collection: &Collection,
-        present_row_count: Option<u64>,
-    ) -> Result<()> {
-        load_rows(self.lease, self.backup, record, collection, present_row_count.unwrap_or(0))
+    ) -> Result<Contents> {
+        let (_hold, time) = match collection.kind() {
+            CollectionKind::Table => {
+                let tables = slice::from_ref(collection);
+                let (timestamp, hold) = self.lease.hold_timestamp(tables, ReadTime::Latest).await?;
+                (Some(hold), timestamp)
+            }
+            CollectionKind::Source if record.upper == Timestamp::MIN => {
+                return Ok(Contents::default());
+            }
+            CollectionKind::Source => (None, record.upper.previous()),
+        };
+        Ok(compute_collection_checksum(self.client(), collection, ReadTime::At(time)).await?.1)
+    }
+
+    async fn restore_collection(&self, destination: &Destination<'_>) -> Result<()> {
+        let Destination { record, collection, present_row_count } = destination;
+        load_rows(self.lease, self.backup, record, collection, *present_row_count).await?;
+        let expected = record.compute_final_checksum();
+        let actual = self.compute_contents(record, collection).await?.checksum;
+        ensure!(
+            actual == expected,
+            "it differs from the backup: expected_checksum={expected}, actual_checksum={actual}"
+        );
+        // The next version is above every one that the lost history may have used.
+        if record.metadata_version > 0 {
+            let (version, metadata) = (record.metadata_version, &record.metadata);
+            retry_overloaded(async || {
+                self.lease.restore_metadata(collection, version, metadata.clone()).await
+            })
             .await?;
-        let (expected, actual) =
-            (record.contents, self.compute_contents(collection, record.upper).await?);
-        if actual != expected {
-            let message =
-                format!("another process wrote to it: expected {expected}, found {actual}");
-            return Err(Error::new(ErrorKind::Conflict, message).into());
         }
-        let mut version = match present_row_count {
-            Some(_) => self.client().describe_collection(collection).await?.metadata_version,
-            None => 0,
-        };
-        // A version only rises by one, and a lower one could match a commit's stale requirement.
-        while version < record.metadata_version {
-            version = self.lease.set_metadata(collection, version, record.metadata.clone()).await?;
-        }
-        Ok(())
+        Ok(restore_import_progress(self.lease, collection, &record.imports).await?)
     }
 
-    /// Waits until no time is readable at which a collection was empty or partly restored.
-    async fn compact_partial_states(&self, collections: &[Collection]) -> Result<()> {
-        let client = self.client();
-        let restored_at = client.get_timestamp().await?;
-        self.set_retention(collections, Duration::ZERO).await?;
-        let get_min_since = |collection: &Collection, description: &CollectionDescription| {
-            match collection.kind() {
-                CollectionKind::Table => restored_at,
-                CollectionKind::Source => description.upper.previous().min(restored_at),
-            }
-        };
-        let deadline = Instant::now() + client.timeout().max(Duration::from_secs(60));
-        let mut remaining = collections.to_vec();
-        loop {
-            let mut descriptions = client.describe_collections(&remaining).await?.into_iter();
-            remaining.retain(|collection| {
-                descriptions.next().is_some_and(|it| it.since < get_min_since(collection, &it))
-            });
-            let Some(collection) = remaining.first() else { return Ok(()) };
-            if Instant::now() > deadline {
-                let message = format!(
-                    "a hold keeps a partly restored state of {collection} readable; \
-                     stop its owner, which `jovial explain` names, and repeat the restore"
-                );
-                return Err(Error::new(ErrorKind::Conflict, message).into());
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-    }
-
-    async fn set_retention(&self, collections: &[Collection], retention: Duration) -> Result<()> {
-        for batch in collections.chunks(MAX_CATALOG_BATCH) {
-            let collections = batch.iter().map(Collection::id).collect();
-            let mutation = CatalogMutation::SetRetention { collections, retention };
-            self.client().change_catalog(mutation).await?;
-        }
-        Ok(())
-    }
-
-    /// Restores retentions, and quotas, which come last so that they do not slow the restore.
-    async fn restore_settings(&self, collections: &[Collection]) -> Result<()> {
-        let mut by_retention = HashMap::<_, Vec<_>>::new();
-        for (record, collection) in self.backup.manifest.collections.iter().zip(collections) {
-            by_retention.entry(record.retention).or_default().push(collection.clone());
-        }
-        for (retention, collections) in by_retention {
-            self.set_retention(&collections, retention).await?;
-        }
+    /// Quotas come last, so that they do not slow the restore.
+    async fn restore_quotas(&self) -> Result<()> {
         for (tenant, quota) in &self.backup.manifest.tenants {
             if *quota != Quota::default() {
                 self.client().set_quota(tenant, *quota).await?;
@@ -264,7 +279,7 @@ impl Restore<'_> {
 
     /// Defines the views that are not defined yet, with the ids of the restored collections.
     async fn restore_views(&self) -> Result<()> {
-        let collections = self.list_collections_by_name().await?;
+        let collections = index_by_name(self.client().list_collections(None).await?);
         let defined = list_views(self.client()).await?;
         let created_at = self.client().get_timestamp().await?;
         let mut definitions = Vec::new();

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use common::{TIMEOUT, TestCluster, create_command, run_command, wait_for, wait_until};
+use jovial_backup::{Backup, SavedCollection, create_backup};
 use jovial_client::{
     Client, ClientConfig, CollectionSpec, ErrorKind, Lease, LeaseOptions, OwnerKind, ReadTarget,
     ReadTime, Row, Rows, Timestamp,
@@ -67,6 +68,7 @@ async fn restore_rows_sources_metadata_and_settings_into_another_cluster() {
         CollectionSpec::source("acme/events"),
         CollectionSpec::source("acme/offsets"),
         CollectionSpec::source("acme/unwritten"),
+        CollectionSpec::source("acme/closed"),
     ];
     let created = lease.client().create_collections(&specs).await.unwrap();
     let value = vec![0xff; 1000];
@@ -78,6 +80,10 @@ async fn restore_rows_sources_metadata_and_settings_into_another_cluster() {
         let updates = vec![(Timestamp(1), rows.clone())];
         writer.compare_and_append(Timestamp::MIN, upper, updates).await.unwrap();
     }
+    let future = upper + Duration::from_secs(86_400);
+    let closed_updates = vec![(upper, rows.clone()), (future, rows.clone())];
+    let writer = lease.open_writer(&created[4]).await.unwrap();
+    writer.compare_and_append(Timestamp::MIN, Timestamp::MAX, closed_updates).await.unwrap();
     lease.set_metadata(&created[0], 0, "first").await.unwrap();
     lease.set_metadata(&created[0], 1, "second").await.unwrap();
     old.commit_row("acme/orders", "1001", "paid");
@@ -94,14 +100,15 @@ async fn restore_rows_sources_metadata_and_settings_into_another_cluster() {
         .expect_error("compacted");
     assert!(elect(&new, "controller/c1") > old_epoch);
 
-    let client = open_lease(new.addresses()).await.client().clone();
+    let lease = open_lease(new.addresses()).await;
+    let client = lease.client();
     let restored = client.resolve_collections(&specs.map(|spec| spec.name)).await.unwrap();
     let descriptions = client.describe_collections(&restored).await.unwrap();
     let orders = &descriptions[0];
     assert_eq!((orders.metadata_version, &orders.metadata[..]), (2, &b"second"[..]));
     assert_eq!(orders.retention, Duration::from_secs(3600));
     let uppers: Vec<_> = descriptions[1..].iter().map(|description| description.upper).collect();
-    assert_eq!(uppers, [upper, Timestamp(2), Timestamp::MIN]);
+    assert_eq!(uppers, [upper, Timestamp(2), Timestamp::MIN, Timestamp::MAX]);
     for (source, upper) in restored[1..3].iter().zip(uppers) {
         let targets = [ReadTarget::all(source)];
         let snapshot = client.read(&targets, ReadTime::At(upper.previous())).await.unwrap();
@@ -109,8 +116,111 @@ async fn restore_rows_sources_metadata_and_settings_into_another_cluster() {
         let partial = client.read(&targets, ReadTime::At(Timestamp::MIN)).await;
         assert_eq!(partial.unwrap_err().kind, ErrorKind::Compacted);
     }
+    for (time, count) in [(future.previous(), -2), (future, -4)] {
+        let snapshot =
+            client.read(&[ReadTarget::all(&restored[4])], ReadTime::At(time)).await.unwrap();
+        assert!(snapshot.rows(0).eq(rows.iter().map(|row| Row { diff: count, ..row })));
+    }
+
+    // The old cluster may have gone on to metadata version 3, generation 2 and a higher upper.
+    let backup_timestamp = Timestamp(backup_timestamp.parse().unwrap());
+    assert!(lease.set_metadata(&restored[0], 2, "third").await.unwrap() > backup_timestamp.0);
+    let writer = lease.open_writer(&restored[1]).await.unwrap();
+    assert!(writer.generation() > backup_timestamp.0);
+    let present = client.get_timestamp().await.unwrap();
+    writer.compare_and_append(upper, present.next(), Vec::new()).await.unwrap();
+    let targets = [ReadTarget::all(&restored[1])];
+    let lost = client.read(&targets, ReadTime::At(backup_timestamp)).await;
+    assert_eq!(lost.unwrap_err().kind, ErrorKind::Compacted);
+    assert!(client.read(&targets, ReadTime::At(present)).await.unwrap().rows(0).eq(rows.iter()));
+
     let quota = client.list_tenants().await.unwrap()[0].entry.quota;
     assert_eq!(quota.storage_bytes, Some(1_000_000_000));
+}
+
+/// Runs `change` with 1, 2, ... while 40 backups are taken, and passes each backup to `check`.
+async fn back_up_during_changes(
+    lease: &Lease,
+    change: impl AsyncFn(u64),
+    check: impl AsyncFn(Backup),
+) {
+    let files = Files::new();
+    let change_repeatedly = async {
+        for index in 1.. {
+            change(index).await;
+        }
+    };
+    let back_up_repeatedly = async {
+        for index in 0..40 {
+            let directory = files.0.path().join(index.to_string());
+            check(create_backup(lease, &directory, None).await.unwrap()).await;
+        }
+    };
+    tokio::select! {
+        () = change_repeatedly => unreachable!(),
+        () = back_up_repeatedly => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn back_up_a_row_that_migrates_between_dropped_tables() {
+    let cluster = TestCluster::start(3);
+    let lease = open_lease(cluster.addresses()).await;
+    let (client, get_name) = (lease.client(), |index: u64| format!("tenant{}/v{index}", index % 3));
+    cluster.run(&["collection", "create", &get_name(0)]);
+    cluster.commit_row(&get_name(0), "key", "");
+    let migrate_row = async |index| {
+        let old_table = client.resolve_collection(&get_name(index - 1)).await.unwrap();
+        let specs = [CollectionSpec::table(get_name(index))];
+        let new_table = client.create_collections(&specs).await.unwrap().remove(0);
+        let mut transaction = lease.begin_transaction();
+        transaction.write(&old_table, b"key", b"", -1);
+        transaction.write(&new_table, b"key", b"", 1);
+        transaction.commit().await.unwrap();
+        client.drop_collections(&[old_table]).await.unwrap();
+    };
+    let check = async |backup: Backup| assert_eq!(backup.summarize().row_count, 1, "{backup:?}");
+    back_up_during_changes(&lease, migrate_row, check).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn back_up_the_metadata_that_belongs_to_the_rows() {
+    let cluster = TestCluster::start(3);
+    let lease = open_lease(cluster.addresses()).await;
+    let specs = ["a/table", "b/table"].map(CollectionSpec::table);
+    let tables = lease.client().create_collections(&specs).await.unwrap();
+    // Each table's metadata has as many bytes as the table has rows, or one more.
+    let change_tables = async |index: u64| {
+        let mut transaction = lease.begin_transaction();
+        for table in &tables {
+            lease.set_metadata(table, index - 1, vec![0; index as usize]).await.unwrap();
+            transaction.write(table, &index.to_be_bytes(), b"", 1);
+        }
+        transaction.commit().await.unwrap();
+    };
+    let check = async |backup: Backup| {
+        let row_count = backup.summarize().row_count as usize / 2;
+        for SavedCollection { metadata, .. } in backup.list_collections() {
+            assert!((row_count..=row_count + 1).contains(&metadata.len()), "{backup:?}");
+        }
+    };
+    back_up_during_changes(&lease, change_tables, check).await;
+}
+
+#[test]
+fn keep_the_commit_timestamp_of_an_idempotency_key() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    cluster.run(&["collection", "create", "acme/_idempotency"]);
+    let record = json!({"v1": {"is_committed": true, "read_timestamp": 1, "written_at": 2}});
+    let timestamp = cluster.commit_row("acme/_idempotency", "key", &record.to_string());
+    // The second backup is of a restored key.
+    for (tenant, copy) in [("acme", "first"), ("first", "second")] {
+        cluster.run(&["backup", &files.get_path(tenant)]);
+        cluster.run(&["restore", &files.get_path(tenant), "--tenant", tenant, "--as", copy]);
+        let rows = &cluster.run(&["read", &format!("{copy}/_idempotency")])[0]["rows"];
+        let record: Value = serde_json::from_str(rows[0]["value"].as_str().unwrap()).unwrap();
+        assert_eq!(record["v1"]["committed_at"], timestamp);
+    }
 }
 
 #[test]
@@ -224,7 +334,7 @@ fn refuse_a_damaged_backup_before_changing_anything() {
         ("part-0.rows", &|bytes| [&bytes[..99], b"x", &bytes[100..]].concat(), "is damaged"),
         ("part-0.rows", &|bytes| bytes[..bytes.len() - 1].to_vec(), "is damaged"),
         ("manifest.json", &replace_text("orders", "ordera"), "fails its checksum"),
-        ("manifest.json", &replace_text("format_version\":1", "format_version\":7"), "version=7"),
+        ("manifest.json", &replace_text("format_version\":2", "format_version\":7"), "version=7"),
     ];
     for (name, damage, expected_cause) in damages {
         let path = Path::new(&backup).join(name);
@@ -238,15 +348,30 @@ fn refuse_a_damaged_backup_before_changing_anything() {
     cluster.run_with_input(&["read", "copy/orders"], "").expect_error("not_found");
 }
 
-/// A write quota slows the command, so that it is killed before it finishes.
-fn interrupt_load(cluster: &TestCluster, tenant: &str, arguments: &[&str]) -> u64 {
+/// Kills the command once `get_row_count` is positive. A write quota keeps it from finishing.
+fn interrupt_load(
+    cluster: &TestCluster,
+    tenant: &str,
+    arguments: &[&str],
+    get_row_count: impl Fn() -> u64,
+) -> u64 {
     cluster.run(&["tenant", "set-quota", tenant, "--write-rate", "100kB"]);
-    let table = format!("{tenant}/orders");
     let command = cluster.spawn(arguments);
-    wait_until("the first batch", || count_rows(cluster, &table) > 0);
+    wait_until("the first batch", || get_row_count() > 0);
     drop(command);
     cluster.run(&["tenant", "set-quota", tenant, "--write-rate", "none"]);
-    count_rows(cluster, &table)
+    get_row_count()
+}
+
+/// Returns the number of rows in the hidden table, or 0 while there is none to read.
+fn count_hidden_rows(cluster: &TestCluster) -> u64 {
+    let count_rows = async {
+        let client = open_lease(cluster.addresses()).await.client().clone();
+        let table = client.list_hidden_collections(None).await.unwrap().pop()?;
+        let snapshot = client.read(&[ReadTarget::all(&table)], ReadTime::Latest).await.ok()?;
+        Some(snapshot.rows(0).count() as u64)
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(count_rows).unwrap_or(0)
 }
 
 #[test]
@@ -255,7 +380,8 @@ fn resume_a_killed_import_and_a_killed_restore() {
     let (rows, backup) = (files.write_rows("rows", 50_000), files.get_path("backup"));
     let expected = get_contents(&cluster.run(&["checksum", "--file", &rows]));
     let import = ["import", "acme/orders", &rows];
-    let partial_count = interrupt_load(&cluster, "acme", &import);
+    let partial_count =
+        interrupt_load(&cluster, "acme", &import, || count_rows(&cluster, "acme/orders"));
     assert!(partial_count < 50_000);
     assert!(cluster.run(&import)[0]["skipped_row_count"].as_u64() >= Some(partial_count));
     assert_eq!(cluster.run(&import)[0]["skipped_row_count"], 50_000);
@@ -263,8 +389,14 @@ fn resume_a_killed_import_and_a_killed_restore() {
 
     cluster.run(&["backup", &backup]);
     let restore = ["restore", &backup, "--tenant", "acme", "--as", "copy"];
-    assert!(interrupt_load(&cluster, "copy", &restore) < 50_000);
+    assert!(interrupt_load(&cluster, "copy", &restore, || count_hidden_rows(&cluster)) < 50_000);
+    cluster.run_with_input(&["read", "copy/orders"], "").expect_error("not_found");
+    let partial_timestamp = cluster.commit_row("acme/orders", "later", "").to_string();
     cluster.run(&restore);
+    cluster
+        .run_with_input(&["read", "copy/orders", "--at", &partial_timestamp], "")
+        .expect_error("compacted");
+    assert_eq!(cluster.run(&["import", "copy/orders", &rows])[0]["skipped_row_count"], 50_000);
     assert_eq!(get_contents(&cluster.run(&["checksum", "copy/orders"])), expected);
 }
 

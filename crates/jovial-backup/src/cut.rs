@@ -1,0 +1,154 @@
+//! Chooses the timestamp of a backup, and the collections and metadata as of that timestamp.
+//!
+//! A dropped collection is deleted unless it is held, and metadata has no history. So an attempt
+//! picks a timestamp and then checks that nothing of that time is already gone:
+//!
+//! 1. The catalog's change feed names every collection created since the previous attempt, even one
+//!    that is dropped by now. Each must still accept a hold at or below the timestamp.
+//! 2. No metadata may have changed between the timestamp and its description.
+//!
+//! Holds carry over to the next attempt. So do the collections that failed the second check: that
+//! attempt describes them first, and takes its timestamp from those descriptions.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use jovial_client::{
+    Collection, CollectionDescription, CollectionId, CollectionKind, Error, ErrorKind, HoldMode,
+    Lease, ReadHold, Result, Timestamp,
+};
+use jovial_proto::control::CollectionEntry;
+use jovial_reconciler::SYSTEM_TENANT;
+use tokio::time::Instant;
+
+/// How long attempts go on, unless the client's timeout is longer.
+const MIN_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// A timestamp, with the collections that existed then, in order of name.
+pub(crate) struct Cut {
+    pub timestamp: Timestamp,
+    pub collections: Vec<(Collection, CollectionDescription)>,
+    pub hold: ReadHold,
+}
+
+struct CutBuilder<'a> {
+    lease: &'a Lease,
+    tenant: Option<&'a str>,
+    /// `held` has every collection of this catalog version, and the dropped ones that it had before.
+    catalog_version: u64,
+    held: BTreeMap<CollectionId, Collection>,
+    hold: ReadHold,
+    /// The collections whose metadata has made an attempt fail.
+    contended: BTreeSet<Collection>,
+}
+
+/// Returns a cut of `tenant`, or of every tenant, at or above every acknowledged commit.
+pub(crate) async fn choose_cut(lease: &Lease, tenant: Option<&str>) -> Result<Cut> {
+    let timeout = lease.client().timeout().max(MIN_TIMEOUT);
+    let deadline = Instant::now() + timeout;
+    let hold = lease.acquire_holds(&[], HoldMode::AtLeast).await?;
+    let (catalog_version, held, contended) = Default::default();
+    let mut builder = CutBuilder { lease, tenant, catalog_version, held, hold, contended };
+    builder.hold_listed_collections().await?;
+    while Instant::now() < deadline {
+        if let Some((timestamp, collections)) = builder.attempt_cut().await? {
+            let included: BTreeSet<_> = collections.iter().map(|(it, _)| it.id()).collect();
+            builder.held.retain(|id, _| !included.contains(id));
+            builder.hold.remove(&Vec::from_iter(builder.held.into_values())).await?;
+            return Ok(Cut { timestamp, collections, hold: builder.hold });
+        }
+    }
+    let message = format!(
+        "collections or their metadata change faster than this client can read them; \
+         run the backup nearer to the store: timeout={timeout:?}"
+    );
+    Err(Error::new(ErrorKind::Unavailable, message))
+}
+
+/// Returns false for the system tables whose rows mean nothing in another cluster.
+fn is_backed_up(name: &str) -> bool {
+    !matches!(name.split_once('/'), Some((SYSTEM_TENANT, name))
+        if matches!(name, "views" | "idempotency") || name.starts_with("assignments."))
+}
+
+impl CutBuilder<'_> {
+    async fn attempt_cut(
+        &mut self,
+    ) -> Result<Option<(Timestamp, Vec<(Collection, CollectionDescription)>)>> {
+        let client = self.lease.client();
+        let min_timestamp = client.get_timestamp().await?;
+        let mut described = self.describe(self.contended.iter()).await?;
+        let timestamp = described.iter().map(|(_, it)| it.closed).min().unwrap_or(min_timestamp);
+        if !self.hold_created_collections().await? || timestamp < min_timestamp {
+            return Ok(None);
+        }
+        let remaining = self.held.values().filter(|it| !self.contended.contains(it));
+        described.extend(self.describe(remaining).await?);
+        described.retain(|(_, it)| {
+            it.created_at <= timestamp && it.dropped_at.is_none_or(|time| time >= timestamp)
+        });
+
+        let mut is_exact = true;
+        for (collection, description) in &described {
+            if description.metadata_changed_at > timestamp {
+                self.contended.insert(collection.clone());
+                is_exact = false;
+            }
+            is_exact &= collection.kind() == CollectionKind::Source
+                || self.hold.get_since(collection).is_some_and(|since| since <= timestamp);
+        }
+        // If a drop and a create of one name overlap on two partitions, the create supersedes.
+        described
+            .sort_by(|(left, _), (right, _)| left.name().cmp(right.name()).then(right.cmp(left)));
+        described.dedup_by(|(left, _), (right, _)| left.name() == right.name());
+        Ok(is_exact.then_some((timestamp, described)))
+    }
+
+    async fn describe(
+        &self,
+        collections: impl Iterator<Item = &Collection>,
+    ) -> Result<Vec<(Collection, CollectionDescription)>> {
+        let collections: Vec<_> = collections.cloned().collect();
+        let descriptions = self.lease.client().describe_collections(&collections).await?;
+        Ok(collections.into_iter().zip(descriptions).collect())
+    }
+
+    async fn hold_listed_collections(&mut self) -> Result<()> {
+        let (version, entries) = self.lease.client().list_versioned_entries(self.tenant).await?;
+        self.catalog_version = version;
+        self.hold_entries(&entries).await.map(drop)
+    }
+
+    /// Returns whether every collection that was created since the previous call is held.
+    async fn hold_created_collections(&mut self) -> Result<bool> {
+        let changes =
+            self.lease.client().list_catalog_changes(self.tenant, self.catalog_version).await?;
+        if changes.is_reset {
+            return self.hold_listed_collections().await.map(|()| false);
+        }
+        self.catalog_version = changes.version;
+        self.hold_entries(&changes.collections).await
+    }
+
+    /// Holds those of `entries` that still exist, and returns whether all do.
+    async fn hold_entries(&mut self, entries: &[CollectionEntry]) -> Result<bool> {
+        let is_missing = |entry: &&CollectionEntry| {
+            !entry.is_hidden && is_backed_up(&entry.name) && !self.held.contains_key(&entry.id)
+        };
+        let ids: BTreeSet<_> = entries.iter().filter(is_missing).map(|entry| entry.id).collect();
+        let ids = Vec::from_iter(ids);
+        let found = self.lease.client().find_collections(&ids).await?.into_iter().flatten();
+        let sinces: Vec<_> = found.map(|collection| (collection, Timestamp::MIN)).collect();
+        // A batch is all or none, so one with a dropped collection is bisected.
+        let mut batches = vec![&sinces[..]];
+        while let Some(batch) = batches.pop() {
+            match self.hold.add(batch, HoldMode::AtLeast).await {
+                Ok(()) => self.held.extend(batch.iter().map(|(it, _)| (it.id(), it.clone()))),
+                Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
+                Err(_) if batch.len() > 1 => batches.extend(batch.chunks(batch.len().div_ceil(2))),
+                Err(_) => {}
+            }
+        }
+        Ok(ids.iter().all(|id| self.held.contains_key(id)))
+    }
+}
