@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use jovial_proto::Refusal;
 use jovial_proto::control::CollectionEntry;
+use jovial_types::limits::MAX_MUTATION_COLLECTIONS;
 use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, GroupId, Result};
 use parking_lot::RwLock;
 use tokio::time::Instant;
@@ -141,7 +142,7 @@ impl NameCache {
             _ => Collection::new(entry.id, entry.name.clone(), entry.kind, entry.partition),
         };
         collection.set_partition(entry.partition);
-        if is_newest && entry.is_dropped {
+        if is_newest && (entry.is_dropped || entry.is_hidden) {
             names.remove(&entry.name);
         } else if is_newest {
             names.insert(entry.name.clone(), collection.clone());
@@ -240,7 +241,7 @@ impl Client {
         wait_unless_moved(collections, backoff, deadline).await
     }
 
-    /// Calls `send` for each partition of `collections`, concurrently, with the indexes of its
+    /// Calls `send` for each batch of a partition's `collections`, concurrently, with the indexes of its
     /// collections in increasing order. `send` returns a result for each index, or `None` if the
     /// partition does not serve it, in which case it is repeated at its new partition.
     ///
@@ -259,7 +260,7 @@ impl Client {
         let mut remaining: Vec<_> = (0..collections.len()).collect();
         let backoff = Backoff::default();
         loop {
-            let batches = group_by_partition(remaining, |index| collections[*index].partition());
+            let batches = split_into_batches(remaining, |index| collections[*index].partition());
             let sends: Vec<_> = batches
                 .iter()
                 .map(|(partition, indexes)| send(*partition, indexes.clone()))
@@ -320,6 +321,20 @@ pub(crate) fn require_all<T>(
         .collect()
 }
 
+/// Groups `items` by partition, in order, into batches that fit in one mutation.
+fn split_into_batches<T: Clone>(
+    items: Vec<T>,
+    get_partition: impl Fn(&T) -> GroupId,
+) -> Vec<(GroupId, Vec<T>)> {
+    let mut batches = Vec::new();
+    for (partition, items) in group_by_partition(items, get_partition) {
+        batches.extend(
+            items.chunks(MAX_MUTATION_COLLECTIONS).map(|batch| (partition, batch.to_vec())),
+        );
+    }
+    batches
+}
+
 /// Keeps the order of `items` within each partition.
 pub(crate) fn group_by_partition<T>(
     items: impl IntoIterator<Item = T>,
@@ -335,6 +350,14 @@ pub(crate) fn group_by_partition<T>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn split_partition_above_mutation_limit() {
+        let indexes = Vec::from_iter(0..2 * MAX_MUTATION_COLLECTIONS + 1);
+        let batches = split_into_batches(indexes, |index| GroupId(2 + *index as u32 % 2));
+        let sizes = batches.iter().map(|(partition, batch)| (partition.0, batch.len()));
+        assert!(sizes.eq([(2, MAX_MUTATION_COLLECTIONS), (2, 1), (3, MAX_MUTATION_COLLECTIONS)]));
+    }
 
     #[test]
     fn replace_mentioned_id_with_name() {

@@ -17,6 +17,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use jovial_proto::Refusal;
 use jovial_proto::data::{Mutation, Outcome};
 use jovial_proto::read::ReadTime;
 use jovial_types::{CollectionId, Error, ErrorKind, Result, Timestamp};
@@ -413,7 +414,19 @@ impl HoldSet {
                 indexes.iter().map(|index| (collections[*index].id(), requested[*index])).collect();
             let mutation =
                 Mutation::AcquireHolds { hold: self.id, sinces, is_exact: mode == HoldMode::Exact };
-            let outcome = self.lease.mutate_partition(partition, mutation, deadline).await?;
+            let outcome = loop {
+                match self.lease.mutate_partition(partition, mutation.clone(), deadline).await {
+                    Err(Failure::Refused(Refusal::NotComputed { collection, timestamp })) => {
+                        let source = collections.binary_search_by_key(&collection, Collection::id);
+                        let source = extract_response!(source, Ok(index) => &collections[index])?;
+                        Box::pin(
+                            self.lease.client().wait_until_readable(source, timestamp, deadline),
+                        )
+                        .await?;
+                    }
+                    result => break result?,
+                }
+            };
             // `collections` and `indexes` are sorted, as the outcome is.
             let ids = || indexes.iter().map(|index| collections[*index].id());
             Ok(

@@ -366,7 +366,8 @@ fn print_upper_only_between_timestamps_and_refuse_impossible_bounds() {
                 row_count += 1;
             }
         }
-        assert!(lines.last().unwrap().get("upper").is_some());
+        let upper = get_number(lines.last().unwrap(), "upper").to_string();
+        assert!(cluster.run(&["listen", "a/t", "--after", &upper, "--until", &end]).is_empty());
     }
     for arguments in [
         &["listen", "a/t", "--after", &end, "--until", &start][..],

@@ -194,6 +194,19 @@ impl Client {
         scan.map_err(|error| self.interpret_read_error(error, targets))
     }
 
+    /// Reads no key of `collection` at `timestamp`, which also asks a source's writer to advance.
+    /// Fails with `Compacted` if the writer skips `timestamp`.
+    pub(crate) async fn wait_until_readable(
+        &self,
+        collection: &Collection,
+        timestamp: Timestamp,
+        deadline: Instant,
+    ) -> Result<()> {
+        let targets = [ReadTarget::range(collection, KeyRange::new("", ""))];
+        let pager = Pager::partition_targets(&targets, None)?.remove(0);
+        pager.advance(self, timestamp, deadline).await.map(drop)
+    }
+
     /// Fetches the first page of every partition.
     async fn start_scan(
         &self,

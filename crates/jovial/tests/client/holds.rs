@@ -142,3 +142,33 @@ async fn keep_each_timestamp_when_moves_regroup_acquire() {
     let hold = fixture.lease.acquire_holds(&sinces, HoldMode::Exact).await.unwrap();
     assert_eq!(hold.list_sinces(), sinces);
 }
+
+#[tokio::test]
+async fn grant_hold_on_new_source_only_at_readable_timestamp() {
+    let fixture = Fixture::start().await;
+    let Fixture { client, lease, .. } = &fixture;
+    let table = fixture.create_table("a/table").await;
+    let source =
+        fixture.create(CollectionSpec::source("a/view").with_retention(10 * TIMEOUT)).await;
+    let writer = lease.open_writer(&source).await.unwrap();
+    let skipped = commit_key(lease, &[&table], "key").await.unwrap();
+    let collections = [table, source];
+    let skip_awaited_timestamp = async {
+        client.wait_for_reader(&collections[1], Timestamp::MIN).await.unwrap();
+        let readable_from = commit_key(lease, &[&collections[0]], "later").await.unwrap();
+        let mut append = writer.begin_append();
+        append.set_readable_from(readable_from);
+        append.write(readable_from, b"row", b"", 1);
+        append.compare_and_append(writer.upper(), readable_from.next()).await.unwrap();
+        readable_from
+    };
+    let (exact, freshest, readable_from) = tokio::join!(
+        lease.hold_timestamp(&collections, ReadTime::At(skipped)),
+        lease.hold_timestamp(&collections, ReadTime::Freshest),
+        within_timeout(skip_awaited_timestamp)
+    );
+    assert_error_kind(exact, ErrorKind::Compacted);
+    let (timestamp, _hold) = freshest.unwrap();
+    assert_eq!(timestamp, readable_from);
+    assert_eq!(fixture.read_keys(&collections[1], ReadTime::At(timestamp)).await.unwrap(), ["row"]);
+}

@@ -199,7 +199,7 @@ async fn commit_plan_that_outlasts_retention_and_timeout() {
 
 #[tokio::test]
 async fn repeat_slow_plan_that_blocks_runtime_under_hold() {
-    assert!(count_calls_of_slow_plan().await <= 2);
+    assert_eq!(count_calls_of_slow_plan().await, 2);
 }
 
 async fn commit_staged_rows(lease: &Lease, table: &Collection) -> Result<Timestamp> {

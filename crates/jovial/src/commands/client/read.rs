@@ -218,7 +218,9 @@ impl ListenArguments {
         let mut listen = lease.listen(&targets, start).await?;
         let end = self.until.map_or(Timestamp::MAX, Timestamp::next);
         let start_timestamp = listen.start_timestamp();
-        if let Some(until) = self.until.filter(|until| *until < start_timestamp) {
+        // `--after` may be the last upper that the same command printed, which leaves nothing to do.
+        let last_start = if self.after.is_some() { end } else { end.previous() };
+        if let Some(until) = self.until.filter(|_| start_timestamp > last_start) {
             return Err(Error::invalid(format!(
                 "--until is below the start of the listen: until={until}, start={start_timestamp}"
             ))
