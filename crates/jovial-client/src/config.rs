@@ -17,6 +17,9 @@ pub struct ClientConfig {
     /// Addresses of relays (`jovial relay`), in order of preference. Connections to the nodes pass
     /// through the first one that responds, and are direct while none does. Empty by default.
     pub relays: Vec<String>,
+    /// The id of the cluster. Nodes of any other are refused. Without it, the cluster is the one
+    /// that most addresses in `store` belong to, or else the only one that answers.
+    pub cluster_id: Option<u64>,
     /// The deadline of each call, 10 s by default.
     pub timeout: Duration,
     /// The credential for mutual TLS. The default is plaintext, for a store on loopback.
@@ -35,6 +38,7 @@ impl ClientConfig {
         Self {
             store: store.into_iter().map(Into::into).collect(),
             relays: Vec::new(),
+            cluster_id: None,
             timeout: Duration::from_secs(10),
             security: Security::plaintext(),
             address_map: AddressMap::default(),

@@ -24,11 +24,21 @@ impl AdminClient {
         address: &str,
         request: Request,
     ) -> Result<Result<Response, Rejection>> {
+        self.send_cluster_request(None, address, request).await
+    }
+
+    /// Like [`Self::send_request`], but a node outside `cluster_id`, if that is set, refuses.
+    pub async fn send_cluster_request(
+        &self,
+        cluster_id: Option<u64>,
+        address: &str,
+        request: Request,
+    ) -> Result<Result<Response, Rejection>> {
         let fail = |cause: String| {
             Error::new(ErrorKind::Unavailable, format!("no answer from {address}: {cause}"))
         };
         let exchange = async {
-            let hello = Hello { purpose: Purpose::Client, cluster_id: None };
+            let hello = Hello { purpose: Purpose::Client, cluster_id };
             let dialled = self.address_map.translate(address);
             let (connection, _) = jovial_net::connect(dialled, &self.security, &hello).await?;
             let (mut reader, sender) = connection.split(usize::MAX);

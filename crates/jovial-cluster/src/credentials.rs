@@ -3,7 +3,7 @@
 use std::fs::{DirBuilder, File};
 use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -16,13 +16,14 @@ use rcgen::{
 
 const AUTHORITY_KEY_FILE: &str = "ca.key";
 /// Certificates are valid from this long ago, so that a slow clock accepts them.
-const BACKDATING: Duration = Duration::from_secs(24 * 3600);
-const MAX_VALIDITY: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+pub(crate) const BACKDATING: Duration = Duration::from_secs(24 * 3600);
+pub(crate) const MAX_VALIDITY: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 /// A directory with `ca.crt` and `ca.key`. If `ca.crt` is a bundle, its first certificate signs.
 pub struct CertificateAuthority {
-    issuer: Issuer<'static, KeyPair>,
-    bundle_pem: String,
+    pub(crate) directory: PathBuf,
+    pub(crate) issuer: Issuer<'static, KeyPair>,
+    pub(crate) bundle_pem: String,
 }
 
 impl CertificateAuthority {
@@ -39,7 +40,7 @@ impl CertificateAuthority {
         let name = format!("Jovial CA {:08x}", rand::random::<u32>());
         let mut parameters = build_parameters(&name, Vec::new(), validity)?;
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         let key = generate_key()?;
         let certificate = parameters.self_signed(&key)?;
         write_private_file(directory, AUTHORITY_KEY_FILE, &key.serialize_pem())?;
@@ -57,10 +58,11 @@ impl CertificateAuthority {
         let issuer = KeyPair::from_pem(&key_pem)
             .and_then(|key| Issuer::from_ca_cert_pem(&bundle_pem, key))
             .with_context(|| format!("invalid authority in {}", directory.display()))?;
-        Ok(Self { issuer, bundle_pem })
+        Ok(Self { directory: directory.into(), issuer, bundle_pem })
     }
 
-    /// Writes `ca.crt`, `tls.crt` and `tls.key` to `output_directory`, replacing earlier ones.
+    /// Writes `ca.crt`, `tls.crt`, `tls.key` and any `ca.crl` to `output_directory`, replacing
+    /// earlier ones.
     /// `hosts` are the DNS names and IP addresses at which HTTP and gRPC callers reach the holder.
     pub fn issue(
         &self,
@@ -70,7 +72,7 @@ impl CertificateAuthority {
         validity: Duration,
         output_directory: &Path,
     ) -> Result<()> {
-        ensure!(!name.is_empty(), "the name of a credential must not be empty");
+        ensure!(!name.trim().is_empty(), "the name of a credential must not be empty");
         let role_dns_names: &[&str] = match role {
             Role::Store => &[Security::STORE_DNS_NAME],
             Role::Relay => &[Security::RELAY_DNS_NAME, Security::MONITORING_DNS_NAME],
@@ -81,8 +83,10 @@ impl CertificateAuthority {
         };
         let is_server = !role_dns_names.is_empty();
         ensure!(is_server || hosts.is_empty(), "role {role} is no server, so it takes no hosts");
+        let hosts: Vec<_> = hosts.iter().map(|host| host.trim().to_owned()).collect();
+        ensure!(!hosts.contains(&String::new()), "a host must not be empty: hosts={hosts:?}");
         let hosts =
-            hosts.iter().cloned().chain(role_dns_names.iter().map(ToString::to_string)).collect();
+            hosts.into_iter().chain(role_dns_names.iter().map(ToString::to_string)).collect();
         let mut parameters = build_parameters(name, hosts, validity)?;
         parameters.distinguished_name.push(DnType::OrganizationalUnitName, role.to_string());
         parameters.use_authority_key_identifier_extension = true;
@@ -94,6 +98,7 @@ impl CertificateAuthority {
         let key = generate_key()?;
         let certificate = parameters.signed_by(&key, &self.issuer)?;
         write_private_file(output_directory, Security::AUTHORITY_FILE, &self.bundle_pem)?;
+        self.copy_revocations(output_directory)?;
         write_private_file(output_directory, Security::KEY_FILE, &key.serialize_pem())?;
         write_private_file(output_directory, Security::CERTIFICATE_FILE, &certificate.pem())
     }
@@ -110,6 +115,7 @@ fn build_parameters(
     hosts: Vec<String>,
     validity: Duration,
 ) -> Result<CertificateParams> {
+    ensure!(!validity.is_zero(), "validity must be above 0");
     ensure!(validity <= MAX_VALIDITY, "validity is over 100 years: validity={validity:?}");
     let mut parameters = CertificateParams::new(hosts).context("invalid host name")?;
     parameters.distinguished_name = DistinguishedName::new();
@@ -120,7 +126,7 @@ fn build_parameters(
 }
 
 /// Replaces the file atomically, with one that only its owner can read.
-fn write_private_file(directory: &Path, name: &str, contents: &str) -> Result<()> {
+pub(crate) fn write_private_file(directory: &Path, name: &str, contents: &str) -> Result<()> {
     let path = directory.join(name);
     let write = || {
         DirBuilder::new().recursive(true).mode(0o700).create(directory)?;

@@ -8,9 +8,11 @@ mod credentials;
 mod local;
 mod port;
 mod process;
+mod revocation;
 
 pub use admin::{AdminClient, initialize_cluster};
 pub use credentials::CertificateAuthority;
 pub use local::{ClusterOptions, LocalCluster};
 pub use port::ReservedPort;
 pub use process::{Process, ProcessSpec, Signal, read_memory_field};
+pub use revocation::SerialNumber;

@@ -14,8 +14,10 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
+use crate::frame::{HEADER_BYTES, Header};
 use crate::principal::read_principal;
-use crate::reader::decode_payload;
+use crate::resolver::resolve_address;
+use crate::security::{Credentials, PeerKind};
 use crate::stream::{Stream, Transport};
 use crate::{Connection, Principal, Role, Security, encode_frame};
 
@@ -23,7 +25,7 @@ use crate::{Connection, Principal, Role, Security, encode_frame};
 const TCP_CONNECT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
 /// Starts each direction, followed by the wire version as a little-endian `u32`.
 const MAGIC: [u8; 4] = *b"JOVL";
-const MAX_HANDSHAKE_FRAME_BYTES: u32 = 4096;
+const MAX_HANDSHAKE_FRAME_BYTES: usize = 4096;
 /// The first byte of a TLS handshake record.
 const TLS_HANDSHAKE_BYTE: u8 = 0x16;
 
@@ -43,7 +45,7 @@ pub enum Purpose {
     Snapshot { from: NodeId, to: NodeId },
     /// A relay's channels, each of which carries one `Client` or one `Heartbeat` connection.
     Relay { is_heartbeat: bool },
-    /// One frame for a relay, with the addresses of the cluster's nodes.
+    /// One frame for a relay, with the cluster's topology less its groups.
     NodeAddresses,
     /// The bytes of a client's connection to node `to`. See [`tunnel`](crate::tunnel).
     Tunnel { to: NodeId },
@@ -62,6 +64,21 @@ pub struct Hello {
 pub struct Welcome {
     pub cluster_id: Option<u64>,
     pub node: Option<NodeId>,
+}
+
+impl Welcome {
+    /// Fails with `Unavailable` if this answer from `address` differs from a field that is set in
+    /// `expected`. A stale DNS record or a reused IP address can lead to another node.
+    pub fn check_identity(self, expected: Self, address: &str) -> Result<()> {
+        if expected.cluster_id.is_none_or(|id| self.cluster_id == Some(id))
+            && expected.node.is_none_or(|node| self.node == Some(node))
+        {
+            return Ok(());
+        }
+        let message =
+            format!("{address} leads to another node: expected={expected:?}, actual={self:?}");
+        Err(Error::new(ErrorKind::Unavailable, message))
+    }
 }
 
 /// Connects to the store node at `address` (`HOST:PORT`).
@@ -93,7 +110,8 @@ pub async fn connect_over(
 
 /// Opens a TCP connection that sends without delay.
 pub async fn open_socket(address: &str) -> Result<TcpStream> {
-    let connect = tokio::time::timeout(TCP_CONNECT_TIMEOUT, TcpStream::connect(address));
+    let connect = async { TcpStream::connect(&*resolve_address(address).await?).await };
+    let connect = tokio::time::timeout(TCP_CONNECT_TIMEOUT, connect);
     let socket =
         connect.await.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(convert_io_error)?;
     socket.set_nodelay(true).map_err(convert_io_error)?;
@@ -118,7 +136,7 @@ pub(crate) async fn greet(
     }
     write_handshake(&mut stream, hello).await?;
     let welcome = read_handshake::<Result<Welcome>>(&mut stream).await??;
-    Ok((Connection(stream), welcome))
+    Ok((Connection(stream, welcome), welcome))
 }
 
 /// Connects to the monitoring port of a service, under the same rules.
@@ -135,10 +153,14 @@ async fn connect_tls(
     security: &Security,
     dns_name: &'static str,
 ) -> Result<Stream> {
-    let Some(config) = security.get_client_config() else { return Ok(Stream::Left(transport.0)) };
+    let Some(credentials) = security.get_credentials() else {
+        return Ok(Stream::Left(transport.0));
+    };
     let name = ServerName::try_from(dns_name).expect("a DNS name");
-    let tls = TlsConnector::from(config).connect(name, transport.0).await;
-    Ok(Stream::Right(Box::new(TlsStream::from(tls.map_err(convert_io_error)?))))
+    let tls =
+        TlsConnector::from(credentials.client.clone()).connect(name.clone(), transport.0).await;
+    let tls = TlsStream::from(tls.map_err(convert_io_error)?);
+    Ok(Stream::Right(Box::new(security.monitor_peer(tls, PeerKind::Server(name), &credentials))))
 }
 
 /// An authenticated connection whose [`Hello`] awaits an answer.
@@ -163,10 +185,10 @@ pub async fn accept(transport: impl Into<Transport>, security: &Security) -> Res
         }
         Either::Right(Either::Right(_pipe)) => {}
     }
-    let config = security.get_server_config();
-    let requires_tls = config.is_some();
-    let mut stream =
-        accept_tls(transport, config.filter(|_| first_byte == [TLS_HANDSHAKE_BYTE])).await?;
+    let credentials = security.get_credentials();
+    let requires_tls = credentials.is_some();
+    let credentials = credentials.filter(|_| first_byte == [TLS_HANDSHAKE_BYTE]);
+    let mut stream = accept_tls(transport, security, credentials, &[]).await?;
     let identity = read_handshake(&mut stream).await.and_then(|hello| match &stream {
         Stream::Left(_) if requires_tls => {
             Err(Error::new(ErrorKind::Denied, "the node requires TLS: pass --tls-dir"))
@@ -183,18 +205,15 @@ pub async fn accept(transport: impl Into<Transport>, security: &Security) -> Res
 }
 
 /// Authenticates a socket that carries another protocol, such as HTTP, under the same rules.
+/// Reads and writes fail once the other side's credential expires or is revoked.
 pub async fn accept_foreign_protocol(
     socket: TcpStream,
     security: &Security,
     alpn_protocols: &[&str],
 ) -> Result<(impl AsyncRead + AsyncWrite + Send + Unpin + use<>, Principal)> {
     socket.set_nodelay(true).map_err(convert_io_error)?;
-    let config = security.get_server_config().map(|mut config| {
-        let protocols = alpn_protocols.iter().map(|protocol| protocol.as_bytes().to_vec());
-        Arc::make_mut(&mut config).alpn_protocols = protocols.collect();
-        config
-    });
-    let stream = accept_tls(socket.into(), config).await?;
+    let stream =
+        accept_tls(socket.into(), security, security.get_credentials(), alpn_protocols).await?;
     let principal = get_peer_principal(&stream)?;
     if principal.role == Role::Relay {
         return Err(Error::new(ErrorKind::Denied, format!("{principal} may only relay")));
@@ -202,21 +221,28 @@ pub async fn accept_foreign_protocol(
     Ok((stream, principal))
 }
 
-/// Leaves `transport` as it is if `config` is `None`.
+/// Leaves `transport` as it is if `credentials` is `None`.
 async fn accept_tls(
     transport: Transport,
-    config: Option<Arc<rustls::ServerConfig>>,
+    security: &Security,
+    credentials: Option<Arc<Credentials>>,
+    alpn_protocols: &[&str],
 ) -> Result<Stream> {
-    let Some(config) = config else { return Ok(Stream::Left(transport.0)) };
+    let Some(credentials) = credentials else { return Ok(Stream::Left(transport.0)) };
+    let mut config = credentials.server.clone();
+    if !alpn_protocols.is_empty() {
+        let protocols = alpn_protocols.iter().map(|protocol| protocol.as_bytes().to_vec());
+        Arc::make_mut(&mut config).alpn_protocols = protocols.collect();
+    }
     let tls = TlsAcceptor::from(config).accept(transport.0).await.map_err(convert_io_error)?;
-    Ok(Stream::Right(Box::new(TlsStream::from(tls))))
+    Ok(Stream::Right(Box::new(security.monitor_peer(tls.into(), PeerKind::Client, &credentials))))
 }
 
 impl Incoming {
     /// Completes the handshake.
     pub async fn welcome(mut self, welcome: Welcome) -> Result<Connection> {
         write_handshake(&mut self.stream, &Ok::<_, Error>(welcome)).await?;
-        Ok(Connection(self.stream))
+        Ok(Connection(self.stream, welcome))
     }
 
     /// Sends `error` and closes the connection.
@@ -237,7 +263,7 @@ async fn send_refusal(mut stream: Stream, error: &Error) {
 
 fn get_peer_principal(stream: &Stream) -> Result<Principal> {
     let Stream::Right(tls) = stream else { return Ok(Principal::local()) };
-    let certificate = tls.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    let certificate = tls.inner.get_ref().1.peer_certificates().and_then(<[_]>::first);
     read_principal(certificate.expect("mutual TLS requires a certificate"))
 }
 
@@ -255,26 +281,27 @@ pub(crate) async fn write_handshake<T: Serialize>(
 pub(crate) async fn read_handshake<T: DeserializeOwned>(
     stream: &mut (impl AsyncRead + Unpin),
 ) -> Result<T> {
-    let mut header = [[0; 4]; 3];
-    stream.read_exact(header.as_flattened_mut()).await.map_err(convert_io_error)?;
-    let (version, frame_bytes) = (u32::from_le_bytes(header[1]), u32::from_le_bytes(header[2]));
-    if header[0] != MAGIC {
-        let start = header.as_flattened().escape_ascii();
+    let mut preamble = [[0; 4]; 2];
+    stream.read_exact(preamble.as_flattened_mut()).await.map_err(convert_io_error)?;
+    if preamble[0] != MAGIC {
+        let start = preamble.as_flattened().escape_ascii();
         return Err(Error::invalid(format!("not the Jovial store protocol: received \"{start}\"")));
     }
+    let version = u32::from_le_bytes(preamble[1]);
     if version != WIRE_VERSION {
         return Err(Error::invalid(format!(
             "unsupported wire version: received={version}, supported={WIRE_VERSION}"
         )));
     }
-    if frame_bytes > MAX_HANDSHAKE_FRAME_BYTES {
-        return Err(Error::invalid(format!(
-            "handshake is too large: frame_bytes={frame_bytes}, limit={MAX_HANDSHAKE_FRAME_BYTES}"
-        )));
-    }
-    let mut payload = vec![0; frame_bytes as usize];
-    stream.read_exact(&mut payload).await.map_err(convert_io_error)?;
-    decode_payload(&payload).map_err(|error| Error::invalid(error.to_string()))
+    let read_frame = async {
+        let mut header = [0; HEADER_BYTES];
+        stream.read_exact(&mut header).await?;
+        let header = Header::parse(&header, MAX_HANDSHAKE_FRAME_BYTES)?;
+        let mut payload = vec![0; header.payload_bytes];
+        stream.read_exact(&mut payload).await?;
+        header.decode_payload(&payload)
+    };
+    read_frame.await.map_err(convert_io_error)
 }
 
 pub(crate) fn convert_io_error(error: io::Error) -> Error {

@@ -2,7 +2,7 @@
 //!
 //! A connection starts with a TLS handshake, unless both sides use plaintext on loopback. Each side
 //! then sends a preamble with the wire version, followed by a [`Hello`] or its answer. All that
-//! follows is `postcard` frames, each prefixed with its length as a little-endian `u32`.
+//! follows is `postcard` frames, each with a header that has its length and its checksum.
 //!
 //! ```no_run
 //! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
@@ -18,28 +18,37 @@
 //! ```
 
 mod address_map;
+mod frame;
 mod handshake;
 mod listener;
 mod multiplexer;
+mod pool;
 mod principal;
 mod reader;
 pub mod relay;
+mod resolver;
 mod security;
+mod seeds;
 mod sender;
 mod stream;
 mod ticks;
 pub mod tunnel;
 
-pub use address_map::AddressMap;
+pub use address_map::{AddressMap, parse_address};
+pub use frame::encode_frame;
 pub use handshake::{
     Hello, Incoming, Purpose, Welcome, accept, accept_foreign_protocol, connect, connect_over,
     connect_to_monitoring_port, open_socket,
 };
 pub use jovial_proto::{Principal, Role};
-pub use listener::{accept_sockets, run_handshake, serve_on, start_runtime};
+pub use listener::{
+    accept_sockets, raise_descriptor_limit, run_handshake, serve_on, start_runtime,
+};
 pub use multiplexer::{Channel, Demultiplexer, Multiplexer};
+pub use pool::{FairPool, PoolShare};
 pub use reader::FrameReader;
 pub use security::{Security, SecurityArgs};
-pub use sender::{FrameSender, encode_frame};
+pub use seeds::SeedAnswers;
+pub use sender::FrameSender;
 pub use stream::{Connection, Transport};
 pub use ticks::get_time_to_next_tick;

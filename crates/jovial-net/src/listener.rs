@@ -5,39 +5,77 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jovial_types::{ErrorKind, Result};
+use jovial_types::{Error, ErrorKind, Result};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 use crate::Connection;
+use crate::handshake::convert_io_error;
 
 /// In a storm a handshake waits behind `MAX_HANDSHAKES` others, and one that is cut short is wasted.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Further connections wait in the kernel's backlog.
-const MAX_HANDSHAKES: usize = 1024;
+const MAX_HANDSHAKES: u64 = 1024;
+/// How long a socket may take to send its first byte while further connections wait.
+const MIN_SILENCE_DURATION: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Spawns `handshake` for each socket of `listener`. Never returns.
-pub async fn accept_sockets<F>(listener: TcpListener, handshake: impl Fn(TcpStream) -> F)
-where
+/// Raises the soft limit of open files to the hard limit, and returns the limit in effect.
+pub fn raise_descriptor_limit() -> u64 {
+    let (soft_limit, hard_limit) =
+        getrlimit(Resource::RLIMIT_NOFILE).expect("the arguments are valid");
+    setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit).map_or(soft_limit, |()| hard_limit)
+}
+
+/// Sends `greeting` on each socket of `listener`, and spawns `handshake` once it has input. These
+/// sockets take at most an eighth of the process's descriptors. Never returns.
+pub async fn accept_sockets<F>(
+    listener: TcpListener,
+    greeting: &'static [u8],
+    handshake: impl Fn(TcpStream) -> F + Clone + Send + 'static,
+) where
     F: Future<Output = Result<()>> + Send + 'static,
 {
-    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+    let max_handshakes = (raise_descriptor_limit() / 8).clamp(1, MAX_HANDSHAKES);
+    let handshakes = Arc::new(Semaphore::new(max_handshakes as usize));
+    let is_full = watch::Sender::new(false);
     loop {
+        is_full.send_if_modified(|is_full| {
+            std::mem::replace(is_full, handshakes.available_permits() == 0) != *is_full
+        });
         let permit = handshakes.clone().acquire_owned().await;
         match listener.accept().await {
-            Ok((socket, address)) => {
-                let handshake = run_handshake(address, handshake(socket));
-                tokio::spawn(async move {
-                    handshake.await;
-                    drop(permit);
-                });
+            Ok((mut socket, address)) => {
+                let (handshake, is_full) = (handshake.clone(), is_full.subscribe());
+                tokio::spawn(run_handshake(address, async move {
+                    let _permit = permit;
+                    socket.write_all(greeting).await.map_err(convert_io_error)?;
+                    wait_for_input(&socket, is_full).await?;
+                    handshake(socket).await
+                }));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
             }
+        }
+    }
+}
+
+/// Fails if `socket` is silent while others wait for its permit.
+async fn wait_for_input(socket: &TcpStream, mut is_full: watch::Receiver<bool>) -> Result<()> {
+    let wait_for_eviction = async {
+        tokio::time::sleep(MIN_SILENCE_DURATION).await;
+        let _ = is_full.wait_for(|is_full| *is_full).await;
+    };
+    tokio::select! {
+        biased;
+        result = socket.readable() => result.map_err(convert_io_error),
+        () = wait_for_eviction => {
+            Err(Error::new(ErrorKind::Unavailable, "the socket is silent, and others wait"))
         }
     }
 }
@@ -48,7 +86,7 @@ pub async fn run_handshake<T>(
     handshake: impl Future<Output = Result<T>>,
 ) -> Option<T> {
     let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.ok()?;
-    let log_failure = |error: &jovial_types::Error| match error.kind {
+    let log_failure = |error: &Error| match error.kind {
         ErrorKind::Unavailable | ErrorKind::Overloaded | ErrorKind::NotFound => {
             tracing::debug!(%source, %error, "handshake failed")
         }

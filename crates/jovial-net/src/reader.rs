@@ -6,16 +6,16 @@ use bytes::{Buf, BytesMut};
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncReadExt;
 
+use crate::frame::{HEADER_BYTES, Header};
 use crate::stream::ReadHalf;
 
-const PREFIX_BYTES: usize = size_of::<u32>();
 const MIN_READ_BYTES: usize = 4 << 10;
 const MAX_READ_BYTES: usize = 256 << 10;
 
 /// Decodes frames. Its buffer grows with the bytes received, not with the length announced.
 ///
 /// Errors have the kind `UnexpectedEof` if the other side closed the connection, and `InvalidData`
-/// for a malformed or oversized frame. The reader is unusable after any error.
+/// for a corrupt, malformed or oversized frame. The reader is unusable after any error.
 pub struct FrameReader {
     stream: ReadHalf,
     buffer: BytesMut,
@@ -43,15 +43,11 @@ impl FrameReader {
 
     /// Returns the next frame if all of it is buffered.
     pub fn take_buffered<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
-        let Some(frame_bytes) = self.next_frame_bytes() else { return Ok(None) };
-        if frame_bytes > self.max_frame_bytes {
-            let limit = self.max_frame_bytes;
-            let message = format!("frame is too large: frame_bytes={frame_bytes}, limit={limit}");
-            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-        }
-        let Some(payload) = self.buffer[PREFIX_BYTES..].get(..frame_bytes) else { return Ok(None) };
-        let frame = decode_payload(payload)?;
-        self.last_frame_bytes = PREFIX_BYTES + frame_bytes;
+        let Some(header) = self.parse_header()? else { return Ok(None) };
+        let frame_bytes = HEADER_BYTES + header.payload_bytes;
+        let Some(payload) = self.buffer.get(HEADER_BYTES..frame_bytes) else { return Ok(None) };
+        let frame = header.decode_payload(payload)?;
+        self.last_frame_bytes = frame_bytes;
         self.buffer.advance(self.last_frame_bytes);
         Ok(Some(frame))
     }
@@ -76,28 +72,25 @@ impl FrameReader {
         let _ = tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await;
     }
 
-    /// Returns the size of the frame that was returned last, with its length prefix.
+    /// Returns the size of the frame that was returned last, with its header.
     pub fn last_frame_bytes(&self) -> usize {
         self.last_frame_bytes
     }
 
-    /// Returns the announced size of the next frame, if its length prefix has arrived.
+    /// Returns the announced size of the next frame, if a valid header has arrived.
     pub fn next_frame_bytes(&self) -> Option<usize> {
-        self.buffer.first_chunk().map(|prefix| u32::from_le_bytes(*prefix) as usize)
+        Some(self.parse_header().ok()??.payload_bytes)
+    }
+
+    fn parse_header(&self) -> io::Result<Option<Header>> {
+        self.buffer
+            .first_chunk()
+            .map(|bytes| Header::parse(bytes, self.max_frame_bytes))
+            .transpose()
     }
 
     /// Returns the bytes received and not yet decoded.
     pub fn buffered_bytes(&self) -> usize {
         self.buffer.len()
     }
-}
-
-pub(crate) fn decode_payload<T: DeserializeOwned>(payload: &[u8]) -> io::Result<T> {
-    let reason = match postcard::take_from_bytes(payload) {
-        Ok((frame, [])) => return Ok(frame),
-        Ok((_, rest)) => format!("{} trailing bytes", rest.len()),
-        Err(error) => error.to_string(),
-    };
-    let message = format!("malformed frame: frame_bytes={}: {reason}", payload.len());
-    Err(io::Error::new(io::ErrorKind::InvalidData, message))
 }

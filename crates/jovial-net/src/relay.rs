@@ -6,7 +6,7 @@
 
 use jovial_types::{Error, ErrorKind, Result};
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 
@@ -19,12 +19,7 @@ pub const MAX_CLIENT_CHANNELS: usize = 4096;
 pub const MAX_RELAY_CHANNELS: usize = 65_536;
 
 /// A relay sends this as soon as it accepts a socket, which tells a busy relay from a frozen one.
-const GREETING_BYTE: u8 = b'R';
-
-/// The relay's side of [`reach_relay`].
-pub async fn send_greeting(socket: &mut TcpStream) -> Result<()> {
-    socket.write_u8(GREETING_BYTE).await.map_err(convert_io_error)
-}
+pub const GREETING_BYTE: u8 = b'R';
 
 /// Opens a socket to the relay at `address`, and waits until its process has accepted it.
 pub async fn reach_relay(address: &str) -> Result<TcpStream> {

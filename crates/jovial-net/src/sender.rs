@@ -13,6 +13,7 @@ use serde::Serialize;
 use tokio::io::AsyncWrite;
 use tokio::sync::Notify;
 
+use crate::encode_frame;
 use crate::stream::WriteHalf;
 
 /// How long queued frames may take to drain after the last sender is dropped.
@@ -45,16 +46,6 @@ struct State {
     buffer: BytesMut,
     /// While set, only the writer task polls `stream`, so that its waker stays registered.
     is_task_writing: bool,
-}
-
-/// Appends `frame` to `buffer`, with its length prefix. Returns the number of bytes appended.
-pub fn encode_frame<T: Serialize + ?Sized>(frame: &T, buffer: &mut BytesMut) -> usize {
-    let start = buffer.len();
-    buffer.extend_from_slice(&[0; 4]);
-    postcard::to_io(frame, bytes::BufMut::writer(&mut *buffer)).expect("frames are serializable");
-    let frame_bytes = u32::try_from(buffer.len() - start - 4).expect("frames are below 4 GiB");
-    buffer[start..start + 4].copy_from_slice(&frame_bytes.to_le_bytes());
-    buffer.len() - start
 }
 
 impl FrameSender {

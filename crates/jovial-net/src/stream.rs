@@ -10,7 +10,8 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 
-use crate::{Channel, FrameReader, FrameSender};
+use crate::security::MonitoredStream;
+use crate::{Channel, FrameReader, FrameSender, Welcome};
 
 /// A connection whose machine has vanished is closed after about this long.
 const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(60);
@@ -18,7 +19,7 @@ const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) type ReadHalf = Box<dyn AsyncRead + Send + Sync + Unpin>;
 pub(crate) type WriteHalf = Box<dyn AsyncWrite + Send + Unpin>;
 type SocketOrChannel = Either<TcpStream, Either<Channel, DuplexStream>>;
-pub(crate) type Stream = Either<SocketOrChannel, Box<TlsStream<SocketOrChannel>>>;
+pub(crate) type Stream = Either<SocketOrChannel, Box<MonitoredStream<SocketOrChannel>>>;
 
 /// What carries a connection: a socket of its own, or a channel of a relay's.
 pub struct Transport(pub(crate) SocketOrChannel);
@@ -43,14 +44,19 @@ impl From<DuplexStream> for Transport {
 }
 
 /// A connection whose handshake is complete.
-pub struct Connection(pub(crate) Stream);
+pub struct Connection(pub(crate) Stream, pub(crate) Welcome);
 
 impl Connection {
+    /// Returns the accepting side's answer in the handshake.
+    pub fn welcome(&self) -> Welcome {
+        self.1
+    }
+
     /// Returns whether a channel carries the connection, so that it shares its packets.
     pub fn is_relayed(&self) -> bool {
         let transport = match &self.0 {
             Stream::Left(transport) => transport,
-            Stream::Right(tls) => tls.get_ref().0,
+            Stream::Right(tls) => tls.inner.get_ref().0,
         };
         matches!(transport, Either::Right(Either::Left(_)))
     }
@@ -59,7 +65,7 @@ impl Connection {
     pub(crate) fn into_transport(self) -> Transport {
         Transport(match self.0 {
             Stream::Left(transport) => transport,
-            Stream::Right(tls) => match *tls {
+            Stream::Right(tls) => match tls.inner {
                 TlsStream::Client(tls) => tls.into_inner().0,
                 TlsStream::Server(tls) => tls.into_inner().0,
             },
@@ -70,7 +76,7 @@ impl Connection {
     fn get_socket(&mut self) -> Option<&mut TcpStream> {
         let transport = match &mut self.0 {
             Stream::Left(transport) => transport,
-            Stream::Right(tls) => tls.get_mut().0,
+            Stream::Right(tls) => tls.inner.get_mut().0,
         };
         match transport {
             Either::Left(socket) => Some(socket),

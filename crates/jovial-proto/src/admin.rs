@@ -23,6 +23,10 @@ pub enum AdminRequest {
     /// Makes the node the only voter of each of these groups that has no leader, which discards
     /// the entries that its replica lacks. Returns the `Groups` that it changed.
     ForceSoleVoter(Vec<GroupId>),
+    /// Returns `InstanceId`.
+    GetInstanceId,
+    /// Returns `Reachability`: what this node finds at the address that another one advertises.
+    ProbeAddress(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,6 +36,9 @@ pub enum AdminResponse {
     Groups(Vec<GroupId>),
     Prepared(NodeAddress),
     NodeStatus(Box<NodeStatus>),
+    InstanceId(u64),
+    /// The id of the process at the address, or why no connection to it opens.
+    Reachability(Result<u64, String>),
 }
 
 /// What one node knows about itself.
@@ -65,6 +72,8 @@ pub struct NodeStatus {
     pub has_timeline_estimate: bool,
     /// Why the node refuses new rows, if it does.
     pub write_refusal: Option<String>,
+    /// Why the node gives up its leaderships, if it does.
+    pub unfit_reason: Option<String>,
     pub client_connection_count: u64,
     /// The time until its credential expires, or `None` without TLS.
     pub certificate_validity: Option<Duration>,

@@ -16,13 +16,14 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use futures::TryFutureExt;
-use jovial_net::relay::{MAX_CLIENT_CHANNELS, answer_route, send_greeting};
-use jovial_net::{AddressMap, Channel, Connection, Multiplexer, Purpose, Role, Security, Welcome};
+use jovial_net::relay::{GREETING_BYTE, MAX_CLIENT_CHANNELS, answer_route};
+use jovial_net::{
+    AddressMap, Channel, Connection, FairPool, Multiplexer, Purpose, Role, Security, Welcome,
+    raise_descriptor_limit,
+};
 use jovial_types::{Error, ErrorKind, Result};
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::directory::NodeDirectory;
@@ -47,6 +48,8 @@ pub struct RelayConfig {
     pub listen: String,
     /// Store nodes to ask for the others.
     pub store: Vec<String>,
+    /// The only cluster to serve. Without it, `store` decides.
+    pub cluster_id: Option<u64>,
     pub security: Security,
     pub address_map: AddressMap,
 }
@@ -65,7 +68,7 @@ struct Relay {
     handshake_runtime: Handle,
     data: Arc<Lane>,
     heartbeat: Arc<Lane>,
-    client_permits: Arc<Semaphore>,
+    client_connections: FairPool,
 }
 
 /// Serves until it fails to start. Its threads are never joined, so the caller must then exit.
@@ -75,8 +78,8 @@ pub async fn run_relay(config: RelayConfig) -> anyhow::Result<()> {
         matches!(principal.role, Role::Relay | Role::Local),
         "a relay needs a credential of role relay, not {principal}"
     );
-    let (_, max_file_count) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, max_file_count, max_file_count)?;
+    // The other half is for handshakes and for the links to the nodes.
+    let max_client_count = (raise_descriptor_limit() as usize / 2).min(MAX_CLIENT_CONNECTIONS);
     let socket = config.security.listen(&config.listen).await?;
     let is_tls_enabled = config.security.directory().is_some();
     tracing::info!(address = config.listen, is_tls_enabled, "listening");
@@ -90,18 +93,19 @@ pub async fn run_relay(config: RelayConfig) -> anyhow::Result<()> {
         handshake_runtime: jovial_net::start_runtime("handshake")?,
         data: Lane::start("data", thread_count, NodeLinks::new(directory.clone(), false))?,
         heartbeat: Lane::start("heartbeat", 1, NodeLinks::new(directory.clone(), true))?,
-        client_permits: Arc::new(Semaphore::new(MAX_CLIENT_CONNECTIONS)),
+        client_connections: FairPool::new(max_client_count),
     });
+    let data_lane = relay.data.clone();
+    let accept_client = move |socket| relay.clone().accept_client(socket);
     tokio::join!(
-        jovial_net::accept_sockets(socket, |socket| relay.clone().accept_client(socket)),
-        track_readiness(&relay.data.links, &directory),
+        jovial_net::accept_sockets(socket, &[GREETING_BYTE], accept_client),
+        track_readiness(&data_lane.links, &directory),
     );
     Ok(())
 }
 
 impl Relay {
-    async fn accept_client(self: Arc<Self>, mut socket: TcpStream) -> Result<()> {
-        send_greeting(&mut socket).await?;
+    async fn accept_client(self: Arc<Self>, socket: TcpStream) -> Result<()> {
         let handshake = self.handshake_runtime.spawn(self.clone().complete_handshake(socket));
         AbortOnDropHandle::new(handshake)
             .await
@@ -117,10 +121,7 @@ impl Relay {
                 Purpose::Heartbeat => self.heartbeat.clone(),
                 _ => return Err(Error::new(ErrorKind::Denied, "a relay serves clients only")),
             };
-            let permit = self.client_permits.clone().try_acquire_owned().map_err(|_| {
-                let message = format!("too many connections: limit={MAX_CLIENT_CONNECTIONS}");
-                Error::overloaded(message, Duration::from_secs(1))
-            })?;
+            let permit = self.client_connections.acquire(&incoming.principal, 1, "connections")?;
             Ok((lane, permit))
         };
         let (lane, permit) = match admit() {

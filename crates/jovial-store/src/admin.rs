@@ -28,6 +28,10 @@ pub async fn handle_admin_request(
     let own = node.config.get_node_address();
     match request {
         AdminRequest::Ping => Ok(AdminResponse::Pong),
+        AdminRequest::GetInstanceId => Ok(AdminResponse::InstanceId(node.instance_id)),
+        AdminRequest::ProbeAddress(address) => crate::reachability::probe_address(node, &address)
+            .await
+            .map(AdminResponse::Reachability),
         AdminRequest::GetNodeStatus => {
             Ok(AdminResponse::NodeStatus(Box::new(get_node_status(node).await)))
         }
@@ -99,6 +103,7 @@ pub async fn get_node_status(node: &Arc<Node>) -> NodeStatus {
         status.corruption_count = member.engine.statistics().corruption_count;
         status.write_refusal =
             member.engine.write_pressure().map(|pressure| describe_pressure(pressure).message);
+        status.unfit_reason = member.unfit_reason.lock().clone();
         status.unready_reason =
             Some(format!("a plane did not answer within {INSPECTION_TIMEOUT:?}"));
         let _ = tokio::time::timeout(INSPECTION_TIMEOUT, add_replicas(member, &mut status)).await;

@@ -22,6 +22,8 @@ pub struct StoreConfig {
     pub http: Option<String>,
     /// Nodes to ask for the cluster while this one is blank.
     pub join: Vec<String>,
+    /// The only cluster that the node joins or runs in.
+    pub cluster_id: Option<u64>,
     pub data_dir: Option<PathBuf>,
     /// The failure domain, which is recorded when the node first joins.
     pub zone: String,
@@ -64,6 +66,7 @@ impl Default for StoreConfig {
             advertise: None,
             http: None,
             join: Vec::new(),
+            cluster_id: None,
             data_dir: None,
             zone: String::new(),
             marker_dir: jovial_log::DEFAULT_MARKER_DIRECTORY.into(),
@@ -96,11 +99,12 @@ impl StoreConfig {
         usize::try_from(self.memory_limit.0 / divisor).unwrap_or(usize::MAX)
     }
 
-    pub(crate) fn validate(&self) -> Result<()> {
+    /// Checks each setting. Reads no file.
+    pub fn validate(&self) -> Result<()> {
         let advertised = self.get_node_address().address;
         for address in self.join.iter().chain([&advertised]) {
-            let port = address.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
-            ensure!(port.is_some_and(|port| port > 0), "expected HOST:PORT: address={address:?}");
+            let is_valid = jovial_net::parse_address(address).as_ref() == Ok(address);
+            ensure!(is_valid, "expected HOST:PORT: address={address:?}");
         }
         ensure!(
             !advertised

@@ -2,13 +2,15 @@
 //!
 //! A blank node never creates a cluster by itself. It waits until `jovial init` makes it a founder,
 //! or until a seed reports a cluster. In that cluster it takes the id of its advertised address,
-//! which is the case of a wiped disk, or else registers as a new node.
+//! which is the case of a wiped disk, or else registers as a new node, once the cluster has
+//! reached it at that address.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use futures::future::join_all;
 use jovial_core::catalog::create_initial_topology;
+use jovial_net::SeedAnswers;
 use jovial_proto::control::{
     Bootstrap, CatalogMutation, CatalogRequest, ControlRequest, ControlResponse, NodeAddress,
     Topology,
@@ -20,6 +22,7 @@ use tokio::sync::Notify;
 
 use crate::directory::Identity;
 use crate::node::Node;
+use crate::reachability::check_reachability;
 
 const SEED_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a prepared node ignores its seeds and other initializations.
@@ -76,7 +79,7 @@ impl Initializer {
 
     pub fn initialize(&self, own: &NodeAddress, bootstrap: Bootstrap) -> Result<()> {
         let addresses: Vec<_> = bootstrap.nodes.iter().map(|node| &node.address).collect();
-        let distinct: std::collections::BTreeSet<_> = addresses.iter().copied().collect();
+        let distinct: BTreeSet<_> = addresses.iter().copied().collect();
         if distinct.len() != addresses.len() || !distinct.contains(&own.address) {
             return Err(Error::invalid(format!(
                 "the nodes must advertise distinct addresses, among them {}: addresses={addresses:?}",
@@ -130,6 +133,12 @@ pub async fn establish_identity(node: &Node) -> anyhow::Result<(Identity, Topolo
         identity.node,
         identity.address
     );
+    if let Some(expected) = node.config.cluster_id.filter(|id| *id != identity.cluster_id) {
+        let actual = identity.cluster_id;
+        bail!(
+            "the data directory belongs to another cluster: expected={expected}, actual={actual}"
+        );
+    }
     let saved = node.directory.read_topology().unwrap_or_else(|error| {
         tracing::warn!("{error:#}");
         None
@@ -145,8 +154,11 @@ pub async fn establish_identity(node: &Node) -> anyhow::Result<(Identity, Topolo
             return Ok((identity, topology));
         }
         tokio::time::sleep(SEED_POLL_INTERVAL).await;
-        topology =
-            fetch_topology(node).await.or(identity.bootstrap.as_ref().map(create_initial_topology));
+        topology = fetch_topology(node, Some(identity.cluster_id))
+            .await
+            .ok()
+            .flatten()
+            .or(identity.bootstrap.as_ref().map(create_initial_topology));
     }
 }
 
@@ -176,19 +188,33 @@ async fn upgrade_directory(
 async fn create_identity(node: &Node) -> anyhow::Result<(Identity, Topology)> {
     tracing::info!(seeds = ?node.config.join, "the node is blank: waiting for `jovial init` or for a seed");
     let (own, initializer) = (node.config.get_node_address(), &node.initializer);
+    let (mut cluster_id, mut reported_obstacles) = (node.config.cluster_id, BTreeSet::new());
+    let mut report_obstacle = |obstacle: String| {
+        if reported_obstacles.insert(obstacle.clone()) {
+            tracing::warn!(obstacle, "the node cannot join yet");
+        }
+    };
     loop {
         let bootstrap = initializer.get_bootstrap();
         let mut topology = match &bootstrap {
             Some(bootstrap) => Some(create_initial_topology(bootstrap)),
             None => tokio::select! {
-                topology = fetch_topology(node) => topology.filter(|_| initializer.try_choose_joining()),
+                result = fetch_topology(node, cluster_id) => {
+                    let topology = result.map_err(&mut report_obstacle).ok().flatten();
+                    topology.filter(|_| initializer.try_choose_joining())
+                }
                 () = initializer.initialized.notified() => continue,
             },
         };
         if let Some(known) = topology.as_ref().filter(|_| bootstrap.is_none()) {
+            cluster_id = Some(known.cluster_id);
             ensure_address_is_own(node, &own.address).await?;
             if known.find_node(&own.address).is_none() {
-                topology = register_node(node, &own, known).await?;
+                match check_reachability(node, known).await {
+                    Some(Ok(())) => topology = register_node(node, &own, known).await?,
+                    Some(Err(reason)) => report_obstacle(format!("{reason}. Check --advertise")),
+                    None => {}
+                }
             }
         }
         if let Some(topology) = topology
@@ -205,25 +231,41 @@ async fn create_identity(node: &Node) -> anyhow::Result<(Identity, Topology)> {
     }
 }
 
-/// Returns the newest topology that the seeds have.
-async fn fetch_topology(node: &Node) -> Option<Topology> {
-    let requests = node.config.join.iter().map(async |seed| {
-        match node
-            .seed_client
-            .send_request(seed, Request::Control(ControlRequest::GetTopology))
-            .await
-        {
+/// Returns the newest topology that the seeds have of `cluster_id`. Without an id, the cluster is
+/// the one that lists this node's address, or else the one that most other seeds belong to.
+async fn fetch_topology(node: &Node, cluster_id: Option<u64>) -> Result<Option<Topology>, String> {
+    let (config, own_address) = (&node.config, node.config.get_node_address().address);
+    let seeds = config.join.iter().filter(|seed| ![&own_address, &config.listen].contains(seed));
+    let mut answers = SeedAnswers::new(seeds);
+    let requests = config.join.iter().map(async |seed| {
+        let request = Request::Control(ControlRequest::GetTopology);
+        (seed, node.seed_client.send_cluster_request(cluster_id, seed, request).await)
+    });
+    let mut failure = None;
+    for (seed, result) in futures::future::join_all(requests).await {
+        match result {
             Ok(Ok(Response::Control(ControlResponse::Topology(topology)))) => {
-                return Some(topology);
+                answers.record_answer(seed, topology);
             }
-            Err(error) if error.kind != ErrorKind::Unavailable => {
-                tracing::warn!(%error, "cannot ask a seed")
-            }
+            Err(error) if error.kind != ErrorKind::Unavailable => failure = Some(error.message),
             _ => {}
         }
-        None
+    }
+    let lists_node = |topology: &Topology| topology.find_node(&own_address).is_some();
+    let listing = answers.find_newest(lists_node).filter(|newest| {
+        answers.find_newest(|it| lists_node(it) && it.cluster_id != newest.cluster_id).is_none()
     });
-    join_all(requests).await.into_iter().flatten().max_by_key(|topology| topology.version)
+    if let Some(id) = cluster_id.or(listing.or(answers.find_majority()).map(|it| it.cluster_id)) {
+        let topology = answers.find_newest(|topology| topology.cluster_id == id).cloned();
+        return failure.filter(|_| topology.is_none()).map_or(Ok(topology), Err);
+    }
+    match answers.choose_topology().map_err(|error| error.message)? {
+        Some(Topology { cluster_id, .. }) => Err(format!(
+            "most addresses in --join do not answer and are not nodes of cluster {cluster_id}: \
+             correct them, or pass --cluster-id"
+        )),
+        None => failure.map_or(Ok(None), Err),
+    }
 }
 
 /// Keeps a mistaken `--advertise` from giving two running processes one id.
@@ -251,8 +293,8 @@ async fn register_node(
     let voters: &[NodeId] =
         topology.get_group(GroupId::CATALOG).map_or(&[], |group| &group.replicas);
     for entry in voters.iter().filter_map(|voter| topology.get_node(*voter)) {
-        match node.seed_client.send_request(&entry.address, Request::Control(request.clone())).await
-        {
+        let (cluster_id, request) = (Some(topology.cluster_id), Request::Control(request.clone()));
+        match node.seed_client.send_cluster_request(cluster_id, &entry.address, request).await {
             Ok(Ok(Response::Control(ControlResponse::Registered { topology, .. }))) => {
                 return Ok(Some(topology));
             }

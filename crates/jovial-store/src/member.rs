@@ -13,12 +13,14 @@ use jovial_core::{Input, PlaneKind};
 use jovial_log::{Log, LogConfig, OpenedLog};
 use jovial_proto::control::{ClusterSecret, Topology};
 use jovial_storage::Engine;
+use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
 
 use crate::clock::Clock;
 use crate::dialer::Dialer;
 use crate::directory::Identity;
+use crate::fitness::monitor_fitness;
 use crate::frontier::{FrontierDriver, FrontierEvent};
 use crate::load::measure_load;
 use crate::log_writer::run_log_writer;
@@ -47,6 +49,8 @@ pub struct Member {
     /// Connections whose queued responses the `reply` thread writes, if the node has one.
     pub unflushed_clients: Option<Mailbox<Arc<ClientHandle>>>,
     pub topology: watch::Sender<Topology>,
+    /// Why the node gives up its leaderships, if it does.
+    pub unfit_reason: Mutex<Option<String>>,
     identity: watch::Sender<Identity>,
 }
 
@@ -102,6 +106,7 @@ impl Member {
             ));
         })?;
         tokio::spawn(measure_load(member.clone(), node.runtimes.data.metrics()));
+        tokio::spawn(monitor_fitness(node.clone(), member.clone()));
         node.member.get_or_init(|| member);
 
         tokio::select! {
@@ -151,6 +156,7 @@ impl Member {
             frontier_events: Mailbox::default(),
             unflushed_clients: (!config.is_data_thread_shared()).then(Mailbox::default),
             topology,
+            unfit_reason: Mutex::default(),
             identity: watch::Sender::new(identity.clone()),
         })
     }

@@ -2,6 +2,7 @@
 
 mod allocator;
 mod commands;
+mod log_queue;
 mod options;
 mod output;
 mod runtime;
@@ -30,9 +31,15 @@ fn main() -> ExitCode {
             .exit_with_usage_error(&error)
     });
     options.start_logging();
-    match command.run(&options) {
+    jovial_net::raise_descriptor_limit();
+    let result = command.run(&options);
+    log_queue::flush_logs();
+    match result {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) => options.output().report_failure(&error),
+        Err(error) => {
+            runtime::limit_time_to_exit();
+            options.output().report_failure(&error)
+        }
     }
 }
 

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use clap::{Args, ValueEnum};
 use jovial_client::ClientConfig;
-use jovial_net::{AddressMap, SecurityArgs};
+use jovial_net::{AddressMap, SecurityArgs, parse_address};
 use tracing_subscriber::EnvFilter;
 
+use crate::log_queue::{LogWriter, start_log_thread};
 use crate::output::Output;
 
 const DEFAULT_STORE_ADDRESS: &str = "127.0.0.1:7400";
@@ -17,12 +18,15 @@ const DEFAULT_STORE_ADDRESS: &str = "127.0.0.1:7400";
 pub struct GlobalOptions {
     /// Store nodes to contact; any one live node is enough [default: 127.0.0.1:7400]
     #[arg(long, global = true, env = "JOVIAL_STORE")]
-    #[arg(value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(value_name = "HOST:PORT", value_delimiter = ',', value_parser = parse_address)]
     pub store: Vec<String>,
     /// Relays to connect through, in order of preference; connections are direct while none responds
     #[arg(long, global = true, env = "JOVIAL_RELAY")]
-    #[arg(value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(value_name = "HOST:PORT", value_delimiter = ',', value_parser = parse_address)]
     pub relay: Vec<String>,
+    /// Use only the cluster with this id, which `jovial init` prints
+    #[arg(long, global = true, env = "JOVIAL_CLUSTER_ID", value_name = "ID")]
+    pub cluster_id: Option<u64>,
     /// Print JSON Lines instead of tables
     #[arg(long, global = true)]
     pub json: bool,
@@ -32,7 +36,7 @@ pub struct GlobalOptions {
     pub timeout: Duration,
     /// Which logs go to standard error, such as `debug` or `jovial_client=debug`
     #[arg(long, global = true, env = "JOVIAL_LOG", value_name = "FILTER")]
-    #[arg(default_value = "info,raft=warn")]
+    #[arg(default_value = "info,raft=warn", value_parser = parse_log_filter)]
     pub log: String,
     /// The format of logs
     #[arg(long, global = true, env = "JOVIAL_LOG_FORMAT", default_value = "text")]
@@ -58,6 +62,7 @@ impl GlobalOptions {
     pub fn client_config(&self) -> anyhow::Result<ClientConfig> {
         let mut config = ClientConfig::new(self.get_store_addresses());
         config.relays.clone_from(&self.relay);
+        config.cluster_id = self.cluster_id;
         config.timeout = self.timeout;
         config.security = self.security.load()?;
         config.address_map = self.address_map.clone();
@@ -69,15 +74,26 @@ impl GlobalOptions {
     }
 
     pub fn start_logging(&self) {
+        start_log_thread();
         let subscriber = tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::new(&self.log))
             .with_ansi(std::io::stderr().is_terminal())
-            // The report of a failed write, as on a full disk, would itself fail, and panic.
+            // They would bypass the queue.
             .log_internal_errors(false)
-            .with_writer(std::io::stderr);
+            .with_writer(|| LogWriter);
         match self.log_format {
             LogFormat::Text => subscriber.init(),
             LogFormat::Json => subscriber.json().init(),
         }
     }
+}
+
+fn parse_log_filter(text: &str) -> Result<String, String> {
+    let directives: Vec<_> = text.split(',').map(str::trim).filter(|it| !it.is_empty()).collect();
+    if directives.is_empty() {
+        return Err("expected a filter such as `info`, or `off`".into());
+    }
+    let filter = directives.join(",");
+    EnvFilter::try_new(&filter).map_err(|error| error.to_string())?;
+    Ok(filter)
 }

@@ -1,8 +1,14 @@
 //! The async runtime and signals of a command.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use tokio::signal::unix::{SignalKind, signal};
+
+const FAILURE_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+
+static IS_SERVER: AtomicBool = AtomicBool::new(false);
 
 /// Runs `future` on a new single-threaded runtime. Does not wait for blocking tasks that remain,
 /// such as a read of standard input.
@@ -27,6 +33,7 @@ pub fn catch_stop_signals() -> io::Result<impl Future<Output = ()>> {
 
 /// Like [`catch_stop_signals`], and ignores SIGHUP, which operators send to servers for a reload.
 pub fn catch_server_signals() -> io::Result<impl Future<Output = ()>> {
+    IS_SERVER.store(true, Ordering::Relaxed);
     let mut hangup = signal(SignalKind::hangup())?;
     tokio::spawn(async move {
         while hangup.recv().await.is_some() {
@@ -34,4 +41,14 @@ pub fn catch_server_signals() -> io::Result<impl Future<Output = ()>> {
         }
     });
     catch_stop_signals()
+}
+
+/// Makes a server that has failed exit, even if the report of its failure blocks on a full pipe.
+pub fn limit_time_to_exit() {
+    if IS_SERVER.load(Ordering::Relaxed) {
+        let _ = std::thread::Builder::new().spawn(|| {
+            std::thread::sleep(FAILURE_REPORT_TIMEOUT);
+            std::process::exit(1);
+        });
+    }
 }

@@ -102,6 +102,10 @@ impl Router {
             let mut is_redirected = false;
             loop {
                 let (node, link) = self.wait_for_leader(call.group, None, PROBE_DELAY).await;
+                // A timeout polls its future once more, and a send would leave the effect unknown.
+                if Instant::now() >= call.deadline {
+                    std::future::pending::<()>().await;
+                }
                 update_request(request);
                 let Some(receiver) = link.send_request(request, call.deadline).await else {
                     backoff.wait().await;

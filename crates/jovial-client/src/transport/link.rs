@@ -3,11 +3,11 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use jovial_net::{Connection, FrameReader, FrameSender, Hello, Purpose};
+use jovial_net::{Connection, FrameReader, FrameSender, Hello, Purpose, Welcome};
 use jovial_proto::admin::AdminRequest;
 use jovial_proto::frontier::FrontierRequest;
 use jovial_proto::{Rejection, Request, Response, ResponseFrame};
-use jovial_types::{Error, ErrorKind, Result};
+use jovial_types::{Error, ErrorKind, NodeId, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -49,7 +49,7 @@ pub(crate) struct Dialer {
     pub purpose: Purpose,
     pub runtime: Handle,
     pub relays: RelaySelector,
-    /// Set by the first topology. Nodes of any other cluster are refused from then on.
+    /// Set by `config` or by the first topology. Nodes of any other cluster are refused from then on.
     pub cluster_id: OnceLock<u64>,
     /// Signals a change in the health of a link or in a route.
     pub changed: Notify,
@@ -78,9 +78,20 @@ struct Shared {
     tunnel_hints: watch::Sender<Option<TunnelHint>>,
 }
 
+/// What the topology says about a link's address.
+#[derive(Clone, Copy)]
+pub(crate) struct ExpectedNode {
+    pub id: NodeId,
+    /// A node with a higher id joined later, and may have replaced the one at the address.
+    pub highest_id: NodeId,
+}
+
 #[derive(Default)]
 struct State {
     sender: Option<FrameSender>,
+    /// The identity of the node that `sender` leads to.
+    welcome: Welcome,
+    expected_node: Option<ExpectedNode>,
     /// Why the latest connection or attempt to connect failed, or why the node is suspect.
     failure: Option<Error>,
     /// Since when there has been a `failure` without interruption.
@@ -122,6 +133,18 @@ impl Link {
 
     pub fn address(&self) -> &str {
         &self.shared.address
+    }
+
+    /// Ends the connection if it leads to another cluster, or to another node than `expected`.
+    pub fn set_expected_node(&self, expected: Option<ExpectedNode>) {
+        let mut state = self.shared.state.lock();
+        state.expected_node = expected;
+        if let Err(error) = self.shared.check_identity(&state, state.welcome)
+            && let Some(sender) = state.sender.take()
+        {
+            sender.close();
+            state.failure = Some(error);
+        }
     }
 
     /// Returns whether the node is connected and responsive. Starts to connect if it is not.
@@ -245,6 +268,13 @@ impl Shared {
         }
     }
 
+    fn check_identity(&self, state: &State, actual: Welcome) -> Result<()> {
+        let expected_node = state.expected_node.filter(|it| actual.node <= Some(it.highest_id));
+        let cluster_id = self.dialer.cluster_id.get().copied();
+        let expected = Welcome { cluster_id, node: expected_node.map(|it| it.id) };
+        actual.check_identity(expected, &self.address)
+    }
+
     fn describe_silence(&self) -> Error {
         Error::new(ErrorKind::Unavailable, format!("{} does not respond", self.address))
     }
@@ -351,7 +381,9 @@ impl Shared {
                 connect.await
             }
         };
-        result.map_err(|_| self.describe_silence())?
+        let connection = result.map_err(|_| self.describe_silence())??;
+        self.check_identity(&self.state.lock(), connection.welcome())?;
+        Ok(connection)
     }
 
     /// Returns why the connection ended, after failing its requests and subscriptions, or `None` if
@@ -361,9 +393,16 @@ impl Shared {
         connection: Connection,
         better_path: impl Future<Output = ()>,
     ) -> Option<Error> {
-        self.state.lock().coalescer = Coalescer::new(connection.is_relayed());
+        let (coalescer, welcome) = (Coalescer::new(connection.is_relayed()), connection.welcome());
         let (mut reader, sender) = connection.split(MAX_RESPONSE_BYTES);
-        self.state.lock().sender = Some(sender.clone());
+        {
+            let mut state = self.state.lock();
+            if let Err(error) = self.check_identity(&state, welcome) {
+                return Some(error);
+            }
+            (state.sender, state.welcome, state.coalescer) =
+                (Some(sender.clone()), welcome, coalescer);
+        }
         self.set_failure(None);
         let failure = tokio::select! {
             Err(error) = self.receive_frames(&mut reader, &sender) => {
@@ -380,8 +419,8 @@ impl Shared {
     fn close_connection(&self, failure: Option<Error>) {
         let mut state = self.state.lock();
         state.sender.as_ref().inspect(|sender| sender.close());
-        let State { last_id, failed_at, .. } = *state;
-        *state = State { last_id, failure, failed_at, ..State::default() };
+        let State { last_id, failed_at, expected_node, .. } = *state;
+        *state = State { last_id, failure, failed_at, expected_node, ..State::default() };
     }
 
     /// Waits briefly for a moment at which no request would have to be sent again.

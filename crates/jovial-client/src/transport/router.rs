@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use jovial_net::Purpose;
+use jovial_net::{Purpose, SeedAnswers};
 use jovial_proto::control::{ControlRequest, ControlResponse, Topology};
 use jovial_proto::{Rejection, Request, Response};
 use jovial_types::{Error, ErrorKind, GroupId, NodeId, Result};
@@ -17,6 +17,7 @@ use tokio::sync::futures::Notified;
 use tokio::time::Instant;
 
 use super::leader_wait::LeaderWaits;
+use super::link::ExpectedNode;
 use super::relay::RelaySelector;
 use super::{Dialer, Link, probe};
 use crate::ClientConfig;
@@ -24,6 +25,8 @@ use crate::ClientConfig;
 /// Background refreshes of the topology are at least this far apart.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
+/// The most time for the other seeds to answer, if the first answer does not decide the cluster.
+const MAX_SEED_POLL_DURATION: Duration = Duration::from_secs(2);
 
 pub(crate) struct Router {
     dialer: Arc<Dialer>,
@@ -50,7 +53,8 @@ pub(crate) type Route = (NodeId, Arc<Link>);
 impl Router {
     /// Returns a router whose connections are served by `runtime`.
     pub fn new(config: ClientConfig, purpose: Purpose, runtime: Handle) -> Arc<Self> {
-        let (cluster_id, changed) = (OnceLock::new(), Notify::new());
+        let (cluster_id, changed) =
+            (config.cluster_id.map_or_else(OnceLock::new, OnceLock::from), Notify::new());
         let relays = RelaySelector::start(&config, purpose, &runtime);
         let dialer = Arc::new(Dialer { config, purpose, runtime, relays, cluster_id, changed });
         let open_link = |address: &String| Arc::new(Link::new(address.clone(), dialer.clone()));
@@ -190,8 +194,11 @@ impl Router {
             let describe = |kind, cause| Error::new(kind, format!("{}: {cause}", link.address()));
             errors.push(match link.exchange_once(&request, timeout).await {
                 Ok(Ok(Response::Control(ControlResponse::Topology(topology)))) => {
-                    self.apply_topology(topology);
-                    return Ok(());
+                    let topology = self.confirm_cluster(link.address(), topology).await?;
+                    if self.apply_topology(topology) {
+                        return Ok(());
+                    }
+                    describe(ErrorKind::Invalid, "the node belongs to another cluster".into())
                 }
                 Ok(Err(Rejection::NotReady { reason })) => describe(ErrorKind::Unavailable, reason),
                 Ok(Err(Rejection::Failed(error))) => describe(error.kind, error.message),
@@ -208,13 +215,38 @@ impl Router {
         Err(Error::new(kind, causes.join("; ")))
     }
 
+    /// Returns the topology of the cluster that the seeds mean. It is `topology`, which `seed` has
+    /// sent, unless the cluster is unknown so far and other seeds contradict it.
+    async fn confirm_cluster(&self, seed: &str, topology: Topology) -> Result<Topology> {
+        if self.dialer.cluster_id.get().is_some() {
+            return Ok(topology);
+        }
+        let mut answers = SeedAnswers::new(&self.dialer.config.store);
+        answers.record_answer(seed, topology);
+        let timeout = (self.dialer.config.timeout / 2).min(MAX_SEED_POLL_DURATION);
+        let fetch_topology = |seed: String| async move {
+            let link = self.state.lock().links.get(&seed)?.clone();
+            match link.exchange_once(&Request::Control(ControlRequest::GetTopology), timeout).await
+            {
+                Ok(Ok(Response::Control(ControlResponse::Topology(topology)))) => Some(topology),
+                _ => None,
+            }
+        };
+        answers.ask_until_majority(fetch_topology).await;
+        Ok(answers.choose_topology()?.expect("one seed has answered").clone())
+    }
+
+    /// Returns `false` if `topology` is that of another cluster.
+    ///
     /// Adopts `topology` unless a newer one is known. Uses its hints only for groups with no known
     /// leader, because a node's cache can be older than what a leader has told this client.
-    fn apply_topology(&self, topology: Topology) {
+    fn apply_topology(&self, topology: Topology) -> bool {
         let state = &mut *self.state.lock();
-        self.dialer.cluster_id.get_or_init(|| topology.cluster_id);
+        if *self.dialer.cluster_id.get_or_init(|| topology.cluster_id) != topology.cluster_id {
+            return false;
+        }
         if topology.version < state.topology.version {
-            return;
+            return true;
         }
         let is_first = state.topology.nodes.is_empty();
         let seeds = &self.dialer.config.store;
@@ -227,6 +259,11 @@ impl Router {
             let link = state.links.entry(node.address.clone()).or_insert_with(open_link);
             state.nodes.insert(node.id, link.clone());
         }
+        let highest_id = topology.nodes.iter().map(|node| node.id).max();
+        for (address, link) in &state.links {
+            let ids = topology.find_node(address).map(|node| node.id).zip(highest_id);
+            link.set_expected_node(ids.map(|(id, highest_id)| ExpectedNode { id, highest_id }));
+        }
         for placement in &topology.groups {
             if let Some(leader) =
                 placement.leader_hint.or(is_first.then_some(placement.preferred_leader))
@@ -236,5 +273,6 @@ impl Router {
         }
         state.topology = Arc::new(topology);
         self.dialer.changed.notify_waiters();
+        true
     }
 }

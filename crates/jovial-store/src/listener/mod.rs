@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use jovial_core::{ConnectionId, PlaneKind};
 use jovial_net::{Channel, Connection, Incoming, Purpose, Role, Transport, Welcome};
+use jovial_proto::control::Topology;
 use jovial_types::{Error, ErrorKind, Result};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
@@ -46,9 +47,10 @@ pub async fn accept_connections(node: Arc<Node>, socket: TcpListener, max_descri
         waiting_channels: Semaphore::new(MAX_WAITING_CHANNELS),
         channel_handshakes: Semaphore::new(MAX_CHANNEL_HANDSHAKES),
     });
-    let handshake =
-        |socket: tokio::net::TcpStream| complete_handshake(listener.clone(), socket.into(), None);
-    jovial_net::accept_sockets(socket, handshake).await;
+    let handshake = move |socket: tokio::net::TcpStream| {
+        complete_handshake(listener.clone(), socket.into(), None)
+    };
+    jovial_net::accept_sockets(socket, &[], handshake).await;
 }
 
 /// `link_thread_index` is the client thread of the relay's link that `channel` belongs to.
@@ -146,8 +148,7 @@ async fn complete_handshake(
 
 fn send_node_addresses(connection: Connection, member: &Member) {
     let topology = member.topology.borrow();
-    let addresses: Vec<_> = topology.nodes.iter().map(|node| &node.address).collect();
-    let _ = connection.split(0).1.send(&addresses);
+    let _ = connection.split(0).1.send(&Topology { groups: Vec::new(), ..topology.clone() });
 }
 
 /// A relay's credential opens no client connection, so the gate never sees its role.

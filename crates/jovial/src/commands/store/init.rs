@@ -61,7 +61,7 @@ pub fn initialize_nodes(arguments: &InitArgs, options: &GlobalOptions) -> Result
 #[derive(Debug, Args)]
 pub struct ReadyArgs {
     /// The node's address
-    #[arg(value_name = "HOST:PORT")]
+    #[arg(value_name = "HOST:PORT", value_parser = jovial_net::parse_address)]
     address: String,
     /// The address is instead the --http of a session, a controller, a worker or a relay
     #[arg(long)]

@@ -21,6 +21,7 @@ pub fn run_relay(arguments: &RelayArgs, options: &GlobalOptions) -> Result<()> {
     let config = RelayConfig {
         listen: arguments.listen.clone(),
         store: options.get_store_addresses(),
+        cluster_id: options.cluster_id,
         security: options.security.load()?,
         address_map: options.address_map.clone(),
     };

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use clap::Args;
 use jovial_cluster::AdminClient;
-use jovial_net::SecurityArgs;
+use jovial_net::{SecurityArgs, parse_address};
 use jovial_store::StoreConfig;
 use serde::Serialize;
 
@@ -16,7 +16,7 @@ use crate::runtime;
 #[derive(Debug, Args, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub struct StoreArgs {
-    /// A TOML file whose keys are the options below, and tls-dir. Options override it
+    /// A TOML file whose keys are the options below, tls-dir and cluster-id. Options override it
     #[arg(long, env = "JOVIAL_CONFIG", value_name = "FILE")]
     #[serde(skip)]
     config: Option<PathBuf>,
@@ -24,19 +24,19 @@ pub struct StoreArgs {
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
     /// The address to listen on. One beyond loopback needs --tls-dir [default: 127.0.0.1:7400]
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     listen: Option<String>,
     /// The address at which others reach the node, and which identifies it [default: --listen]
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     advertise: Option<String>,
     /// The address of metrics, probes and the web console [default: none]
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     http: Option<String>,
     /// Nodes to ask for the cluster when the data directory is empty
-    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = parse_address)]
     join: Option<Vec<String>>,
     /// The node's failure domain. A group's replicas spread over zones
-    #[arg(long)]
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     zone: Option<String>,
     /// A directory that survives a restart of the process, and not a reboot [default: /dev/shm]
     #[arg(long, value_name = "DIR")]
@@ -74,6 +74,10 @@ pub struct StoreArgs {
 pub fn run_node(arguments: StoreArgs, options: &GlobalOptions) -> Result<()> {
     let mut settings =
         arguments.config.as_deref().map(read_config_file).transpose()?.unwrap_or_default();
+    for (key, value) in &settings {
+        let is_empty = value.as_str().is_some_and(|text| text.trim().is_empty());
+        anyhow::ensure!(!is_empty, "invalid configuration: {key} is empty");
+    }
     let tls_dir = settings
         .remove("tls-dir")
         .map(|value| value.try_into())
@@ -81,7 +85,9 @@ pub fn run_node(arguments: StoreArgs, options: &GlobalOptions) -> Result<()> {
         .context("invalid tls-dir")?;
     let security = SecurityArgs { tls_dir: options.security.tls_dir.clone().or(tls_dir) }.load()?;
     settings.extend(toml::Table::try_from(&arguments)?);
-    let config: StoreConfig = settings.try_into().context("invalid configuration")?;
+    let mut config: StoreConfig = settings.try_into().context("invalid configuration")?;
+    config.cluster_id = options.cluster_id.or(config.cluster_id);
+    config.validate()?;
     crate::allocator::configure_for_store(config.memory_limit.0)?;
     if let Some(address) = &config.http {
         let (security, address_map) = (security.clone(), options.address_map.clone());
@@ -95,6 +101,7 @@ pub fn run_node(arguments: StoreArgs, options: &GlobalOptions) -> Result<()> {
 }
 
 fn read_config_file(path: &Path) -> Result<toml::Table> {
-    let read = || anyhow::Ok(std::fs::read_to_string(path)?.parse()?);
+    let read =
+        || anyhow::Ok(std::fs::read_to_string(path)?.trim_start_matches('\u{feff}').parse()?);
     read().with_context(|| format!("cannot read {}", path.display()))
 }

@@ -1,0 +1,157 @@
+//! The revocation list of a certificate authority.
+//!
+//! `ca.crl` has one PEM list for each authority of the bundle that has revoked a certificate.
+
+use std::fmt;
+use std::fs::File;
+use std::path::Path;
+use std::str::FromStr;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use jovial_net::Security;
+use rcgen::{
+    CertificateParams, CertificateRevocationListParams, DistinguishedName, DnType, Issuer,
+    KeyIdMethod, RevokedCertParams,
+};
+use x509_parser::num_bigint::BigUint;
+use x509_parser::pem::{Pem, parse_x509_pem};
+use x509_parser::prelude::{CertificateRevocationList, FromDer, X509Certificate};
+
+use crate::CertificateAuthority;
+use crate::credentials::{BACKDATING, MAX_VALIDITY, write_private_file};
+
+const LIST_END: &str = "-----END X509 CRL-----";
+/// The limit of RFC 5280.
+const MAX_SERIAL_BITS: u64 = 160;
+
+/// Identifies a certificate among those of its authority. Its text is hexadecimal.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SerialNumber(BigUint);
+
+impl FromStr for SerialNumber {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let number = BigUint::parse_bytes(text.trim().replace(':', "").as_bytes(), 16);
+        let number = number.filter(|number| number.bits() <= MAX_SERIAL_BITS);
+        number.map(Self).ok_or_else(|| format!("expected up to 40 hexadecimal digits: {text:?}"))
+    }
+}
+
+impl fmt::Display for SerialNumber {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:x}", self.0)
+    }
+}
+
+impl CertificateAuthority {
+    /// Returns the serial number of the certificate at `path`, which is a PEM file or the
+    /// directory of a credential. Fails unless this authority issued it.
+    pub fn read_serial_number(&self, path: &Path) -> Result<SerialNumber> {
+        let path = if path.is_dir() { &path.join(Security::CERTIFICATE_FILE) } else { path };
+        let read = || {
+            let (pem, own_pem) =
+                (parse_pem(&std::fs::read_to_string(path)?)?, self.parse_own_pem()?);
+            let (certificate, authority) = (pem.parse_x509()?, own_pem.parse_x509()?);
+            ensure!(!certificate.is_ca(), "it is an authority's certificate");
+            let (issuer, expected) = (certificate.issuer(), authority.subject());
+            ensure!(issuer == expected, "another authority issued it: {issuer}, not {expected}");
+            Ok(SerialNumber(certificate.serial.clone()))
+        };
+        read().with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    /// Adds `serial_number` to the authority's list in `ca.crl`, unless it is there.
+    pub fn revoke_certificate(&self, serial_number: &SerialNumber) -> Result<()> {
+        // Two concurrent revocations would otherwise lose one.
+        let directory_lock = File::open(&self.directory)?;
+        directory_lock.lock()?;
+        let own_pem = self.parse_own_pem()?;
+        let authority = own_pem.parse_x509()?;
+        let (mut contents, mut revoked) = (String::new(), Vec::new());
+        let previous = self.read_revocations()?.unwrap_or_default();
+        for text in previous.split_inclusive(LIST_END).filter(|text| !text.trim().is_empty()) {
+            let pem = parse_pem(text).context("invalid ca.crl")?;
+            let (_, list) =
+                CertificateRevocationList::from_der(&pem.contents).context("invalid ca.crl")?;
+            if list.issuer() == authority.subject() {
+                let entries = list.iter_revoked_certificates();
+                revoked.extend(
+                    entries.map(|it| (it.serial().clone(), it.revocation_date.to_datetime())),
+                );
+            } else {
+                contents.extend([text.trim(), "\n"]);
+            }
+        }
+        if !revoked.iter().any(|(serial, _)| *serial == serial_number.0) {
+            revoked.push((serial_number.0.clone(), SystemTime::now().into()));
+        }
+        let parameters = CertificateRevocationListParams {
+            this_update: (SystemTime::now() - BACKDATING).into(),
+            next_update: (SystemTime::now() + MAX_VALIDITY).into(),
+            crl_number: (revoked.len() as u64).into(),
+            issuing_distribution_point: None,
+            revoked_certs: Vec::from_iter(revoked.into_iter().map(|(serial, revocation_time)| {
+                RevokedCertParams {
+                    serial_number: serial.to_bytes_be().into(),
+                    revocation_time,
+                    reason_code: None,
+                    invalidity_date: None,
+                }
+            })),
+            key_identifier_method: KeyIdMethod::Sha256,
+        };
+        contents += &self.sign_list(&parameters, &authority)?;
+        write_private_file(&self.directory, Security::REVOCATION_FILE, &contents)
+    }
+
+    /// Copies `ca.crl`, if the authority has one, to the credential in `output_directory`.
+    pub fn copy_revocations(&self, output_directory: &Path) -> Result<()> {
+        let Some(contents) = self.read_revocations()? else { return Ok(()) };
+        write_private_file(output_directory, Security::REVOCATION_FILE, &contents)
+    }
+
+    /// Authorities of release 0.3.0 and earlier lack the key usage for lists. `rcgen` requires it,
+    /// and verifiers do not require it of a trust anchor.
+    fn sign_list(
+        &self,
+        parameters: &CertificateRevocationListParams,
+        authority: &X509Certificate<'_>,
+    ) -> Result<String> {
+        let list = match parameters.signed_by(&self.issuer) {
+            Err(rcgen::Error::IssuerNotCrlSigner) => {
+                let mut issuer = CertificateParams::default();
+                issuer.distinguished_name = DistinguishedName::new();
+                for name in authority.subject().iter_common_name() {
+                    issuer.distinguished_name.push(DnType::CommonName, name.as_str()?);
+                }
+                parameters.signed_by(&Issuer::new(issuer, self.issuer.key()))
+            }
+            result => result,
+        }?;
+        let (_, parsed) = CertificateRevocationList::from_der(list.der())?;
+        ensure!(
+            parsed.issuer().as_raw() == authority.subject().as_raw(),
+            "the authority cannot sign revocation lists: subject={}",
+            authority.subject()
+        );
+        Ok(list.pem()?)
+    }
+
+    fn read_revocations(&self) -> Result<Option<String>> {
+        let path = self.directory.join(Security::REVOCATION_FILE);
+        match std::fs::read_to_string(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+            result => result.map(Some).with_context(|| format!("cannot read {}", path.display())),
+        }
+    }
+
+    fn parse_own_pem(&self) -> Result<Pem> {
+        parse_pem(&self.bundle_pem)
+    }
+}
+
+fn parse_pem(text: &str) -> Result<Pem> {
+    Ok(parse_x509_pem(text.trim_start_matches('\u{feff}').as_bytes())?.1)
+}

@@ -1,0 +1,179 @@
+//! The encoding of one frame: a header, and a `postcard` payload.
+//!
+//! The header has three little-endian `u32`: the payload's length, the payload's CRC-32, and the
+//! CRC-32 of these two. Without the last, a corrupt length would make the receiver wait for bytes
+//! that never come.
+
+use std::cell::Cell;
+use std::io;
+
+use bytes::{BufMut, BytesMut};
+use postcard::de_flavors::{Flavor, Slice};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub(crate) const HEADER_BYTES: usize = 12;
+/// A frame may decode into this multiple of the connection's `max_frame_bytes`.
+const MAX_EXPANSION: usize = 4;
+
+/// Appends `frame` to `buffer`, with its header. Returns the number of bytes appended.
+pub fn encode_frame<T: Serialize + ?Sized>(frame: &T, buffer: &mut BytesMut) -> usize {
+    let start = buffer.len();
+    buffer.extend_from_slice(&[0; HEADER_BYTES]);
+    postcard::to_io(frame, BufMut::writer(&mut *buffer)).expect("frames are serializable");
+    let (header, payload) = buffer[start..].split_at_mut(HEADER_BYTES);
+    let payload_bytes = u32::try_from(payload.len()).expect("frames are below 4 GiB");
+    header[..4].copy_from_slice(&payload_bytes.to_le_bytes());
+    header[4..8].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
+    let header_checksum = crc32fast::hash(&header[..8]);
+    header[8..].copy_from_slice(&header_checksum.to_le_bytes());
+    buffer.len() - start
+}
+
+/// A header whose checksum and length are valid.
+#[derive(Clone, Copy)]
+pub(crate) struct Header {
+    pub payload_bytes: usize,
+    payload_checksum: u32,
+    max_decoded_bytes: usize,
+}
+
+impl Header {
+    pub fn parse(bytes: &[u8; HEADER_BYTES], max_frame_bytes: usize) -> io::Result<Self> {
+        let read_field = |index: usize| u32::from_le_bytes(bytes.as_chunks().0[index]);
+        verify_checksum("header", &bytes[..8], read_field(2))?;
+        let payload_bytes = read_field(0) as usize;
+        if payload_bytes > max_frame_bytes {
+            return Err(describe_invalid_frame(format!(
+                "frame is too large: frame_bytes={payload_bytes}, limit={max_frame_bytes}"
+            )));
+        }
+        let max_decoded_bytes = max_frame_bytes.saturating_mul(MAX_EXPANSION);
+        Ok(Self { payload_bytes, payload_checksum: read_field(1), max_decoded_bytes })
+    }
+
+    pub fn decode_payload<T: DeserializeOwned>(&self, payload: &[u8]) -> io::Result<T> {
+        verify_checksum("payload", payload, self.payload_checksum)?;
+        let (decoded_bytes, limit) = (Cell::new(0), self.max_decoded_bytes);
+        let input =
+            BoundedInput { input: Slice::new(payload), decoded_bytes: &decoded_bytes, limit };
+        let mut deserializer = postcard::Deserializer::from_flavor(input);
+        let result = T::deserialize(&mut deserializer);
+        let reason = match result.and_then(|frame| Ok((frame, deserializer.finalize()?))) {
+            Ok((frame, [])) => return Ok(frame),
+            Ok((_, rest)) => format!("{} trailing bytes", rest.len()),
+            Err(_) if decoded_bytes.get() > limit => {
+                format!("it has too many elements: max_decoded_bytes={limit}")
+            }
+            Err(error) => error.to_string(),
+        };
+        let frame_bytes = payload.len();
+        Err(describe_invalid_frame(format!("malformed frame: frame_bytes={frame_bytes}: {reason}")))
+    }
+}
+
+fn verify_checksum(part: &str, bytes: &[u8], expected: u32) -> io::Result<()> {
+    let actual = crc32fast::hash(bytes);
+    if actual == expected {
+        return Ok(());
+    }
+    Err(describe_invalid_frame(format!(
+        "corrupt frame {part}: expected_checksum={expected:08x}, actual_checksum={actual:08x}"
+    )))
+}
+
+fn describe_invalid_frame(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message)
+}
+
+/// Estimates the memory of the decoded value, and fails above `limit`. An empty string takes one
+/// byte of a frame and 24 or 32 of memory, so a frame's length is a weak bound.
+struct BoundedInput<'de> {
+    input: Slice<'de>,
+    decoded_bytes: &'de Cell<usize>,
+    limit: usize,
+}
+
+impl BoundedInput<'_> {
+    fn charge_bytes(&self, byte_count: usize) -> postcard::Result<()> {
+        self.decoded_bytes.set(self.decoded_bytes.get().saturating_add(byte_count));
+        match self.decoded_bytes.get() <= self.limit {
+            true => Ok(()),
+            false => Err(postcard::Error::SerdeDeCustom),
+        }
+    }
+}
+
+impl<'de> Flavor<'de> for BoundedInput<'de> {
+    type Remainder = &'de [u8];
+    type Source = &'de [u8];
+
+    /// A byte below 0x80 ends an integer, a tag or a length.
+    fn pop(&mut self) -> postcard::Result<u8> {
+        let byte = self.input.pop()?;
+        self.charge_bytes(usize::from(byte < 0x80) * size_of::<u64>())?;
+        Ok(byte)
+    }
+
+    /// Is called at the start of a sequence. An excess fails the next `pop`.
+    fn size_hint(&self) -> Option<usize> {
+        let _ = self.charge_bytes(2 * size_of::<usize>());
+        self.input.size_hint()
+    }
+
+    fn try_take_n(&mut self, byte_count: usize) -> postcard::Result<&'de [u8]> {
+        let bytes = self.input.try_take_n(byte_count)?;
+        self.charge_bytes(size_of::<String>() + byte_count)?;
+        Ok(bytes)
+    }
+
+    fn finalize(self) -> postcard::Result<&'de [u8]> {
+        self.input.finalize()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn decode_frame<T: DeserializeOwned>(bytes: &[u8], max_frame_bytes: usize) -> io::Result<T> {
+        let (header, payload) = bytes.split_first_chunk().unwrap();
+        let header = Header::parse(header, max_frame_bytes)?;
+        assert_eq!(header.payload_bytes, payload.len(), "a corrupt length was accepted");
+        header.decode_payload(payload)
+    }
+
+    fn encode_value(value: &impl Serialize) -> BytesMut {
+        let mut buffer = BytesMut::new();
+        encode_frame(value, &mut buffer);
+        buffer
+    }
+
+    #[test]
+    fn detect_every_flipped_bit() {
+        let bytes = encode_value(&"balance=100");
+        assert_eq!(decode_frame::<String>(&bytes, usize::MAX).unwrap(), "balance=100");
+        for bit_index in 0..8 * bytes.len() {
+            let mut corrupt = bytes.clone();
+            corrupt[bit_index / 8] ^= 1 << (bit_index % 8);
+            let error = decode_frame::<String>(&corrupt, usize::MAX).unwrap_err();
+            assert!(error.to_string().starts_with("corrupt frame"), "{error}");
+        }
+    }
+
+    #[test]
+    fn refuse_frame_that_expands_beyond_limit() {
+        const LIMIT: usize = 1 << 16;
+        let strings = encode_value(&vec![""; LIMIT / 2]);
+        let lists = encode_value(&vec![Vec::<u64>::new(); LIMIT / 2]);
+        for error in [
+            decode_frame::<Vec<String>>(&strings, LIMIT).unwrap_err(),
+            decode_frame::<Vec<Vec<u64>>>(&lists, LIMIT).unwrap_err(),
+        ] {
+            assert!(error.to_string().contains("too many elements"), "{error}");
+        }
+        let (text, ids) = ("x".repeat(LIMIT - 3), vec![20_000u32; LIMIT / 4]);
+        assert_eq!(decode_frame::<String>(&encode_value(&text), LIMIT).unwrap(), text);
+        assert_eq!(decode_frame::<Vec<u32>>(&encode_value(&ids), LIMIT).unwrap(), ids);
+    }
+}

@@ -1,0 +1,179 @@
+//! The files of a credential, and the TLS configurations that are built from them.
+
+use std::fmt::Display;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use jovial_types::{Error, Result};
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{
+    CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName, UnixTime,
+};
+use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
+use rustls::{ClientConfig, NamedGroup, RootCertStore, ServerConfig};
+use x509_parser::prelude::{FromDer, X509Certificate};
+
+use crate::principal::read_principal;
+use crate::{Principal, Security};
+
+#[derive(PartialEq, Eq)]
+pub(super) struct CredentialFiles {
+    authorities: Vec<u8>,
+    revocations: Option<Vec<u8>>,
+    certificate: Vec<u8>,
+    key: Vec<u8>,
+}
+
+pub(crate) struct Credentials {
+    pub client: Arc<ClientConfig>,
+    pub server: Arc<ServerConfig>,
+    pub principal: Principal,
+    pub expiry: SystemTime,
+    client_verifier: Arc<dyn ClientCertVerifier>,
+    server_verifier: Arc<WebPkiServerVerifier>,
+}
+
+/// The other side's part in a TLS handshake.
+pub(crate) enum PeerKind {
+    Client,
+    Server(ServerName<'static>),
+}
+
+impl Credentials {
+    /// Checks `chain` as a handshake at the current time would.
+    pub fn verify_peer(
+        &self,
+        kind: &PeerKind,
+        chain: &[CertificateDer<'_>],
+    ) -> Result<(), rustls::Error> {
+        let (certificate, intermediates) =
+            chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
+        let now = UnixTime::now();
+        match kind {
+            PeerKind::Client => {
+                self.client_verifier.verify_client_cert(certificate, intermediates, now).map(drop)
+            }
+            PeerKind::Server(name) => self
+                .server_verifier
+                .verify_server_cert(certificate, intermediates, name, &[], now)
+                .map(drop),
+        }
+    }
+}
+
+pub(super) fn get_expiry(certificate: &CertificateDer<'_>) -> SystemTime {
+    X509Certificate::from_der(certificate).map_or(SystemTime::UNIX_EPOCH, |(_, parsed)| {
+        parsed.validity().not_after.to_datetime().into()
+    })
+}
+
+fn describe_file_error(directory: &Path, name: &str, error: &dyn Display) -> Error {
+    Error::invalid(format!("cannot use {}: {error}", directory.join(name).display()))
+}
+
+impl CredentialFiles {
+    pub fn read(directory: &Path) -> Result<Self> {
+        let read = |name| {
+            std::fs::read(directory.join(name))
+                .map_err(|error| describe_file_error(directory, name, &error))
+        };
+        let revocations = match std::fs::read(directory.join(Security::REVOCATION_FILE)) {
+            Ok(contents) => Some(contents),
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
+            Err(error) => {
+                return Err(describe_file_error(directory, Security::REVOCATION_FILE, &error));
+            }
+        };
+        Ok(Self {
+            revocations,
+            authorities: read(Security::AUTHORITY_FILE)?,
+            certificate: read(Security::CERTIFICATE_FILE)?,
+            key: read(Security::KEY_FILE)?,
+        })
+    }
+
+    pub fn parse(&self, directory: &Path) -> Result<Credentials> {
+        let fail = |name, error: &dyn Display| describe_file_error(directory, name, error);
+        let parse_certificates = |name, pem: &[u8]| match CertificateDer::pem_slice_iter(pem)
+            .collect::<Result<Vec<_>, _>>()
+        {
+            Ok(certificates) if certificates.is_empty() => {
+                Err(fail(name, &"it has no PEM certificate"))
+            }
+            result => result.map_err(|error| fail(name, &error)),
+        };
+        let mut roots = RootCertStore::empty();
+        let authorities = parse_certificates(Security::AUTHORITY_FILE, &self.authorities)?;
+        let authority_expiry = authorities.iter().map(get_expiry).max();
+        for authority in authorities {
+            roots.add(authority).map_err(|error| fail(Security::AUTHORITY_FILE, &error))?;
+        }
+        let roots = Arc::new(roots);
+        let chain = parse_certificates(Security::CERTIFICATE_FILE, &self.certificate)?;
+        let principal = read_principal(&chain[0])
+            .map_err(|error| fail(Security::CERTIFICATE_FILE, &error.message))?;
+        let expiry = chain.iter().map(get_expiry).chain(authority_expiry).min();
+        let expiry = expiry.expect("the chain has a certificate");
+        let revocations =
+            self.parse_revocations().map_err(|error| fail(Security::REVOCATION_FILE, &error))?;
+        let key = PrivateKeyDer::from_pem_slice(&self.key)
+            .map_err(|error| fail(Security::KEY_FILE, &error))?;
+
+        // The provider with post-quantum algorithms is a much larger C build.
+        #[allow(deprecated)]
+        let mut provider = rustls::crypto::ring::default_provider();
+        // Its first choice is P-384, which takes most of a handshake's CPU time.
+        provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
+        let provider = Arc::new(provider);
+        // An authority without a list has revoked nothing.
+        let client_verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
+                .with_crls(revocations.clone())
+                .allow_unknown_revocation_status()
+                .build()
+                .map_err(|error| fail(Security::REVOCATION_FILE, &error))?;
+        let server_verifier = WebPkiServerVerifier::builder_with_provider(roots, provider.clone())
+            .with_crls(revocations)
+            .allow_unknown_revocation_status()
+            .build()
+            .map_err(|error| fail(Security::REVOCATION_FILE, &error))?;
+        // A list with a bad signature would fail every handshake.
+        if let Err(error @ rustls::Error::InvalidCertRevocationList(_)) =
+            client_verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now())
+        {
+            return Err(fail(Security::REVOCATION_FILE, &error));
+        }
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .and_then(|builder| {
+                builder
+                    .with_client_cert_verifier(client_verifier.clone())
+                    .with_single_cert(chain.clone(), key.clone_key())
+            })
+            .map_err(|error| fail(Security::KEY_FILE, &error))?;
+        // A resumed session would skip the check of the certificate's expiry.
+        server.send_tls13_tickets = 0;
+        let client = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .and_then(|builder| {
+                builder
+                    .with_webpki_verifier(server_verifier.clone())
+                    .with_client_auth_cert(chain, key)
+            })
+            .map_err(|error| fail(Security::KEY_FILE, &error))?;
+        let (client, server) = (Arc::new(client), Arc::new(server));
+        Ok(Credentials { client, server, principal, expiry, client_verifier, server_verifier })
+    }
+
+    fn parse_revocations(&self) -> Result<Vec<CertificateRevocationListDer<'static>>, String> {
+        let Some(pem) = &self.revocations else { return Ok(Vec::new()) };
+        match CertificateRevocationListDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>() {
+            Ok(lists) if lists.is_empty() => Err("it has no PEM revocation list".into()),
+            result => result.map_err(|error| error.to_string()),
+        }
+    }
+}
