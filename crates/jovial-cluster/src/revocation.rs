@@ -155,3 +155,57 @@ impl CertificateAuthority {
 fn parse_pem(text: &str) -> Result<Pem> {
     Ok(parse_x509_pem(text.trim_start_matches('\u{feff}').as_bytes())?.1)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use jovial_net::{Hello, Purpose, Role, Welcome};
+    use jovial_types::ErrorKind;
+    use rcgen::{BasicConstraints, IsCa, KeyPair, KeyUsagePurpose};
+
+    use super::*;
+
+    /// Creates an authority as release 0.3.0 did, without the key usage for revocation lists.
+    fn create_earlier_authority(directory: &Path) -> CertificateAuthority {
+        let (mut parameters, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        write_private_file(directory, "ca.key", &key.serialize_pem()).unwrap();
+        write_private_file(directory, "ca.crt", &parameters.self_signed(&key).unwrap().pem())
+            .unwrap();
+        CertificateAuthority::open(directory).unwrap()
+    }
+
+    #[tokio::test]
+    async fn accumulate_revocations_of_earlier_authority() {
+        let root = tempfile::tempdir().unwrap();
+        let authority = create_earlier_authority(&root.path().join("ca"));
+        let [node, first, second, valid] = ["node", "first", "second", "valid"].map(|name| {
+            let (directory, validity) = (root.path().join(name), Duration::from_secs(3600));
+            authority.issue(name, &Role::Store, &[], validity, &directory).unwrap();
+            directory
+        });
+        for directory in [&first, &second, &first] {
+            authority
+                .revoke_certificate(&authority.read_serial_number(directory).unwrap())
+                .unwrap();
+        }
+        authority.copy_revocations(&node).unwrap();
+        let node = Security::from_directory(&node).unwrap();
+        let listener = node.listen("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let hello = Hello { purpose: Purpose::Client, cluster_id: None };
+        let denied = Some(ErrorKind::Denied);
+        for (directory, expected) in [(first, denied), (second, denied), (valid, None)] {
+            let client = Security::from_directory(&directory).unwrap();
+            let accept = async {
+                let incoming =
+                    jovial_net::accept(listener.accept().await.unwrap().0, &node).await?;
+                incoming.welcome(Welcome::default()).await
+            };
+            let (_, result) = tokio::join!(jovial_net::connect(&address, &client, &hello), accept);
+            assert_eq!(result.err().map(|error| error.kind), expected, "{directory:?}");
+        }
+    }
+}

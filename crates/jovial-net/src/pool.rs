@@ -77,6 +77,12 @@ impl FairPool {
     }
 }
 
+impl PoolShare {
+    pub fn amount(&self) -> usize {
+        self.amount
+    }
+}
+
 impl Drop for PoolShare {
     fn drop(&mut self) {
         let mut state = self.pool.0.lock();

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use jovial_core::gateway::{Requester, VerifiedTokens, authorize_admin};
 use jovial_core::{Caller, ConnectionId, Input};
-use jovial_net::{Connection, FrameReader, Principal};
+use jovial_net::{Connection, FrameReader, PoolShare, Principal};
 use jovial_proto::admin::{AdminRequest, AdminResponse};
 use jovial_proto::control::ControlRequest;
 use jovial_proto::data::DataRequest;
@@ -18,7 +18,6 @@ use jovial_proto::{Rejection, Request, RequestFrame, Response};
 use jovial_types::Error;
 use jovial_types::limits::MAX_FRAME_BYTES;
 use rustc_hash::FxHashMap;
-use tokio::sync::Semaphore;
 
 use crate::admin::handle_admin_request;
 use crate::frontier::FrontierEvent;
@@ -34,12 +33,10 @@ const MAX_PENDING_REQUESTS: usize = 65_536;
 const MAX_SUBSCRIPTIONS: usize = 4096;
 /// Counts the partitions and the collections of all subscriptions of a connection.
 const MAX_SUBSCRIPTION_ENTRIES: usize = 1 << 20;
-/// A longer frame is received under a share of `LARGE_FRAME_MEMORY`, within `LARGE_FRAME_TIMEOUT`.
+/// A longer frame is received under a share of `large_frame_bytes`, within `LARGE_FRAME_TIMEOUT`.
 const LARGE_FRAME_BYTES: usize = 128 << 10;
 const LARGE_FRAME_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// The bytes of large frames that are partly received, in the whole process.
-static LARGE_FRAME_MEMORY: Semaphore = Semaphore::const_new(128 << 20);
+const LARGE_FRAME_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 struct ClientConnection {
     node: Arc<Node>,
@@ -47,8 +44,8 @@ struct ClientConnection {
     is_heartbeat: bool,
     is_relayed: bool,
     verified_tokens: VerifiedTokens,
-    /// The number of entries of each subscription, by request id.
-    subscriptions: FxHashMap<u64, usize>,
+    /// The entries of each subscription, by request id.
+    subscriptions: FxHashMap<u64, PoolShare>,
     has_subscribed: bool,
     has_reserved: bool,
     /// The way to the data plane.
@@ -70,7 +67,9 @@ pub async fn serve_client(
     let is_relayed = connection.is_relayed();
     let (reader, sender) =
         connection.split(if is_heartbeat { MAX_HEARTBEAT_FRAME_BYTES } else { MAX_FRAME_BYTES });
+    node.client_limits.responses.add_connection(id, sender.clone());
     let client = ClientHandle {
+        limits: node.client_limits.clone(),
         requester: Requester { connection: id, identity: principal.to_string().into(), principal },
         sender,
         counters: node.counters.clone(),
@@ -88,7 +87,13 @@ pub async fn serve_client(
         has_reserved: false,
         intake,
     };
-    connection.serve(reader).await;
+    let sender = connection.client.sender.clone();
+    tokio::select! {
+        biased;
+        () = connection.serve(reader) => {}
+        () = sender.wait_until_closed() => {}
+    }
+    connection.node.client_limits.responses.remove_connection(id);
     if let Some(member) = connection.node.member.get().filter(|_| connection.has_subscribed) {
         member.frontier_events.push(FrontierEvent::ConnectionClosed(id));
     }
@@ -120,7 +125,7 @@ impl ClientConnection {
         loop {
             let frame = match reader.next_frame_bytes() {
                 Some(frame_bytes) if frame_bytes > LARGE_FRAME_BYTES => {
-                    Some(receive_large_frame(reader, frame_bytes).await?)
+                    Some(self.receive_large_frame(reader, frame_bytes).await?)
                 }
                 _ => reader.fill_buffer().await.map(|()| None)?,
             };
@@ -137,6 +142,20 @@ impl ClientConnection {
             if is_large_batch {
                 tokio::task::yield_now().await;
             }
+        }
+    }
+
+    async fn receive_large_frame(
+        &self,
+        reader: &mut FrameReader,
+        frame_bytes: usize,
+    ) -> io::Result<RequestFrame> {
+        let pool = &self.node.client_limits.large_frame_bytes;
+        loop {
+            if let Some(_share) = pool.try_acquire(&self.client.requester.principal, frame_bytes) {
+                return tokio::time::timeout(LARGE_FRAME_TIMEOUT, reader.receive()).await?;
+            }
+            tokio::time::sleep(LARGE_FRAME_RETRY_INTERVAL).await;
         }
     }
 
@@ -232,7 +251,8 @@ impl ClientConnection {
             FrontierRequest::Subscribe { partitions, .. } => {
                 let entry_count =
                     partitions.iter().map(|partition| 1 + partition.collections.len()).sum();
-                let total = self.subscriptions.values().sum::<usize>() + entry_count;
+                let total =
+                    self.subscriptions.values().map(PoolShare::amount).sum::<usize>() + entry_count;
                 if self.subscriptions.len() >= MAX_SUBSCRIPTIONS || total > MAX_SUBSCRIPTION_ENTRIES
                 {
                     return Err(Rejection::Failed(Error::invalid(format!(
@@ -242,7 +262,11 @@ impl ClientConnection {
                     ))));
                 }
                 member.gate.check_subscription(&self.client.requester, partitions)?;
-                self.subscriptions.insert(id, entry_count);
+                let (pool, requester) =
+                    (&self.node.client_limits.subscription_entries, &self.client.requester);
+                let share =
+                    pool.acquire(&requester.principal, entry_count, "subscribed collections");
+                self.subscriptions.insert(id, share.map_err(Rejection::Failed)?);
                 self.has_subscribed = true;
             }
             FrontierRequest::Unsubscribe { subscription } => {
@@ -265,12 +289,4 @@ impl ClientConnection {
 fn get_member(node: &Node) -> Result<&Member, Rejection> {
     let member = node.member.get().map(Arc::as_ref);
     member.ok_or_else(|| Rejection::NotReady { reason: node.describe_absent_member().into() })
-}
-
-async fn receive_large_frame(
-    reader: &mut FrameReader,
-    frame_bytes: usize,
-) -> io::Result<RequestFrame> {
-    let _memory = LARGE_FRAME_MEMORY.acquire_many(frame_bytes as u32).await;
-    tokio::time::timeout(LARGE_FRAME_TIMEOUT, reader.receive()).await?
 }

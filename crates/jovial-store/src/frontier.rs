@@ -12,6 +12,7 @@ use jovial_proto::frontier::FrontierRequest;
 use jovial_proto::{Response, ResponseFrame};
 use rustc_hash::FxHashMap;
 
+use crate::client_limits::ClientLimits;
 use crate::counters::Counters;
 use crate::member::Member;
 
@@ -31,17 +32,23 @@ pub enum FrontierEvent {
 pub struct FrontierDriver {
     publisher: Publisher,
     counters: Arc<Counters>,
+    limits: Arc<ClientLimits>,
     senders: FxHashMap<ConnectionId, FrameSender>,
     congested: Vec<ConnectionId>,
     is_sharing_pushes: bool,
 }
 
 impl FrontierDriver {
-    pub fn new(max_frames_per_sec: u32, counters: Arc<Counters>) -> Self {
+    pub fn new(
+        max_frames_per_sec: u32,
+        counters: Arc<Counters>,
+        limits: Arc<ClientLimits>,
+    ) -> Self {
         let publisher = Publisher::new(max_frames_per_sec);
         Self {
             publisher,
             counters,
+            limits,
             senders: FxHashMap::default(),
             congested: Vec::new(),
             is_sharing_pushes: false,
@@ -128,7 +135,7 @@ impl FrontierDriver {
     fn send_frame(&mut self, caller: Caller, response: Response) {
         let sender = &self.senders[&caller.connection];
         let frame = ResponseFrame { id: caller.request_id, result: Ok(response) };
-        let Ok(frame_bytes) = sender.enqueue(&frame) else { return };
+        let Some(frame_bytes) = self.limits.responses.enqueue_frame(sender, &frame) else { return };
         self.counters.frontier_messages.fetch_add(1, Ordering::Relaxed);
         self.counters.frontier_bytes.fetch_add(frame_bytes as u64, Ordering::Relaxed);
         if sender.flush() > MAX_QUEUED_BYTES && !self.congested.contains(&caller.connection) {

@@ -13,7 +13,7 @@ use jovial_core::catalog::create_initial_topology;
 use jovial_net::SeedAnswers;
 use jovial_proto::control::{
     Bootstrap, CatalogMutation, CatalogRequest, ControlRequest, ControlResponse, NodeAddress,
-    Topology,
+    Topology, create_catalog_token,
 };
 use jovial_proto::{Rejection, Request, Response};
 use jovial_types::{Error, ErrorKind, GroupId, NodeId, Result};
@@ -189,6 +189,7 @@ async fn create_identity(node: &Node) -> anyhow::Result<(Identity, Topology)> {
     tracing::info!(seeds = ?node.config.join, "the node is blank: waiting for `jovial init` or for a seed");
     let (own, initializer) = (node.config.get_node_address(), &node.initializer);
     let (mut cluster_id, mut reported_obstacles) = (node.config.cluster_id, BTreeSet::new());
+    let mut token = None;
     let mut report_obstacle = |obstacle: String| {
         if reported_obstacles.insert(obstacle.clone()) {
             tracing::warn!(obstacle, "the node cannot join yet");
@@ -211,7 +212,7 @@ async fn create_identity(node: &Node) -> anyhow::Result<(Identity, Topology)> {
             ensure_address_is_own(node, &own.address).await?;
             if known.find_node(&own.address).is_none() {
                 match check_reachability(node, known).await {
-                    Some(Ok(())) => topology = register_node(node, &own, known).await?,
+                    Some(Ok(())) => topology = register_node(node, &own, known, &mut token).await?,
                     Some(Err(reason)) => report_obstacle(format!("{reason}. Check --advertise")),
                     None => {}
                 }
@@ -281,26 +282,41 @@ async fn ensure_address_is_own(node: &Node, address: &str) -> anyhow::Result<()>
     }
 }
 
-/// Returns the topology that has this node, or `None` if the catalog has no leader now.
+/// Returns the topology that has this node, or `None` if the catalog has no leader now. All sends
+/// share `token`, so that a late copy cannot register the node again after its removal.
 async fn register_node(
     node: &Node,
     own: &NodeAddress,
     topology: &Topology,
+    token: &mut Option<u128>,
 ) -> Result<Option<Topology>> {
-    let mutation = CatalogMutation::RegisterNode(own.clone());
-    let request =
-        ControlRequest::Catalog(CatalogRequest::Mutate { token: rand::random(), mutation });
     let voters: &[NodeId] =
         topology.get_group(GroupId::CATALOG).map_or(&[], |group| &group.replicas);
     for entry in voters.iter().filter_map(|voter| topology.get_node(*voter)) {
-        let (cluster_id, request) = (Some(topology.cluster_id), Request::Control(request.clone()));
-        match node.seed_client.send_cluster_request(cluster_id, &entry.address, request).await {
+        let send_request = |request| {
+            let request = Request::Control(ControlRequest::Catalog(request));
+            node.seed_client.send_cluster_request(
+                Some(topology.cluster_id),
+                &entry.address,
+                request,
+            )
+        };
+        if token.is_none()
+            && let Ok(Ok(Response::Control(ControlResponse::Collections { outcome_count, .. }))) =
+                send_request(CatalogRequest::ResolveIds(Vec::new())).await
+        {
+            *token = Some(create_catalog_token(outcome_count, rand::random()));
+        }
+        let Some(current_token) = *token else { continue };
+        let mutation = CatalogMutation::RegisterNode(own.clone());
+        match send_request(CatalogRequest::Mutate { token: current_token, mutation }).await {
             Ok(Ok(Response::Control(ControlResponse::Registered { topology, .. }))) => {
                 return Ok(Some(topology));
             }
             Ok(Err(Rejection::Failed(error))) if error.kind != ErrorKind::Overloaded => {
                 return Err(error);
             }
+            Ok(Err(Rejection::Forgotten)) => *token = None,
             _ => {}
         }
     }

@@ -17,6 +17,7 @@
 
 mod admin;
 mod client;
+mod client_limits;
 mod clock;
 mod config;
 mod counters;

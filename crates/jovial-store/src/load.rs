@@ -24,7 +24,8 @@ pub async fn measure_load(member: Arc<Member>, data_thread: RuntimeMetrics) {
         previous = current;
         let busy_percent = (100.0 * (current.1 - earlier.1).div_duration_f64(current.0 - earlier.0))
             .min(100.0) as u8;
-        let usage = NodeUsage { busy_percent, is_unfit: false, stored_bytes: stored_bytes.clone() };
+        let is_unfit = member.unfit_reason.lock().is_some();
+        let usage = NodeUsage { busy_percent, is_unfit, stored_bytes: stored_bytes.clone() };
         let measurements = member.planes.inspect(move |plane: &mut DataPlane| {
             plane.set_usage(usage);
             plane.list_partition_stats()

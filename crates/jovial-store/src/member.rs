@@ -86,7 +86,11 @@ impl Member {
             .spawn(PlaneDriver::new(PlaneKind::Control, member.clone())?.run(control));
         node.runtimes.data.spawn(PlaneDriver::new(PlaneKind::Data, member.clone())?.run(data));
 
-        let frontier = FrontierDriver::new(node.config.frontier_rate, node.counters.clone());
+        let frontier = FrontierDriver::new(
+            node.config.frontier_rate,
+            node.counters.clone(),
+            node.client_limits.clone(),
+        );
         if node.config.is_data_thread_shared() {
             node.runtimes.data.spawn(frontier.run_as_task(member.clone()));
         } else {

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use jovial_cluster::AdminClient;
-use jovial_net::{AddressMap, Role, Security, start_runtime};
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use jovial_net::{AddressMap, Role, Security, raise_descriptor_limit, start_runtime};
 use tokio::runtime::Handle;
 
+use crate::client_limits::ClientLimits;
 use crate::clock::Clock;
 use crate::counters::Counters;
 use crate::directory::DataDirectory;
@@ -32,6 +32,7 @@ pub struct Node {
     pub instance_id: u64,
     pub clock: Clock,
     pub counters: Arc<Counters>,
+    pub client_limits: Arc<ClientLimits>,
     pub client_connection_count: AtomicU64,
     pub relayed_connection_count: AtomicU64,
     pub runtimes: Runtimes,
@@ -104,8 +105,7 @@ pub async fn run_store(
         report_panic(panic);
         std::process::abort();
     }));
-    let (_, max_file_count) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, max_file_count, max_file_count)?;
+    let client_limits = Arc::new(ClientLimits::new(&config, raise_descriptor_limit()));
 
     let directory =
         DataDirectory::open(config.data_dir.as_ref().context("--data-dir is required")?)?;
@@ -126,12 +126,12 @@ pub async fn run_store(
         instance_id: rand::random(),
         clock: Clock::start(),
         counters: Arc::default(),
+        client_limits,
         client_connection_count: AtomicU64::new(0),
         relayed_connection_count: AtomicU64::new(0),
         member: OnceLock::new(),
     });
-    // Half of the descriptors stay free for files and peers.
-    tokio::spawn(listener::accept_connections(node.clone(), socket, max_file_count / 2));
+    tokio::spawn(listener::accept_connections(node.clone(), socket));
 
     let mut serve = std::pin::pin!(async {
         let (identity, topology) = join::establish_identity(&node).await?;

@@ -10,6 +10,7 @@ use jovial_proto::data::{DataRequest, DataResponse, Outcome};
 use jovial_proto::{Rejection, Response, ResponseFrame};
 use jovial_types::ErrorKind;
 
+use crate::client_limits::ClientLimits;
 use crate::counters::Counters;
 use crate::mailbox::Mailbox;
 
@@ -21,6 +22,7 @@ pub struct ClientHandle {
     pub requester: Requester,
     pub sender: FrameSender,
     pub counters: Arc<Counters>,
+    pub limits: Arc<ClientLimits>,
     /// The number of its `Responder`s.
     pub pending_request_count: AtomicUsize,
 }
@@ -41,7 +43,7 @@ impl ClientHandle {
             _ => None,
         };
         counter.map(|counter| counter.fetch_add(1, Ordering::Relaxed));
-        let _ = self.sender.enqueue(&ResponseFrame { id, result });
+        self.limits.responses.enqueue_frame(&self.sender, &ResponseFrame { id, result });
     }
 }
 

@@ -245,3 +245,37 @@ fn reach_each_leader_through_tunnel_with_tls() {
     }
     assert_eq!(cluster.read_keys("acme/orders").len(), 3);
 }
+
+#[test]
+fn keep_serving_with_blocked_log_pipe() {
+    let (directory, port) = (tempfile::tempdir().unwrap(), ReservedPort::new().unwrap());
+    let address = port.get_address();
+    let (_log_reader, log_writer) = std::io::pipe().unwrap();
+    let capacity = nix::fcntl::fcntl(&log_writer, nix::fcntl::F_GETPIPE_SZ).unwrap();
+    (&log_writer).write_all(&vec![b'x'; capacity as usize]).unwrap();
+    let mut command = create_store_command(directory.path(), &address, &[]);
+    command.stderr(log_writer);
+    let mut node = Running::spawn(command);
+    for arguments in [&["init"][..], &["collection", "create", "acme/orders"]] {
+        let command = create_command(&[arguments, &["--store", &address]].concat());
+        run_command(command, "").expect_success();
+    }
+    node.send_signal(Signal::SIGTERM);
+    assert!(node.wait_for_exit().success());
+}
+
+#[test]
+fn serve_behind_more_silent_sockets_than_descriptors() {
+    const DESCRIPTOR_LIMIT: usize = 256;
+    let mut cluster = TestCluster::start(1);
+    let script = format!("ulimit -n {DESCRIPTOR_LIMIT} && exec \"$@\"");
+    cluster.nodes[0].kill();
+    cluster.nodes[0].spec.argv.splice(..0, ["sh", "-c", &script, "sh"].map(String::from));
+    cluster.nodes[0].restart().unwrap();
+    cluster.wait_until_ready().unwrap();
+    let connect = |_| TcpStream::connect(&cluster.addresses()[0]).unwrap();
+    let _sockets: Vec<_> = (0..DESCRIPTOR_LIMIT + 10).map(connect).collect();
+    cluster.run(&["collection", "create", "acme/orders"]);
+    let log = std::fs::read_to_string(&cluster.nodes[0].spec.log).unwrap();
+    assert!(!log.contains("Too many open files"), "{log}");
+}

@@ -15,7 +15,7 @@ use jovial_proto::data::{
 };
 use jovial_proto::frontier::{FrontierRequest, PartitionSubscription};
 use jovial_proto::read::{Query, ReadRequest, ReadTarget, ReadTime};
-use jovial_proto::{LeaseToken, Rejection, Request, Response};
+use jovial_proto::{LeaseToken, Rejection, Request, Response, ResponseFrame};
 use jovial_types::{CollectionKind, ErrorKind, KeyRange, LeaseId, NodeId, Row, Rows, Timestamp};
 
 fn start_cluster() -> TestCluster {
@@ -513,4 +513,35 @@ async fn refuse_writes_over_quota_with_retry_after() {
         commit(&unlimited).await.unwrap();
         assert_eq!(cluster.read_keys("rival/orders"), ["key"]);
     }
+}
+
+#[tokio::test]
+async fn end_open_connection_of_revoked_credential() {
+    let cluster = start_cluster();
+    let hello = Hello { purpose: Purpose::Client, cluster_id: None };
+    let connect = async |requester: &Requester| {
+        let result = jovial_net::connect(&requester.address, &requester.client.security, &hello);
+        result.await.map(|(connection, _)| connection.split(usize::MAX))
+    };
+    let [revoked, valid] =
+        ["revoked", "valid"].map(|it| Requester::new(&cluster, it, "tenant:acme"));
+    let (mut revoked_reader, _revoked_sender) = connect(&revoked).await.unwrap();
+    let (mut valid_reader, valid_sender) = connect(&valid).await.unwrap();
+
+    let [credential, authority, node] = ["revoked", "ca", "store-1"]
+        .map(|it| format!("{}/tls/{it}", cluster.directory().display()));
+    let foreign = issue_with_new_authority(cluster.directory(), "stranger");
+    let revoke_credential = |credential: &str| {
+        let arguments =
+            ["cert", "revoke", credential, "--ca-dir", &authority, "--output-dir", &node];
+        cluster.run_with_input(&arguments, "")
+    };
+    assert!(revoke_credential(&foreign).expect_error("invalid").contains("another authority"));
+    revoke_credential(&credential).expect_success();
+
+    let end = tokio::time::timeout(TIMEOUT, revoked_reader.receive::<ResponseFrame>());
+    assert!(end.await.unwrap().is_err());
+    assert!(connect(&revoked).await.is_err());
+    valid_sender.send(&(1u64, Request::Admin(AdminRequest::Ping))).unwrap();
+    assert!(valid_reader.receive::<ResponseFrame>().await.unwrap().result.is_ok());
 }

@@ -10,6 +10,7 @@ use jovial_types::{Error, ErrorKind, GroupId, NodeId, Result};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::response_check::check_response;
 use super::{Reply, Router};
 use crate::backoff::Backoff;
 use crate::retry::{AttemptState, Effect, Step};
@@ -117,7 +118,10 @@ impl Router {
                         attempt.record_lost_send();
                         continue;
                     }
-                    Some(Ok(response)) => return Ok(response),
+                    Some(Ok(response)) => {
+                        check_response(request, &response)?;
+                        return Ok(response);
+                    }
                     Some(Err(rejection)) => rejection,
                 };
                 match attempt.handle_rejection(rejection, backoff.elapsed()) {

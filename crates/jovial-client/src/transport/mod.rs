@@ -12,6 +12,7 @@ mod leader_wait;
 mod link;
 mod probe;
 mod relay;
+mod response_check;
 mod router;
 mod silence;
 mod tunnel;

@@ -23,6 +23,10 @@ const BYTES_PER_COST_UNIT: usize = 1024;
 const PARTICIPANT_COST: usize = 4;
 /// The memory that a request in flight takes beyond its frame.
 const REQUEST_OVERHEAD_BYTES: usize = 512;
+/// The memory that one collection or hold set takes in a response, decoded and encoded.
+const RESPONSE_ENTRY_BYTES: usize = 256;
+/// The entries that a listing of unknown length is charged for.
+const LISTING_ENTRY_COUNT: usize = 4096;
 const BUSY_RETRY_AFTER: Duration = Duration::from_millis(20);
 const SPACE_RETRY_AFTER: Duration = Duration::from_secs(5);
 
@@ -111,6 +115,16 @@ impl Admission {
         frame_bytes: usize,
     ) -> Result<Permit> {
         let byte_cost = (frame_bytes / BYTES_PER_COST_UNIT) as u64;
+        let response_bytes = RESPONSE_ENTRY_BYTES
+            * match access_set.0 {
+                DataRequest::ResolveNames(names) => names.len(),
+                DataRequest::Describe { collections, .. } => collections.len(),
+                DataRequest::ListHolds { collections, .. } if collections.is_empty() => {
+                    LISTING_ENTRY_COUNT
+                }
+                DataRequest::ListHolds { collections, .. } => collections.len(),
+                _ => 0,
+            };
         let charge_tenant = |class, count: usize| {
             let first = access_set.try_visit(|touch| Err(touch.collection)).err();
             let tenant = first.and_then(|collection| tenants.get_collection(collection));
@@ -146,7 +160,8 @@ impl Admission {
                 Some(Charge { class: Class::Holds, key: connection.0, cost: 1 + 4 * byte_cost })
             }
         };
-        let mut permit = self.admit(charge, frame_bytes + REQUEST_OVERHEAD_BYTES)?;
+        let mut permit =
+            self.admit(charge, frame_bytes + response_bytes + REQUEST_OVERHEAD_BYTES)?;
         if let (DataRequest::Mutate { .. }, Some((_, ticket))) = (access_set.0, &mut permit.ticket)
         {
             // It may be deferred until another request needs a log entry.
@@ -173,7 +188,16 @@ impl Admission {
             _ => 1 + (4 * frame_bytes / BYTES_PER_COST_UNIT) as u64,
         };
         let charge = Charge { class: Class::Catalog, key: connection.0, cost };
-        self.admit(Some(charge), frame_bytes + REQUEST_OVERHEAD_BYTES)
+        let response_bytes = RESPONSE_ENTRY_BYTES
+            * match request {
+                CatalogRequest::ResolveNames(names) => names.len(),
+                CatalogRequest::ResolveIds(ids) => ids.len(),
+                CatalogRequest::ListCollections { limit, .. } => {
+                    LISTING_ENTRY_COUNT.min(*limit as usize)
+                }
+                _ => 0,
+            };
+        self.admit(Some(charge), frame_bytes + response_bytes + REQUEST_OVERHEAD_BYTES)
     }
 
     /// Refuses a request that adds rows under storage pressure or over a quota. Otherwise charges the

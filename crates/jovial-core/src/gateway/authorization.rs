@@ -6,7 +6,7 @@ use jovial_proto::control::{
     OwnerKind,
 };
 use jovial_proto::data::DataRequest;
-use jovial_proto::{Principal, Rejection, Role};
+use jovial_proto::{Principal, Refusal, Rejection, Role};
 use jovial_types::limits::MAX_NAME_BYTES;
 use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind};
 
@@ -144,8 +144,21 @@ pub fn authorize_data(
         let is_allowed = can_read_all(&principal.role) || !collections.is_empty();
         require(is_allowed, principal, || "list the holds of all tenants".into())?;
     }
-    access_set
-        .try_visit(|touch| authorize_collection(principal, touch.access, touch.collection, tenants))
+    // A replica that lags behind the catalog still has a removed collection, whose tenant is no
+    // longer known. Only requests that the log orders are certain to find it absent.
+    let needs_known_tenant = !can_read_all(&principal.role)
+        && matches!(
+            access_set.0,
+            DataRequest::Read(_) | DataRequest::ListHolds { .. } | DataRequest::AwaitReader { .. }
+        );
+    access_set.try_visit(|touch| {
+        let collection = touch.collection;
+        authorize_collection(principal, touch.access, collection, tenants)?;
+        if needs_known_tenant && tenants.get_collection(collection).is_none() {
+            return Err(Rejection::Refused(Refusal::Moved { collection }));
+        }
+        Ok(())
+    })
 }
 
 pub fn authorize_admin(principal: &Principal, request: &AdminRequest) -> Verdict {
@@ -270,5 +283,56 @@ pub fn redact_response(principal: &Principal, response: &mut ControlResponse) {
                 !is_allowed(&principal.role, Access::Read, &entry.name, entry.kind)
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jovial_proto::control::CollectionEntry;
+    use jovial_types::GroupId;
+
+    use super::*;
+    use crate::catalog::CatalogDelta;
+
+    #[test]
+    fn refuse_ids_of_other_tenants_in_every_state() {
+        let build_entry = |id, name: &str, is_dropped, is_hidden| CollectionEntry {
+            id: CollectionId(id),
+            name: name.into(),
+            is_dropped,
+            is_hidden,
+            tenant: Default::default(),
+            kind: CollectionKind::Table,
+            retention: Default::default(),
+            partition: Default::default(),
+            moving_to: Default::default(),
+            move_count: Default::default(),
+            has_predecessor: Default::default(),
+        };
+        let mut tenants = TenantIndex::default();
+        tenants.apply_delta(&CatalogDelta {
+            collections: vec![
+                build_entry(1, "rival/dropped", true, false),
+                build_entry(2, "rival/hidden", false, true),
+                build_entry(3, "rival/removed", true, false),
+                build_entry(4, "acme/dropped", true, false),
+            ],
+            removed_collections: vec![CollectionId(3)],
+            ..CatalogDelta::default()
+        });
+        let principal = Principal { name: "shop".into(), role: "tenant:acme".parse().unwrap() };
+        let authorize_id = |id| {
+            let collections = vec![CollectionId(id)];
+            let request =
+                DataRequest::ListHolds { partition: GroupId(2), collections, after: None };
+            authorize_data(&principal, &AccessSet(&request), &tenants)
+        };
+        for id in [1, 2] {
+            assert_eq!(authorize_id(id), Err(deny(&principal, &format!("read collection {id}"))));
+        }
+        let collection = CollectionId(3);
+        assert_eq!(authorize_id(3), Err(Rejection::Refused(Refusal::Moved { collection })));
+        assert_eq!(authorize_id(4), Ok(()));
+        assert!(matches!(authorize_id(5), Err(Rejection::NotReady { .. })));
     }
 }

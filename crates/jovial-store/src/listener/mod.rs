@@ -7,10 +7,9 @@ mod tunnels;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use jovial_core::{ConnectionId, PlaneKind};
-use jovial_net::{Channel, Connection, Incoming, Purpose, Role, Transport, Welcome};
+use jovial_net::{Channel, Connection, Incoming, PoolShare, Purpose, Role, Transport, Welcome};
 use jovial_proto::control::Topology;
 use jovial_types::{Error, ErrorKind, Result};
 use tokio::net::TcpListener;
@@ -21,7 +20,6 @@ use crate::member::Member;
 use crate::node::Node;
 use crate::{client, peers, snapshot};
 
-const MAX_CLIENT_CONNECTIONS: u64 = 16_384;
 /// A further channel is closed, and its client opens another.
 const MAX_WAITING_CHANNELS: usize = 16_384;
 /// A handshake takes several turns on the thread. If all of a storm's took turns together, none
@@ -31,18 +29,16 @@ const MAX_CHANNEL_HANDSHAKES: usize = 256;
 struct Listener {
     node: Arc<Node>,
     relay_links: RelayLinks,
-    max_client_count: u64,
     last_connection_id: AtomicU64,
     waiting_channels: Semaphore,
     channel_handshakes: Semaphore,
 }
 
-/// Runs until the process exits. Clients get at most `max_descriptor_count` connections.
-pub async fn accept_connections(node: Arc<Node>, socket: TcpListener, max_descriptor_count: u64) {
+/// Runs until the process exits.
+pub async fn accept_connections(node: Arc<Node>, socket: TcpListener) {
     let listener = Arc::new(Listener {
         relay_links: RelayLinks::default(),
         node,
-        max_client_count: max_descriptor_count.min(MAX_CLIENT_CONNECTIONS),
         last_connection_id: AtomicU64::new(0),
         waiting_channels: Semaphore::new(MAX_WAITING_CHANNELS),
         channel_handshakes: Semaphore::new(MAX_CHANNEL_HANDSHAKES),
@@ -85,14 +81,19 @@ async fn complete_handshake(
         node: dialer.map(|dialer| dialer.node),
     };
     let verdict = authorize_purpose(&incoming, link_thread_index.is_some())
-        .and_then(|()| check_hello(node, &incoming, welcome, listener.max_client_count));
-    if let Err(error) = verdict {
-        incoming.refuse(&error).await;
-        return Err(error);
-    }
+        .and_then(|()| check_hello(node, &incoming, welcome))
+        .and_then(|()| acquire_connection_share(node, &incoming));
+    let connection_share = match verdict {
+        Ok(share) => share,
+        Err(error) => {
+            incoming.refuse(&error).await;
+            return Err(error);
+        }
+    };
     let (principal, purpose) = (incoming.principal.clone(), incoming.hello.purpose);
     if let (Purpose::Tunnel { to }, Some(dialer)) = (purpose, dialer) {
-        return tunnels::start_tunnel(node.clone(), dialer, incoming, welcome, to).await;
+        let node = node.clone();
+        return tunnels::start_tunnel(node, dialer, incoming, welcome, to, connection_share).await;
     }
     let connection = incoming.welcome(welcome).await?;
 
@@ -112,7 +113,7 @@ async fn complete_handshake(
         }
     };
     let (node, listener) = (node.clone(), listener.clone());
-    jovial_net::serve_on(runtime, connection, async move |connection| match (purpose, member) {
+    let serve = async move |connection: Connection| match (purpose, member) {
         (Purpose::ControlPeer { from, .. }, Some(member)) => {
             peers::serve_link(connection, PlaneKind::Control, from, false, member.planes.clone())
                 .await;
@@ -142,6 +143,10 @@ async fn complete_handshake(
             listener.node.relayed_connection_count.fetch_sub(relayed_count, Ordering::Relaxed);
         }
         (Purpose::Tunnel { .. }, _) | (_, None) => {}
+    };
+    jovial_net::serve_on(runtime, connection, async move |connection| {
+        serve(connection).await;
+        drop(connection_share);
     });
     Ok(())
 }
@@ -171,12 +176,18 @@ fn authorize_purpose(incoming: &Incoming, is_relayed: bool) -> Result<()> {
     Err(Error::new(ErrorKind::Denied, format!("{} may not {action}", incoming.principal)))
 }
 
-fn check_hello(
-    node: &Node,
-    incoming: &Incoming,
-    own: Welcome,
-    max_client_count: u64,
-) -> Result<()> {
+/// Connections between nodes are not counted, so that clients cannot cut a node off.
+fn acquire_connection_share(node: &Node, incoming: &Incoming) -> Result<Option<PoolShare>> {
+    let connection_count = match incoming.hello.purpose {
+        Purpose::Client | Purpose::Heartbeat | Purpose::Relay { .. } => 1,
+        Purpose::Tunnel { .. } => tunnels::CONNECTIONS_PER_TUNNEL as usize,
+        _ => return Ok(None),
+    };
+    let connections = &node.client_limits.connections;
+    connections.acquire(&incoming.principal, connection_count, "client connections").map(Some)
+}
+
+fn check_hello(node: &Node, incoming: &Incoming, own: Welcome) -> Result<()> {
     if let Some((expected, actual)) = incoming.hello.cluster_id.zip(own.cluster_id)
         && expected != actual
     {
@@ -186,10 +197,6 @@ fn check_hello(
     }
     match (incoming.hello.purpose, own.node) {
         (Purpose::Client | Purpose::Heartbeat, _) | (Purpose::Tunnel { .. }, Some(_)) => {
-            if node.client_connection_count.load(Ordering::Relaxed) >= max_client_count {
-                let message = format!("too many client connections: limit={max_client_count}");
-                return Err(Error::overloaded(message, Duration::from_secs(1)));
-            }
             // A blank node may yet join another cluster than the client's.
             if incoming.hello.cluster_id.is_none() || own.cluster_id.is_some() {
                 return Ok(());
