@@ -67,6 +67,11 @@ impl StatusCollector {
                 "1 if the node refuses new rows for lack of disk space or speed",
                 status.write_refusal.is_some().into(),
             ),
+            (
+                "unfit",
+                "1 while the node gives up its leaderships",
+                status.unfit_reason.is_some().into(),
+            ),
             ("disk_used_bytes", "Size of the data directory", status.disk_used_bytes as f64),
             (
                 "disk_available_bytes",

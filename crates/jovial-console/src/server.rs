@@ -11,7 +11,7 @@ use axum::routing::{MethodRouter, get};
 use axum::{Extension, Router};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use jovial_net::{Principal, Role, Security};
+use jovial_net::{FairPool, Principal, Role, Security};
 use jovial_types::{Error, Result};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -82,12 +82,13 @@ fn has_loopback_host(request: &Request) -> bool {
 
 async fn accept_connections(listener: TcpListener, security: Security, router: Router) {
     let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    let shares = FairPool::new(MAX_CONNECTIONS);
     while let Ok(permit) = permits.clone().acquire_owned().await {
         let Ok((socket, peer)) = listener.accept().await else {
             tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
             continue;
         };
-        let serve = serve_socket(socket, security.clone(), router.clone());
+        let serve = serve_socket(socket, security.clone(), router.clone(), shares.clone());
         tokio::spawn(async move {
             if let Err(error) = serve.await {
                 tracing::debug!(%peer, %error, "HTTP connection failed");
@@ -101,9 +102,11 @@ async fn serve_socket(
     socket: TcpStream,
     security: Security,
     router: Router,
+    shares: FairPool,
 ) -> Result<(), axum::BoxError> {
     let handshake = jovial_net::accept_foreign_protocol(socket, &security, &["http/1.1"]);
     let (stream, principal) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+    let _share = shares.acquire(&principal, 1, "HTTP connections")?;
     let service = TowerToHyperService::new(router.layer(Extension(principal)));
     let mut builder = hyper::server::conn::http1::Builder::new();
     Ok(builder.timer(TokioTimer::new()).serve_connection(TokioIo::new(stream), service).await?)
