@@ -6,9 +6,11 @@ use jovial_proto::control::{
 };
 use jovial_types::{Epoch, ErrorKind, LeaseId, NodeId, Result, Timestamp};
 
+use super::election::MAX_VACANT_ROLES;
+use super::lease::MAX_LEASES;
 use super::state::{Batch, Command};
 use super::{AuthorityState, ReleaseSet};
-use crate::control::StoredVersion;
+use crate::control::{Stored, StoredVersion, parse_golden_file};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -56,7 +58,19 @@ impl TestAuthority {
         };
         let result = self.state.apply_command(StoredVersion::CURRENT, Command::Batch(batch)).pop();
         assert!(self.state.leases.values().all(|lease| lease.expiry < self.state.timeline.ceiling));
+        let usage = self.state.leases.values().map(|lease| 1 + lease.campaigns.count_waiting());
+        assert_eq!(self.state.shares.total(), usage.sum::<usize>());
         result
+    }
+
+    fn send_batch(
+        &mut self,
+        principal: &str,
+        requests: impl IntoIterator<Item = AuthorityRequest>,
+    ) -> Vec<Result<ControlResponse>> {
+        let requests = requests.into_iter().map(|request| (principal.into(), request)).collect();
+        let batch = Batch { present: self.present, requests, ..Batch::default() };
+        self.state.apply_command(StoredVersion::CURRENT, Command::Batch(batch))
     }
 
     fn send(&mut self, request: AuthorityRequest) -> Result<ControlResponse> {
@@ -322,4 +336,91 @@ fn mirror_releases_through_late_and_repeated_updates() {
     let released: Vec<bool> = leases.iter().map(|&lease| mirror.contains(lease)).collect();
     assert_eq!(released, [true, true, false, true, true, true]);
     assert_eq!(mirror.version(), authority.state.releases.version());
+}
+
+#[test]
+fn extend_nothing_on_a_late_renewal_or_opening() {
+    let mut authority = TestAuthority::new(Floors::default());
+    let lease = authority.open();
+    let renewal = |number| AuthorityRequest::RenewLease { lease, number };
+    let expiry = get_grant(authority.send(renewal(2)).unwrap()).lease_token.expiry;
+    authority.advance(9, &[]);
+    assert_eq!(authority.open_as(1, Owner::default()).unwrap(), lease);
+    for number in [1, 2] {
+        assert_eq!(get_grant(authority.send(renewal(number)).unwrap()).lease_token.expiry, expiry);
+    }
+    authority.advance(11, &[]);
+    assert!(authority.is_released(lease));
+    assert_eq!(authority.open_as(1, Owner::default()).unwrap_err().kind, ErrorKind::Fenced);
+    assert_eq!(authority.state.lease_count(), 0);
+}
+
+#[test]
+fn forget_vacant_roles_without_repeating_an_epoch() {
+    let mut authority = TestAuthority::new(Floors::default());
+    let mut last_epoch = Epoch(0);
+    for round in 0..110 {
+        let lease = authority.open();
+        let epoch = authority.expect_leader(lease, 1).epoch;
+        assert!(epoch > std::mem::replace(&mut last_epoch, epoch));
+        authority.advance(21, &[]);
+        let lease = authority.open();
+        let campaigns = (1..=1000).map(|campaign| {
+            let role = format!("tenant/acme/{round}-{campaign}");
+            AuthorityRequest::Campaign { lease, campaign, role, max_wait: SECOND }
+        });
+        assert!(authority.send_batch("owner", campaigns).iter().all(Result::is_ok));
+        authority.apply(21 * SECOND, None);
+        assert!(authority.state.roles.len() <= MAX_VACANT_ROLES + 1001);
+    }
+}
+
+#[test]
+fn leave_leases_for_other_principals() {
+    let mut authority = TestAuthority::new(Floors::default());
+    let openings = (0..MAX_LEASES as u128).map(|index| AuthorityRequest::OpenLease {
+        token: 1000 + index,
+        owner: Owner::default(),
+        duration: DEFAULT_LEASE_DURATION,
+    });
+    let results = authority.send_batch("greedy", openings);
+    assert_eq!(results.iter().flatten().count(), MAX_LEASES / 2);
+    assert_eq!(results[MAX_LEASES / 2].as_ref().unwrap_err().kind, ErrorKind::Overloaded);
+    let lease = authority.open();
+    authority.expect_leader(lease, 1);
+}
+
+/// The second recovery starts from a replica that lacks the first.
+#[test]
+fn issue_no_value_twice_across_recoveries() {
+    let issued = [0, 60].map(|seconds| {
+        let mut authority = TestAuthority::new(Floors::default());
+        let wall = Timestamp(1_800_000_000_000_000) + seconds * SECOND;
+        let command = Command::Recover { wall, timeline_replicas: vec![NodeId(1)] };
+        authority.state.apply_command(StoredVersion::CURRENT, command);
+        let lease = authority.open();
+        let epoch = authority.expect_leader(lease, 1).epoch;
+        let AuthorityState { timeline, membership, releases, .. } = &authority.state;
+        [lease.0, epoch.0, timeline.generation, membership.version(), releases.version()]
+    });
+    assert!((0..5).all(|index| issued[0][index] + 1_000_000 < issued[1][index]), "{issued:?}");
+}
+
+#[test]
+fn open_every_stored_version() {
+    let files: [&[u8]; 2] = [
+        include_bytes!("../control/golden/authority.v1"),
+        include_bytes!("../control/golden/authority.v2"),
+    ];
+    for file in files {
+        let (entries, checkpoint) = parse_golden_file(file);
+        let mut state = AuthorityState::default();
+        for entry in entries {
+            assert!(state.apply_entry(1, entry).iter().all(Result::is_ok));
+        }
+        assert_eq!(state, AuthorityState::decode(checkpoint).1);
+        let role = &state.roles["controller/c"];
+        assert_eq!(state.leases[&role.leader.unwrap()].owner.kind, OwnerKind::Controller);
+        assert_eq!((state.lease_count(), role.candidates.len()), (5, 1));
+    }
 }

@@ -2,19 +2,19 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use jovial_proto::control::{
-    Bootstrap, CatalogMutation, CollectionEntry, ControlResponse, DEFAULT_RETENTION, NewCollection,
-    NodeAddress, Quota,
+    Bootstrap, CatalogMutation, CollectionEntry, ControlResponse, DEFAULT_RETENTION, Floors,
+    NewCollection, NodeAddress, Quota, create_catalog_token,
 };
-use jovial_types::{CollectionKind, ErrorKind, GroupId, NodeId, Result, Timestamp};
+use jovial_types::{CollectionId, CollectionKind, ErrorKind, GroupId, NodeId, Result, Timestamp};
 
 use super::placement::{PARTITIONS_PER_NODE, ReplicaCounts};
-use super::state::{Action, Command, Maintenance};
+use super::state::{Action, Command, MAX_OUTCOMES, Maintenance};
 use super::{CatalogState, CatalogView};
-use crate::control::Stored;
+use crate::control::{Stored, parse_golden_file};
 
 pub(super) struct TestCatalog {
     pub state: CatalogState,
-    last_token: u128,
+    last_token: u64,
 }
 
 fn create_mutation(names: &[impl AsRef<str>], allow_existing: bool) -> CatalogMutation {
@@ -49,7 +49,7 @@ impl TestCatalog {
 
     pub fn mutate(&mut self, mutation: CatalogMutation) -> Result<ControlResponse> {
         self.last_token += 1;
-        self.resend(self.last_token, mutation)
+        self.resend(create_catalog_token(self.state.outcome_count, self.last_token), mutation)
     }
 
     fn resend(&mut self, token: u128, mutation: CatalogMutation) -> Result<ControlResponse> {
@@ -58,6 +58,26 @@ impl TestCatalog {
 
     pub fn create(&mut self, names: &[impl AsRef<str>]) -> Result<Vec<CollectionEntry>> {
         self.mutate(create_mutation(names, false)).map(get_entries)
+    }
+
+    fn create_hidden(&mut self, names: &[&str]) -> Result<Vec<CollectionId>> {
+        let CatalogMutation::CreateCollections { collections, .. } = create_mutation(names, false)
+        else {
+            unreachable!()
+        };
+        let response = self.mutate(CatalogMutation::CreateHiddenCollections(collections))?;
+        Ok(get_entries(response).iter().map(|entry| entry.id).collect())
+    }
+
+    fn drop_and_remove(&mut self, collection: CollectionId) {
+        self.mutate(CatalogMutation::DropCollections(vec![collection])).unwrap();
+        let maintenance =
+            Maintenance { removed_collections: vec![collection], ..Default::default() };
+        self.apply(Action::Maintain(maintenance)).unwrap();
+    }
+
+    fn apply_at(&mut self, timestamp: Timestamp, action: Action) {
+        self.state.apply_entry(1, &Command { timestamp, action }.encode()).unwrap();
     }
 
     fn list_names(&self, tenant: Option<&str>, after: Option<&str>) -> Vec<&str> {
@@ -97,7 +117,7 @@ fn apply_a_retried_mutation_once() {
     // Late copies of the create and of the refused create do not revive the dropped name.
     catalog.mutate(CatalogMutation::DropCollections(vec![created[0].id])).unwrap();
     catalog.resend(1, create_mutation(&["t/a", "u/b"], false)).unwrap();
-    catalog.resend(2, create_mutation(&["t/a"], false)).unwrap_err();
+    catalog.resend(create_catalog_token(1, 2), create_mutation(&["t/a"], false)).unwrap_err();
     assert_eq!(catalog.list_names(None, None), ["u/b"]);
 }
 
@@ -229,4 +249,163 @@ fn keep_the_id_of_an_address_and_three_active_nodes() {
     catalog.mutate(remove(1)).unwrap();
     assert_eq!(catalog.mutate(remove(2)).unwrap_err().kind, ErrorKind::Invalid);
     assert_eq!(catalog.state.events.list_events(0, 1)[0].principal.as_deref(), Some("operator"));
+}
+
+/// 2027-01-15.
+const NOW: Timestamp = Timestamp(1_800_000_000_000_000);
+
+#[test]
+fn mark_only_reused_names_as_having_predecessors() {
+    let mut catalog = TestCatalog::with_zones(&[""]);
+    let entries = catalog.create(&["t/held", "t/removed"]).unwrap();
+    assert!(entries.iter().all(|entry| !entry.has_predecessor));
+    catalog.mutate(CatalogMutation::DropCollections(vec![entries[0].id])).unwrap();
+    catalog.drop_and_remove(entries[1].id);
+    catalog.state = CatalogState::decode(&catalog.state.encode()).1;
+
+    let entries = catalog.create(&["t/held", "t/removed", "t/new"]).unwrap();
+    assert_eq!(Vec::from_iter(entries.iter().map(|it| it.has_predecessor)), [true, true, false]);
+    catalog.apply(Action::Recover).unwrap();
+    assert!(catalog.create(&["t/possibly_lost"]).unwrap()[0].has_predecessor);
+}
+
+#[test]
+fn wait_for_the_partition_of_a_predecessor() {
+    let mut catalog = TestCatalog::with_zones(&[""]);
+    let old = catalog.create(&["t/a"]).unwrap().remove(0);
+    let (collections, partition) = (vec![old.id], GroupId(old.partition.0 + 1));
+    catalog.mutate(CatalogMutation::MoveCollections { collections, partition }).unwrap();
+    catalog.mutate(CatalogMutation::DropCollections(vec![old.id])).unwrap();
+    // The second creation finds the collection, and must wait like the first.
+    for _ in 0..2 {
+        let response = catalog.mutate(create_mutation(&["t/a"], true)).unwrap();
+        let ControlResponse::Collections { affected_partitions, .. } = response else { panic!() };
+        assert_eq!(affected_partitions, [old.partition, partition]);
+    }
+}
+
+#[test]
+fn hide_collections_until_all_are_published() {
+    let mut catalog = TestCatalog::with_zones(&[""]);
+    catalog.create(&["t/visible"]).unwrap();
+    let version = catalog.state.view.version();
+    assert_eq!(catalog.create_hidden(&["t/visible"]).unwrap_err().kind, ErrorKind::AlreadyExists);
+    let abandoned = catalog.create_hidden(&["t/a", "t/b"]).unwrap();
+    let error = catalog.mutate(create_mutation(&["t/a"], true)).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::AlreadyExists);
+
+    let ids = catalog.create_hidden(&["t/a", "t/c"]).unwrap();
+    let error = catalog.mutate(CatalogMutation::PublishCollections(abandoned)).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::NotFound);
+    assert_eq!(catalog.list_names(None, None), ["t/visible"]);
+    assert_eq!(catalog.state.get_collection_changes(None, version).collections, []);
+
+    catalog.mutate(CatalogMutation::PublishCollections(ids)).unwrap();
+    assert_eq!(catalog.list_names(None, None), ["t/a", "t/c", "t/visible"]);
+    assert_eq!(catalog.state.get_collection_changes(None, version).collections.len(), 2);
+    assert!(catalog.state.view.iter_hidden("").map(|entry| &*entry.name).eq(["t/b"]));
+}
+
+#[test]
+fn ignore_a_delayed_mutation_after_its_token_is_evicted() {
+    let mut catalog = TestCatalog::with_zones(&[""]);
+    let id = catalog.create(&["t/a"]).unwrap()[0].id;
+    let set_retention = |secs| CatalogMutation::SetRetention {
+        collections: vec![id],
+        retention: Duration::from_secs(secs),
+    };
+    let token = create_catalog_token(catalog.state.outcome_count, u64::MAX);
+    catalog.resend(token, set_retention(0)).unwrap();
+    for _ in 1..MAX_OUTCOMES {
+        catalog.mutate(set_retention(3600)).unwrap();
+    }
+    catalog.resend(token, set_retention(0)).unwrap();
+    catalog.mutate(set_retention(3600)).unwrap();
+    assert_eq!(catalog.resend(token, set_retention(0)).unwrap_err().kind, ErrorKind::Indeterminate);
+    assert_eq!(catalog.state.view.get_collection(id).unwrap().retention.as_secs(), 3600);
+}
+
+/// The second recovery starts from a replica that lacks the first.
+#[test]
+fn issue_no_value_twice_across_recoveries() {
+    let mut catalog = TestCatalog::with_zones(&[""]);
+    let id = catalog.create(&["t/a"]).unwrap()[0].id;
+    let checkpoint = catalog.state.encode();
+    let issued = [None, Some(NOW), Some(NOW + Duration::from_secs(60))].map(|recovered_at| {
+        catalog.state = CatalogState::decode(&checkpoint).1;
+        if let Some(timestamp) = recovered_at {
+            catalog.apply_at(timestamp, Action::Recover);
+            let lost_token = create_catalog_token(1, u64::MAX);
+            catalog.resend(lost_token, create_mutation(&["t/lost"], false)).unwrap_err();
+        }
+        let created = catalog.create(&["t/b"]).unwrap()[0].id;
+        let mutation =
+            CatalogMutation::MoveCollections { collections: vec![id], partition: GroupId(3) };
+        let move_id = get_entries(catalog.mutate(mutation).unwrap())[0].move_count;
+        [catalog.state.view.version(), created.0.into(), move_id.into()]
+    });
+    for pair in issued.windows(2) {
+        assert!((0..3).all(|index| pair[0][index] + 100 < pair[1][index]), "{pair:?}");
+    }
+}
+
+#[test]
+fn skip_the_values_of_an_earlier_cluster() {
+    let mut catalog = TestCatalog { state: CatalogState::default(), last_token: 0 };
+    let floors = Floors { timestamp: NOW, ..Floors::default() };
+    let nodes = vec![NodeAddress::default()];
+    catalog.apply(Action::Initialize(Bootstrap { nodes, floors, ..Default::default() })).unwrap();
+    let entry = catalog.create(&["t/a"]).unwrap().remove(0);
+    assert!(entry.has_predecessor && entry.id.0 > 100_000_000, "{entry:?}");
+    assert!(catalog.state.view.version() > NOW.0);
+}
+
+#[test]
+fn refuse_creations_when_the_ids_run_out() {
+    let mut catalog = TestCatalog::with_zones(&[""]);
+    (0..430).for_each(|_| drop(catalog.apply(Action::Recover)));
+    let node = NodeAddress { address: "new:1".to_owned(), zone: String::new() };
+    for mutation in [
+        create_mutation(&["t/a"], false),
+        CatalogMutation::RegisterNode(node),
+        CatalogMutation::SetQuota { tenant: "t".to_owned(), quota: Quota::default() },
+    ] {
+        assert_eq!(catalog.mutate(mutation).unwrap_err().kind, ErrorKind::Invalid);
+    }
+}
+
+/// Checks that a replay of the entries of `file` equals its checkpoint, and returns that state.
+fn replay_golden_file(file: &[u8]) -> CatalogState {
+    let (entries, checkpoint) = parse_golden_file(file);
+    let mut state = CatalogState::default();
+    entries.iter().for_each(|entry| drop(state.apply_entry(1, entry)));
+    assert_eq!(state.encode(), CatalogState::decode(checkpoint).1.encode());
+    state
+}
+
+#[test]
+fn open_stored_version_1() {
+    let state = replay_golden_file(include_bytes!("../control/golden/catalog.v1"));
+    let describe = |it: &CollectionEntry| {
+        let moving_to = it.moving_to.map(|group| group.0);
+        (it.id.0, it.name.to_string(), it.retention.as_millis(), moving_to, it.is_dropped)
+    };
+    let expected = [
+        (1, "t/a".to_owned(), 60_000, None, false),
+        (3, "t/c".to_owned(), 5000, None, true),
+        (4, "t/d".to_owned(), 5000, Some(7), false),
+        (5, "u/s".to_owned(), 1500, Some(9), false),
+        (10_000_006, "t/b".to_owned(), 5000, None, false),
+    ];
+    assert_eq!(Vec::from_iter(state.view.iter_collections().map(describe)), expected);
+    assert_eq!(state.view.find_tenant("u").unwrap().quota.write_bytes_per_sec, Some(20));
+    assert_eq!((state.view.topology().cluster_id, state.view.topology().nodes.len()), (77, 6));
+}
+
+#[test]
+fn open_stored_version_2() {
+    let state = replay_golden_file(include_bytes!("../control/golden/catalog.v2"));
+    assert!(state.view.find_collection("t/published").is_some());
+    assert!(state.view.find_hidden_collection("t/hidden").is_some());
+    assert!(state.tombstones.may_contain("t/b"));
 }

@@ -27,6 +27,8 @@ pub use message::{
 };
 pub use plane::{ControlPlane, ControlStats};
 pub(crate) use queries::Queries;
+#[cfg(test)]
+pub(crate) use stored::parse_golden_file;
 pub(crate) use stored::{Stored, StoredVersion};
 
 /// After a forced quorum, every counter skips this many values, which lost entries may have used.

@@ -44,3 +44,9 @@ pub(crate) trait Stored: Serialize + DeserializeOwned {
         })
     }
 }
+
+/// A file of `golden/`: log entries, and the checkpoint that their writer took after them.
+#[cfg(test)]
+pub(crate) fn parse_golden_file(file: &[u8]) -> (Vec<&[u8]>, &[u8]) {
+    postcard::from_bytes(file).unwrap()
+}

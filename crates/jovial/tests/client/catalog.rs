@@ -81,3 +81,17 @@ async fn compare_and_set_metadata() {
     });
     assert_error_kind(stale_plan.await, ErrorKind::Conflict);
 }
+
+#[tokio::test]
+async fn reveal_hidden_collections_with_their_rows() {
+    let fixture = Fixture::start().await;
+    let (client, specs) = (&fixture.client, ["a/t", "b/t"].map(CollectionSpec::table));
+    let tables = client.create_hidden_collections(&specs).await.unwrap();
+    commit_key(&fixture.lease, &[&tables[0]], "restored").await.unwrap();
+    assert_error_kind(client.resolve_collection("a/t").await, ErrorKind::NotFound);
+    assert_eq!(client.list_hidden_collections(Some("b")).await.unwrap(), tables[1..]);
+
+    client.publish_collections(&tables).await.unwrap();
+    assert_eq!(client.resolve_collections(&["a/t", "b/t"]).await.unwrap(), tables);
+    assert_eq!(fixture.read_keys(&tables[0], ReadTime::Latest).await.unwrap(), ["restored"]);
+}

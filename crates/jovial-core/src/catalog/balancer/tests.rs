@@ -392,3 +392,19 @@ fn keep_replicas_in_different_zones() {
     cluster.run_for(120);
     assert_spread(&cluster);
 }
+
+#[test]
+fn move_leaders_off_an_unfit_node_and_back() {
+    let mut cluster = Cluster::new(&[""; 3]);
+    let count_leaders = |cluster: &Cluster| {
+        cluster.topology().groups.iter().filter(|it| it.preferred_leader == NodeId(1)).count()
+    };
+    cluster.run_for(5);
+    cluster.unfit.insert(NodeId(1));
+    cluster.run_for(1);
+    assert_eq!(count_leaders(&cluster), 0);
+    assert_eq!(cluster.run_for(120), 0);
+    cluster.unfit.clear();
+    cluster.run_for(120);
+    assert!(count_leaders(&cluster) >= 3);
+}

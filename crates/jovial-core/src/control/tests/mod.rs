@@ -301,3 +301,27 @@ fn skip_what_a_lost_majority_issued() {
             && catalog.find_collection("t/kept").is_some()
     );
 }
+
+#[test]
+fn report_a_step_of_every_clock() {
+    let mut cluster = Cluster::start(3);
+    let get_jump = |cluster: &mut Cluster| {
+        cluster.run_for(3 * SECOND);
+        match cluster.call(ControlRequest::Catalog(CatalogRequest::GetClusterStatus)) {
+            Ok(ControlResponse::ClusterStatus(status)) => status.latest_timeline_jump,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert_eq!(get_jump(&mut cluster), None);
+    for node in cluster.nodes.values_mut() {
+        node.wall_origin = node.wall_origin + 120 * SECOND;
+    }
+    let jump = get_jump(&mut cluster).unwrap();
+    assert!(jump.to.duration_since(jump.from).abs_diff(120 * SECOND) < 2 * SECOND, "{jump:?}");
+    let request = AuthorityRequest::ListEvents { after: 0, limit: 1 };
+    let Ok(ControlResponse::Events(events)) = cluster.call(ControlRequest::Authority(request))
+    else {
+        panic!("no events")
+    };
+    assert!(events[0].message.starts_with("the timeline jumped forward"), "{events:?}");
+}

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use clap::{Subcommand, ValueEnum};
 use jovial_client::diagnosis::{QUERY_TIMEOUT, format_duration, format_variant, serialize_seconds};
 use jovial_client::{
-    Client, Collection, CollectionDescription, CollectionId, CollectionKind, CollectionSpec,
+    Client, Collection, CollectionDescription, CollectionId, CollectionKind, CollectionSpec, Error,
     ErrorKind, GroupId, Timestamp,
 };
 use jovial_services::list_views;
@@ -38,6 +38,9 @@ pub enum Command {
         /// List only this tenant's collections
         #[arg(long)]
         tenant: Option<String>,
+        /// List the hidden collections of unfinished restores instead
+        #[arg(long)]
+        hidden: bool,
     },
     /// Show the since, the upper and the metadata of collections
     Show {
@@ -135,13 +138,17 @@ impl Command {
                 };
                 print_summaries(&collections, &HashSet::new(), output)?;
             }
-            Self::List { tenant } => {
-                let collections = client.list_collections(tenant.as_deref()).await?;
+            Self::List { tenant, hidden } => {
+                let collections = if hidden {
+                    client.list_hidden_collections(tenant.as_deref()).await?
+                } else {
+                    client.list_collections(tenant.as_deref()).await?
+                };
                 print_summaries(&collections, &list_view_ids(client, &collections).await, output)?
             }
             Self::Show { names } => show_collections(client, &names, output).await?,
             Self::Drop { names } => {
-                let collections = super::resolve_distinct(client, &names).await?;
+                let collections = resolve_droppable(client, &names).await?;
                 client.drop_collections(&collections).await?;
                 for collection in collections {
                     output.print(
@@ -153,7 +160,11 @@ impl Command {
             Self::Move(arguments) => node::move_collections(client, output, arguments).await?,
             Self::SetRetention { name, retention } => {
                 client.set_retention(&client.resolve_collection(&name).await?, retention).await?;
-                show_collections(client, &[name], output).await?;
+                let result = show_collections(client, &[name], output).await;
+                result.map_err(|error| {
+                    let message = format!("the retention is set, but cannot be shown: {error:#}");
+                    Error::new(ErrorKind::Indeterminate, message)
+                })?;
             }
             Self::SetMetadata { name, metadata, expected_version } => {
                 let collection = client.resolve_collection(&name).await?;
@@ -169,6 +180,21 @@ impl Command {
         }
         Ok(())
     }
+}
+
+/// Resolves `names`, which may also be hidden collections that an unfinished restore left.
+async fn resolve_droppable(client: &Client, names: &[String]) -> anyhow::Result<Vec<Collection>> {
+    let error = match super::resolve_distinct(client, names).await {
+        Ok(collections) => return Ok(collections),
+        Err(error) => error,
+    };
+    let Ok(mut collections) = client.list_hidden_collections(None).await else {
+        return Err(error.into());
+    };
+    let mut remaining: HashSet<&str> = names.iter().map(String::as_str).collect();
+    collections.retain(|collection| remaining.remove(collection.name()));
+    collections.extend(client.resolve_collections(&Vec::from_iter(remaining)).await?);
+    Ok(collections)
 }
 
 /// Returns the ids of all views, or none if `collections` has no source or they cannot be read.

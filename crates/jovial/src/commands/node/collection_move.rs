@@ -4,7 +4,7 @@ use anyhow::{Result, bail};
 use clap::Args;
 use jovial_client::{Client, Collection};
 use jovial_proto::control::{CatalogMutation, ControlResponse};
-use jovial_types::{CollectionId, GroupId};
+use jovial_types::{CollectionId, Error, ErrorKind, GroupId};
 use serde_json::json;
 
 use super::POLL_INTERVAL;
@@ -35,7 +35,10 @@ pub async fn move_collections(client: &Client, output: Output, arguments: MoveAr
     };
     while !arguments.no_wait && entries.iter().flatten().any(|it| it.moving_to == Some(partition)) {
         tokio::time::sleep(POLL_INTERVAL).await;
-        entries = client.get_catalog_entries(&ids).await?;
+        entries = client.get_catalog_entries(&ids).await.map_err(|error| {
+            let message = format!("the move has started, but its progress is unknown: {error}");
+            Error::new(ErrorKind::Indeterminate, message)
+        })?;
     }
     for entry in entries.iter().flatten() {
         let record =
