@@ -92,3 +92,36 @@ async fn refuse_invalid_options_and_closed_lease() {
     assert_eq!(fixture.lease.state(), LeaseState::Closed);
     assert_error_kind(commit_key(&fixture.lease, &[&table], "key").await, ErrorKind::Invalid);
 }
+
+#[tokio::test]
+async fn skip_victory_that_ended_before_the_candidate_saw_it() {
+    let fixture = Fixture::start().await;
+    let open_election = async || open_short_lease(&fixture, None).await.open_election("role");
+    let first = open_election().await.campaign().await.unwrap();
+    let paused_election = open_election().await;
+    let mut paused = Box::pin(paused_election.campaign());
+    let mut watch = fixture.client.watch_membership(None);
+    tokio::select! {
+        result = &mut paused => panic!("elected beside a leader: {result:?}"),
+        () = wait_for_membership(&mut watch, |it| it.leaders[0].standby_count == 1) => {}
+    }
+
+    // `paused` is not polled while it wins, is revoked and is succeeded.
+    first.hand_over().await.unwrap();
+    let leases = fixture.client.list_leases(&[]).await.unwrap();
+    let won = leases.iter().find(|it| it.election.as_ref().is_some_and(|it| it.2 > first.epoch()));
+    fixture.client.revoke_lease(won.unwrap().lease).await.unwrap();
+    let third = within_timeout(open_election().await.campaign()).await.unwrap();
+    let (leadership, _) = within_timeout(async { tokio::join!(paused, third.hand_over()) }).await;
+    assert!(leadership.unwrap().epoch() > third.epoch());
+}
+
+#[tokio::test]
+async fn elect_standby_after_failed_resignation() {
+    let fixture = Fixture::start().await;
+    let open_election = async || open_short_lease(&fixture, None).await.open_election("role");
+    let leadership = open_election().await.campaign().await.unwrap();
+    leadership.with_timeout(Duration::ZERO).close().await.unwrap_err();
+    let successor = within_timeout(open_election().await.campaign()).await.unwrap();
+    assert!(successor.epoch() > leadership.epoch());
+}

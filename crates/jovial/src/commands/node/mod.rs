@@ -139,7 +139,7 @@ async fn change_state(
         let record = json!({"id": entry.id, "address": entry.address, "state": state});
         output.print(&record, format_args!("node {} at {}: {state}", entry.id, entry.address))
     };
-    for entry in &entries {
+    for (index, entry) in entries.iter().enumerate() {
         let (mutation, name) = match state {
             NodeState::Active => {
                 (CatalogMutation::DrainNode { node: entry.id, is_draining: false }, "active")
@@ -149,13 +149,22 @@ async fn change_state(
             }
             NodeState::Removing => (CatalogMutation::RemoveNode { node: entry.id }, "removing"),
         };
-        client.change_catalog(mutation).await?;
+        client
+            .change_catalog(mutation)
+            .await
+            .map_err(|error| if index == 0 { error } else { mark_partial(error) })?;
         print_state(entry, name)?;
     }
     for entry in entries.iter().filter(|_| should_wait) {
         print_state(entry, wait_until_empty(client, entry, state).await?)?;
     }
     Ok(())
+}
+
+/// Converts an error that follows a change of a node's state.
+fn mark_partial(error: Error) -> Error {
+    let message = format!("the change is incomplete; see `jovial node list`: {error}");
+    Error::new(ErrorKind::Indeterminate, message)
 }
 
 /// Returns `drained` or `removed`.
@@ -166,7 +175,7 @@ async fn wait_until_empty(
 ) -> Result<&'static str> {
     let mut logged_count = None;
     loop {
-        let status = client.get_cluster_status().await?;
+        let status = client.get_cluster_status().await.map_err(mark_partial)?;
         let Some(node) = status.nodes.iter().find(|node| node.entry.id == entry.id) else {
             return Ok("removed");
         };
