@@ -34,7 +34,7 @@ const MAX_LISTED_ITEMS: usize = 5;
 pub enum Availability {
     /// Every group has a leader and all its voters.
     Healthy,
-    /// Every group has a leader and a majority, but a node or a voter is missing.
+    /// Every group has a leader and a majority, but a node is missing or unfit, or a voter is missing.
     Degraded,
     /// At least one group serves nothing.
     Unavailable,
@@ -82,7 +82,7 @@ pub struct NodeReport {
     pub address: String,
     /// The failure domain, which may be empty.
     pub zone: String,
-    /// `up`, `not ready`, `draining`, `removing` or `unreachable`.
+    /// `up`, `unfit`, `not ready`, `draining`, `removing` or `unreachable`.
     pub state: &'static str,
     /// The release of its binary.
     pub version: String,
@@ -177,7 +177,9 @@ impl StatusReport {
         // `None` is below every number.
         let failures_survivable =
             groups.iter().map(|group| group.failures_survivable).min().flatten();
-        let is_complete = answers.iter().all(|(_, status)| status.is_ok())
+        let is_complete = answers
+            .iter()
+            .all(|(_, status)| status.as_ref().is_ok_and(|it| it.unfit_reason.is_none()))
             && groups.iter().all(|group| group.healthy_voters.len() == group.voters.len());
         let health = match failures_survivable {
             None => Availability::Unavailable,
@@ -289,6 +291,7 @@ impl NodeReport {
             (Err(_), _) => "unreachable",
             (_, NodeState::Draining) => "draining",
             (_, NodeState::Removing) => "removing",
+            (Ok(status), _) if status.unfit_reason.is_some() => "unfit",
             (Ok(status), _) if status.unready_reason.is_some() => "not ready",
             _ => "up",
         };
@@ -411,6 +414,7 @@ fn list_node_problems((entry, answer): &NodeAnswer) -> Vec<String> {
     let problems = match answer {
         Err(error) => vec![Some(format!("is unreachable: {}", error.message))],
         Ok(status) => vec![
+            status.unfit_reason.as_ref().map(|reason| format!("is unfit to lead: {reason}")),
             status.write_refusal.as_ref().map(|reason| format!("refuses new rows: {reason}")),
             status.unready_reason.as_ref().map(|reason| format!("is not ready: {reason}")),
             (status.node.is_some() && status.disk_available_bytes < LOW_DISK_BYTES).then(|| {
