@@ -67,13 +67,14 @@ pub async fn accept_sockets<F>(
 
 /// Fails if `socket` is silent while others wait for its permit.
 async fn wait_for_input(socket: &TcpStream, mut is_full: watch::Receiver<bool>) -> Result<()> {
+    let mut first_byte = [0];
     let wait_for_eviction = async {
         tokio::time::sleep(MIN_SILENCE_DURATION).await;
         let _ = is_full.wait_for(|is_full| *is_full).await;
     };
     tokio::select! {
         biased;
-        result = socket.readable() => result.map_err(convert_io_error),
+        result = socket.peek(&mut first_byte) => result.map(drop).map_err(convert_io_error),
         () = wait_for_eviction => {
             Err(Error::new(ErrorKind::Unavailable, "the socket is silent, and others wait"))
         }
