@@ -121,7 +121,7 @@ impl Client {
         };
         let result = self.change_collections(collections, build).await;
         collections.iter().for_each(|collection| self.shared.names.evict(collection));
-        result.map(drop)
+        result.map(drop).map_err(|error| self.shared.names.interpret_error(error, collections))
     }
 
     /// Sets how long the history of `collection` stays readable without a hold. A longer
@@ -131,7 +131,8 @@ impl Client {
             collections: ids.to_vec(),
             retention,
         };
-        self.change_collections(&[collection.id()], build).await.map(drop)
+        let result = self.change_collections(&[collection.id()], build).await;
+        result.map(drop).map_err(|error| self.shared.names.interpret_error(error, [collection]))
     }
 
     async fn change_collections<T>(

@@ -95,3 +95,16 @@ async fn reveal_hidden_collections_with_their_rows() {
     assert_eq!(client.resolve_collections(&["a/t", "b/t"]).await.unwrap(), tables);
     assert_eq!(fixture.read_keys(&tables[0], ReadTime::Latest).await.unwrap(), ["restored"]);
 }
+
+#[tokio::test]
+async fn evict_stale_name_when_retention_is_refused() {
+    let fixture = Fixture::start().await;
+    let (old, other) = (fixture.create_table("a/t").await, fixture.connect().await);
+    other.drop_collections(std::slice::from_ref(&old)).await.unwrap();
+    let new = other.create_collections(&[CollectionSpec::table("a/t")]).await.unwrap().remove(0);
+    assert_error_kind(
+        fixture.client.set_retention(&old, Duration::ZERO).await,
+        ErrorKind::NotFound,
+    );
+    assert_eq!(fixture.client.resolve_collection("a/t").await.unwrap(), new);
+}
