@@ -17,7 +17,7 @@ pub enum LogError {
         cause: io::Error,
     },
     /// Another release wrote the log.
-    #[error("{} has log format version {version}, but this release reads version {FORMAT_VERSION}", path.display())]
+    #[error("{} has log format version {version}, but this release reads versions up to {FORMAT_VERSION}", path.display())]
     UnknownVersion {
         /// The segment.
         path: PathBuf,
@@ -27,6 +27,14 @@ pub enum LogError {
     /// An earlier write failed.
     #[error("the write-ahead log is closed, because an earlier write failed")]
     Closed,
+}
+
+/// Returns whether `error` shows that bytes are missing or unreadable. Others, such as a lack of
+/// descriptors or of permission, say nothing about the file.
+pub(crate) fn is_data_lost(error: &io::Error) -> bool {
+    use nix::errno::Errno::{EBADMSG, EIO, EUCLEAN};
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
+        || [EIO, EBADMSG, EUCLEAN].iter().any(|errno| error.raw_os_error() == Some(*errno as i32))
 }
 
 /// Adds the action and the path to an I/O error.

@@ -5,36 +5,48 @@
 //! - [`Log::write`] stores its commands atomically, with one write and one `fdatasync`.
 //! - [`Log::open`] returns the result of every write that succeeded, or reports that it cannot be
 //!   sure: it then marks each replica as recovering, durably, before it returns.
-//! - Corrupt bytes are never returned.
+//! - Corrupt, misplaced and outdated bytes are never returned, nor taken for the end of the log.
+//! - A lost record affects only the groups that still needed it, if later records can show which.
 //!
 //! The log is a chain of segments. The oldest is reused once its entries are truncated. If the log
 //! is mostly garbage, each write also copies some of the oldest live entries forward, so that an
-//! idle group cannot keep segments in use. The log is read only at start.
+//! idle group cannot keep segments in use. The log is read at start, and by a scrubber, after
+//! which a damaged segment is relocated in the same way.
 #![warn(missing_docs)]
 
+mod digest;
 mod error;
+#[cfg(any(test, fuzzing))]
+pub mod fuzzing;
 mod marker;
 mod pool;
 mod record;
 mod recovery;
+mod replay;
+mod scrubber;
 mod segment;
+mod version1;
+mod watermark;
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
 use jovial_core::replica::{GroupLog, GroupWrite, LogCommand, Trust};
-use jovial_types::GroupId;
+use jovial_types::{GroupId, NodeId};
 
 use crate::error::IoContext;
 pub use crate::error::LogError;
 use crate::marker::{Marker, SyncPoint};
-use crate::pool::{SegmentFile, SegmentPool, sync_directory};
-use crate::record::{ALIGNMENT_BYTES, Header, Operation, RecordBuilder};
+use crate::pool::{SegmentFile, SegmentPool, delete_damaged_file, sync_directory};
+use crate::record::{ALIGNMENT_BYTES, FileKey, Header, Operation, RecordBuilder};
 use crate::recovery::recover_log;
+use crate::scrubber::{DEFAULT_SCRUB_INTERVAL, Scrubber};
 use crate::segment::Segment;
+use crate::watermark::Watermark;
 
 /// The default directory of [`LogConfig::marker_path`].
 pub const DEFAULT_MARKER_DIRECTORY: &str = "/dev/shm";
@@ -44,6 +56,11 @@ const SEGMENT_BYTES: usize = 8 << 20;
 const SLACK_SEGMENT_COUNT: usize = 4;
 /// A write relocates as much as it appends, and at least this much.
 const MIN_RELOCATION_BYTES: usize = 32 << 10;
+/// A write relocates at least this much while a segment is damaged.
+const MIN_REPAIR_BYTES: usize = 1 << 20;
+/// A rewrite skips this many sequences, so that records that could not be read are obsolete if they
+/// become readable again.
+const REWRITE_SEQUENCE_GAP: u64 = 1 << 32;
 const PAGE_BYTES: usize = 4096;
 
 /// Where a log is stored.
@@ -54,6 +71,23 @@ pub struct LogConfig {
     /// A file on a memory file system, outside the data directory. Its name must depend on the
     /// node alone: a marker per copy of the log would still vouch for a copy that was superseded.
     pub marker_path: PathBuf,
+    /// The pause between the scrubber's passes.
+    pub scrub_interval: Duration,
+    cluster_id: u64,
+    node: NodeId,
+}
+
+impl LogConfig {
+    /// Checksums cover `cluster_id` and `node`, so the files of another node are never read.
+    pub fn new(directory: PathBuf, marker_directory: &Path, cluster_id: u64, node: NodeId) -> Self {
+        let marker_path = marker_directory.join(format!("jovial-{cluster_id}-{node}.marker"));
+        Self { directory, marker_path, scrub_interval: DEFAULT_SCRUB_INTERVAL, cluster_id, node }
+    }
+
+    fn get_file_key(&self, path: &Path) -> FileKey {
+        let name = path.file_name().unwrap_or_default().as_encoded_bytes();
+        FileKey::new(self.cluster_id, self.node.0.into(), name)
+    }
 }
 
 /// What [`Log::open`] found.
@@ -62,7 +96,7 @@ pub struct OpenedLog {
     pub log: Log,
     /// For `RestoredState::new`.
     pub groups: BTreeMap<GroupId, GroupLog>,
-    /// The verdict on the disk. It is already durable in `groups`.
+    /// The verdict on the disk. It is already durable in `groups`, where a group may have a worse one.
     pub trust: Trust,
 }
 
@@ -70,13 +104,14 @@ pub struct OpenedLog {
 pub struct Log {
     /// The contents, for relocation. The entries share their data with the replica hosts.
     groups: BTreeMap<GroupId, GroupLog>,
+    digests: BTreeMap<GroupId, u64>,
     synced: SyncPoint,
     marker: Marker,
+    watermark: Arc<Watermark>,
+    scrubber: Scrubber,
     /// The full segments that are still needed, the oldest first.
     sealed: VecDeque<Segment>,
     current: Segment,
-    salt: u64,
-    offset: usize,
     segment_bytes: usize,
     /// The number of sealed segments above which entries are relocated.
     sealed_limit: usize,
@@ -103,27 +138,37 @@ impl Log {
         let lock = File::open(directory).with_path("open", directory)?;
         lock.try_lock().with_path("lock the write-ahead log", directory)?;
         let marker = Marker::open(&config.marker_path)?;
-        let mut recovered = recover_log(directory)?;
+        let mut recovered = recover_log(config)?;
 
         let sequence = recovered.last_sequence;
         let found = recovered.identity.map(|identity| SyncPoint { identity, sequence });
-        let trust = if recovered.is_corrupt { Trust::Stale } else { marker.assess_log(found) };
+        let trust = match marker.assess_log(found) {
+            _ if recovered.is_truncated => Trust::Stale,
+            Trust::Unverified if recovered.has_unreadable_bytes => Trust::Stale,
+            trust => trust,
+        };
         for log in recovered.groups.values_mut() {
             log.state.trust = log.state.trust.max(trust);
         }
         // A new identity keeps another image of this log from passing for its continuation.
         let identity =
             recovered.identity.filter(|_| trust == Trust::Trusted).unwrap_or_else(rand::random);
-        let mut pool = SegmentPool::new(directory, segment_bytes, recovered.free_files);
+        let sequence = sequence + if recovered.needs_rewrite { REWRITE_SEQUENCE_GAP } else { 0 };
+        let (damaged_files, free_files): (Vec<_>, _) =
+            recovered.free_files.into_iter().partition(|file| file.is_damaged);
+        let mut pool = SegmentPool::new(config, segment_bytes, free_files);
+        let watermark = Arc::new(Watermark::open(config)?);
+        let scrubber = Scrubber::start(watermark.clone(), config.scrub_interval);
         let mut log = Log {
             groups: recovered.groups,
+            digests: BTreeMap::new(),
             synced: SyncPoint { identity, sequence },
             marker,
+            watermark,
+            scrubber: scrubber.with_path("start the scrubber of", directory)?,
             sealed: recovered.live_segments,
             // A new segment, so that nothing is ever appended after a torn record.
             current: Segment::new(pool.take_or_create_file()?, sequence + 1),
-            salt: 0,
-            offset: 0,
             segment_bytes,
             sealed_limit: 0,
             record: RecordBuilder::default(),
@@ -132,16 +177,18 @@ impl Log {
             _lock: lock,
         };
         log.record.start();
-        log.start_segment();
-        let mut released = Vec::new();
-        if recovered.is_corrupt {
+        let mut released = damaged_files;
+        if recovered.needs_rewrite {
             released.extend(log.sealed.drain(..).map(|segment| segment.file));
-            for (group, group_log) in &log.groups {
-                log.record.push(&Operation::Relocate(*group, group_log.entries.as_slice().into()));
-                log.current.add_entries(*group, &group_log.entries);
-            }
+        }
+        log.start_segment();
+        for (group, group_log) in log.groups.iter().filter(|_| recovered.needs_rewrite) {
+            log.record.push(&Operation::Relocate(*group, group_log.entries.as_slice().into()));
+            log.current.add_entries(*group, &group_log.entries);
         }
         log.sync_record(released)?;
+        log.watermark.sync()?;
+        recovered.lost_paths.iter().for_each(|path| delete_damaged_file(path));
         Ok(OpenedLog { groups: log.groups.clone(), log, trust })
     }
 
@@ -150,9 +197,11 @@ impl Log {
         if std::mem::replace(&mut self.has_failed, true) {
             return Err(LogError::Closed);
         }
+        self.advance_scrub()?;
         self.record.start();
         // The margin lets most records end inside the allocated space. Without a spare file, the segment grows.
-        if self.offset >= self.segment_bytes - self.segment_bytes / 32
+        let is_full = self.current.end_offset >= self.segment_bytes - self.segment_bytes / 32;
+        if (is_full || self.current.file.is_damaged)
             && let Some(file) = self.pool.take_file()
         {
             let full =
@@ -161,8 +210,9 @@ impl Log {
             self.start_segment();
         }
         for write in commands.iter().flat_map(|command| &command.writes) {
-            self.record.push(&Operation::Write(Cow::Borrowed(write)));
-            self.groups.entry(write.group).or_default().apply_write(write);
+            let log = self.groups.entry(write.group).or_default();
+            log.apply_write(write);
+            self.digests.insert(write.group, self.record.push_write(write, log));
             self.current.add_entries(write.group, &write.entries);
         }
         self.sync_record(Vec::new())?;
@@ -170,14 +220,27 @@ impl Log {
         Ok(())
     }
 
+    /// Marks a segment that the scrubber found damaged, and gives the scrubber its next one.
+    fn advance_scrub(&mut self) -> Result<(), LogError> {
+        if let Some(first_sequence) = self.scrubber.take_damaged_segment()?
+            && let Some(segment) = (self.sealed.iter_mut().chain([&mut self.current]))
+                .find(|segment| segment.sequences.start == first_sequence)
+        {
+            let path = segment.file.path.display();
+            tracing::error!(%path, "a log segment is corrupt, and will be rewritten from memory");
+            segment.file.is_damaged = true;
+        }
+        let segments = self.sealed.iter().chain([&self.current]);
+        self.scrubber.schedule(self.synced.sequence, segments.map(Segment::to_scrub_target));
+        Ok(())
+    }
+
     /// Begins the first record of `current`. It repeats all state, so that only entries keep older segments in use.
     fn start_segment(&mut self) {
-        (self.salt, self.offset) = (rand::random::<u64>() | 1, 0);
-        self.record.push(&Operation::Identity(self.synced.identity));
         for (&group, log) in &self.groups {
             let write =
                 GroupWrite { group, is_reset: false, entries: Vec::new(), state: log.state };
-            self.record.push(&Operation::Write(Cow::Owned(write)));
+            self.digests.insert(group, self.record.push_write(&write, log));
         }
         let live_bytes: usize =
             self.sealed.iter().map(|segment| segment.estimate_live_bytes(&self.groups)).sum();
@@ -187,8 +250,13 @@ impl Log {
     /// Adds relocated entries to the record, and moves the files that it makes unnecessary to `released`.
     fn release_segments(&mut self, released: &mut Vec<SegmentFile>) {
         let must_relocate = self.sealed.len() > self.sealed_limit || self.pool.is_short_of_space();
-        let mut budget_bytes =
-            if must_relocate { self.record.len().max(MIN_RELOCATION_BYTES) } else { 0 };
+        let mut budget_bytes = if self.sealed.iter().any(|segment| segment.file.is_damaged) {
+            self.record.len().max(MIN_REPAIR_BYTES)
+        } else if must_relocate {
+            self.record.len().max(MIN_RELOCATION_BYTES)
+        } else {
+            0
+        };
         while let Some(segment) = self.sealed.pop_front_if(|oldest| {
             oldest.relocate_entries(
                 &self.groups,
@@ -203,18 +271,24 @@ impl Log {
 
     fn sync_record(&mut self, mut released: Vec<SegmentFile>) -> Result<(), LogError> {
         self.release_segments(&mut released);
-        let first_live_sequence = self.sealed.front().unwrap_or(&self.current).first_sequence;
-        let header =
-            Header { salt: self.salt, sequence: self.synced.sequence + 1, first_live_sequence };
-        let end_offset = (self.offset + self.record.len()).next_multiple_of(ALIGNMENT_BYTES);
+        let header = Header {
+            sequence: self.synced.sequence + 1,
+            first_live_sequence: self.sealed.front().unwrap_or(&self.current).sequences.start,
+            identity: self.synced.identity,
+            digest: self.digests.values().copied().fold(0, u64::wrapping_add),
+        };
+        let (SegmentFile { file, path, key, .. }, offset) =
+            (&self.current.file, self.current.end_offset);
+        let end_offset = (offset + self.record.len()).next_multiple_of(ALIGNMENT_BYTES);
         // Writing up to the end of the page spares the kernel from reading the page first.
-        let bytes =
-            self.record.finish(header, end_offset.next_multiple_of(PAGE_BYTES) - self.offset);
-        let SegmentFile { file, path } = &self.current.file;
-        file.write_all_at(bytes, self.offset as u64).with_path("write", path)?;
+        let padded_bytes = end_offset.next_multiple_of(PAGE_BYTES) - offset;
+        let bytes = self.record.finish(header, *key, offset, padded_bytes);
+        file.write_all_at(bytes, offset as u64).with_path("write", path)?;
         file.sync_data().with_path("sync", path)?;
-        (self.offset, self.synced.sequence) = (end_offset, header.sequence);
+        self.synced.sequence = header.sequence;
+        (self.current.sequences.end, self.current.end_offset) = (header.sequence + 1, end_offset);
         self.marker.write(self.synced)?;
+        self.watermark.write(header)?;
         released.into_iter().for_each(|file| self.pool.release_file(file));
         self.pool.replenish();
         Ok(())

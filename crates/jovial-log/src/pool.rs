@@ -1,7 +1,7 @@
 //! Segment files that are ready for use.
 //!
 //! A file is filled with zeros before its first use, and is then reused and never renamed or
-//! deleted. A sync therefore changes no file system metadata, and needs no free space.
+//! deleted, unless it is damaged. A sync therefore changes no file system metadata, and needs no free space.
 
 use std::collections::VecDeque;
 use std::fs::{File, OpenOptions};
@@ -10,7 +10,9 @@ use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use crate::error::{IoContext, LogError};
+use crate::LogConfig;
+use crate::error::{IoContext, LogError, is_data_lost};
+use crate::record::FileKey;
 
 const EXTENSION: &str = "segment";
 /// Zeros are synced in pieces of this size, so that a sync of the log never waits behind more.
@@ -21,27 +23,47 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub struct SegmentFile {
     pub file: File,
     pub path: PathBuf,
+    pub key: FileKey,
+    /// The file could not be read back, so it is deleted and not reused.
+    pub is_damaged: bool,
 }
 
-/// Opens every segment file in `directory`.
-pub fn open_segment_files(directory: &Path) -> Result<Vec<SegmentFile>, LogError> {
-    let mut files = Vec::new();
+impl SegmentFile {
+    fn new(config: &LogConfig, file: File, path: PathBuf) -> Self {
+        Self { key: config.get_file_key(&path), file, path, is_damaged: false }
+    }
+}
+
+/// Opens every segment file of the log. Also returns the paths of those that the disk has lost.
+pub fn open_segment_files(
+    config: &LogConfig,
+) -> Result<(Vec<SegmentFile>, Vec<PathBuf>), LogError> {
+    let (directory, mut files, mut lost_paths) = (&config.directory, Vec::new(), Vec::new());
     for entry in std::fs::read_dir(directory).with_path("list", directory)? {
         let path = entry.with_path("list", directory)?.path();
         if path.extension().is_some_and(|extension| extension == EXTENSION) {
-            let file =
-                OpenOptions::new().read(true).write(true).open(&path).with_path("open", &path)?;
-            files.push(SegmentFile { file, path });
+            match OpenOptions::new().read(true).write(true).open(&path) {
+                Ok(file) => files.push(SegmentFile::new(config, file, path)),
+                Err(error) if is_data_lost(&error) => lost_paths.push(path),
+                Err(error) => return Err(error).with_path("open", &path),
+            }
         }
     }
-    Ok(files)
+    Ok((files, lost_paths))
+}
+
+/// Deletes a damaged file that the log no longer needs. If that fails, the next start tries again.
+pub fn delete_damaged_file(path: &Path) {
+    let error = std::fs::remove_file(path).err().map(tracing::field::display);
+    tracing::warn!(path = %path.display(), error, "deleting a damaged log segment");
 }
 
 pub fn sync_directory(directory: &Path) -> Result<(), LogError> {
     File::open(directory).and_then(|file| file.sync_all()).with_path("sync", directory)
 }
 
-fn create_segment_file(directory: &Path, segment_bytes: usize) -> Result<SegmentFile, LogError> {
+fn create_segment_file(config: &LogConfig, segment_bytes: usize) -> Result<SegmentFile, LogError> {
+    let directory = &config.directory;
     let path = directory.join(format!("{:016x}.{EXTENSION}", rand::random::<u64>()));
     let mut file = File::create_new(&path).with_path("create", &path)?;
     let zeros = vec![0; ZERO_CHUNK_BYTES.min(segment_bytes)];
@@ -52,11 +74,11 @@ fn create_segment_file(directory: &Path, segment_bytes: usize) -> Result<Segment
         }
     }
     sync_directory(directory)?;
-    Ok(SegmentFile { file, path })
+    Ok(SegmentFile::new(config, file, path))
 }
 
 pub struct SegmentPool {
-    directory: PathBuf,
+    config: LogConfig,
     segment_bytes: usize,
     free: VecDeque<SegmentFile>,
     creation: Option<JoinHandle<Result<SegmentFile, LogError>>>,
@@ -68,9 +90,9 @@ impl SegmentPool {
     /// The number of free files below which another is created.
     const SPARE_COUNT: usize = 2;
 
-    pub fn new(directory: &Path, segment_bytes: usize, free: Vec<SegmentFile>) -> Self {
+    pub fn new(config: &LogConfig, segment_bytes: usize, free: Vec<SegmentFile>) -> Self {
         Self {
-            directory: directory.to_owned(),
+            config: config.clone(),
             segment_bytes,
             free: free.into(),
             creation: None,
@@ -83,12 +105,14 @@ impl SegmentPool {
     }
 
     pub fn take_or_create_file(&mut self) -> Result<SegmentFile, LogError> {
-        self.take_file()
-            .map_or_else(|| create_segment_file(&self.directory, self.segment_bytes), Ok)
+        self.take_file().map_or_else(|| create_segment_file(&self.config, self.segment_bytes), Ok)
     }
 
     pub fn release_file(&mut self, file: SegmentFile) {
-        self.free.push_back(file);
+        match file.is_damaged {
+            true => delete_damaged_file(&file.path),
+            false => self.free.push_back(file),
+        }
     }
 
     /// Returns whether the spare files can only be restored by releasing used ones.
@@ -113,9 +137,9 @@ impl SegmentPool {
         let is_needed = self.creation.is_none() && self.free.len() < Self::SPARE_COUNT;
         if is_needed && self.failed_at.is_none_or(|failed_at| failed_at.elapsed() >= RETRY_INTERVAL)
         {
-            let (directory, segment_bytes) = (self.directory.clone(), self.segment_bytes);
+            let (config, segment_bytes) = (self.config.clone(), self.segment_bytes);
             self.creation =
-                Some(std::thread::spawn(move || create_segment_file(&directory, segment_bytes)));
+                Some(std::thread::spawn(move || create_segment_file(&config, segment_bytes)));
         }
     }
 }

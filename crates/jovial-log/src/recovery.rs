@@ -1,179 +1,160 @@
 //! Reads the log back at start.
 //!
 //! Only the last record can be torn by a crash, because each is synced before the next is written.
-//! An invalid record that has a valid successor is therefore corruption. Replay stops there, which
-//! gives the state of an earlier moment, like a disk that was rolled back.
+//! A record is therefore lost, and not torn, if a later one exists or the watermark names it. Replay
+//! continues after it, and the digests show which groups it mattered to.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::PathBuf;
 
-use jovial_core::replica::{Entry, GroupLog, GroupWrite, ReplicaState};
+use jovial_core::replica::GroupLog;
 use jovial_types::GroupId;
 
-use crate::error::{IoContext, LogError};
+use crate::error::{IoContext, LogError, is_data_lost};
 use crate::pool::{SegmentFile, open_segment_files};
-use crate::record::{ALIGNMENT_BYTES, FORMAT_VERSION, HEADER_BYTES, Header, Operation, Record};
+use crate::record::{CheckedHeader, FORMAT_VERSION, HEADER_BYTES, Header, Record, find_records};
+use crate::replay::Replay;
 use crate::segment::Segment;
+use crate::watermark::read_watermark;
+use crate::{LogConfig, PAGE_BYTES, version1};
 
 #[derive(Default)]
 pub struct RecoveredLog {
     pub groups: BTreeMap<GroupId, GroupLog>,
     pub identity: Option<u64>,
-    /// The highest sequence on the disk, whether or not it was replayed.
+    /// The highest sequence that is known to have been written.
     pub last_sequence: u64,
-    pub is_corrupt: bool,
+    /// Synced records are missing from the end.
+    pub is_truncated: bool,
+    /// Some bytes could not be read, and may have been the newest records.
+    pub has_unreadable_bytes: bool,
+    /// The segments are damaged or outdated, so all of `groups` must be written again.
+    pub needs_rewrite: bool,
     /// The oldest first.
     pub live_segments: VecDeque<Segment>,
     pub free_files: Vec<SegmentFile>,
+    /// The files that could not be opened.
+    pub lost_paths: Vec<PathBuf>,
 }
 
-/// A group during replay. It has gaps until the entries that were relocated have been read.
-#[derive(Default)]
-struct PartialLog {
-    state: ReplicaState,
-    entries: BTreeMap<u64, Entry>,
-}
-
-impl PartialLog {
-    fn apply_write(&mut self, write: GroupWrite) {
-        let replaced_from = if write.is_reset {
-            0
-        } else {
-            write.entries.first().map_or(u64::MAX, |entry| entry.index)
-        };
-        while self
-            .entries
-            .last_entry()
-            .filter(|slot| *slot.key() >= replaced_from)
-            .map(|slot| slot.remove())
-            .is_some()
-        {}
-        self.insert_entries(write.entries);
-        if write.state.truncated != self.state.truncated {
-            self.entries = self.entries.split_off(&(write.state.truncated.index + 1));
-        }
-        self.state = write.state;
-    }
-
-    fn insert_entries(&mut self, entries: Vec<Entry>) {
-        self.entries.extend(entries.into_iter().map(|entry| (entry.index, entry)));
-    }
-
-    /// Returns the log up to its first gap.
-    fn into_group_log(self) -> GroupLog {
-        let first_index = self.state.truncated.index + 1;
-        let numbered = self.entries.into_values().zip(first_index..);
-        let entries: Vec<Entry> =
-            numbered.map_while(|(entry, index)| (entry.index == index).then_some(entry)).collect();
-        let commit = self.state.commit.min(self.state.truncated.index + entries.len() as u64);
-        GroupLog { state: ReplicaState { commit, ..self.state }, entries }
-    }
-}
-
-/// Reads at most `limit_bytes` from the start of `file`.
-fn read_prefix(file: &SegmentFile, limit_bytes: usize) -> Result<Vec<u8>, LogError> {
+/// Reads at most `limit_bytes` from the start of `file`, with zeros for each unreadable page.
+fn read_prefix(file: &mut SegmentFile, limit_bytes: usize) -> Result<Vec<u8>, LogError> {
     let file_bytes = file.file.metadata().with_path("inspect", &file.path)?.len() as usize;
-    let mut bytes = vec![0; limit_bytes.min(file_bytes)];
-    file.file.read_exact_at(&mut bytes, 0).with_path("read", &file.path)?;
-    Ok(bytes)
-}
-
-fn read_first_header(file: &SegmentFile) -> Result<Option<Header>, LogError> {
-    let length = Record::peek_length(&read_prefix(file, HEADER_BYTES)?).unwrap_or(0);
-    match Record::parse(&read_prefix(file, length)?, None) {
-        Some(Record { version, .. }) if version != FORMAT_VERSION => {
-            Err(LogError::UnknownVersion { path: file.path.clone(), version })
-        }
-        record => Ok(record.map(|record| record.header)),
+    let mut contents = vec![0; limit_bytes.min(file_bytes)];
+    if file.file.read_exact_at(&mut contents, 0).is_ok() {
+        return Ok(contents);
     }
-}
-
-/// Returns the valid records of a segment, also those after an invalid one.
-fn find_records(bytes: &[u8], salt: u64) -> impl Iterator<Item = Record<'_>> {
-    let mut offset = 0;
-    std::iter::from_fn(move || {
-        let mut offsets = (offset..bytes.len()).step_by(ALIGNMENT_BYTES);
-        let (start, record) =
-            offsets.find_map(|start| Some((start, Record::parse(&bytes[start..], Some(salt))?)))?;
-        offset = start + record.get_stored_bytes();
-        Some(record)
-    })
-}
-
-#[derive(Default)]
-struct Replay {
-    groups: BTreeMap<GroupId, PartialLog>,
-    identity: Option<u64>,
-    next_sequence: u64,
-}
-
-impl Replay {
-    fn replay_segment(&mut self, segment: &mut Segment, salt: u64) -> Result<(), LogError> {
-        for record in find_records(&read_prefix(&segment.file, usize::MAX)?, salt) {
-            let Some(operations) = record
-                .decode_operations()
-                .ok()
-                .filter(|_| record.header.sequence == self.next_sequence)
-            else {
-                break;
-            };
-            self.next_sequence += 1;
-            for operation in operations {
-                match operation {
-                    Operation::Identity(identity) => self.identity = Some(identity),
-                    Operation::Write(write) => {
-                        segment.add_entries(write.group, &write.entries);
-                        self.groups.entry(write.group).or_default().apply_write(write.into_owned());
-                    }
-                    Operation::Relocate(group, entries) => {
-                        segment.add_entries(group, &entries);
-                        self.groups.entry(group).or_default().insert_entries(entries.into_owned());
-                    }
+    for (index, page) in contents.chunks_mut(PAGE_BYTES).enumerate() {
+        match file.file.read_exact_at(page, (index * PAGE_BYTES) as u64) {
+            Err(error) if is_data_lost(&error) => {
+                if !std::mem::replace(&mut file.is_damaged, true) {
+                    tracing::error!(path = %file.path.display(), %error, "cannot read a log segment");
                 }
+                page.fill(0);
+            }
+            result => result.with_path("read", &file.path)?,
+        }
+    }
+    Ok(contents)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Format {
+    Version1,
+    Current,
+}
+
+impl Format {
+    fn find_records<'a>(self, file: &SegmentFile, contents: &'a [u8]) -> Vec<Record<'a>> {
+        match self {
+            Self::Version1 => version1::find_records(contents),
+            Self::Current => {
+                find_records(contents.len(), |offset| Record::parse(contents, offset, file.key))
             }
         }
-        Ok(())
+    }
+
+    /// Returns the header with the highest sequence in each of `files`. Omits the files that begin
+    /// with a record from before `watermark`'s first live one.
+    fn find_newest_headers(
+        self,
+        files: &mut [SegmentFile],
+        watermark: Option<Header>,
+    ) -> Result<Vec<Option<Header>>, LogError> {
+        let first_live_sequence = watermark.map_or(0, |header| header.first_live_sequence);
+        let find_newest_header = |file: &mut SegmentFile| {
+            match CheckedHeader::parse(&read_prefix(file, HEADER_BYTES)?, 0, file.key) {
+                Some(CheckedHeader { version, .. }) if version > FORMAT_VERSION => {
+                    return Err(LogError::UnknownVersion { path: file.path.clone(), version });
+                }
+                Some(first) if first.header.sequence < first_live_sequence => return Ok(None),
+                _ => {}
+            }
+            let contents = read_prefix(file, usize::MAX)?;
+            let headers = self.find_records(file, &contents).into_iter().map(|it| it.header);
+            Ok(headers.max_by_key(|header| header.sequence))
+        };
+        files.iter_mut().map(find_newest_header).collect()
     }
 }
 
-pub fn recover_log(directory: &Path) -> Result<RecoveredLog, LogError> {
-    let mut recovered = RecoveredLog::default();
-    let mut used = Vec::new();
-    for file in open_segment_files(directory)? {
-        match read_first_header(&file)? {
-            Some(header) => used.push((header, file)),
-            None => recovered.free_files.push(file),
-        }
+pub fn recover_log(config: &LogConfig) -> Result<RecoveredLog, LogError> {
+    let (mut files, lost_paths) = open_segment_files(config)?;
+    let watermark = read_watermark(config);
+    let mut format = Format::Current;
+    let mut newest_headers = format.find_newest_headers(&mut files, watermark)?;
+    // The first record of the current format has all that the earlier ones had.
+    if watermark.is_none() && newest_headers.iter().all(Option::is_none) {
+        format = Format::Version1;
+        newest_headers = format.find_newest_headers(&mut files, None)?;
     }
-    used.sort_by_key(|(header, _)| header.sequence);
-    let Some((first_header, newest)) = used.last() else { return Ok(recovered) };
-    // After a crash of the process alone, the last record may be in the page cache only.
-    newest.file.sync_data().with_path("sync", &newest.path)?;
-    let newest_bytes = read_prefix(newest, usize::MAX)?;
-    let last_header =
-        find_records(&newest_bytes, first_header.salt).last().map_or(*first_header, |it| it.header);
+    let mut files: Vec<_> = newest_headers.into_iter().zip(files).collect();
+    files.sort_by_key(|(newest, _)| newest.map(|header| header.sequence));
+    let last = files.last().and_then(|(newest, _)| *newest);
+    if let Some((Some(_), file)) = files.last().filter(|(_, file)| !file.is_damaged) {
+        // After a crash of the process alone, the last record may be in the page cache only.
+        file.file.sync_data().with_path("sync", &file.path)?;
+    }
 
-    let mut replay = Replay { next_sequence: last_header.first_live_sequence, ..Replay::default() };
-    for (header, file) in used {
-        if header.sequence < last_header.first_live_sequence {
+    let mut recovered = RecoveredLog { lost_paths, ..RecoveredLog::default() };
+    let first_live_sequence = last.map_or(1, |header| header.first_live_sequence);
+    let mut replay = Replay::new(first_live_sequence);
+    for (newest, mut file) in files {
+        if newest.is_none_or(|header| header.sequence < first_live_sequence) {
+            recovered.has_unreadable_bytes |= file.is_damaged;
             recovered.free_files.push(file);
             continue;
         }
-        let mut segment = Segment::new(file, header.sequence);
-        replay.replay_segment(&mut segment, header.salt)?;
+        let contents = read_prefix(&mut file, usize::MAX)?;
+        recovered.has_unreadable_bytes |= file.is_damaged;
+        let mut records = format.find_records(&file, &contents);
+        records.retain(|record| record.header.sequence >= first_live_sequence);
+        let first_sequence = records.first().map_or(0, |record| record.header.sequence);
+        let mut segment = Segment::new(file, first_sequence);
+        records.iter().for_each(|record| replay.apply_record(&mut segment, record));
         recovered.live_segments.push_back(segment);
     }
-    recovered.groups =
-        replay.groups.into_iter().map(|(group, log)| (group, log.into_group_log())).collect();
-    recovered.identity = replay.identity;
-    recovered.last_sequence = last_header.sequence;
-    recovered.is_corrupt = replay.next_sequence != last_header.sequence + 1;
-    if recovered.is_corrupt {
+    recovered.identity = match format {
+        Format::Version1 => replay.identity,
+        Format::Current => last.map(|header| header.identity),
+    };
+    let last = last.unwrap_or_default();
+    let (groups, is_damaged) = replay.finish(last);
+    recovered.groups = groups;
+    recovered.has_unreadable_bytes |= !recovered.lost_paths.is_empty();
+    recovered.last_sequence = last.sequence.max(watermark.map_or(0, |header| header.sequence));
+    recovered.is_truncated = recovered.last_sequence > last.sequence;
+    if recovered.is_truncated {
         tracing::error!(
-            directory = %directory.display(), sequence = replay.next_sequence, last_sequence = last_header.sequence,
-            "the write-ahead log is corrupt: the records from this sequence on will be recovered from peers"
+            last_sequence = last.sequence,
+            synced_sequence = recovered.last_sequence,
+            "the end of the write-ahead log is corrupt or missing, and will be recovered from peers"
         );
     }
+    recovered.needs_rewrite = is_damaged
+        || recovered.is_truncated
+        || recovered.has_unreadable_bytes
+        || format == Format::Version1;
     Ok(recovered)
 }

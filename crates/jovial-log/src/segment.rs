@@ -1,12 +1,14 @@
 //! A segment in use, and the entries that keep it in use.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use jovial_core::replica::{Entry, GroupLog};
 use jovial_types::GroupId;
 
 use crate::pool::SegmentFile;
 use crate::record::{Operation, RecordBuilder};
+use crate::scrubber::ScrubTarget;
 
 /// The encoded size of an entry without its data, roughly.
 const ENTRY_OVERHEAD_BYTES: usize = 10;
@@ -20,7 +22,9 @@ struct Extent {
 
 pub struct Segment {
     pub file: SegmentFile,
-    pub first_sequence: u64,
+    /// The records that were synced to it, and the offset after them.
+    pub sequences: Range<u64>,
+    pub end_offset: usize,
     /// By group and last index. Entries that were replaced later remain, which only delays reuse.
     extents: BTreeMap<(GroupId, u64), Extent>,
 }
@@ -39,7 +43,13 @@ fn get_live_entries(log: &GroupLog, first_index: u64, last_index: u64) -> &[Entr
 
 impl Segment {
     pub fn new(file: SegmentFile, first_sequence: u64) -> Self {
-        Self { file, first_sequence, extents: BTreeMap::new() }
+        let sequences = first_sequence..first_sequence;
+        Self { file, sequences, end_offset: 0, extents: BTreeMap::new() }
+    }
+
+    pub fn to_scrub_target(&self) -> ScrubTarget {
+        let (path, sequences) = (self.file.path.clone(), self.sequences.clone());
+        ScrubTarget { path, key: self.file.key, sequences, byte_count: self.end_offset }
     }
 
     /// Records that the segment holds `entries`.

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use jovial_core::PlaneKind;
 use jovial_core::replica::{
     Entry, EntryKind, GroupLog, GroupWrite, LogCommand, Position, ReplicaState, Trust,
 };
-use jovial_log::{Log, LogConfig, LogError, OpenedLog};
-use jovial_types::GroupId;
+use jovial_log::{Log, LogConfig, OpenedLog};
+use jovial_types::{GroupId, NodeId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
@@ -26,10 +27,8 @@ struct Fixture {
 impl Fixture {
     fn new(seed: u64) -> Self {
         let root = TempDir::new().unwrap();
-        let config = LogConfig {
-            directory: root.path().join("log"),
-            marker_path: root.path().join("markers/node.marker"),
-        };
+        let marker_directory = root.path().join("markers");
+        let config = LogConfig::new(root.path().join("log"), &marker_directory, 7, NodeId(1));
         Self { root, config, expected: BTreeMap::new(), random: ChaCha8Rng::seed_from_u64(seed) }
     }
 
@@ -47,7 +46,8 @@ impl Fixture {
     fn build_append(&self, group: GroupId, data: Vec<u8>) -> GroupWrite {
         let stored = self.expected.get(&group).cloned().unwrap_or_default();
         let index = stored.state.truncated.index + stored.entries.len() as u64 + 1;
-        let entries = vec![Entry { index, term: 1, kind: EntryKind::Command, data: data.into() }];
+        let term = stored.entries.last().map_or(1, |entry| entry.term);
+        let entries = vec![Entry { index, term, kind: EntryKind::Command, data: data.into() }];
         GroupWrite {
             group,
             is_reset: false,
@@ -72,7 +72,10 @@ impl Fixture {
         let (truncated_index, index) = (write.state.truncated.index, write.entries[0].index);
         match self.random.random_range(0..40) {
             _ if group == GroupId(0) => {}
-            0 => write.entries[0].index = self.random.random_range(truncated_index + 1..=index),
+            0 => {
+                write.entries[0].index = self.random.random_range(truncated_index + 1..=index);
+                write.entries[0].term += 1;
+            }
             1..=3 => {
                 write.state.truncated =
                     Position { term: 1, index: self.random.random_range(truncated_index..=index) }
@@ -88,21 +91,27 @@ impl Fixture {
     }
 
     fn list_segments(&self) -> Vec<PathBuf> {
-        fs::read_dir(&self.config.directory).unwrap().map(|entry| entry.unwrap().path()).collect()
+        let entries = fs::read_dir(&self.config.directory).unwrap();
+        let paths = entries.map(|entry| entry.unwrap().path());
+        paths.filter(|path| path.extension().is_some()).collect()
+    }
+
+    fn reboot(&self) {
+        fs::remove_file(&self.config.marker_path).unwrap();
+    }
+
+    /// Returns the segment that has `text`, and the offset in it.
+    fn find_text(&self, text: &str) -> Option<(PathBuf, usize)> {
+        self.list_segments().into_iter().find_map(|path| {
+            let bytes = fs::read(&path).ok()?;
+            Some((path, bytes.windows(text.len()).position(|window| window == text.as_bytes())?))
+        })
     }
 
     /// Flips a bit of the stored `text`.
     fn damage_text(&self, text: &str) {
-        for path in self.list_segments() {
-            let mut bytes = fs::read(&path).unwrap();
-            if let Some(offset) =
-                bytes.windows(text.len()).position(|window| window == text.as_bytes())
-            {
-                bytes[offset] ^= 1;
-                return fs::write(path, bytes).unwrap();
-            }
-        }
-        panic!("text={text} is not in the log");
+        let (path, offset) = self.find_text(text).unwrap();
+        edit_file(&path, |bytes| bytes[offset] ^= 1);
     }
 
     fn save_image(&self, name: &str) -> PathBuf {
@@ -115,6 +124,12 @@ impl Fixture {
         fs::remove_dir_all(&self.config.directory).unwrap();
         copy_directory(image, &self.config.directory);
     }
+}
+
+fn edit_file(path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(path).unwrap();
+    edit(&mut bytes);
+    fs::write(path, bytes).unwrap();
 }
 
 fn copy_directory(source: &Path, destination: &Path) {
@@ -179,8 +194,11 @@ fn torn_tail_is_dropped_and_the_disk_stays_trusted() {
     fixture.append(&mut log, "synced");
     let marker_path = fixture.config.marker_path.clone();
     let marker = fs::read(&marker_path).unwrap();
+    let watermark_path = fixture.config.directory.join("watermark");
+    let watermark = fs::read(&watermark_path).unwrap();
     fixture.append(&mut log, "torn record");
     drop(log);
+    fs::write(watermark_path, watermark).unwrap();
     fs::write(marker_path, marker).unwrap();
     fixture.damage_text("torn record");
     for _ in 0..2 {
@@ -205,55 +223,169 @@ fn corruption_in_the_middle_is_stale_without_a_marker() {
     drop(log);
     fixture.damage_text("second");
     fs::remove_file(&fixture.config.marker_path).unwrap();
-    assert_eq!(fixture.open().trust, Trust::Stale);
+    assert_eq!(fixture.open().groups[&GroupId(2)].state.trust, Trust::Stale);
     let reopened = fixture.open();
     assert_eq!((reopened.trust, list_texts(&reopened)), (Trust::Trusted, vec!["first"]));
+}
+
+/// Writes a log whose newest segment alone has "acknowledged", and returns that segment.
+fn write_two_segments(fixture: &mut Fixture) -> PathBuf {
+    fixture.append(&mut fixture.open().log, "first");
+    fixture.append(&mut fixture.open().log, "acknowledged");
+    fixture.reboot();
+    fixture.find_text("acknowledged").unwrap().0
+}
+
+#[test]
+fn damaged_segment_start_loses_nothing() {
+    let mut fixture = Fixture::new(0);
+    edit_file(&write_two_segments(&mut fixture), |bytes| bytes[1] ^= 1);
+    let opened = fixture.open();
+    assert_eq!(opened.groups[&GroupId(2)].state.trust, Trust::Unverified);
+    assert_eq!(list_texts(&opened), ["first", "acknowledged"]);
+}
+
+#[test]
+fn lost_end_is_stale_without_a_marker() {
+    let damages: [fn(&Fixture, &Path); 6] = [
+        |fixture, _| fixture.damage_text("acknowledged"),
+        |_, path| fs::remove_file(path).unwrap(),
+        |_, path| edit_file(path, Vec::clear),
+        |_, path| edit_file(path, |bytes| bytes[..4096].fill(0)),
+        |_, path| fs::rename(path, path.with_file_name("other.segment")).unwrap(),
+        |fixture, path| _ = fs::copy(fixture.find_text("first").unwrap().0, path).unwrap(),
+    ];
+    for (index, damage) in damages.into_iter().enumerate() {
+        let mut fixture = Fixture::new(0);
+        let path = write_two_segments(&mut fixture);
+        damage(&fixture, &path);
+        let opened = fixture.open();
+        assert_eq!((opened.trust, list_texts(&opened)), (Trust::Stale, vec!["first"]), "{index}");
+    }
+}
+
+#[test]
+fn log_of_another_node_or_cluster_is_not_read() {
+    for (cluster_id, node) in [(7, NodeId(2)), (8, NodeId(1))] {
+        let mut fixture = Fixture::new(0);
+        write_two_segments(&mut fixture);
+        let directory = fixture.config.directory.clone();
+        fixture.config = LogConfig::new(directory, fixture.root.path(), cluster_id, node);
+        let opened = fixture.open();
+        assert_eq!((opened.trust, opened.groups), (Trust::Stale, BTreeMap::new()));
+    }
+}
+
+#[test]
+fn lost_record_affects_only_the_groups_that_need_it() {
+    let mut fixture = Fixture::new(0);
+    let mut log = fixture.open().log;
+    for (group, text) in [(3, "obsolete"), (2, "first"), (2, "needed"), (3, "last"), (2, "last")] {
+        let mut write = fixture.build_append(GroupId(group), text.into());
+        write.state.truncated.index = u64::from((group, text) == (3, "last"));
+        fixture.write(&mut log, write);
+    }
+    drop(log);
+    fixture.damage_text("needed");
+    let opened = fixture.open();
+    assert_eq!(opened.groups[&GroupId(3)], fixture.expected[&GroupId(3)]);
+    assert_eq!(opened.groups[&GroupId(2)].state.trust, Trust::Stale);
+    assert_eq!(list_texts(&opened), ["first"]);
+}
+
+#[test]
+fn lost_record_that_is_obsolete_costs_nothing() {
+    let mut fixture = Fixture::new(0);
+    let mut log = fixture.open().log;
+    fixture.append(&mut log, "obsolete");
+    let mut write = fixture.build_append(GroupId(2), "last".into());
+    write.state.truncated.index = 1;
+    fixture.write(&mut log, write);
+    drop(log);
+    fixture.damage_text("obsolete");
+    assert_eq!(fixture.open().groups, fixture.expected);
+}
+
+#[test]
+fn lost_record_that_replaced_an_entry_is_detected() {
+    let mut fixture = Fixture::new(0);
+    let mut log = fixture.open().log;
+    fixture.append(&mut log, "replaced");
+    let mut write = fixture.build_append(GroupId(2), "replacement".into());
+    (write.entries[0].index, write.entries[0].term) = (1, 2);
+    fixture.write(&mut log, write);
+    fixture.append(&mut log, "last");
+    drop(log);
+    fixture.damage_text("replacement");
+    let opened = fixture.open();
+    assert_eq!(opened.groups[&GroupId(2)].state.trust, Trust::Stale);
+    assert_eq!(list_texts(&opened), ["replaced"]);
+}
+
+#[test]
+fn scrub_repairs_a_damaged_or_deleted_segment() {
+    for is_deleted in [false, true] {
+        let mut fixture = Fixture::new(0);
+        fixture.config.scrub_interval = Duration::ZERO;
+        let mut log = fixture.open().log;
+        fixture.append(&mut log, "acknowledged");
+        match is_deleted {
+            true => fs::remove_file(fixture.find_text("acknowledged").unwrap().0).unwrap(),
+            false => fixture.damage_text("acknowledged"),
+        }
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while fixture.find_text("acknowledged").is_none() {
+            assert!(Instant::now() < deadline, "is_deleted={is_deleted}");
+            fixture.append(&mut log, "tick");
+        }
+        drop(log);
+        assert_eq!(fixture.open().groups, fixture.expected);
+    }
 }
 
 #[test]
 fn random_damage_is_harmless_or_reported() {
     let mut fixture = Fixture::new(2);
     let mut log = fixture.open().log;
-    (0..400).for_each(|_| fixture.write_randomly(&mut log));
+    (0..300).for_each(|_| fixture.write_randomly(&mut log));
+    let segments = fixture.list_segments().into_iter();
+    let old_contents: BTreeMap<_, _> =
+        segments.map(|it| (it.clone(), fs::read(it).unwrap())).collect();
+    (0..100).for_each(|_| fixture.write_randomly(&mut log));
     drop(log);
     let image = fixture.save_image("image");
-    let marker_path = fixture.config.marker_path.clone();
-    let marker = fs::read(&marker_path).unwrap();
-    for round in 0..60 {
+    let mut intact_count = 0;
+    for round in 0..140 {
         fixture.restore_image(&image);
-        fs::write(&marker_path, &marker).unwrap();
+        fixture.reboot();
         let mut segments = fixture.list_segments();
         segments.sort();
-        let path = &segments[round % segments.len()];
-        let mut bytes = fs::read(path).unwrap();
-        let offset = fixture.random.random_range(0..if round % 2 == 0 { 64 } else { bytes.len() });
-        match round % 5 {
+        let mut choose_segment = || &segments[fixture.random.random_range(0..segments.len())];
+        let (path, other) = (choose_segment(), fs::read(choose_segment()).unwrap());
+        let offset =
+            fixture.random.random_range(0..if round % 2 == 0 { 64 } else { SEGMENT_BYTES });
+        let block = offset / 512 * 512..offset / 512 * 512 + 512;
+        let old = old_contents.get(path).filter(|old| old.len() >= SEGMENT_BYTES).unwrap_or(&other);
+        edit_file(path, |bytes| match round % 7 {
             0 => bytes.truncate(offset),
-            _ => bytes[offset] ^= 1 << (round % 8),
-        }
-        fs::write(path, bytes).unwrap();
-        let OpenedLog { groups, trust, log } = fixture.open();
+            1 => bytes[offset] ^= 1 << (round % 8),
+            2 => bytes[block].fill(0),
+            3 => bytes[block.clone()].copy_from_slice(&other[block]),
+            4 => bytes[block.clone()].copy_from_slice(&old[block]),
+            5 => bytes.clone_from(old),
+            _ => bytes.clone_from(&other),
+        });
+        let OpenedLog { groups, log, .. } = fixture.open();
         drop(log);
-        match trust {
-            Trust::Trusted => assert_eq!(groups, fixture.expected, "round={round}"),
-            _ => {
-                assert!(groups.values().all(|log| log.state.trust == Trust::Stale), "round={round}")
-            }
+        for (group, log) in groups.iter().filter(|(_, log)| log.state.trust != Trust::Stale) {
+            let mut expected = fixture.expected[group].clone();
+            expected.state.trust = Trust::Unverified;
+            assert_eq!(*log, expected, "round={round}, group={group}");
+            intact_count += 1;
         }
         assert_eq!(fixture.open().groups, groups, "round={round}");
     }
-}
-
-#[test]
-fn unknown_version_is_refused() {
-    let fixture = Fixture::new(0);
-    drop(fixture.open());
-    let mut record = [0; 40];
-    record[4] = 9;
-    let checksum = crc32fast::hash(&record[4..]);
-    record[..4].copy_from_slice(&checksum.to_le_bytes());
-    fs::write(fixture.config.directory.join("future.segment"), record).unwrap();
-    assert!(matches!(Log::open(&fixture.config), Err(LogError::UnknownVersion { version: 9, .. })));
+    assert!(intact_count > 0);
 }
 
 #[test]

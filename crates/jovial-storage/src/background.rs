@@ -13,12 +13,11 @@ use crate::archive::Archives;
 use crate::compaction::Compaction;
 use crate::consolidation::PROGRESS_INTERVAL_BYTES;
 use crate::engine::Shared;
-use crate::error::Result;
 use crate::file_store::{FileName, FileStore};
 use crate::flush::flush_group;
-use crate::group::Group;
 use crate::maintenance::{COMPACTION_THREAD_COUNT, Scheduler};
 use crate::manifest::ignore_not_found;
+use crate::scrub::scrub_group;
 
 const FLUSH_THREAD_COUNT: usize = 2;
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
@@ -27,7 +26,6 @@ const TICK_INTERVAL: Duration = Duration::from_millis(20);
 const TRUNCATION_STEP_BYTES: u64 = 8 << 20;
 const TRUNCATION_PAUSE: Duration = Duration::from_millis(10);
 /// The scrubber verifies 4 MiB a second, and pauses after each pass over all files.
-const SCRUB_STEP_BYTES: u64 = 256 << 10;
 const SCRUB_STEP_PAUSE: Duration = Duration::from_micros(62_500);
 const SCRUB_PASS_PAUSE: Duration = Duration::from_secs(30);
 
@@ -194,30 +192,4 @@ fn run_scrubber(shared: &Arc<Shared>, stop: &StopSignal) {
             }
         }
     }
-}
-
-/// Verifies every frame of the group's batch files. Ends early when `pause` returns false.
-pub(crate) fn scrub_group(shared: &Shared, group: &Group, pause: impl Fn() -> bool) -> Result<()> {
-    let state = group.state.lock();
-    if state.is_corrupt {
-        return Ok(());
-    }
-    let generation = state.generation;
-    // Weak references let a file that is compacted meanwhile be deleted.
-    let files: Vec<_> =
-        state.version.batches.iter().map(|batch| Arc::downgrade(&batch.file)).collect();
-    drop(state);
-    for file in files {
-        let mut offset = 0;
-        while let Some(batch) = file.upgrade().filter(|batch| offset < batch.size()) {
-            let result = batch.file.verify_through(offset, offset + SCRUB_STEP_BYTES, batch.size());
-            offset =
-                result.inspect_err(|error| shared.report_corruption(group, generation, error))?;
-            drop(batch);
-            if !pause() {
-                return Ok(());
-            }
-        }
-    }
-    Ok(())
 }

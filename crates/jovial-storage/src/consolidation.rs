@@ -10,7 +10,7 @@ use crate::error::Result;
 use crate::file_store::{FileStore, FileWriter};
 use crate::merge::Merge;
 use crate::source::Source;
-use crate::update::{TimeBounds, Update, View};
+use crate::update::{TimeBounds, Update, View, split_sum};
 
 /// The input consumed between calls of the progress callback.
 pub(crate) const PROGRESS_INTERVAL_BYTES: usize = 512 << 10;
@@ -23,15 +23,25 @@ struct RunWriter {
 }
 
 impl RunWriter {
-    fn push(&mut self, output: &mut FileWriter, update: &Update<'_>) -> Result<()> {
-        if update.diff == 0 {
+    fn push(&mut self, output: &mut FileWriter, update: Update<'_>, sum: i128) -> Result<()> {
+        if sum == 0 {
             return Ok(());
         }
         self.bounds.include(update.timestamp);
-        if update.diff < 0 {
+        if sum < 0 {
             self.retraction_bytes += update.byte_count() as u64;
         }
-        self.section.push(output, update)
+        self.push_to_section(output, update, sum)
+    }
+
+    /// Writes the row and the timestamp of `update`, as often as `sum` needs.
+    fn push_to_section(
+        &mut self,
+        output: &mut FileWriter,
+        update: Update<'_>,
+        sum: i128,
+    ) -> Result<()> {
+        split_sum(sum).try_for_each(|diff| self.section.push(output, &Update { diff, ..update }))
     }
 
     /// Returns the run unless it is empty, and resets the writer.
@@ -85,21 +95,21 @@ impl<F: FnMut(u64) -> Result<()>> Consolidator<F> {
     /// its live bytes in any key range: what a read of that range would scan in vain.
     fn write_key_sections(&mut self, sources: &[Source], since: Timestamp) -> Result<u64> {
         let mut merge = Merge::open(sources, View::Key, None)?;
-        let (mut base_sum, mut history_sum) = (0_i64, 0_i64);
+        let (mut base_sum, mut history_sum) = (0, 0);
         let (mut cancelled_bytes, mut max_cancelled_bytes) = (0_u64, 0);
         while merge.advance()? {
             let update = merge.update();
             let byte_count = update.byte_count() as u64;
             if update.timestamp <= since {
-                base_sum = base_sum.wrapping_add(update.diff);
-            } else if update.diff != 0 {
-                history_sum = history_sum.wrapping_add(update.diff);
+                base_sum += merge.sum;
+            } else if merge.sum != 0 {
+                history_sum += merge.sum;
                 cancelled_bytes += byte_count;
-                self.history.push(&mut self.writer.output, &update)?;
+                self.history.push(&mut self.writer.output, update, merge.sum)?;
             }
             if !merge.has_more_of_row {
-                let base_update = Update { timestamp: Timestamp::MIN, diff: base_sum, ..update };
-                self.base.push(&mut self.writer.output, &base_update)?;
+                let base_update = Update { timestamp: Timestamp::MIN, ..update };
+                self.base.push(&mut self.writer.output, base_update, base_sum)?;
                 if history_sum != 0 {
                     cancelled_bytes = cancelled_bytes.saturating_sub(2 * byte_count);
                 }
@@ -115,9 +125,7 @@ impl<F: FnMut(u64) -> Result<()>> Consolidator<F> {
         let start = Update { timestamp: since.next(), ..Update::default() };
         let mut merge = Merge::open(sources, View::Time, Some(start))?;
         while merge.advance()? {
-            if merge.update().diff != 0 {
-                self.history.section.push(&mut self.writer.output, &merge.update())?;
-            }
+            self.history.push_to_section(&mut self.writer.output, merge.update(), merge.sum)?;
             self.report_progress(&mut merge)?;
         }
         self.history.section.finish(&mut self.writer.output)
@@ -126,11 +134,9 @@ impl<F: FnMut(u64) -> Result<()>> Consolidator<F> {
     fn write_net_section(&mut self, sources: &[Source], since: Timestamp) -> Result<Section> {
         let sources = sources.iter().filter(|source| source.bounds().max > since);
         let mut merge = Merge::open(&sources.cloned().collect::<Vec<_>>(), View::Key, None)?;
-        while let Some(diff) = merge.sum_next_row(|timestamp| timestamp > since)? {
-            if diff != 0 {
-                let update = Update { timestamp: Timestamp::MIN, diff, ..merge.update() };
-                self.history.section.push(&mut self.writer.output, &update)?;
-            }
+        while let Some(sum) = merge.sum_next_row(|timestamp| timestamp > since)? {
+            let update = Update { timestamp: Timestamp::MIN, ..merge.update() };
+            self.history.push_to_section(&mut self.writer.output, update, sum)?;
             self.report_progress(&mut merge)?;
         }
         self.history.section.finish(&mut self.writer.output)

@@ -6,13 +6,22 @@ use bytes::Bytes;
 use jovial_types::Timestamp;
 
 use crate::batch::SectionReader;
-use crate::error::Result;
+use crate::error::{Result, StorageError};
 use crate::segment::Segment;
-use crate::update::{Order, Update, UpdateSpan, View};
+use crate::update::{Order, TimeBounds, Update, UpdateSpan, View};
 
 enum Input {
-    Segment { segment: Arc<Segment>, view: View, position: usize },
-    Blocks { block: Bytes, reader: SectionReader },
+    Segment {
+        segment: Arc<Segment>,
+        view: View,
+        position: usize,
+    },
+    /// An update outside `bounds` is corrupt: a merge could not put it in order.
+    Blocks {
+        block: Bytes,
+        reader: SectionReader,
+        bounds: TimeBounds,
+    },
 }
 
 /// A position on an update.
@@ -40,10 +49,11 @@ impl Cursor {
     pub fn open_blocks(
         block: Bytes,
         reader: SectionReader,
+        bounds: TimeBounds,
         order: Order,
         start: Option<Update<'_>>,
     ) -> Result<Option<Self>> {
-        let input = Input::Blocks { block, reader };
+        let input = Input::Blocks { block, reader, bounds };
         let mut cursor = Self { input, span: UpdateSpan::default(), timestamp: None };
         while cursor.advance()? {
             if start.is_none_or(|start| order.compare(&cursor.update(), &start).is_ge()) {
@@ -66,6 +76,15 @@ impl Cursor {
         Update { timestamp: self.timestamp.unwrap_or(update.timestamp), ..update }
     }
 
+    #[cold]
+    pub fn describe_corruption(&self, reason: &str) -> StorageError {
+        match &self.input {
+            Input::Blocks { reader, .. } => reader.describe_corruption(reason),
+            // A memtable is never at fault, so a file that it is merged with is.
+            Input::Segment { .. } => StorageError::from_unknown_file(reason),
+        }
+    }
+
     /// Moves to the next update. After it returns false or an error, the cursor must not be used.
     #[inline]
     pub fn advance(&mut self) -> Result<bool> {
@@ -77,13 +96,16 @@ impl Cursor {
                 segment.prefetch_rows(index, *position);
                 self.span = segment.decode_entry(*next);
             }
-            Input::Blocks { block, reader } => {
+            Input::Blocks { block, reader, bounds } => {
                 let mut offset = self.span.end;
                 if offset == block.len() {
                     let Some(next) = reader.read_next_block()? else { return Ok(false) };
                     (*block, offset) = (next, 0);
                 }
                 self.span = reader.decode_update(block, offset)?;
+                if !bounds.contains(self.span.timestamp) {
+                    return Err(reader.describe_corruption("a timestamp is outside its run"));
+                }
             }
         }
         Ok(true)

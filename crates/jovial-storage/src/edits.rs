@@ -40,6 +40,17 @@ impl Edits {
         self.cleared.is_empty()
     }
 
+    /// Returns whether each committed stage is cleared, and is committed only once.
+    pub fn is_valid(&self) -> bool {
+        let mut stages = BTreeSet::new();
+        self.list_commits()
+            .all(|(_, stage, _)| self.is_cleared(Owner::Stage(stage)) && stages.insert(stage))
+    }
+
+    pub fn has_dropped_collection(&self) -> bool {
+        matches!(self.cleared.first(), Some(Owner::Collection(_)))
+    }
+
     pub fn drop_owner(&mut self, owner: Owner) {
         self.cleared.insert(owner);
         if let Owner::Collection(collection) = owner {

@@ -3,6 +3,7 @@
 //! A batch file is deleted when no manifest on disk may list it and no reader uses it.
 
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, OpenFile};
-use crate::frame::{self, FrameHandle, PREFIX_BYTES};
+use crate::frame::{self, FrameHandle, PREFIX_BYTES, Salt};
 use crate::options::Tuning;
 
 const MAX_OPEN_FILE_COUNT: usize = 384;
@@ -23,6 +24,8 @@ const MAX_OPEN_FILE_COUNT: usize = 384;
 const CACHE_SHARD_COUNT: usize = 4;
 /// The write-back unit. A sync of the write-ahead log queues behind at most one for each writer.
 const WRITE_BACK_BYTES: usize = 512 << 10;
+/// A frame above this size is compared with the size of its file before memory is allocated for it.
+const MAX_UNCHECKED_FRAME_BYTES: u32 = 64 << 10;
 
 /// Random, so that it also identifies a file's contents to the receiver of a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -116,8 +119,9 @@ impl FileStore {
 
     /// Like `convert_error`, but treats missing and unreadable bytes as corruption.
     pub fn convert_read_error(&self, name: FileName, cause: io::Error) -> StorageError {
-        let is_data_lost = cause.raw_os_error() == Some(libc::EIO)
-            || matches!(cause.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof);
+        let is_data_lost =
+            matches!(cause.raw_os_error(), Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN))
+                || matches!(cause.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof);
         if is_data_lost {
             StorageError::Corrupt { path: self.get_path(name), reason: cause.to_string() }
         } else {
@@ -126,13 +130,29 @@ impl FileStore {
     }
 
     /// Returns the handle of an existing batch file, which is retained.
-    pub fn attach_file(self: &Arc<Self>, group: GroupId, id: FileId) -> Arc<StoredFile> {
-        Arc::new(StoredFile { store: self.clone(), group, id, is_retained: AtomicBool::new(true) })
+    pub fn attach_file(
+        self: &Arc<Self>,
+        group: GroupId,
+        id: FileId,
+        salt: Salt,
+    ) -> Arc<StoredFile> {
+        Arc::new(StoredFile {
+            store: self.clone(),
+            group,
+            id,
+            salt,
+            is_retained: AtomicBool::new(true),
+        })
     }
 
     /// Creates an empty batch file, which is not retained.
     pub fn create_file(self: &Arc<Self>, group: GroupId) -> Result<FileWriter> {
-        let file = self.attach_file(group, FileId(rand::random()));
+        self.create_salted_file(group, Salt::Random(rand::random()))
+    }
+
+    /// Like `create_file`, for a copy of a file whose checksums have `salt`.
+    pub fn create_salted_file(self: &Arc<Self>, group: GroupId, salt: Salt) -> Result<FileWriter> {
+        let file = self.attach_file(group, FileId(rand::random()), salt);
         file.set_retained(false);
         let descriptor = self.directory.create_file(&file.name().to_string());
         let descriptor = descriptor.map_err(|error| self.convert_error(file.name(), error))?;
@@ -144,6 +164,7 @@ impl FileStore {
 pub(crate) struct StoredFile {
     pub store: Arc<FileStore>,
     pub id: FileId,
+    pub salt: Salt,
     group: GroupId,
     /// True while a manifest on disk may list the file.
     is_retained: AtomicBool,
@@ -164,19 +185,36 @@ impl StoredFile {
 
     /// Fills `buffer` with unverified bytes.
     pub fn read_at(&self, buffer: &mut [u8], offset: u64) -> Result<()> {
+        self.access_file(|descriptor| descriptor.read_at(buffer, offset))
+    }
+
+    /// Makes the next reads of `range` come from the disk. Fails if the file has been deleted.
+    pub fn evict_from_page_cache(&self, range: Range<u64>) -> Result<()> {
+        let descriptor = self.store.directory.open_file(&self.name().to_string());
+        descriptor
+            .and_then(|descriptor| descriptor.evict_from_page_cache(range))
+            .map_err(|error| self.store.convert_read_error(self.name(), error))
+    }
+
+    fn access_file<T>(&self, access: impl FnOnce(&dyn OpenFile) -> io::Result<T>) -> Result<T> {
         let open_file = || self.store.directory.open_file(&self.name().to_string());
         let descriptor = self.store.descriptors.get_or_insert_with(&self.id, open_file);
         descriptor
-            .and_then(|descriptor| descriptor.read_at(buffer, offset))
+            .and_then(|descriptor| access(&*descriptor))
             .map_err(|error| self.store.convert_read_error(self.name(), error))
     }
 
     /// Returns the verified payload of a frame, bypassing the cache.
     pub fn read_frame(&self, handle: FrameHandle) -> Result<Bytes> {
         let FrameHandle { offset, length } = handle;
+        let is_unusual = length > MAX_UNCHECKED_FRAME_BYTES || handle.end() > i64::MAX as u64;
+        if is_unusual && handle.end() > self.access_file(|descriptor| descriptor.get_size())? {
+            let reason = format!("frame exceeds the file: offset={offset}, length={length}");
+            return Err(self.describe_corruption(reason));
+        }
         let mut buffer = vec![0; length as usize];
         self.read_at(&mut buffer, offset)?;
-        if frame::decode_frame(&buffer, offset).is_none() {
+        if frame::decode_frame(&buffer, self.salt, offset).is_none() {
             let reason = format!("checksum mismatch: offset={offset}, length={length}");
             return Err(self.describe_corruption(reason));
         }
@@ -254,7 +292,7 @@ impl FileWriter {
 
     pub fn append_frame(&mut self, payload: &[u8]) -> Result<FrameHandle> {
         let offset = self.size();
-        let handle = frame::append_frame(&mut self.buffer, offset, payload);
+        let handle = frame::append_frame(&mut self.buffer, self.file.salt, offset, payload);
         if self.buffer.len() >= WRITE_BACK_BYTES {
             // A partial page is kept, because the disk would write it twice.
             self.write_buffer(self.buffer.len() - (self.size() % 4096) as usize)?;

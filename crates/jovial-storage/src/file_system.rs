@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -32,6 +33,10 @@ pub(crate) trait OpenFile: Send + Sync {
     /// Waits for the write-back in progress, and starts that of the other bytes before `end`.
     /// It makes nothing durable.
     fn write_back(&self, end: u64) -> io::Result<()>;
+    /// Drops the clean pages within `range`, where an empty range stands for the rest of the file.
+    fn evict_from_page_cache(&self, _range: Range<u64>) -> io::Result<()> {
+        Ok(())
+    }
     fn truncate(&self, size: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
 }
@@ -118,6 +123,12 @@ impl OpenFile for File {
         // SAFETY: the call takes no pointer, and `self` keeps `descriptor` open.
         let status = unsafe { libc::sync_file_range(descriptor, 0, end as i64, flags) };
         Ok(nix::errno::Errno::result(status).map(drop)?)
+    }
+
+    fn evict_from_page_cache(&self, range: Range<u64>) -> io::Result<()> {
+        let advice = nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED;
+        let (offset, length) = (range.start as i64, (range.end - range.start) as i64);
+        Ok(nix::fcntl::posix_fadvise(self, offset, length, advice)?)
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {

@@ -35,6 +35,10 @@ pub(crate) fn flush_group(shared: &Shared, group: &Arc<Group>) -> Result<()> {
         flush.commit_compaction(state, index)
     } else if let Some(pending) = state.pending_checkpoint.clone() {
         flush.commit_checkpoint(state, pending)
+    } else if state.needs_manifest_rewrite {
+        let version = Version::clone(&state.version);
+        drop(state);
+        flush.commit_version(version).map(drop)
     } else {
         drop(state);
         Ok(())
@@ -111,7 +115,7 @@ impl<'a> Flush<'a> {
         if state.generation != self.generation {
             return Ok(None);
         }
-        state.version = Arc::new(version);
+        (state.version, state.needs_manifest_rewrite) = (Arc::new(version), false);
         Ok(Some(state))
     }
 

@@ -45,6 +45,8 @@ pub(crate) struct GroupState {
     pub pending_checkpoint: Option<PendingCheckpoint>,
     /// The events to emit once `version` is durable.
     pub replacement_events: Vec<StorageEvent>,
+    /// The manifest on disk is damaged or has an earlier format.
+    pub needs_manifest_rewrite: bool,
     pub compactions: Vec<CompactionRecord>,
     pub received_snapshots: Vec<(SnapshotId, Version)>,
     /// Rises when the data is replaced or found corrupt. Background work and reads that began in an
@@ -67,6 +69,7 @@ impl Group {
             sinces: Arc::default(),
             pending_checkpoint: None,
             replacement_events: Vec::new(),
+            needs_manifest_rewrite: false,
             compactions: Vec::new(),
             received_snapshots: Vec::new(),
             generation: 0,
@@ -126,6 +129,7 @@ impl GroupState {
         self.active.take();
         self.frozen.clear();
         self.pending_checkpoint = None;
+        self.needs_manifest_rewrite = false;
         self.compactions.clear();
     }
 
@@ -152,6 +156,7 @@ impl GroupState {
 
     pub fn needs_flush(&self) -> bool {
         self.pending_checkpoint.is_some()
+            || self.needs_manifest_rewrite
             || !self.replacement_events.is_empty()
             || self.compactions.iter().any(CompactionRecord::is_finished)
     }

@@ -5,7 +5,8 @@
 //! - Commands of one group take effect in order, and never wait for the disk.
 //! - After a crash, a group has its latest durable checkpoint and exactly the preceding commands.
 //! - A read returns the data as it was when the read was pinned, or fails.
-//! - Bytes that fail their checksum are never served, compacted or sent to a peer.
+//! - Damaged or misplaced bytes are never served, compacted or sent to a peer.
+//! - Sums of diffs are exact. One beyond 64 bits is stored as several equal updates.
 //!
 //! # Structure
 //!
@@ -54,10 +55,12 @@ mod options;
 mod policy;
 mod read;
 mod recovery;
+mod scrub;
 mod segment;
 mod snapshot;
 mod source;
-#[cfg(test)]
+#[cfg(any(test, fuzzing))]
+#[cfg_attr(fuzzing, allow(dead_code))]
 mod tests;
 mod update;
 mod version;
@@ -67,3 +70,5 @@ pub use error::StorageError;
 pub use options::Options;
 pub use read::PinnedRead;
 pub use snapshot::{SnapshotChunk, SnapshotOffer, SnapshotProgress, SnapshotSink, SnapshotSource};
+#[cfg(fuzzing)]
+pub use tests::fuzzing;

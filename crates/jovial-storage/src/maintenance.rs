@@ -12,6 +12,7 @@ use crate::compaction::Compaction;
 use crate::engine::Shared;
 use crate::file_store::FileId;
 use crate::file_system::DiskSpace;
+use crate::frame::Salt;
 use crate::group::{Group, GroupState};
 use crate::policy::{self, GroupActivity, SpaceEstimate};
 use crate::version::{Sinces, Version};
@@ -252,8 +253,9 @@ impl GroupHistory {
             self.last_full_merge = now;
         }
         let mut state = group.state.lock();
-        let (input_ids, estimated_bytes) =
-            full_merge.or_else(|| plan_tiered_merge(&state).filter(is_admitted))?;
+        let (input_ids, estimated_bytes) = full_merge
+            .or_else(|| plan_tiered_merge(&state).filter(is_admitted))
+            .or_else(|| plan_format_upgrade(&state).filter(is_admitted))?;
         (state.generation == generation).then(|| {
             usage.add_compaction(estimated_bytes, 0);
             Compaction::begin(&group, &mut state, input_ids, estimated_bytes)
@@ -268,6 +270,8 @@ impl GroupHistory {
         let (has_commands, has_edits) = (!state.active.is_empty(), !state.active.edits.is_empty());
         let is_flushing = state.pending_checkpoint.is_some();
         let is_compacting = !state.compactions.is_empty();
+        let edits = &state.active.edits;
+        let edits = edits.has_dropped_collection().then(|| edits.clone());
         drop(state);
 
         let is_idle = now >= self.last_write + shared.store.tuning.idle_delay;
@@ -276,8 +280,16 @@ impl GroupHistory {
         let activity = GroupActivity { is_eager, time_since_full_merge };
         let estimate = self.durable_estimate.get_or_compute(&version, &version.sinces);
         let is_justified = estimate.justifies_full_merge(activity);
+        // Drops are not writes, so they alone would never fill the memtable or the log.
+        let frees_much_space = edits.is_some_and(|edits| {
+            let dropped_bytes = policy::measure_dropped_bytes(&version, &edits);
+            let garbage_bytes = estimate.garbage_bytes + dropped_bytes;
+            let estimate = SpaceEstimate { garbage_bytes, ..estimate };
+            dropped_bytes > 0 && estimate.justifies_full_merge(activity)
+        });
         let needs_checkpoint = (is_idle && has_commands)
             || (is_eager && has_edits)
+            || frees_much_space
             || (!is_justified
                 && !is_compacting
                 && self
@@ -291,6 +303,13 @@ impl GroupHistory {
         (is_justified && !is_compacting)
             .then_some((input_ids, estimate.total_bytes - estimate.garbage_bytes))
     }
+}
+
+/// Returns a file of format version 1, and its size. Its rewrite has salted checksums.
+fn plan_format_upgrade(state: &GroupState) -> Option<(Vec<FileId>, u64)> {
+    let mut files = state.version.batches.iter().map(|batch| &batch.file);
+    let batch = files.find(|batch| batch.file.salt == Salt::None)?;
+    state.compactions.is_empty().then(|| (vec![batch.file.id], batch.size()))
 }
 
 /// Returns the inputs of a tiered merge, and their size.

@@ -62,7 +62,10 @@ pub(crate) struct Merge {
     row: Vec<u8>,
     key_length: usize,
     timestamp: Timestamp,
-    diff: i64,
+    /// The sum of the diffs of the current row at `timestamp`.
+    pub sum: i128,
+    /// Of the current update, if there is one.
+    abbreviation: Option<Abbreviation>,
     pub target_index: u32,
     /// True if the next update has the current key and value.
     pub has_more_of_row: bool,
@@ -78,7 +81,8 @@ impl Merge {
             row: Vec::new(),
             key_length: 0,
             timestamp: Timestamp::MIN,
-            diff: 0,
+            sum: 0,
+            abbreviation: None,
             target_index: 0,
             has_more_of_row: false,
             scanned_bytes: 0,
@@ -108,20 +112,25 @@ impl Merge {
         self.inputs.peek().map(|input| input.0.cursor.update().timestamp)
     }
 
+    /// Returns the current row and timestamp. Its `diff` is 0, since `sum` may not fit.
     pub fn update(&self) -> Update<'_> {
         let (key, value) = self.row.split_at(self.key_length);
-        Update { key, value, timestamp: self.timestamp, diff: self.diff }
+        Update { key, value, timestamp: self.timestamp, diff: 0 }
     }
 
     /// Moves to the next update. Returns false at the end.
     pub fn advance(&mut self) -> Result<bool> {
         let Some(Reverse(first)) = self.inputs.peek() else { return Ok(false) };
         let (update, row_abbreviation) = (first.cursor.update(), first.abbreviation.row);
+        if !self.is_after_current(first) {
+            return Err(first.cursor.describe_corruption("updates are out of order"));
+        }
+        self.abbreviation = Some(first.abbreviation);
         self.row.clear();
         self.row.extend_from_slice(update.key);
         self.row.extend_from_slice(update.value);
         (self.key_length, self.target_index) = (update.key.len(), first.target_index);
-        (self.timestamp, self.diff) = (update.timestamp, 0);
+        (self.timestamp, self.sum) = (update.timestamp, 0);
         loop {
             self.consume_first_input()?;
             let next = self.inputs.peek().filter(|next| {
@@ -137,10 +146,19 @@ impl Merge {
         }
     }
 
+    #[inline]
+    fn is_after_current(&self, input: &Input) -> bool {
+        let Some(current) = &self.abbreviation else { return true };
+        (input.abbreviation.time, input.target_index, &input.abbreviation.row)
+            .cmp(&(current.time, self.target_index, &current.row))
+            .then_with(|| self.order.compare(&input.cursor.update(), &self.update()))
+            .is_gt()
+    }
+
     fn consume_first_input(&mut self) -> Result<()> {
         let mut first = self.inputs.peek_mut().expect("the caller has peeked");
         let update = first.0.cursor.update();
-        self.diff = self.diff.wrapping_add(update.diff);
+        self.sum += i128::from(update.diff);
         self.scanned_bytes += update.byte_count();
         let result = first.0.cursor.advance();
         if matches!(result, Ok(true)) && first.0.is_before_end() {
@@ -153,11 +171,11 @@ impl Merge {
 
     /// In key order, moves past all updates of the next row. Returns the sum of the diffs whose
     /// timestamps satisfy `is_counted`, or `None` at the end.
-    pub fn sum_next_row(&mut self, is_counted: impl Fn(Timestamp) -> bool) -> Result<Option<i64>> {
-        let mut sum = 0_i64;
+    pub fn sum_next_row(&mut self, is_counted: impl Fn(Timestamp) -> bool) -> Result<Option<i128>> {
+        let mut sum = 0;
         while self.advance()? {
             if is_counted(self.timestamp) {
-                sum = sum.wrapping_add(self.diff);
+                sum += self.sum;
             }
             if !self.has_more_of_row {
                 return Ok(Some(sum));

@@ -2,23 +2,30 @@
 
 use std::time::Duration;
 
-/// The engine's resource limits.
+use jovial_types::NodeId;
+
+/// The engine's resource limits, and the node that it belongs to.
 #[derive(Clone, Debug)]
 #[non_exhaustive]
 pub struct Options {
     /// The memory for memtables and the block cache, together. Values below 4 MiB count as 4 MiB.
     pub memory_limit_bytes: u64,
+    /// Checksums cover these two, so the files of another node are never read.
+    pub cluster_id: u64,
+    pub node: NodeId,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { memory_limit_bytes: 256 << 20 }
+        Self { memory_limit_bytes: 256 << 20, cluster_id: 0, node: NodeId(1) }
     }
 }
 
 /// Tests shrink these values, so that a few rows reach every code path.
 #[derive(Clone, Debug)]
 pub(crate) struct Tuning {
+    pub cluster_id: u64,
+    pub node: NodeId,
     /// The total size of all memtables at which writes are refused.
     pub memtable_limit_bytes: u64,
     /// The total size of the mutable memtables at which the largest is flushed.
@@ -46,6 +53,8 @@ impl From<&Options> for Tuning {
     fn from(options: &Options) -> Self {
         let memory_bytes = options.memory_limit_bytes.max(4 << 20);
         Self {
+            cluster_id: options.cluster_id,
+            node: options.node,
             memtable_limit_bytes: memory_bytes / 8 * 7,
             flush_total_bytes: memory_bytes / 2,
             flush_group_bytes: (memory_bytes / 8).min(24 << 20),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::edits::{Edits, Owner};
 use crate::error::{Result, StorageError};
 use crate::file_store::{FileId, FileStore};
 use crate::file_system::DiskSpace;
@@ -55,7 +56,7 @@ pub(crate) struct SpaceEstimate {
     /// Dropped runs, and below the sinces: retractions, the rows they cancel, and extra sections.
     pub garbage_bytes: u64,
     /// The runs below the sinces that were never merged with all others. They may have duplicates.
-    unmerged_bytes: u64,
+    pub unmerged_bytes: u64,
 }
 
 /// What decides how much garbage a group may keep.
@@ -99,6 +100,14 @@ impl SpaceEstimate {
         self.garbage_bytes * 100 > self.total_bytes * garbage_percent_limit
             || (activity.is_eager && self.unmerged_bytes * 2 > self.total_bytes)
     }
+}
+
+/// Returns the size of the runs in `version` whose collections `edits` drop.
+pub(crate) fn measure_dropped_bytes(version: &Version, edits: &Edits) -> u64 {
+    let runs = version.batches.iter().flat_map(|batch| batch.list_live_runs());
+    runs.filter(|(owner, ..)| matches!(owner, Owner::Collection(_)) && edits.is_cleared(*owner))
+        .map(|(.., run)| run.byte_count())
+        .sum()
 }
 
 /// Returns the free space that is kept for the write-ahead log, flushes and manifests.

@@ -8,19 +8,21 @@ use jovial_types::{Error, ErrorKind, RowsBuilder, Timestamp};
 
 use crate::edits::{Alias, Owner};
 use crate::engine::Shared;
-use crate::error::Result;
+use crate::error::{Result, StorageError};
 use crate::group::{Group, GroupState};
 use crate::memtable::collect_segments;
 use crate::merge::Merge;
 use crate::options::Tuning;
 use crate::source::Source;
-use crate::update::{Order, TimeBounds, Update, View};
+use crate::update::{Order, TimeBounds, Update, View, split_sum};
 use crate::version::Version;
 
 /// The most memtable bytes that a cheap read sorts.
 const CHEAP_READ_BYTES: usize = 16 << 10;
 /// The scanned bytes that opening a source counts as.
 const SEEK_COST_BYTES: usize = 2 << 10;
+/// The most bytes of the equal rows that one count beyond 64 bits is returned as. They share a page.
+const MAX_SPLIT_ROW_BYTES: usize = 3 << 20;
 
 struct PinnedTarget {
     target_index: u32,
@@ -44,6 +46,7 @@ pub struct PinnedRead {
     timestamp: Timestamp,
     query: Query,
     data: jovial_types::Result<PinnedData>,
+    can_split_counts: bool,
 }
 
 impl PinnedRead {
@@ -54,7 +57,13 @@ impl PinnedRead {
         query: Query,
     ) -> Self {
         let data = pin_data(&group.state.lock(), timestamp, &query);
-        Self { shared, group, timestamp, query, data }
+        let can_split_counts = query.updates_after.is_some();
+        Self { shared, group, timestamp, query, data, can_split_counts }
+    }
+
+    /// Returns a count beyond 64 bits as several equal rows, as a read of updates always does.
+    pub fn allow_split_counts(self) -> Self {
+        Self { can_split_counts: true, ..self }
     }
 
     /// Returns whether `read_page` needs no disk access and only microseconds, so it can run inline.
@@ -68,16 +77,21 @@ impl PinnedRead {
 
     /// Returns the page. Blocks on I/O unless [`PinnedRead::is_cheap`].
     ///
-    /// Fails with `unavailable` if the data cannot be read or fails a checksum.
+    /// Fails with `unavailable` if the data cannot be read or fails a checksum, and with `invalid` if
+    /// it cannot return a count.
     pub fn read_page(self) -> jovial_types::Result<ReadPage> {
         let data = self.data?;
         let generation = data.generation;
-        let mut page = PageBuilder::new(&self.shared.store.tuning, self.timestamp);
+        let mut page =
+            PageBuilder::new(&self.shared.store.tuning, self.timestamp, self.can_split_counts);
         let result = match self.query.updates_after {
             None => read_contents(data, &self.query, &mut page),
             Some(_) => read_updates(data, &self.query, &mut page),
         };
         result.map(|()| page.finish()).map_err(|error| {
+            if let StorageError::CountOverflow { .. } = error {
+                return Error::invalid(error.to_string());
+            }
             self.shared.report_corruption(&self.group, generation, &error);
             Error::new(ErrorKind::Unavailable, format!("cannot read the replica: {error}"))
         })
@@ -186,10 +200,10 @@ fn read_contents(data: PinnedData, query: &Query, page: &mut PageBuilder<'_>) ->
             merge.add_input(cursor, target_index, target.range.end.clone());
         }
         let is_last_target = target_index as usize + 1 == query.targets.len();
-        while let Some(diff) = merge.sum_next_row(|update_time| update_time <= timestamp)? {
+        while let Some(sum) = merge.sum_next_row(|update_time| update_time <= timestamp)? {
             page.scanned_bytes += std::mem::take(&mut merge.scanned_bytes);
-            let update = Update { timestamp, diff, ..merge.update() };
-            page.add_update(target_index, target, &update);
+            let update = Update { timestamp, ..merge.update() };
+            page.add_update(target_index, target, &update, sum)?;
             if page.is_full() && !(is_last_target && merge.peek_timestamp().is_none()) {
                 page.set_cursor(target_index, &update);
                 return Ok(());
@@ -239,7 +253,7 @@ fn read_updates(data: PinnedData, query: &Query, page: &mut PageBuilder<'_>) -> 
         has_position = merge.advance()?;
         page.scanned_bytes += std::mem::take(&mut merge.scanned_bytes);
         let target = &query.targets[merge.target_index as usize];
-        page.add_update(merge.target_index, target, &merge.update());
+        page.add_update(merge.target_index, target, &merge.update(), merge.sum)?;
     }
 }
 
@@ -269,18 +283,28 @@ struct PageBuilder<'a> {
     chunk: Option<(u32, Timestamp, RowsBuilder)>,
     byte_count: usize,
     scanned_bytes: usize,
+    can_split_counts: bool,
 }
 
 impl<'a> PageBuilder<'a> {
-    fn new(tuning: &'a Tuning, timestamp: Timestamp) -> Self {
+    fn new(tuning: &'a Tuning, timestamp: Timestamp, can_split_counts: bool) -> Self {
         let page = ReadPage { timestamp, ..ReadPage::default() };
-        Self { tuning, page, chunk: None, byte_count: 0, scanned_bytes: 0 }
+        Self { tuning, page, chunk: None, byte_count: 0, scanned_bytes: 0, can_split_counts }
     }
 
-    fn add_update(&mut self, target_index: u32, target: &ReadTarget, update: &Update<'_>) {
+    fn add_update(
+        &mut self,
+        target_index: u32,
+        target: &ReadTarget,
+        update: &Update<'_>,
+        sum: i128,
+    ) -> Result<()> {
         const CHUNK_OVERHEAD_BYTES: usize = 12;
-        if update.diff == 0 || !is_selected(target, update.key) {
-            return;
+        if sum == 0 || !is_selected(target, update.key) {
+            return Ok(());
+        }
+        if i64::try_from(sum).is_err() {
+            self.check_split(target, update, sum)?;
         }
         let position = (target_index, update.timestamp);
         if self.chunk.as_ref().is_none_or(|chunk| (chunk.0, chunk.1) != position) {
@@ -289,8 +313,24 @@ impl<'a> PageBuilder<'a> {
         }
         let (_, _, rows) =
             self.chunk.get_or_insert_with(|| (position.0, position.1, RowsBuilder::default()));
-        rows.push(update.key, update.value, update.diff);
-        self.byte_count += update.byte_count();
+        for diff in split_sum(sum) {
+            rows.push(update.key, update.value, diff);
+            self.byte_count += update.byte_count();
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn check_split(&self, target: &ReadTarget, update: &Update<'_>, count: i128) -> Result<()> {
+        const MAX_DIFF_BYTES: usize = 10;
+        const MAX_QUOTED_KEY_BYTES: usize = 100;
+        let max_row_count = MAX_SPLIT_ROW_BYTES / (update.byte_count() + MAX_DIFF_BYTES);
+        if self.can_split_counts && split_sum(count).nth(max_row_count).is_none() {
+            return Ok(());
+        }
+        let key =
+            String::from_utf8_lossy(&update.key[..update.key.len().min(MAX_QUOTED_KEY_BYTES)]);
+        Err(StorageError::CountOverflow { collection: target.collection, key: key.into(), count })
     }
 
     fn finish_chunk(&mut self) {

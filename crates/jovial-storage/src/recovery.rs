@@ -8,30 +8,38 @@ use jovial_types::GroupId;
 
 use crate::engine::Shared;
 use crate::error::{Result, StorageError};
-use crate::file_store::{FileName, StoredFile};
-use crate::manifest::{load_version, read_manifest};
+use crate::file_store::{FileId, FileName, StoredFile};
+use crate::frame::{FORMAT_VERSION, Salt};
+use crate::manifest::read_manifest;
 use crate::version::Version;
 
 #[derive(Default)]
 struct GroupFiles {
     has_manifest: bool,
-    batch_files: Vec<Arc<StoredFile>>,
+    /// The batch files on disk that are not in `listed_files`.
+    other_ids: Vec<FileId>,
+    listed_files: Vec<Arc<StoredFile>>,
+    has_outdated_manifest: bool,
 }
 
 /// Loads every group into `shared`, and returns the checkpoints of those that are intact.
 pub(crate) fn recover_groups(shared: &Shared) -> Result<Vec<(GroupId, Checkpoint)>> {
     let mut checkpoints = Vec::new();
-    for (id, files) in list_group_files(shared)? {
-        let version = load_group(shared, id, &files);
+    for (id, mut files) in list_group_files(shared)? {
+        let version = load_group(shared, id, &mut files);
         let group = shared.get_group(id);
         let mut manifest = group.manifest.lock();
         // The files of a corrupt group stay on disk until the group is replaced.
-        manifest.retained_files = files.batch_files;
+        manifest.retained_files = files.listed_files;
+        let attach_file = |file_id| shared.store.attach_file(id, file_id, Salt::None);
+        manifest.retained_files.extend(files.other_ids.into_iter().map(attach_file));
         match version {
             Ok(version) => {
                 manifest.release_files_except(&version);
                 checkpoints.extend(version.checkpoint.clone().map(|checkpoint| (id, checkpoint)));
-                group.state.lock().replace_version(version);
+                let mut state = group.state.lock();
+                state.replace_version(version);
+                state.needs_manifest_rewrite = files.has_outdated_manifest;
             }
             Err(error @ StorageError::Corrupt { .. }) => {
                 shared.report_corruption(&group, 0, &error)
@@ -53,8 +61,7 @@ fn list_group_files(shared: &Shared) -> Result<BTreeMap<GroupId, GroupFiles>> {
         match FileName::parse(&name) {
             Some(FileName::Manifest(group)) => groups.entry(group).or_default().has_manifest = true,
             Some(FileName::Batch(group, id)) => {
-                let file = shared.store.attach_file(group, id);
-                groups.entry(group).or_default().batch_files.push(file);
+                groups.entry(group).or_default().other_ids.push(id);
             }
             Some(FileName::TemporaryManifest(_)) => {
                 directory.remove_file(&name).map_err(convert_error)?;
@@ -65,10 +72,15 @@ fn list_group_files(shared: &Shared) -> Result<BTreeMap<GroupId, GroupFiles>> {
     Ok(groups)
 }
 
-fn load_group(shared: &Shared, group: GroupId, files: &GroupFiles) -> Result<Version> {
+fn load_group(shared: &Shared, group: GroupId, files: &mut GroupFiles) -> Result<Version> {
     if !files.has_manifest {
         return Ok(Version::default());
     }
-    let find_file = |id| files.batch_files.iter().find(|file| file.id == id).cloned();
-    load_version(&shared.store, group, &read_manifest(&shared.store, group)?, find_file)
+    let manifest = read_manifest(&shared.store, group)?;
+    files.has_outdated_manifest = manifest.format_version < FORMAT_VERSION;
+    manifest.load_version(&shared.store, |id, salt| {
+        files.other_ids.swap_remove(files.other_ids.iter().position(|other| *other == id)?);
+        files.listed_files.push(shared.store.attach_file(group, id, salt));
+        files.listed_files.last().cloned()
+    })
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use jovial_types::{KeyRange, Timestamp};
 
-use crate::update::{Abbreviation, Order, TimeBounds, Update, UpdateSpan, View};
+use crate::update::{Abbreviation, Order, TimeBounds, Update, UpdateSpan, View, split_sum};
 
 const SAMPLE_INTERVAL: usize = 8;
 const PREFETCH_COUNT: usize = 16;
@@ -16,7 +16,7 @@ const CACHE_LINE_BYTES: usize = 64;
 /// Sorting a segment costs about as much as filtering it this many times.
 const MAX_FILTER_COUNT: u32 = 8;
 
-/// A row's location in a segment, with the sum of the diffs of all rows equal to it.
+/// A row's location in a segment, with the sum of the diffs of all rows equal to it, or a part of it.
 #[derive(Clone, Copy)]
 pub(crate) struct IndexEntry {
     write_index: u32,
@@ -175,8 +175,7 @@ impl Segment {
             Index { order, entries: Vec::with_capacity(rows.len()), samples: Vec::new() };
         for equal_rows in rows.chunk_by(|left, right| compare_rows(left, right).is_eq()) {
             let (abbreviation, entry) = equal_rows[0];
-            let diff = equal_rows.iter().fold(0, |sum, row| row.1.diff.wrapping_add(sum));
-            if diff != 0 {
+            for diff in split_sum(equal_rows.iter().map(|row| i128::from(row.1.diff)).sum()) {
                 if index.entries.len().is_multiple_of(SAMPLE_INTERVAL) {
                     index.samples.push(abbreviation);
                 }

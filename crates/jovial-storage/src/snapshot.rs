@@ -19,21 +19,24 @@ use serde::{Deserialize, Serialize};
 use crate::engine::Shared;
 use crate::error::{Result, StorageError};
 use crate::file_store::{FileId, FileWriter};
+use crate::frame::Salt;
 use crate::group::Group;
-use crate::manifest::{encode_manifest, load_version};
+use crate::manifest::{DecodedManifest, encode_manifest};
 use crate::policy;
 use crate::version::Version;
 
 /// How long the files of an interrupted transfer are kept.
 const RESUME_TIMEOUT: Duration = Duration::from_secs(600);
+/// Far above the number of files at which a group refuses writes.
+const MAX_OFFERED_FILE_COUNT: usize = 1024;
 
 /// The files of a snapshot. It is the sender's first message.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SnapshotOffer {
     /// The group whose data it is.
     pub group: GroupId,
-    /// The identifier and the size of each batch file.
-    files: Vec<(FileId, u64)>,
+    /// The identifier, the salt and the size of each batch file.
+    pub(crate) files: Vec<(FileId, Salt, u64)>,
 }
 
 /// What the receiver already has. It is the answer to the offer.
@@ -47,7 +50,7 @@ pub struct SnapshotProgress {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SnapshotChunk {
     /// The index in the offer. The manifest follows the last batch file.
-    file_index: usize,
+    pub(crate) file_index: usize,
     offset: u64,
     /// The bytes at that offset.
     pub data: Bytes,
@@ -79,8 +82,8 @@ impl SnapshotSource {
 
     /// Returns the message for [`crate::Engine::receive_snapshot`].
     pub fn offer(&self) -> SnapshotOffer {
-        let files =
-            self.version.batches.iter().map(|batch| (batch.file.file.id, batch.file.size()));
+        let files = self.version.batches.iter().map(|batch| &batch.file);
+        let files = files.map(|batch| (batch.file.id, batch.file.salt, batch.size()));
         SnapshotOffer { group: self.group.id, files: files.collect() }
     }
 
@@ -106,7 +109,10 @@ impl SnapshotSource {
         };
         let (file, size, offset) = (&batch.file.file, batch.file.size(), *sent_bytes);
         let end = size.min(offset + self.shared.store.tuning.snapshot_chunk_bytes);
-        *verified_bytes = file.verify_through(*verified_bytes, end, size)?;
+        *verified_bytes = file.verify_through(*verified_bytes, end, size).or_else(|_| {
+            // The receiver gave the offset, which may not be that of a frame.
+            file.verify_through(0, end, size)
+        })?;
         let mut data = vec![0; (end - offset) as usize];
         file.read_at(&mut data, offset)?;
         *sent_bytes = end;
@@ -115,7 +121,7 @@ impl SnapshotSource {
 
     fn read_manifest_chunk(&mut self) -> Option<SnapshotChunk> {
         let (sent_bytes, remaining) = self.manifest.get_or_insert_with(|| {
-            let manifest = encode_manifest(self.group.id, &self.version);
+            let manifest = encode_manifest(&self.shared.store, self.group.id, &self.version);
             (0, manifest.expect("the version has a checkpoint").into())
         });
         let chunk_bytes = self.shared.store.tuning.snapshot_chunk_bytes as usize;
@@ -190,16 +196,24 @@ pub struct SnapshotSink {
 
 impl SnapshotSink {
     pub(crate) fn open(shared: Arc<Shared>, offer: SnapshotOffer) -> Result<Self> {
+        if offer.files.len() > MAX_OFFERED_FILE_COUNT {
+            return Err(StorageError::Aborted(format!(
+                "a snapshot has too many files: file_count={}, limit={MAX_OFFERED_FILE_COUNT}",
+                offer.files.len()
+            )));
+        }
         let group = shared.get_group(offer.group);
         let mut incoming = group.incoming_snapshot.lock();
         let mut kept_files = incoming.take().map_or_else(Vec::new, |incoming| incoming.files);
         let mut files = Vec::new();
-        for (sender_id, size) in offer.files {
-            let is_same = |file: &IncomingFile| (file.sender_id, file.size) == (sender_id, size);
+        for (sender_id, salt, size) in offer.files {
+            let is_same = |file: &IncomingFile| {
+                (file.sender_id, file.writer.file.salt, file.size) == (sender_id, salt, size)
+            };
             files.push(match kept_files.iter().position(is_same) {
                 Some(index) => kept_files.swap_remove(index),
                 None => {
-                    let writer = shared.store.create_file(group.id)?;
+                    let writer = shared.store.create_salted_file(group.id, salt)?;
                     IncomingFile { sender_id, size, writer, verified_bytes: 0 }
                 }
             });
@@ -247,8 +261,13 @@ impl SnapshotSink {
             }
             files.push((sender_id, writer.finish()?));
         }
-        let find_file = |id| files.iter().find(|file| file.0 == id).map(|file| file.1.clone());
-        let version = load_version(&self.shared.store, group, &incoming.manifest, find_file)?;
+        let find_file = |id, salt| {
+            let (_, file) = files.iter().find(|file| (file.0, file.1.salt) == (id, salt))?;
+            Some(file.clone())
+        };
+        let store = &self.shared.store;
+        let manifest = DecodedManifest::decode(store, group, from, &incoming.manifest)?;
+        let version = manifest.load_version(store, find_file)?;
         let checkpoint = version.checkpoint.clone().expect("a manifest has a checkpoint");
         self.group.state.lock().received_snapshots.push((snapshot, version));
         let event = StorageEvent::SnapshotReceived { group, from, header, snapshot, checkpoint };

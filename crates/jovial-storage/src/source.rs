@@ -94,11 +94,12 @@ fn open_run(
         let block = batch.file.get_or_load(key, || create_reader(run.by_key).sort_by_time())?;
         let mut reader = create_reader(run.by_key);
         reader.skip_to_end();
-        return Cursor::open_blocks(block, reader, Order::Time, start);
+        return Cursor::open_blocks(block, reader, run.bounds, Order::Time, start);
     };
     let mut reader = create_reader(*section);
     if let Some(start) = &start {
         reader.seek(view.order(), start)?;
     }
-    Cursor::open_blocks(Default::default(), reader, view.order(), start)
+    let bounds = if view == View::Net { TimeBounds::ALL } else { run.bounds };
+    Cursor::open_blocks(Default::default(), reader, bounds, view.order(), start)
 }

@@ -31,6 +31,16 @@ impl Update<'_> {
     }
 }
 
+/// Returns the fewest diffs that add up to `sum`: none for 0, and several beyond 64 bits.
+#[inline]
+pub(crate) fn split_sum(mut sum: i128) -> impl Iterator<Item = i64> {
+    std::iter::from_fn(move || {
+        let diff = sum.clamp(i64::MIN.into(), i64::MAX.into());
+        sum -= diff;
+        (diff != 0).then_some(diff as i64)
+    })
+}
+
 /// Returns the first `N` bytes, padded with zeros. Prefixes are ordered like their bytes, with ties.
 pub(crate) fn get_prefix<const N: usize>(bytes: &[u8]) -> [u8; N] {
     bytes.first_chunk().copied().unwrap_or_else(|| {

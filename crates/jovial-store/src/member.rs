@@ -217,16 +217,12 @@ fn open_disk(
     identity: &Identity,
     planes: PlaneMailboxes,
 ) -> Result<(Log, Engine, RestoredState)> {
-    let log_config = LogConfig {
-        directory: node.directory.get_log_path(),
-        marker_path: node
-            .config
-            .marker_dir
-            .join(format!("jovial-{}-{}.marker", identity.cluster_id, identity.node)),
-    };
+    let (log_path, marker_dir) = (node.directory.get_log_path(), &node.config.marker_dir);
+    let log_config = LogConfig::new(log_path, marker_dir, identity.cluster_id, identity.node);
     let OpenedLog { log, groups, trust } = Log::open(&log_config).context("cannot open the log")?;
     let mut options = jovial_storage::Options::default();
     options.memory_limit_bytes = node.config.get_memory_share(4) as u64;
+    (options.cluster_id, options.node) = (identity.cluster_id, identity.node);
     let send_event = move |event: StorageEvent| {
         planes.send_input(PlaneKind::for_group(event.group()), Input::Storage(event));
     };

@@ -20,7 +20,7 @@ pub struct Row<'a> {
     /// The value.
     #[serde(serialize_with = "serialize_bytes")]
     pub value: &'a [u8],
-    /// The change in the row's count. In a snapshot, the count itself. Sums wrap at 64 bits.
+    /// The change in the row's count. In a snapshot, the count itself.
     pub diff: i64,
 }
 

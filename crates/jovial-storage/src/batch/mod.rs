@@ -50,6 +50,20 @@ impl Run {
     }
 }
 
+/// Returns whether `runs` are in order, and could be the directory of a file of `file_bytes`.
+fn is_valid_directory(runs: &[Run], file_bytes: u64) -> bool {
+    let is_valid_run = |run: &Run| {
+        let mut sections =
+            [Some(&run.by_key), run.by_time.as_deref(), run.net.as_deref()].into_iter().flatten();
+        sections.all(|section| section.is_valid(file_bytes))
+            && run.bounds.min <= run.bounds.max
+            && run.retraction_bytes <= run.by_key.byte_count
+    };
+    runs.is_sorted_by_key(|run| run.owner)
+        && runs.iter().all(is_valid_run)
+        && runs.iter().map(Run::byte_count).fold(0, u64::saturating_add) <= file_bytes
+}
+
 /// What a manifest records to open a batch file.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct BatchLocation {
@@ -71,8 +85,11 @@ impl BatchFile {
     pub fn open(file: Arc<StoredFile>, directory: FrameHandle) -> Result<Arc<Self>> {
         let path = file.store.get_path(file.name());
         frame::check_header(&file.read_frame(FrameHandle::HEADER)?, &MAGIC, &path)?;
-        let runs = postcard::from_bytes(&file.read_frame(directory)?)
+        let runs: Vec<Run> = postcard::from_bytes(&file.read_frame(directory)?)
             .map_err(|error| file.describe_corruption(format!("malformed directory: {error}")))?;
+        if !is_valid_directory(&runs, directory.offset) {
+            return Err(file.describe_corruption("inconsistent directory".into()));
+        }
         Ok(Self::new(file, runs, directory))
     }
 

@@ -11,9 +11,9 @@ use bytes::{Buf, BufMut, Bytes};
 use jovial_types::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::error::Result;
+use crate::error::{Result, StorageError};
 use crate::file_store::{FileWriter, StoredFile};
-use crate::frame::FrameHandle;
+use crate::frame::{FrameHandle, PREFIX_BYTES};
 use crate::update::{Order, Update, UpdateSpan, get_prefix};
 
 const KEY_PREFIX_BYTES: usize = 28;
@@ -25,6 +25,16 @@ pub(crate) struct Section {
     pub root: FrameHandle,
     block_count: u32,
     pub byte_count: u64,
+}
+
+impl Section {
+    /// Returns whether the section could be within the first `file_bytes` of a file.
+    pub fn is_valid(&self, file_bytes: u64) -> bool {
+        self.root.end() <= file_bytes
+            && self.byte_count <= file_bytes
+            && u64::from(self.block_count) * PREFIX_BYTES as u64 <= self.byte_count
+            && (self.block_count <= 1 || self.root.length as usize >= INDEX_ENTRY_BYTES)
+    }
 }
 
 /// A block, with the timestamp and key prefix of its first update.
@@ -113,11 +123,13 @@ pub(crate) struct SectionReader {
     page: Option<(usize, Bytes)>,
     /// Only the block that a seek found is cached, so that a scan evicts nothing.
     has_seeked: bool,
+    /// The size of the blocks returned so far, which an invalid index could make exceed the section.
+    read_bytes: u64,
 }
 
 impl SectionReader {
     pub fn new(file: Arc<StoredFile>, section: Section) -> Self {
-        Self { file, section, next_block_index: 0, page: None, has_seeked: false }
+        Self { file, section, next_block_index: 0, page: None, has_seeked: false, read_bytes: 0 }
     }
 
     /// Skips the blocks that precede the last one whose first update is below `target`.
@@ -175,7 +187,8 @@ impl SectionReader {
                 &self.page.insert((page_index, page)).1
             }
         };
-        Ok(IndexEntry::decode(&page[block_index % entry_count * INDEX_ENTRY_BYTES..]))
+        let entry = page.chunks_exact(INDEX_ENTRY_BYTES).nth(block_index % entry_count);
+        entry.map(IndexEntry::decode).ok_or_else(|| self.describe_corruption("short index page"))
     }
 
     pub fn read_next_block(&mut self) -> Result<Option<Bytes>> {
@@ -185,6 +198,10 @@ impl SectionReader {
             _ => self.read_index_entry(self.next_block_index)?.block,
         };
         self.next_block_index += 1;
+        self.read_bytes += u64::from(handle.length);
+        if self.read_bytes > self.section.byte_count {
+            return Err(self.describe_corruption("blocks exceed their section"));
+        }
         if std::mem::take(&mut self.has_seeked) {
             self.file.read_cached_frame(handle).map(Some)
         } else {
@@ -193,10 +210,13 @@ impl SectionReader {
     }
 
     pub fn decode_update(&self, block: &[u8], offset: usize) -> Result<UpdateSpan> {
-        UpdateSpan::decode_update(block, offset).ok_or_else(|| {
-            let section_offset = self.section.root.offset;
-            self.file.describe_corruption(format!("malformed block: section={section_offset}"))
-        })
+        UpdateSpan::decode_update(block, offset)
+            .ok_or_else(|| self.describe_corruption("malformed block"))
+    }
+
+    #[cold]
+    pub fn describe_corruption(&self, reason: &str) -> StorageError {
+        self.file.describe_corruption(format!("{reason}: section={}", self.section.root.offset))
     }
 
     /// Returns the whole section as one block, in time order.

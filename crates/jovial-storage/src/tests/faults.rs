@@ -2,15 +2,17 @@
 
 use jovial_core::storage::{StorageCommand, StorageEvent};
 use jovial_proto::read::Query;
-use jovial_types::{ErrorKind, Timestamp};
+use jovial_types::{ErrorKind, NodeId, Timestamp};
 
+use super::fuzzing::repair_checksums;
 use super::harness::{
     GROUP, TABLE, TestEngine, create_checkpoint, get_default_tuning, query_table,
 };
 use super::simulated_disk::SimulatedDisk;
-use crate::background::scrub_group;
 use crate::file_system::Directory;
+use crate::frame::{HEADER_BYTES, Salt};
 use crate::options::Tuning;
+use crate::scrub::scrub_group;
 use crate::{Engine, Options, StorageError};
 
 fn get_small_tuning() -> Tuning {
@@ -159,15 +161,85 @@ fn delete_discarded_and_abandoned_snapshots() {
 
 #[test]
 fn refuse_an_unknown_format_version() {
-    for (suffix, magic) in [(".manifest", b"JVLMANIF"), (".batch", b"JVLBATCH")] {
-        let disk = create_populated_engine().disk.restart_process();
-        let mut header = Vec::new();
-        crate::frame::append_frame(&mut header, 0, &[&magic[..], &[9, 0, 0, 0]].concat());
-        let name = find_file(&disk, suffix);
-        disk.lock().get_contents(&name)[..header.len()].copy_from_slice(&header);
-        let error = TestEngine::open(disk, get_small_tuning()).err().unwrap();
-        assert!(error.to_string().contains("format_version=9"), "{error}");
+    let disk = create_populated_engine().disk.restart_process();
+    let mut header = Vec::new();
+    crate::frame::append_frame(&mut header, Salt::None, 0, b"JVLMANIF\x09\0\0\0");
+    let name = find_file(&disk, ".manifest");
+    disk.lock().get_contents(&name)[..header.len()].copy_from_slice(&header);
+    let error = TestEngine::open(disk, get_small_tuning()).err().unwrap();
+    assert!(error.to_string().contains("format_version=9"), "{error}");
+}
+
+#[test]
+fn detect_the_frames_of_another_file_at_the_same_offset() {
+    // The two files have the same rows and layout, so only their salts tell them apart.
+    let other_disk = create_populated_engine().disk;
+    let other_name = find_file(&other_disk, ".batch");
+    let other = other_disk.lock().get_contents(&other_name).clone();
+    let node = create_populated_engine();
+    let name = find_file(&node.disk, ".batch");
+    *node.disk.lock().get_contents(&name) = other;
+    let restarted = TestEngine::open(node.disk.restart_process(), get_small_tuning()).unwrap();
+    assert!(restarted.take_corruption());
+    assert!(node.send_snapshot(&TestEngine::new(), usize::MAX).is_err());
+    assert!(node.take_corruption());
+}
+
+#[test]
+fn detect_the_manifest_of_another_node_or_cluster() {
+    let disk = create_populated_engine().disk;
+    let tuning = get_small_tuning();
+    let others = [Tuning { cluster_id: 9, ..tuning.clone() }, Tuning { node: NodeId(9), ..tuning }];
+    for tuning in others {
+        let node = TestEngine::open(disk.restart_process(), tuning.clone()).unwrap();
+        assert!(node.take_corruption() && node.recovered.is_none());
+        // The sender claims to be node 1 of the receiver's cluster.
+        let sender = TestEngine::open(SimulatedDisk::new(), tuning).unwrap();
+        sender.write_checkpoint(1);
+        assert!(sender.send_snapshot(&TestEngine::new(), usize::MAX).is_err());
     }
+}
+
+#[test]
+fn rewrite_a_damaged_missing_or_superseded_manifest() {
+    let damages: [fn(&SimulatedDisk, &str, Vec<u8>); 3] = [
+        |disk, name, _| disk.lock().get_contents(name)[30] ^= 1,
+        |disk, name, _| disk.remove_file(name).unwrap(),
+        |disk, name, old_contents| *disk.lock().get_contents(name) = old_contents,
+    ];
+    for damage in damages {
+        let mut node = create_populated_engine();
+        let name = find_file(&node.disk, ".manifest");
+        let old_contents = node.disk.lock().get_contents(&name).clone();
+        node.write_checkpoint(2);
+        damage(&node.disk, &name, old_contents);
+        let shared = &node.engine.shared;
+        scrub_group(shared, &shared.get_group(GROUP), || true).unwrap();
+        node.run_background(1);
+        let node = TestEngine::open(node.disk.restart_process(), get_small_tuning()).unwrap();
+        assert_eq!((node.count_rows(10), node.recovered), (5, Some(create_checkpoint(2))));
+    }
+}
+
+#[test]
+fn rewrite_files_of_version_1() {
+    let disk = create_populated_engine().disk.restart_process();
+    for name in disk.list_files().unwrap() {
+        let mut state = disk.lock();
+        let contents = state.get_contents(&name);
+        // A manifest of version 1 ends before the salts, which are then ignored.
+        contents[HEADER_BYTES - 4] = 1;
+        *contents = repair_checksums(contents, |_| Salt::None);
+    }
+    let mut node = TestEngine::open(disk, get_small_tuning()).unwrap();
+    assert_eq!((node.count_rows(10), node.count_rows(20)), (5, 3));
+    assert!(node.send_snapshot(&TestEngine::new(), usize::MAX).unwrap().is_some());
+    node.run_background(2);
+    for name in node.disk.list_files().unwrap() {
+        assert_eq!(node.disk.lock().get_contents(&name)[HEADER_BYTES - 4], 2, "{name}");
+    }
+    let node = TestEngine::open(node.disk.restart_process(), get_small_tuning()).unwrap();
+    assert_eq!((node.count_rows(10), node.count_rows(20)), (5, 3));
 }
 
 #[test]

@@ -135,12 +135,12 @@ impl TestEngine {
         }
     }
 
-    /// Reads all pages.
+    /// Reads all pages, with a count beyond 64 bits as several rows.
     pub fn read(&self, timestamp: u64, query: &Query) -> jovial_types::Result<Vec<ResultRow>> {
         let (mut query, mut rows) = (query.clone(), Vec::new());
         loop {
-            let page =
-                self.engine.pin_read(GROUP, Timestamp(timestamp), query.clone()).read_page()?;
+            let read = self.engine.pin_read(GROUP, Timestamp(timestamp), query.clone());
+            let page = read.allow_split_counts().read_page()?;
             rows.extend(list_page_rows(&page));
             if page.next.is_none() {
                 return Ok(rows);

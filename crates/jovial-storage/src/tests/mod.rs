@@ -1,10 +1,18 @@
 //! Tests on a simulated disk. They run each background step themselves, so a seed replays exactly.
 
+#[cfg(test)]
 mod archive;
+#[cfg(test)]
+mod counts;
+#[cfg(test)]
 mod faults;
+pub mod fuzzing;
 mod harness;
 mod model;
+#[cfg(test)]
 mod random_commands;
 mod simulated_disk;
+#[cfg(test)]
 mod space;
+#[cfg(test)]
 mod threads;

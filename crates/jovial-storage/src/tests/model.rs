@@ -47,8 +47,9 @@ impl Model {
         self.sinces.get(&collection).copied().unwrap_or_default()
     }
 
+    /// Returns a count beyond 64 bits as several rows.
     pub fn read(&self, timestamp: Timestamp, query: &Query) -> Vec<ResultRow> {
-        let mut sums = BTreeMap::<_, i64>::new();
+        let mut sums = BTreeMap::<_, i128>::new();
         for (target_index, target) in (0..).zip(&query.targets) {
             for (collection, write_timestamp, rows) in &self.writes {
                 let is_too_old = query.updates_after.is_some_and(|after| *write_timestamp <= after);
@@ -61,15 +62,19 @@ impl Model {
                     if crc32fast::hash(row.key) % count == index {
                         let sum = sums.entry((timestamp, target_index, row.key, row.value));
                         let sum = sum.or_default();
-                        *sum = sum.wrapping_add(row.diff);
+                        *sum += i128::from(row.diff);
                     }
                 }
             }
         }
-        let sums = sums.into_iter().filter(|(_, diff)| *diff != 0);
-        sums.map(|((timestamp, index, key, value), diff)| {
-            (timestamp, index, key.to_vec(), value.to_vec(), diff)
-        })
-        .collect()
+        let mut rows = Vec::new();
+        for ((timestamp, index, key, value), mut sum) in sums {
+            while sum != 0 {
+                let diff = i64::try_from(sum).unwrap_or(if sum > 0 { i64::MAX } else { i64::MIN });
+                rows.push((timestamp, index, key.to_vec(), value.to_vec(), diff));
+                sum -= i128::from(diff);
+            }
+        }
+        rows
     }
 }

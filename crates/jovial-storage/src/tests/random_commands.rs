@@ -149,7 +149,7 @@ impl Simulation {
     fn finish_pinned_reads(&mut self) {
         for (read, expected) in self.pinned_reads.drain(..) {
             let (is_cheap, read_bytes) = (read.is_cheap(), self.node.disk.lock().read_bytes);
-            let page = read.read_page().unwrap();
+            let page = read.allow_split_counts().read_page().unwrap();
             let rows: Vec<_> = list_page_rows(&page).collect();
             assert!(if page.next.is_some() {
                 expected.starts_with(&rows)

@@ -199,3 +199,18 @@ fn read_the_newest_updates_from_the_memtable_alone() {
         assert!(node.engine.pin_read(GROUP, Timestamp(timestamp), query).is_cheap());
     }
 }
+
+#[test]
+fn free_a_dropped_collection_while_small_writes_continue() {
+    let mut node = TestEngine::new();
+    node.write_keys(0..10_000, 10, 1);
+    node.write_checkpoint(1);
+    let initial_bytes = node.disk.lock().used_bytes();
+    node.execute(StorageCommand::DropCollection { collection: TABLE });
+    for timestamp in 20..25 {
+        node.write_keys(0..1, timestamp, 1);
+        node.run_background(1);
+    }
+    let used_bytes = node.disk.lock().used_bytes();
+    assert!(used_bytes < initial_bytes / 100, "used_bytes={used_bytes}");
+}

@@ -1,0 +1,76 @@
+//! Reads a group's files back from the disk, to find damage before a read or a restart does.
+
+use std::sync::Arc;
+
+use crate::engine::Shared;
+use crate::error::{Result, StorageError};
+use crate::group::Group;
+use crate::manifest::read_manifest;
+
+/// The bytes that are verified between calls of `pause`.
+const STEP_BYTES: u64 = 256 << 10;
+/// The page cache keeps a folio that is only partly in an evicted range, so the ranges are large.
+const EVICTION_BYTES: u64 = 8 << 20;
+
+/// Verifies the manifest, and every frame of the batch files. Ends early when `pause` returns false.
+pub(crate) fn scrub_group(shared: &Shared, group: &Group, pause: impl Fn() -> bool) -> Result<()> {
+    scrub_manifest(shared, group)?;
+    let state = group.state.lock();
+    if state.is_corrupt {
+        return Ok(());
+    }
+    let generation = state.generation;
+    // Weak references let a file that is compacted meanwhile be deleted.
+    let files: Vec<_> =
+        state.version.batches.iter().map(|batch| Arc::downgrade(&batch.file)).collect();
+    drop(state);
+    let report_corruption = |error: &_| shared.report_corruption(group, generation, error);
+    for file in files {
+        let (mut offset, mut evicted_bytes) = (0, 0);
+        while let Some(batch) = file.upgrade().filter(|batch| offset < batch.size()) {
+            while evicted_bytes < offset + 2 * STEP_BYTES {
+                let range = evicted_bytes..evicted_bytes + EVICTION_BYTES;
+                batch.file.evict_from_page_cache(range).inspect_err(report_corruption)?;
+                evicted_bytes += EVICTION_BYTES;
+            }
+            let result = batch.file.verify_through(offset, offset + STEP_BYTES, batch.size());
+            offset = result.inspect_err(report_corruption)?;
+            drop(batch);
+            if !pause() {
+                return Ok(());
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Has a damaged, missing or superseded manifest written again from memory.
+fn scrub_manifest(shared: &Shared, group: &Group) -> Result<()> {
+    let state = group.state.lock();
+    let is_durable = !state.is_corrupt && state.replacement_events.is_empty();
+    let version = state.version.clone();
+    drop(state);
+    let Some(checkpoint) = version.checkpoint.as_ref().filter(|_| is_durable) else {
+        return Ok(());
+    };
+    let reason = match read_manifest(&shared.store, group.id) {
+        Ok(manifest) if manifest.get_checkpoint_index() >= checkpoint.index => return Ok(()),
+        Ok(manifest) => {
+            format!("it has an old checkpoint: index={}", manifest.get_checkpoint_index())
+        }
+        Err(StorageError::Corrupt { reason, .. }) => reason,
+        Err(error) => return Err(error),
+    };
+    let mut state = group.state.lock();
+    // A newer version has replaced the file, or soon will.
+    if Arc::ptr_eq(&state.version, &version) && !state.is_corrupt {
+        state.needs_manifest_rewrite = true;
+        drop(state);
+        tracing::error!(
+            group = group.id.0,
+            reason,
+            "the manifest is corrupt, and will be rewritten"
+        );
+    }
+    Ok(())
+}
