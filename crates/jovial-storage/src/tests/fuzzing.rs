@@ -12,6 +12,7 @@ use crate::file_system::Directory;
 use crate::frame::{self, HEADER_BYTES, PREFIX_BYTES, Salt};
 use crate::manifest::{DecodedManifest, get_salt};
 use crate::options::Tuning;
+use crate::update::{Update, UpdateSpan};
 use crate::{SnapshotChunk, SnapshotOffer, SnapshotProgress};
 
 fn get_tuning() -> Tuning {
@@ -137,6 +138,19 @@ pub fn check_files(input: &[u8]) {
     }
 }
 
+/// Checks that the engine decodes `input` as [`Rows`] does, if that accepts it.
+pub fn check_rows(input: &[u8]) {
+    let rows: Rows = postcard::from_bytes(&postcard::to_stdvec(input).unwrap()).unwrap();
+    let (mut decoded, mut offset) = (Vec::new(), 0);
+    while let Some(span) = UpdateSpan::decode_row(input, offset, Timestamp::MIN) {
+        let Update { key, value, diff, .. } = span.resolve(input);
+        decoded.push(Row { key, value, diff });
+        offset = span.end;
+    }
+    assert!(decoded.starts_with(&rows.iter().collect::<Vec<_>>()));
+    assert!(rows.validate().is_err() || (offset == input.len() && rows.iter().eq(decoded)));
+}
+
 type Transfer = (SnapshotOffer, SnapshotProgress, Vec<SnapshotChunk>);
 
 /// Returns a valid input of [`check_snapshot`].
@@ -175,9 +189,13 @@ pub fn check_snapshot(input: &[u8]) {
 }
 
 #[test]
-fn open_files_and_snapshots_with_any_one_byte_changed() {
-    let checks =
-        [(build_files_input(), check_files as fn(&[u8])), (build_snapshot_input(), check_snapshot)];
+fn accept_or_refuse_each_input_with_any_one_byte_changed() {
+    let rows = Rows::from_iter([Row { key: b"key", value: b"value", diff: i64::MIN }; 2]);
+    let checks = [
+        (build_files_input(), check_files as fn(&[u8])),
+        (build_snapshot_input(), check_snapshot),
+        (rows.as_bytes().to_vec(), check_rows),
+    ];
     for (seed, check_input) in checks {
         for offset in 0..seed.len() {
             for byte in [0, 0x7f, 0xff] {
