@@ -33,10 +33,11 @@ needs space.
 
 ## Design
 
-The log is never read while the node runs, so it needs no index, and is about 900 lines.
+The log serves no reads while the node runs, so it needs no index.
 
 - Files are ordered by their first record and not by name, so rotation is just a write to another file.
-- A random salt for each use of a file keeps its old records, and users' bytes, from passing for new ones.
+- A random salt for each use of a file kept its old records, and users' bytes, from passing for new ones.
+  Format version 2 replaced it: see `disk-damage.md`.
 - Zeros are synced in 256 KiB pieces, so that a commit never waits behind a whole segment.
 - An idle group would keep the oldest segment in use forever. When the log is more than half garbage,
   each write copies some live entries forward. A checkpoint of the idle group would also work, but
