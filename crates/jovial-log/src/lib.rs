@@ -230,8 +230,9 @@ impl Log {
             tracing::error!(%path, "a log segment is corrupt, and will be rewritten from memory");
             segment.file.is_damaged = true;
         }
-        let segments = self.sealed.iter().chain([&self.current]);
-        self.scrubber.schedule(self.synced.sequence, segments.map(Segment::to_scrub_target));
+        let sealed = self.sealed.iter().map(|segment| segment.to_scrub_target(true));
+        let current = std::iter::once_with(|| self.current.to_scrub_target(false));
+        self.scrubber.schedule(self.synced.sequence, sealed.chain(current));
         Ok(())
     }
 

@@ -104,8 +104,12 @@ pub fn recover_log(config: &LogConfig) -> Result<RecoveredLog, LogError> {
     let watermark = read_watermark(config);
     let mut format = Format::Current;
     let mut newest_headers = format.find_newest_headers(&mut files, watermark)?;
-    // The first record of the current format has all that the earlier ones had.
-    if watermark.is_none() && newest_headers.iter().all(Option::is_none) {
+    let last_sequence = newest_headers.iter().flatten().map(|header| header.sequence).max();
+    if last_sequence < watermark.map(|header| header.sequence) {
+        // The remaining records may need files that the lost ones had released.
+        newest_headers = format.find_newest_headers(&mut files, None)?;
+    } else if last_sequence.is_none() {
+        // Only now, since the first record of the current format has all that the earlier ones had.
         format = Format::Version1;
         newest_headers = format.find_newest_headers(&mut files, None)?;
     }

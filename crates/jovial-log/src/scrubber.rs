@@ -33,6 +33,7 @@ pub struct ScrubTarget {
     pub key: FileKey,
     pub sequences: Range<u64>,
     pub byte_count: usize,
+    pub is_sealed: bool,
 }
 
 /// The first sequence of a segment that was verified, and whether it is intact. A segment that was
@@ -140,8 +141,11 @@ impl Worker {
                 Err(_) => self.wait_for_target(WATERMARK_SYNC_INTERVAL)?,
             };
         };
-        // The last page stays cached, or the next append would have to read it first.
-        let evicted_bytes = (target.byte_count / PAGE_BYTES * PAGE_BYTES) as i64;
+        // The current segment's last page stays cached, or the next append would have to read it.
+        let evicted_bytes = match target.is_sealed {
+            true => i64::MAX,
+            false => (target.byte_count / PAGE_BYTES * PAGE_BYTES) as i64,
+        };
         if evicted_bytes > 0 {
             let _ = posix_fadvise(&file, 0, evicted_bytes, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
         }

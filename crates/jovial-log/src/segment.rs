@@ -47,9 +47,9 @@ impl Segment {
         Self { file, sequences, end_offset: 0, extents: BTreeMap::new() }
     }
 
-    pub fn to_scrub_target(&self) -> ScrubTarget {
+    pub fn to_scrub_target(&self, is_sealed: bool) -> ScrubTarget {
         let (path, sequences) = (self.file.path.clone(), self.sequences.clone());
-        ScrubTarget { path, key: self.file.key, sequences, byte_count: self.end_offset }
+        ScrubTarget { path, key: self.file.key, sequences, byte_count: self.end_offset, is_sealed }
     }
 
     /// Records that the segment holds `entries`.

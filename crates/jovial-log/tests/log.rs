@@ -265,6 +265,18 @@ fn lost_end_is_stale_without_a_marker() {
 }
 
 #[test]
+fn lost_segment_leaves_the_one_that_it_released() {
+    let mut fixture = Fixture::new(0);
+    fixture.append(&mut fixture.open().log, "first");
+    let mut write = fixture.build_append(GroupId(2), "second".into());
+    write.state.truncated.index = 1;
+    fixture.write(&mut fixture.open().log, write);
+    fs::remove_file(fixture.find_text("second").unwrap().0).unwrap();
+    let opened = fixture.open();
+    assert_eq!((opened.trust, list_texts(&opened)), (Trust::Stale, vec!["first"]));
+}
+
+#[test]
 fn log_of_another_node_or_cluster_is_not_read() {
     for (cluster_id, node) in [(7, NodeId(2)), (8, NodeId(1))] {
         let mut fixture = Fixture::new(0);
