@@ -4,7 +4,7 @@
 
 A restored store must keep the promises toward clients that knew the old one, although it has lost
 everything after the backup: no timestamp or epoch may repeat, and no read may give a wrong answer. The
-options below were compared by reasoning. Nothing here is measured.
+first design was chosen by reasoning. The last two sections record what replaced parts of it.
 
 ## Logical or physical
 
@@ -34,3 +34,27 @@ through the log, and that collections get new ids, so view definitions are store
 
 The checksum is a sum of row hashes rather than a hash of sorted rows, so that the old controller can
 compute it from unconsolidated updates in any order. It detects accidents, and is no defense against forgery.
+
+## An exact cut under creates, drops and metadata changes
+
+Release 0.3.0 listed the catalog before and after it chose the timestamp. A table that was dropped between
+the timestamp and the second listing was in neither, so a row that had moved into it was lost. After ten
+attempts with changing metadata, it saved metadata that was newer than the rows, with only a warning.
+
+| Option | Result |
+|---|---|
+| Retry from nothing whenever the catalog changed | Exact, but any steady change fails every attempt. Not built |
+| Keep the holds, follow the catalog's change feed, and retry only if a new collection is already gone | 200 of 200 backups exact, over a 50 ms round trip with a table dropped every 400 ms. With one or three clients that create and drop without pause, 0.2 to 0.3 s. With eight, one backup had no cut after 25 s |
+| The same, and after a failed attempt the partitions defer their deletions for a time | 0.3 s with eight clients. Chosen |
+| A hold on whole partitions, released by its owner | A lost release stops all compaction until the lease ends. A deadline needs no owner |
+| A history of metadata in the store | Up to 64 KiB for each change within the retention. The store keeps only the time of the last change, and the backup takes its timestamp from its description of the collections that keep changing |
+
+## Hidden collections
+
+A restore used to load visible tables with no retention, and wait until their partial states were compacted.
+Clients could read those states meanwhile, and its own verification could be compacted under it, which failed
+restores of 900 tables. It now loads hidden collections and publishes them in one catalog change. The store
+starts their history and their next versions at that time.
+
+A restored source keeps its upper, and gets a gap from there to the publication. Raising the upper to the
+present would also refuse the lost interval, but a writer that resumes from the upper would skip its input.

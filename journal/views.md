@@ -121,3 +121,24 @@ What remains:
   kept advancing. The leader waits 500 ms for a read's timestamp, and each resend picked a new, later
   one, so a source that trailed by more than 500 ms was never reached. The first guess was a stalled
   worker. A latest read of a source now fixes its timestamp first.
+
+## A view that cannot be computed
+
+Counts were wrapping 64-bit integers, and a join of 10,000 by 10,000 rows on one key ended every worker
+that it was assigned to.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| The type of a diff | 128 bits with a sticky overflow value, which consolidation cannot cancel | Big integers allocate, and the store's rows have 64 bits anyway. A panic aborts the worker |
+| A count that overflows across timestamps | Track only the rows that had a diff of 2^20 or more, and bound the rest by one sum | An entry for every row makes `union` stateful. Leaving it to the store makes the output unreadable, so it could never be retracted |
+| What readers see | The worker retracts the output and extends a gap to the present, so reads are refused at once and the view recovers by itself | A stopped upper makes reads time out as `unavailable`, and holds the inputs for good |
+
+The join's operator cannot be interrupted within a key. Past the limit it discards its pairs, so its memory
+is bounded but its thread's time is not.
+
+## The length of a chain
+
+Each new view waits for its input to reach its creation time, and a request for progress travels up the
+whole chain. On a busy shared machine, a chain of 300 had computed 34 views after 2 s, 56 after 8 s and 114
+after 24 s. That run already had starting views ask only for the awaited time instead of the present, which
+was then removed because it did not make the chain readable in time. Chains are limited to 32 views instead.

@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 use std::slice;
 
 use jovial_client::{
-    Client, Collection, CollectionId, CollectionSpec, Error, ErrorKind, HoldMode, Lease, ReadHold,
-    ReadTarget, ReadTime, Result, Timestamp, validate_name,
+    Client, Collection, CollectionId, CollectionKind, CollectionSpec, Error, ErrorKind, HoldMode,
+    Lease, ReadHold, ReadTarget, ReadTime, Result, Timestamp, validate_name,
 };
 use serde::de::DeserializeOwned;
 
@@ -21,6 +21,8 @@ use crate::{Assignment, CollectionReference, ViewDefinition, Workload};
 
 /// The most inputs of one view.
 const MAX_INPUT_COUNT: usize = 64;
+/// The most views in a chain. A new view, and a latest read, wait for each of them in turn.
+const MAX_DEPTH: usize = 32;
 
 /// A view to create.
 #[derive(Clone, Debug)]
@@ -50,6 +52,7 @@ pub async fn create_views(
         validate_spec(workload, spec)?;
         inputs.push(client.resolve_current_collections(&spec.inputs).await?);
     }
+    check_depth(client, inputs.iter().flatten()).await?;
     let created_at = client.get_timestamp().await?;
     let sources: Vec<_> = specs.iter().map(|spec| CollectionSpec::source(&spec.name)).collect();
     let outputs = client.create_hidden_collections(&sources).await?;
@@ -124,6 +127,24 @@ async fn retract_definition(lease: &Lease, output: &CollectionReference) -> Resu
         Ok(())
     });
     retract.await.map(drop)
+}
+
+/// Fails with `invalid` if a view of `inputs` would end a chain of more than `MAX_DEPTH` views.
+async fn check_depth(client: &Client, inputs: impl Iterator<Item = &Collection>) -> Result<()> {
+    let sources = inputs.filter(|input| input.kind() == CollectionKind::Source);
+    let mut level: BTreeSet<_> = sources.map(Collection::id).collect();
+    if level.is_empty() {
+        return Ok(());
+    }
+    let views: Vec<ViewDefinition> = read_records(client, &get_views_table_spec().name).await?;
+    for _ in 0..MAX_DEPTH {
+        let upstream = views.iter().filter(|view| level.contains(&view.output.id));
+        level = upstream.flat_map(|view| &view.inputs).map(|input| input.id).collect();
+        if level.is_empty() {
+            return Ok(());
+        }
+    }
+    Err(Error::invalid(format!("the chain of views would be too long: max_depth={MAX_DEPTH}")))
 }
 
 fn validate_spec(workload: &dyn Workload, spec: &ViewSpec) -> Result<()> {

@@ -179,12 +179,17 @@ async fn read_latest_at_end_of_long_chain() {
     fixture.start_cluster().await;
     fixture.commit_row().await;
     let mut view = fixture.view.clone();
-    for index in 0..8 {
+    for index in 1..32 {
         view = create_view(&fixture.fleet, &format!("t/view{index}"), "c1", &[view.name()]).await;
     }
     for _ in 0..3 {
         assert_eq!(fixture.read_count(&view, ReadTime::Latest).await.unwrap(), ["1"]);
     }
+    let inputs = vec![view.name().to_owned()];
+    let spec =
+        ViewSpec { name: "t/view32".into(), cluster: "c1".into(), plan: "count".into(), inputs };
+    let error = create_views(&fixture.fleet.lease, &OperatorWorkload, &[spec]).await.unwrap_err();
+    assert!(error.message.contains("max_depth=32"), "{error}");
 }
 
 #[tokio::test]
