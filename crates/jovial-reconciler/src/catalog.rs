@@ -2,15 +2,15 @@
 //!
 //! A view is a source and a definition, which no transaction can change together. It exists while
 //! it has both. A creation makes the source hidden, commits the definition and publishes the source;
-//! a drop drops the source and retracts the definition. [`repair_views`] does the last step of
-//! either after a crash.
+//! a drop drops the source and retracts the definition. After a crash before the last step of
+//! either, the next creation or drop of any view completes it. Controllers lack the rights to do so.
 
 use std::collections::BTreeSet;
 use std::slice;
 
 use jovial_client::{
-    Client, Collection, CollectionId, CollectionKind, CollectionSpec, Error, ErrorKind, HoldMode,
-    Lease, ReadHold, ReadTarget, ReadTime, Result, Timestamp, validate_name,
+    Client, Collection, CollectionId, CollectionSpec, Error, ErrorKind, HoldMode, Lease, ReadHold,
+    ReadTarget, ReadTime, Result, Timestamp, validate_name,
 };
 use serde::de::DeserializeOwned;
 
@@ -47,12 +47,13 @@ pub async fn create_views(
     specs: &[ViewSpec],
 ) -> Result<Vec<ViewDefinition>> {
     let client = lease.client();
+    specs.iter().try_for_each(|spec| validate_spec(workload, spec))?;
+    let existing = repair_views(lease).await?;
     let mut inputs = Vec::new();
     for spec in specs {
-        validate_spec(workload, spec)?;
         inputs.push(client.resolve_current_collections(&spec.inputs).await?);
     }
-    check_depth(client, inputs.iter().flatten()).await?;
+    check_depth(&existing, inputs.iter().flatten())?;
     let created_at = client.get_timestamp().await?;
     let sources: Vec<_> = specs.iter().map(|spec| CollectionSpec::source(&spec.name)).collect();
     let outputs = client.create_hidden_collections(&sources).await?;
@@ -95,10 +96,12 @@ pub async fn define_views(lease: &Lease, definitions: &[ViewDefinition]) -> Resu
     transaction.commit().await.map(drop)
 }
 
-/// Publishes the hidden outputs of `definitions`, and retracts the definitions whose outputs are
-/// dropped.
-pub(crate) async fn repair_views(lease: &Lease, definitions: &[ViewDefinition]) -> Result<()> {
+/// Publishes the hidden outputs that have a definition, and retracts the definitions whose outputs
+/// are dropped. Returns the definitions that it found, including those.
+async fn repair_views(lease: &Lease) -> Result<Vec<ViewDefinition>> {
     let client = lease.client();
+    let definitions: Vec<ViewDefinition> =
+        read_records(client, &get_views_table_spec().name).await?;
     let ids: Vec<_> = definitions.iter().map(|view| view.output.id).collect();
     let mut hidden_ids = Vec::new();
     for (view, entry) in definitions.iter().zip(client.get_catalog_entries(&ids).await?) {
@@ -109,9 +112,12 @@ pub(crate) async fn repair_views(lease: &Lease, definitions: &[ViewDefinition]) 
         }
     }
     if !hidden_ids.is_empty() {
-        client.publish_collections(&client.resolve_collection_ids(&hidden_ids).await?).await?;
+        let outputs: Vec<_> =
+            client.find_collections(&hidden_ids).await?.into_iter().flatten().collect();
+        // An output's creator may have dropped it meanwhile.
+        ignore_not_found(client.publish_collections(&outputs).await)?;
     }
-    Ok(())
+    Ok(definitions)
 }
 
 async fn retract_definition(lease: &Lease, output: &CollectionReference) -> Result<()> {
@@ -130,13 +136,11 @@ async fn retract_definition(lease: &Lease, output: &CollectionReference) -> Resu
 }
 
 /// Fails with `invalid` if a view of `inputs` would end a chain of more than `MAX_DEPTH` views.
-async fn check_depth(client: &Client, inputs: impl Iterator<Item = &Collection>) -> Result<()> {
-    let sources = inputs.filter(|input| input.kind() == CollectionKind::Source);
-    let mut level: BTreeSet<_> = sources.map(Collection::id).collect();
-    if level.is_empty() {
-        return Ok(());
-    }
-    let views: Vec<ViewDefinition> = read_records(client, &get_views_table_spec().name).await?;
+fn check_depth<'a>(
+    views: &[ViewDefinition],
+    inputs: impl Iterator<Item = &'a Collection>,
+) -> Result<()> {
+    let mut level: BTreeSet<_> = inputs.map(Collection::id).collect();
     for _ in 0..MAX_DEPTH {
         let upstream = views.iter().filter(|view| level.contains(&view.output.id));
         level = upstream.flat_map(|view| &view.inputs).map(|input| input.id).collect();
@@ -161,9 +165,13 @@ fn validate_spec(workload: &dyn Workload, spec: &ViewSpec) -> Result<()> {
 /// Drops a view. Fails with `conflict` if another view reads it.
 pub async fn drop_view(lease: &Lease, name: &str) -> Result<()> {
     let client = lease.client();
+    let was_defined = repair_views(lease).await?.iter().any(|view| view.output.name == name);
     let views = list_views(client).await?;
     let Some(ViewDefinition { output, .. }) = views.iter().find(|view| view.output.name == name)
     else {
+        if was_defined {
+            return Ok(());
+        }
         return Err(Error::new(ErrorKind::NotFound, format!("view does not exist: name={name:?}")));
     };
     let reader_count = views.iter().filter(|view| view.inputs.contains(output)).count();
@@ -175,7 +183,7 @@ pub async fn drop_view(lease: &Lease, name: &str) -> Result<()> {
     }
     client.drop_collections(&client.resolve_collection_ids(&[output.id]).await?).await?;
     if let Err(error) = retract_definition(lease, output).await {
-        tracing::warn!(view = name, %error, "leaving a dropped view's definition to its controller");
+        tracing::warn!(view = name, %error, "leaving a dropped view's definition to a later call");
     }
     Ok(())
 }

@@ -305,6 +305,7 @@ async fn release_inputs_when_view_or_its_source_is_dropped() {
     client.drop_collections(std::slice::from_ref(&fixture.view)).await.unwrap();
     wait_until("the release", async || fixture.list_holders().await.is_empty()).await;
     assert_eq!(list_views(client).await, Ok(vec![]));
+    drop_view(lease, "t/view").await.unwrap();
     wait_until("no assignments", async || list_assignments(client, "c1").await == Ok(vec![])).await;
 }
 
@@ -376,7 +377,7 @@ async fn repeat_or_complete_interrupted_creation() {
 
     let repeated = create_view(&fixture.fleet, "t/undefined", "c1", &["t/input"]).await;
     fixture.start_cluster().await;
-    wait_until("the publication", async || list_views(&client).await.unwrap().len() == 3).await;
+    assert_eq!(list_views(&client).await.unwrap().len(), 3);
     fixture.commit_row().await;
     for view in [&repeated, &outputs[1]] {
         assert_eq!(fixture.read_count(view, ReadTime::Latest).await.unwrap(), ["1"]);

@@ -21,7 +21,7 @@ use crate::catalog::{ignore_not_found, select_live_ids};
 pub(super) const DOWNGRADE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How often the controller looks for dropped collections, with one request for all its views.
-pub(super) const DROP_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const DROP_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Bounds the delay that an unavailable partition adds to one round of downgrades.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);

@@ -22,7 +22,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use self::holds::InputHolds;
-use crate::catalog::{ensure_table, repair_views};
+use crate::catalog::ensure_table;
 use crate::definition::{
     decode_records, encode_record, get_assignments_table_spec, get_views_table_spec,
 };
@@ -127,22 +127,11 @@ impl Controller<'_> {
                     }
                 }
                 () = leadership.wait_until_ended() => {}
-                never = self.repair_views_periodically(&leadership) => match never {},
                 () = self.hand_over_after(shutdown, &leadership) => {}
             }
             tracing::info!(cluster = self.cluster, %epoch, "no longer elected");
         }
         Ok(())
-    }
-
-    async fn repair_views_periodically(&self, leadership: &Leadership) -> Infallible {
-        loop {
-            tokio::time::sleep(holds::DROP_CHECK_INTERVAL).await;
-            let views = self.views.borrow().clone().unwrap_or_default();
-            if let Err(error) = repair_views(leadership, &views).await {
-                tracing::warn!(%error, "retrying to complete interrupted changes to views");
-            }
-        }
     }
 
     async fn hand_over_after(&self, shutdown: &CancellationToken, leadership: &Leadership) {
