@@ -33,12 +33,22 @@ pub async fn monitor_fitness(node: Arc<Node>, member: Arc<Member>) {
     let monitor_disk = async {
         let mut backlog_started_at = None;
         loop {
-            let disk_reason = check_disk(member.engine.write_pressure(), &mut backlog_started_at);
+            let disk_reason = check_disk(measure_pressure(&member).await, &mut backlog_started_at);
             set_unfit_reason(&member, disk_reason.or_else(|| unreachable_reason.lock().clone()));
             tokio::time::sleep(CHECK_INTERVAL).await;
         }
     };
     tokio::join!(monitor_reachability, monitor_disk);
+}
+
+/// If checkpoints fail or hang, a Raft log can reach its memory limit before the memtables do.
+async fn measure_pressure(member: &Member) -> Option<WritePressure> {
+    let groups: Vec<_> = member.topology.borrow().groups.iter().map(|it| it.group).collect();
+    let has_full_log = member.planes.inspect(move |plane: &mut DataPlane| {
+        groups.into_iter().any(|group| plane.replicas().is_backlogged(group))
+    });
+    let log_pressure = has_full_log.await.then_some(WritePressure::FlushBacklog);
+    member.engine.write_pressure().or(log_pressure)
 }
 
 /// Returns why the disk cannot take a leader's writes, if it cannot.
@@ -65,4 +75,20 @@ fn set_unfit_reason(member: &Member, reason: Option<String>) {
     }
     member.planes.update(move |plane: &mut ControlPlane| plane.host_mut().set_unfit(is_unfit));
     member.planes.update(move |plane: &mut DataPlane| plane.replicas_mut().set_unfit(is_unfit));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn report_full_disk_at_once_and_backlog_only_if_it_lasts() {
+        assert!(check_disk(Some(WritePressure::DiskNearlyFull), &mut None).is_some());
+        let (backlog, mut started_at) = (Some(WritePressure::FlushBacklog), None);
+        assert_eq!(check_disk(backlog, &mut started_at), None);
+        started_at = started_at.map(|at| at - MAX_BACKLOG_DURATION);
+        assert!(check_disk(backlog, &mut started_at).is_some());
+        assert_eq!(check_disk(None, &mut started_at), None);
+        assert_eq!(check_disk(backlog, &mut started_at), None);
+    }
 }
