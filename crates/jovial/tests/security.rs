@@ -545,3 +545,26 @@ async fn end_open_connection_of_revoked_credential() {
     valid_sender.send(&(1u64, Request::Admin(AdminRequest::Ping))).unwrap();
     assert!(valid_reader.receive::<ResponseFrame>().await.unwrap().result.is_ok());
 }
+
+#[tokio::test]
+async fn limit_hidden_collections_to_their_creators() {
+    let cluster = start_cluster();
+    let [session, own, rival, controller, worker] =
+        ["session", "tenant:acme", "tenant:rival", "controller:c1", "worker"]
+            .map(|role| Requester::new(&cluster, role, role));
+    let mut config = jovial_client::ClientConfig::new(cluster.addresses());
+    config.security = session.client.security.clone();
+    let client = jovial_client::Client::connect(config).await.unwrap();
+    let specs = [
+        jovial_client::CollectionSpec::source("acme/hidden_source"),
+        jovial_client::CollectionSpec::table("acme/hidden_table"),
+    ];
+    let hidden = client.create_hidden_collections(&specs).await.unwrap();
+    let publish =
+        |index: usize| wrap_mutation(CatalogMutation::PublishCollections(vec![hidden[index].id()]));
+    let list = wrap_catalog(CatalogRequest::ListHiddenCollections { after: None });
+    assert!(own.is_denied(list.clone()).await && !session.is_denied(list).await);
+    assert!(rival.is_denied(publish(0)).await && worker.is_denied(publish(0)).await);
+    assert!(controller.is_denied(publish(1)).await);
+    assert!(controller.send(publish(0)).await.is_ok() && own.send(publish(1)).await.is_ok());
+}

@@ -28,6 +28,8 @@ pub enum Access {
     /// Commit, append or set metadata.
     Write,
     Create,
+    /// Reveal a hidden collection.
+    Publish,
     /// Drop or change the retention.
     Alter,
 }
@@ -67,6 +69,10 @@ fn is_allowed(role: &Role, access: Access, name: &str, kind: CollectionKind) -> 
         Role::Relay => false,
         _ if access == Access::Read => true,
         Role::Session => !is_system || (name == VIEWS_TABLE && access != Access::Alter),
+        // It completes the creation of a view that a crash interrupted.
+        Role::Controller { .. } if access == Access::Publish => {
+            !is_system && kind == CollectionKind::Source
+        }
         Role::Controller { cluster } => {
             let is_own = name.strip_prefix(ASSIGNMENTS_TABLE_PREFIX) == Some(cluster);
             is_system && (is_own || (name == VIEWS_TABLE && access == Access::Create))
@@ -81,6 +87,7 @@ impl Access {
             Self::Read => "read",
             Self::Write => "write",
             Self::Create => "create",
+            Self::Publish => "publish",
             Self::Alter => "drop or alter",
         }
     }
@@ -245,7 +252,9 @@ fn authorize_catalog(
     let role = &principal.role;
     match request {
         CatalogRequest::Mutate {
-            mutation: CatalogMutation::CreateCollections { collections, .. },
+            mutation:
+                CatalogMutation::CreateCollections { collections, .. }
+                | CatalogMutation::CreateHiddenCollections(collections),
             ..
         } => collections
             .iter()
@@ -258,6 +267,15 @@ fn authorize_catalog(
         } => collections
             .iter()
             .try_for_each(|id| authorize_collection(principal, Access::Alter, *id, tenants)),
+        CatalogRequest::Mutate {
+            mutation: CatalogMutation::PublishCollections(collections),
+            ..
+        } => collections
+            .iter()
+            .try_for_each(|id| authorize_collection(principal, Access::Publish, *id, tenants)),
+        CatalogRequest::ListHiddenCollections { .. } => {
+            require(can_read_all(role), principal, || "list other tenants' collections".into())
+        }
         CatalogRequest::ResolveNames(names) => authorize_names(principal, names),
         // See `redact_response`.
         CatalogRequest::ResolveIds(_) => Ok(()),
