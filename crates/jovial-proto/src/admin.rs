@@ -88,6 +88,8 @@ pub struct NodeStatus {
     /// The groups that this node leads.
     pub led_groups: Vec<GroupId>,
     pub replicas: Vec<ReplicaStatus>,
+    /// `replicas` is complete. It is not while the node starts, or if a plane did not answer.
+    pub has_listed_replicas: bool,
 }
 
 /// A group as its replica on this node sees it.
@@ -101,6 +103,10 @@ pub struct ReplicaStatus {
     pub last_entry: (u64, u64),
     /// The disk may have lost writes, and the replica has not caught up since.
     pub is_recovering: bool,
+    /// The storage engine has lost some of the replica's data. Its log is intact.
+    pub is_corrupt: bool,
+    /// A peer's snapshot is about to replace the replica's data.
+    pub is_repairing: bool,
     pub voters: Vec<NodeId>,
     /// Without a leader: the voters that cannot be reached.
     pub waiting_for: Vec<NodeId>,

@@ -143,6 +143,7 @@ async fn add_replicas(member: &Member, status: &mut NodeStatus) {
     let led = replicas.iter().filter(|replica| replica.leader == Some(node));
     status.led_groups = led.map(|replica| replica.group).collect();
     status.replicas = replicas;
+    status.has_listed_replicas = true;
 }
 
 fn get_unready_reason(plane: &mut DataPlane) -> Option<&'static str> {
@@ -179,6 +180,8 @@ fn convert_replica(status: GroupStatus) -> ReplicaStatus {
         applied_index: status.applied_index,
         last_entry: (status.last_entry.term, status.last_entry.index),
         is_recovering: status.trust != Trust::Trusted,
+        is_corrupt: status.is_corrupt,
+        is_repairing: status.is_repairing,
         voters: voters.map(|member| member.node).collect(),
         waiting_for: status.waiting_for,
     }

@@ -84,3 +84,19 @@ fn rebuild_from_last_disk() {
     cluster.nodes[2].kill();
     assert_serves(&cluster);
 }
+
+#[test]
+fn rebuild_every_group_directly_after_loss_of_two_disks() {
+    let mut cluster = create_stopped_cluster();
+    (0..3).for_each(|index| restart_node(&mut cluster, index));
+    cluster.wait_until_ready().unwrap();
+    (0..2).for_each(|index| cluster.nodes[index].kill());
+    for index in 0..2 {
+        std::fs::remove_dir_all(cluster.get_data_directory(index)).unwrap();
+    }
+    (0..2).for_each(|index| restart_node(&mut cluster, index));
+    cluster.run(&["recover", "quorum", "--accept-risk"]);
+    let replicas = cluster.get_node_status(2).unwrap().replicas;
+    assert!(replicas.iter().all(|replica| replica.term > 1 << 20), "{replicas:?}");
+    assert_serves(&cluster);
+}

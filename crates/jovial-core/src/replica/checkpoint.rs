@@ -9,7 +9,7 @@ use super::group::{Corruption, Replica};
 use super::membership::Membership;
 use super::message::{AppendResponse, Body, Origin, RequestEcho};
 use super::timing::{SNAPSHOT_INSTALL_TICKS, SNAPSHOT_RETRY_TICKS, STABLE_TICKS};
-use super::{GroupLog, Position, ReplicaState};
+use super::{GroupLog, Position};
 use crate::storage::{Checkpoint, SnapshotId, StorageCommand};
 
 /// The contents of `Checkpoint::metadata`.
@@ -22,7 +22,11 @@ pub struct CheckpointMetadata {
 
 impl CheckpointMetadata {
     pub fn decode(checkpoint: &Checkpoint) -> Option<Self> {
-        postcard::from_bytes(&checkpoint.metadata).ok()
+        let metadata: Self = postcard::from_bytes(&checkpoint.metadata).ok()?;
+        let position = Position { term: metadata.term, index: checkpoint.index };
+        // The engine may ask for a checkpoint of a replica that has applied nothing.
+        (position.is_valid() && (position.index == 0 || metadata.membership.is_valid()))
+            .then_some(metadata)
     }
 }
 
@@ -31,11 +35,13 @@ struct Installation {
     snapshot: SnapshotId,
     from: NodeId,
     checkpoint: Checkpoint,
+    /// The engine reported corruption after the installation began, which may be the snapshot's.
+    is_corrupt: bool,
 }
 
 pub struct CheckpointState {
     /// The index of the latest checkpoint, durable or not.
-    requested_index: u64,
+    pub requested_index: u64,
     /// The size of its state.
     state_bytes: usize,
     is_due: bool,
@@ -126,7 +132,9 @@ impl Replica {
             .min(self.log().checkpoint_index)
             .min(self.raft.raft_log.persisted)
             .min(self.written.index);
-        if index > self.log().truncated().index {
+        // The snapshot that repairs a corrupt replica must reach the start of its log.
+        let is_pinned = self.corruption != Corruption::None || self.checkpoints.is_installing();
+        if index > self.log().truncated().index && !is_pinned {
             self.archive_entries(index);
             self.raft.mut_store().truncate(index);
         }
@@ -157,9 +165,12 @@ impl Replica {
     }
 
     pub(super) fn handle_corrupt(&mut self) {
-        if self.damage == Corruption::None {
+        if let Some(installation) = &mut self.checkpoints.installation {
+            installation.is_corrupt = true;
+        }
+        if self.corruption == Corruption::None {
             tracing::error!(group = %self.group, "the replica's data is corrupt, and will be rebuilt from its peers");
-            self.damage = Corruption::Data;
+            self.corruption = Corruption::Data;
         }
     }
 
@@ -178,7 +189,7 @@ impl Replica {
         // No follower has become able to take over by a transfer. One may still win an election.
         let has_waited =
             self.leadership.as_ref().is_some_and(|it| it.transfer_ticks >= STABLE_TICKS);
-        if !is_delivered && self.damage != Corruption::None && has_waited {
+        if !is_delivered && self.corruption != Corruption::None && has_waited {
             self.resign();
         }
         if let Some(follower) = self.get_follower_mut(to) {
@@ -221,11 +232,14 @@ impl Replica {
             && !self.checkpoints.is_installing();
         if let Some(metadata) = CheckpointMetadata::decode(&checkpoint).filter(|_| is_idle) {
             let position = Position { term: metadata.term, index: checkpoint.index };
-            // Entries after a matching one may have been acknowledged, so they must not be discarded.
-            if position.index > self.commit
-                && self.log().get_position(position.index) != Some(position)
-            {
-                self.checkpoints.installation = Some(Installation { snapshot, from, checkpoint });
+            let is_needed = if self.log().get_position(position.index) == Some(position) {
+                self.corruption != Corruption::None
+            } else {
+                position.index > self.commit && position.term >= self.get_position(self.commit).term
+            };
+            if is_needed {
+                self.checkpoints.installation =
+                    Some(Installation { snapshot, from, checkpoint, is_corrupt: false });
                 return self.storage_commands.push(StorageCommand::InstallSnapshot { snapshot });
             }
         }
@@ -239,8 +253,15 @@ impl Replica {
             return;
         };
         let leader = self.get_leader();
-        let state = ReplicaState { truncated: Position::default(), commit: 0, ..self.get_state() };
-        self.restart_from(GroupLog { state, entries: Vec::new() }, Some(installation.checkpoint));
+        // Entries after a matching one may have been acknowledged, so they must not be discarded.
+        let entries = self.log().entries_after(0).cloned().collect();
+        self.restart_from(
+            GroupLog { state: self.get_state(), entries },
+            Some(installation.checkpoint),
+        );
+        if installation.is_corrupt {
+            self.handle_corrupt();
+        }
         self.raft.election_elapsed = 0;
         if leader == Some(installation.from) {
             let response =

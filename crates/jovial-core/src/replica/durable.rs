@@ -16,6 +16,16 @@ pub struct Position {
     pub index: u64,
 }
 
+/// No valid term or index exceeds this, so arithmetic on those of a peer cannot overflow.
+pub(super) const MAX_TERM_OR_INDEX: u64 = 1 << 62;
+
+impl Position {
+    /// Returns whether this is the position of an entry, or the start of a log.
+    pub(super) fn is_valid(self) -> bool {
+        (self.term == 0) == (self.index == 0) && self.term.max(self.index) <= MAX_TERM_OR_INDEX
+    }
+}
+
 /// What a log entry's data is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EntryKind {

@@ -46,7 +46,7 @@ impl Replica {
     }
 
     fn is_fit_to_lead(&self, node_state: &NodeState) -> bool {
-        node_state.is_healthy() && self.damage == Corruption::None
+        node_state.is_healthy() && self.corruption == Corruption::None
     }
 
     /// Returns the number of voters that campaign before this one.
@@ -139,7 +139,7 @@ impl Replica {
         }
         let mut trust = self.identity.trust;
         // It cannot lead, so insisting on its longer log could block every election. It votes as an empty disk would.
-        if self.damage == Corruption::Checkpoint && request.last < self.log().last() {
+        if self.corruption == Corruption::Checkpoint && request.last < self.log().last() {
             (request.last, trust) = (self.log().last(), Trust::Stale);
         }
         self.step(

@@ -4,15 +4,12 @@ use std::iter;
 
 use raft::eraftpb::{Message, MessageType};
 
-use super::group::{Corruption, Replica};
-use super::message::{Append, Heartbeat, Incarnation, Origin, RequestEcho};
+use super::group::Replica;
+use super::message::{Append, Heartbeat, Origin, RequestEcho};
 use super::{Entry, Position, Trust};
 
 impl Replica {
     pub(super) fn handle_append(&mut self, origin: Origin, append: Append) {
-        if !append.is_well_formed(origin.term) {
-            return tracing::warn!(group = %self.group, from = %origin.node, "ignored a malformed append");
-        }
         if origin.term >= self.raft.term && self.contradicts_committed_entries(&append) {
             tracing::error!(
                 group = %self.group, leader = %origin.node, commit = self.commit,
@@ -55,16 +52,6 @@ impl Replica {
         if self.identity.trust != Trust::Trusted {
             tracing::debug!(group = %self.group, "the replica has recovered");
             self.identity.trust = Trust::Trusted;
-        }
-    }
-
-    pub(super) fn handle_rebuild(&mut self, origin: Origin, recipient: Incarnation) {
-        if recipient == self.identity.incarnation
-            && origin.term == self.raft.term
-            && self.damage != Corruption::None
-        {
-            tracing::warn!(group = %self.group, leader = %origin.node, "rebuilding a corrupt replica from its leader");
-            self.destruction = Some(self.get_position(self.commit));
         }
     }
 }

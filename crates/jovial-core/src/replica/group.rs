@@ -20,6 +20,7 @@ use super::message::{
 };
 use super::node_state::NodeState;
 use super::quorum::{has_recovery_quorum, has_trusted_majority};
+use super::repair::Repair;
 use super::timing::{FAILURE_TICKS, VOTE_LEASE_TICKS};
 use super::{
     Entry, EntryKind, GroupLog, GroupStatus, GroupTarget, GroupWrite, MemberStatus, Position,
@@ -56,7 +57,8 @@ pub struct Replica {
     pub raft: Raft<MemoryLog>,
     pub identity: Identity,
     pub vote_floor: Position,
-    pub damage: Corruption,
+    pub corruption: Corruption,
+    pub repair: Repair,
     /// As of the last applied entry.
     pub membership: Membership,
     pub target: GroupTarget,
@@ -146,7 +148,7 @@ impl Replica {
             .as_ref()
             .map_or(Some(CheckpointMetadata::default()), CheckpointMetadata::decode);
         let index = checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.index);
-        let (damage, applied, membership, needs_reset) = match decoded {
+        let (corruption, applied, membership, needs_reset) = match decoded {
             Some(metadata) if index >= log.state.truncated.index => {
                 let needs_reset = align_log(&mut log, Position { term: metadata.term, index });
                 (Corruption::None, index, metadata.membership, needs_reset)
@@ -166,7 +168,8 @@ impl Replica {
             node,
             identity: Identity { incarnation, trust: stored_state.trust },
             vote_floor: stored_state.vote_floor,
-            damage,
+            corruption,
+            repair: Repair::default(),
             membership,
             target: GroupTarget::default(),
             commit: raft.raft_log.committed,
@@ -183,7 +186,7 @@ impl Replica {
                 vote_sequence: 0,
             },
             announced_term: None,
-            restored_event: (damage == Corruption::None).then_some(ReplicaEvent::Restored {
+            restored_event: (corruption == Corruption::None).then_some(ReplicaEvent::Restored {
                 group,
                 index,
                 state,
@@ -222,7 +225,7 @@ impl Replica {
     pub fn bootstrap(&mut self, voters: &[NodeId]) {
         let is_blank = self.log().last().index == 0
             && self.vote_floor.index == 0
-            && self.damage == Corruption::None;
+            && self.corruption == Corruption::None;
         if is_blank && !self.checkpoints.is_installing() {
             let mut state =
                 ReplicaState { commit: 1, trust: Trust::Unverified, ..self.get_state() };
@@ -301,7 +304,10 @@ impl Replica {
             Body::Resign => {}
             Body::CheckMembership { sender } => self.handle_check_membership(origin.node, sender),
             Body::NotMember { recipient, applied } => self.handle_not_member(recipient, applied),
-            Body::Rebuild { recipient } => self.handle_rebuild(origin, recipient),
+            Body::RequestSnapshot { truncated } => {
+                self.handle_snapshot_request(origin.node, truncated)
+            }
+            Body::SnapshotPending => self.repair.record_acceptance(origin.node),
         }
     }
 
@@ -309,6 +315,7 @@ impl Replica {
         if self.leadership.is_some() {
             self.tick_leader(node_state);
         } else if self.destruction.is_none() && !self.checkpoints.is_installing() {
+            self.tick_repair();
             self.tick_election(node_state);
         }
     }
@@ -343,7 +350,7 @@ impl Replica {
         self.commit = self.raft.raft_log.committed;
         self.election.last_leader = self.get_leader().or(self.election.last_leader);
 
-        let is_corrupt = self.damage != Corruption::None;
+        let is_corrupt = self.corruption != Corruption::None;
         let context =
             SendContext { sender: self.identity, is_corrupt, commit: self.commit, request };
         let mut messages = std::mem::take(&mut self.raft.msgs);
@@ -404,7 +411,8 @@ impl Replica {
     /// Emits the committed entries and the changes of leadership, in the order that `ReplicaEvent` promises.
     pub fn deliver_events(&mut self, events: &mut Vec<ReplicaEvent>) {
         events.extend(self.restored_event.take());
-        let can_apply = self.damage != Corruption::Checkpoint && !self.checkpoints.is_installing();
+        let can_apply =
+            self.corruption != Corruption::Checkpoint && !self.checkpoints.is_installing();
         while can_apply && self.applied() < self.commit {
             let entry = self
                 .log()
@@ -426,7 +434,8 @@ impl Replica {
         }
         self.complete_reads(events);
         // A checkpoint of the first entry could be durable before the replica itself, which would then look wiped.
-        if can_apply && self.checkpoints.take_due() && self.applied() > 1 {
+        let is_intact = can_apply && self.corruption == Corruption::None;
+        if is_intact && self.checkpoints.take_due() && self.applied() > 1 {
             events.push(ReplicaEvent::CheckpointDue { group: self.group, index: self.applied() });
         }
     }
@@ -478,6 +487,8 @@ impl Replica {
             applied_index: self.applied(),
             last_entry: self.log().last(),
             trust: self.identity.trust,
+            is_corrupt: self.corruption != Corruption::None,
+            is_repairing: self.repair.is_in_progress() || self.checkpoints.is_installing(),
             members: self.membership.nodes().map(describe_member).collect(),
             waiting_for: self.membership.voters.iter().copied().filter(is_awaited).collect(),
         }

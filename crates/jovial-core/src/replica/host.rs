@@ -7,7 +7,7 @@ use bytes::Bytes;
 use jovial_types::{GroupId, NodeId};
 
 use super::checkpoint::limit_log_memory;
-use super::group::{Corruption, Replica, WriteProgress};
+use super::group::{Replica, WriteProgress};
 use super::message::{Body, GroupMessage, Origin};
 use super::node_state::NodeState;
 use super::sync_queue::SyncQueue;
@@ -184,12 +184,12 @@ impl ReplicaHost {
             return;
         }
         self.node_state.record_message(from, &message);
-        for GroupMessage { group, term, mut body } in message.messages {
-            // `raft` takes a message without a term for a local command.
-            let is_termless = term == 0 && !matches!(body, Body::CheckMembership { .. });
-            if is_termless || PlaneKind::for_group(group) != self.plane {
+        for message in message.messages {
+            if !message.is_well_formed() || PlaneKind::for_group(message.group) != self.plane {
+                tracing::warn!(group = %message.group, %from, "ignored a malformed replica message");
                 continue;
             }
+            let GroupMessage { group, term, mut body } = message;
             let creates_replica = match &body {
                 Body::Append(_) | Body::Heartbeat(_) => true,
                 Body::VoteRequest(request) => {
@@ -203,6 +203,11 @@ impl ReplicaHost {
             // The leader sends dropped entries again, after a heartbeat.
             if let Body::Append(append) = &mut body
                 && self.is_log_full(group, 3 * self.log_budget_bytes / 2)
+                && self
+                    .replicas
+                    .by_group
+                    .get(&group)
+                    .is_some_and(|it| !it.is_repair_blocked(append))
             {
                 append.entries.clear();
             }
@@ -345,9 +350,7 @@ impl ReplicaHost {
         let is_large = |replica: &Replica| {
             let reclaimable_bytes =
                 replica.log().get_bytes_after(0) - replica.log().get_bytes_after(replica.commit);
-            // A damaged replica stores no checkpoint, and may be needed for the commit that permits its rebuild.
-            replica.damage == Corruption::None
-                && reclaimable_bytes > limit_bytes / self.replicas.by_group.len() / 2
+            reclaimable_bytes > limit_bytes / self.replicas.by_group.len() / 2
         };
         self.sync_queue.unsynced_bytes() > self.log_budget_bytes / 2
             || (self.log_bytes > limit_bytes

@@ -47,7 +47,8 @@ pub struct NotLeader {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ReplicaEvent {
     /// Replace the state machine with `state`, or with an empty one if it is `None`. This is the
-    /// first event of a replica, and follows each installed snapshot.
+    /// first event of a replica, and follows each installed snapshot. After the repair of a corrupt
+    /// replica, `index` can be below entries that were delivered, which are then delivered again.
     Restored { group: GroupId, index: u64, state: Option<Bytes> },
     /// Apply a proposal. Indexes increase, with gaps for the host's own entries.
     Committed { group: GroupId, index: u64, term: u64, data: Bytes },
@@ -76,6 +77,10 @@ pub struct GroupStatus {
     pub last_entry: Position,
     /// The trust of this node's replica.
     pub trust: Trust,
+    /// The storage engine has lost some of this replica's data. Its log is intact.
+    pub is_corrupt: bool,
+    /// A peer's snapshot is about to replace this replica's data.
+    pub is_repairing: bool,
     /// The voters and learners. Only the leader knows all their fields.
     pub members: Vec<MemberStatus>,
     /// Without a leader: the voters that cannot be reached.

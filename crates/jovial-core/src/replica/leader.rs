@@ -8,11 +8,13 @@ use raft::Progress;
 use raft::eraftpb::MessageType;
 
 use super::group::Replica;
+use super::membership::Membership;
 use super::message::{
     AppendResponse, Body, Heartbeat, HeartbeatResponse, Identity, Origin, RequestEcho,
     from_raft_id, to_raft_id,
 };
 use super::node_state::NodeState;
+use super::quorum::{has_recovery_quorum, has_trusted_majority};
 use super::timing::FAILURE_TICKS;
 use super::{Entry, EntryKind, NotLeader, ReplicaEvent, Trust};
 
@@ -107,29 +109,45 @@ impl Replica {
         &self,
         predicate: impl Fn(NodeId, Option<&Follower>) -> bool,
     ) -> bool {
-        let Some(leadership) = &self.leadership else { return false };
-        let followers = leadership
-            .followers
-            .iter()
-            .filter(|(node, follower)| predicate(**node, Some(follower)));
-        let followers =
-            followers.filter_map(|(node, follower)| Some((*node, follower.identity?.trust)));
-        self.has_quorum(
-            followers.chain(predicate(self.node, None).then_some((self.node, self.identity.trust))),
-        )
+        self.has_quorum(self.list_supporters(&predicate))
+    }
+
+    fn list_supporters(
+        &self,
+        predicate: &impl Fn(NodeId, Option<&Follower>) -> bool,
+    ) -> impl Iterator<Item = (NodeId, Trust)> + Clone {
+        let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
+        let followers = followers.filter(|(node, follower)| predicate(**node, Some(follower)));
+        let is_supporter = self.leadership.is_some() && predicate(self.node, None);
+        followers
+            .filter_map(|(node, follower)| Some((*node, follower.identity?.trust)))
+            .chain(is_supporter.then_some((self.node, self.identity.trust)))
     }
 
     /// Lowers the commit index that `raft` found by a plain majority to what the quorum rule allows.
+    ///
+    /// An entry that follows a membership entry also needs a quorum of that membership.
     pub(super) fn compute_leader_commit(&self) -> u64 {
         let is_committed = |index: &u64| {
+            let has_entry = |node, _: Option<&Follower>| self.get_matched(node) >= *index;
+            let supporters = self.list_supporters(&has_entry);
+            let preceding = self.log().entries_after(self.applied());
+            let mut memberships = preceding
+                .take_while(|entry| entry.index < *index)
+                .filter(|entry| entry.kind == EntryKind::Membership)
+                .map(Membership::from_entry);
             self.get_position(*index).term == self.raft.term
-                && self.has_member_quorum(|node, _| self.get_matched(node) >= *index)
+                && self.has_quorum(supporters.clone())
+                && memberships.all(|next| {
+                    has_trusted_majority(&next.voters, supporters.clone())
+                        || has_recovery_quorum(&next.voters, supporters.clone())
+                })
         };
         let majority_index = self.raft.raft_log.committed;
         if is_committed(&majority_index) {
             return majority_index;
         }
-        let matched = self.membership.voters.iter().map(|node| self.get_matched(*node));
+        let matched = self.membership.nodes().map(|node| self.get_matched(node));
         let candidates = matched.filter(|index| (self.commit + 1..majority_index).contains(index));
         candidates.filter(is_committed).max().unwrap_or(self.commit)
     }

@@ -21,11 +21,23 @@ impl Membership {
         voters.iter().fold(Self::default(), |membership, voter| membership.with_voter(*voter))
     }
 
-    /// Decodes an entry of kind `Membership`.
+    /// Returns `None` unless `data` encodes a valid membership.
+    pub fn decode(data: &[u8]) -> Option<Self> {
+        postcard::from_bytes(data).ok().filter(Self::is_valid)
+    }
+
+    /// Decodes an entry of kind `Membership`, which was validated when it entered the log.
     pub fn from_entry(entry: &Entry) -> Self {
-        postcard::from_bytes(&entry.data).unwrap_or_else(|error| {
-            panic!("invalid membership entry: index={}, error={error}", entry.index)
-        })
+        Self::decode(&entry.data)
+            .unwrap_or_else(|| panic!("invalid membership entry: index={}", entry.index))
+    }
+
+    /// Returns whether there is a voter, and the fields keep their invariants.
+    pub fn is_valid(&self) -> bool {
+        !self.voters.is_empty()
+            && !self.contains(NodeId::default())
+            && [&self.voters, &self.learners].iter().all(|nodes| nodes.is_sorted_by(|a, b| a < b))
+            && self.learners.iter().all(|node| self.voters.binary_search(node).is_err())
     }
 
     pub fn to_entry(&self, term: u64, index: u64) -> Entry {

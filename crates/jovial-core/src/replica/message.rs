@@ -5,7 +5,9 @@ use jovial_types::{GroupId, NodeId};
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, Position, Trust};
+use super::durable::MAX_TERM_OR_INDEX;
+use super::membership::Membership;
+use super::{Entry, EntryKind, Position, Trust};
 
 /// What one host has to tell another after a poll. Without group messages, it is a node heartbeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -120,10 +122,34 @@ pub enum Body {
         recipient: Incarnation,
         applied: Position,
     },
-    /// The group has a quorum without the corrupt recipient, which may discard its replica.
-    Rebuild {
-        recipient: Incarnation,
+    /// A corrupt replica, whose log continues `truncated`, asks for a snapshot of at least that entry.
+    RequestSnapshot {
+        truncated: Position,
     },
+    /// The sender is preparing or sending the requested snapshot.
+    SnapshotPending,
+}
+
+impl GroupMessage {
+    /// Returns whether a correct replica could have sent the message, as far as the message alone shows.
+    pub fn is_well_formed(&self) -> bool {
+        let is_past = |position: Position| position.is_valid() && position.term <= self.term;
+        let is_body_valid = match &self.body {
+            // A replica that has heard of no term yet may send these.
+            Body::CheckMembership { .. } | Body::SnapshotPending => true,
+            Body::RequestSnapshot { truncated } => is_past(*truncated),
+            _ if self.term == 0 => false,
+            Body::Append(append) => append.is_well_formed(self.term),
+            Body::AppendResponse(response) => response.conflict.is_none_or(is_past),
+            Body::VoteRequest(request) => is_past(request.last) && is_past(request.commit),
+            Body::VoteResponse(response) => is_past(response.commit),
+            Body::NotMember { applied, .. } => is_past(*applied),
+            Body::Heartbeat(_) | Body::HeartbeatResponse(_) | Body::TimeoutNow | Body::Resign => {
+                true
+            }
+        };
+        is_body_valid && self.term <= MAX_TERM_OR_INDEX
+    }
 }
 
 impl Body {
@@ -173,9 +199,14 @@ impl Append {
         let follow = |previous: Position, entry: &Entry| {
             let is_next =
                 previous.index.checked_add(1) == Some(entry.index) && previous.term <= entry.term;
-            (is_next && entry.term > 0).then(|| entry.position())
+            let is_data_valid = match entry.kind {
+                EntryKind::Command => true,
+                EntryKind::Empty => entry.data.is_empty(),
+                EntryKind::Membership => Membership::decode(&entry.data).is_some(),
+            };
+            Some(entry.position()).filter(|it| is_next && is_data_valid && it.is_valid())
         };
-        (self.previous.term == 0) == (self.previous.index == 0)
+        self.previous.is_valid()
             && self
                 .entries
                 .iter()

@@ -40,7 +40,10 @@ mod message;
 mod node_state;
 mod placement;
 mod quorum;
+mod repair;
 mod sync_queue;
+#[cfg(test)]
+mod tests;
 mod timing;
 
 pub use durable::{

@@ -8,13 +8,12 @@ use std::collections::BTreeSet;
 use jovial_types::NodeId;
 use raft::eraftpb::MessageType;
 
+use super::Position;
 use super::group::{Corruption, Replica};
-use super::leader::Follower;
 use super::membership::Membership;
 use super::message::{Body, Incarnation, Origin, RequestEcho};
 use super::node_state::NodeState;
 use super::timing::{STABLE_TICKS, TRANSFER_TICKS};
-use super::{Position, Trust};
 
 /// Added to the term in a forced recovery, so that no election of the lost voters has reached it.
 pub(crate) const FORCED_TERM_INCREMENT: u64 = 1 << 20;
@@ -47,7 +46,6 @@ impl Replica {
             let entry = next.to_entry(0, 0);
             self.raft.pending_conf_index = self.append_entry(entry.kind, entry.data);
         }
-        self.permit_rebuild();
     }
 
     /// Returns the voter that should lead instead of this one.
@@ -56,7 +54,7 @@ impl Replica {
         let is_eligible = |node: &NodeId| *node != self.node && self.is_caught_up(*node);
         let eligible = self.membership.voters.iter().copied().filter(is_eligible);
         let is_yielding = self.leadership.as_ref().is_some_and(|leadership| leadership.is_yielding);
-        if is_yielding || !node_state.is_healthy() || self.damage != Corruption::None {
+        if is_yielding || !node_state.is_healthy() || self.corruption != Corruption::None {
             let healthy = eligible.filter(|node| node_state.is_peer_healthy(*node));
             return healthy.max_by_key(|node| {
                 (target.preferred_leader == Some(*node), self.get_matched(*node))
@@ -131,27 +129,6 @@ impl Replica {
         self.collect_raft_output(RequestEcho::None);
     }
 
-    /// Lets one corrupt follower at a time discard its replica, if the group can do without it.
-    fn permit_rebuild(&mut self) {
-        let Some(leadership) = &self.leadership else { return };
-        let mut active = leadership.followers.iter().filter(|(_, follower)| follower.is_active());
-        let Some((&corrupt, follower)) = active.find(|(_, follower)| follower.is_corrupt) else {
-            return;
-        };
-        let is_usable = |follower: &Follower| {
-            follower.is_active()
-                && follower.identity.is_some_and(|identity| identity.trust == Trust::Trusted)
-        };
-        if self.damage == Corruption::None
-            && self.has_member_quorum(|node, follower| {
-                node != corrupt && follower.is_none_or(is_usable)
-            })
-            && let Some(identity) = follower.identity
-        {
-            self.send(corrupt, Body::Rebuild { recipient: identity.incarnation });
-        }
-    }
-
     /// Asks every node that may lead the group whether this replica is still a member.
     pub(super) fn check_membership(&mut self) {
         if self.target.voters.contains(&self.node) {
@@ -196,7 +173,8 @@ impl Replica {
 
     /// Declares the whole local log committed, and this replica the only voter. Refuses if the group has a leader.
     pub(super) fn force_sole_voter(&mut self) -> bool {
-        let is_usable = self.damage != Corruption::Checkpoint && !self.checkpoints.is_installing();
+        let is_usable =
+            self.corruption != Corruption::Checkpoint && !self.checkpoints.is_installing();
         if !is_usable || self.get_leader().is_some() || self.log().last().index == 0 {
             return false;
         }

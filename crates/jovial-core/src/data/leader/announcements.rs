@@ -125,6 +125,8 @@ mod tests {
         };
         let mut list_announcers = |secs, nodes: [_; 3]| {
             let status = GroupStatus {
+                is_corrupt: false,
+                is_repairing: false,
                 group,
                 leader: Some(leader),
                 term: 1,

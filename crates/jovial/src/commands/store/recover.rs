@@ -7,9 +7,9 @@ use anyhow::{Context, Result, bail};
 use clap::Subcommand;
 use jovial_client::Client;
 use jovial_cluster::AdminClient;
-use jovial_proto::admin::{AdminRequest, AdminResponse, NodeStatus};
+use jovial_proto::admin::{AdminRequest, AdminResponse, NodeStatus, ReplicaStatus};
 use jovial_proto::control::Topology;
-use jovial_types::{Error, GroupId};
+use jovial_types::{Error, ErrorKind, GroupId};
 use serde_json::json;
 
 use super::create_admin_client;
@@ -18,6 +18,10 @@ use crate::runtime;
 
 /// A group counts as lost only if it has no leader for this long, which is several elections.
 const OBSERVATION_PERIOD: Duration = Duration::from_secs(3);
+/// How long one plan waits for the groups that are recovering unaided.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
+/// The most plans that one command makes. The last must find that every group serves.
+const MAX_PLAN_COUNT: usize = 5;
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
@@ -80,59 +84,157 @@ async fn vouch_for_disk(
 
 async fn recover_quorum(is_risk_accepted: bool, options: &GlobalOptions) -> Result<()> {
     let client = create_admin_client(options)?;
-    let topology = Client::connect(options.client_config()?).await?.get_topology().await?;
-    let survivors = plan_recovery(&client, &topology).await?;
-    if survivors.is_empty() {
-        return Ok(options.output().print(&json!({"groups": []}), "Every group has a leader.")?);
+    let mut is_changed = false;
+    for _ in 0..MAX_PLAN_COUNT {
+        // A rebuilt catalog may know of other groups than the topology that was saved.
+        let topology = Client::connect(options.client_config()?).await?.get_topology().await?;
+        let plan = plan_recovery(&client, &topology).await?;
+        if plan.survivors.is_empty() {
+            if !plan.unrecoverable.is_empty() {
+                bail!(Error::new(
+                    ErrorKind::Unavailable,
+                    format!(
+                        "no node has an intact replica of groups {}: restore a backup into a new cluster",
+                        format_groups(&plan.unrecoverable)
+                    )
+                ));
+            }
+            if !is_changed {
+                options.output().print(&json!({"groups": []}), "Every group has a leader.")?;
+            }
+            return Ok(());
+        }
+        if !is_risk_accepted {
+            let steps = plan.survivors.iter().map(|(address, groups)| {
+                format!("groups {} from {address}", format_groups(groups))
+            });
+            bail!(Error::invalid(format!(
+                "nothing was changed. The plan is to rebuild {}. Whatever only the lost disks had is \
+                 lost for good: acknowledged transactions can vanish, a transaction across partitions \
+                 can become partial, and recently created or moved collections can be unreachable. \
+                 Stop all clients first, and never start a lost disk again. To proceed, pass --accept-risk",
+                steps.collect::<Vec<_>>().join("; ")
+            )));
+        }
+        for (address, groups) in plan.survivors {
+            let groups =
+                request_repair(&client, &address, AdminRequest::ForceSoleVoter(groups)).await?;
+            if !groups.is_empty() {
+                let text = format!("Rebuilding groups {} from {address}.", format_groups(&groups));
+                options.output().print(&json!({"address": address, "groups": groups}), text)?;
+                is_changed = true;
+            }
+        }
     }
-    if !is_risk_accepted {
-        let steps = survivors
-            .iter()
-            .map(|(address, groups)| format!("groups {} from {address}", format_groups(groups)));
-        bail!(Error::invalid(format!(
-            "nothing was changed. The plan is to rebuild {}. Whatever only the lost disks had is \
-             lost for good: acknowledged transactions can vanish, a transaction across partitions \
-             can become partial, and recently created or moved collections can be unreachable. \
-             Stop all clients first, and never start a lost disk again. To proceed, pass --accept-risk",
-            steps.collect::<Vec<_>>().join("; ")
-        )));
-    }
-    for (address, groups) in survivors {
-        let groups =
-            request_repair(&client, &address, AdminRequest::ForceSoleVoter(groups)).await?;
-        let text = format!("Rebuilding groups {} from {address}.", format_groups(&groups));
-        options.output().print(&json!({"address": address, "groups": groups}), text)?;
-    }
-    Ok(())
+    bail!(Error::new(
+        ErrorKind::Unavailable,
+        format!(
+            "some groups still have no leader after {MAX_PLAN_COUNT} attempts: see `jovial status`"
+        )
+    ))
 }
 
-/// Returns the leaderless groups, by the address of the node that has the most complete log.
-async fn plan_recovery(
-    client: &AdminClient,
-    topology: &Topology,
-) -> Result<BTreeMap<String, Vec<GroupId>>> {
-    let mut lost: Vec<_> = topology.groups.iter().map(|placement| placement.group).collect();
-    let deadline = Instant::now() + OBSERVATION_PERIOD;
-    let statuses = loop {
-        let statuses = get_all_statuses(client, topology).await?;
-        lost.retain(|group| !statuses.iter().any(|status| status.led_groups.contains(group)));
-        if lost.is_empty() || Instant::now() > deadline {
-            break statuses;
-        }
-        tokio::time::sleep(OBSERVATION_PERIOD / 10).await;
-    };
-    let mut survivors = BTreeMap::<_, Vec<_>>::new();
-    for group in lost {
-        let logs = statuses.iter().filter_map(|status| {
-            let replica = status.replicas.iter().find(|replica| replica.group == group)?;
-            (replica.last_entry.1 > 0).then_some((replica.last_entry, &status.address))
+/// What to do about the groups that cannot elect a leader.
+#[derive(Default)]
+struct Plan {
+    /// The groups to rebuild, by the address of the node with the best replica.
+    survivors: BTreeMap<String, Vec<GroupId>>,
+    unrecoverable: Vec<GroupId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum GroupCondition {
+    /// It has a leader, which a majority of trusted voters follow.
+    Serving,
+    /// It may yet serve unaided, or a better replica may appear.
+    Recovering,
+    Leaderless,
+}
+
+fn list_replicas(
+    statuses: &[NodeStatus],
+    group: GroupId,
+) -> impl Iterator<Item = (&NodeStatus, &ReplicaStatus)> + Clone {
+    statuses.iter().filter_map(move |node| {
+        Some((node, node.replicas.iter().find(|replica| replica.group == group)?))
+    })
+}
+
+/// A leader's own word is not enough, since it notices the loss of its followers only after a timeout.
+fn assess_group(statuses: &[NodeStatus], group: GroupId) -> GroupCondition {
+    let replicas = list_replicas(statuses, group);
+    let mut leaders = replicas.clone().filter(|(node, _)| node.led_groups.contains(&group));
+    let has_majority = |leader: &ReplicaStatus| {
+        let supporters = replicas.clone().filter(|(node, replica)| {
+            (replica.leader, replica.term) == (leader.leader, leader.term)
+                && !replica.is_recovering
+                && node.node.is_some_and(|id| leader.voters.contains(&id))
         });
-        let (_, address) = logs.max().with_context(|| {
-            format!("no node has anything of group {group}: restore a backup into a new cluster")
-        })?;
-        survivors.entry(address.clone()).or_default().push(group);
+        supporters.count() > leader.voters.len() / 2
+    };
+    // A node that is still opening its disk may have the best replica.
+    let is_complete = statuses.iter().all(|node| node.is_blank || node.has_listed_replicas);
+    if leaders.clone().any(|(_, leader)| has_majority(leader)) {
+        GroupCondition::Serving
+    } else if !is_complete
+        || leaders.next().is_some()
+        || replicas.clone().any(|(_, it)| it.is_repairing)
+    {
+        GroupCondition::Recovering
+    } else {
+        GroupCondition::Leaderless
     }
-    Ok(survivors)
+}
+
+/// Returns the address of the intact replica of `group` with the most complete log.
+///
+/// A corrupt replica with a longer log competes too, once a peer's snapshot has repaired it.
+fn choose_survivor(statuses: &[NodeStatus], group: GroupId) -> Option<&str> {
+    let replicas = list_replicas(statuses, group);
+    // A wiped founder recreates the first entry, so that entry alone is no copy of a group that had more.
+    let min_index = replicas.clone().map(|(_, replica)| replica.last_entry.1).max()?.clamp(1, 2);
+    let usable =
+        replicas.filter(|(_, replica)| !replica.is_corrupt && replica.last_entry.1 >= min_index);
+    let (node, _) = usable.max_by_key(|(node, replica)| (replica.last_entry, &node.address))?;
+    Some(&node.address)
+}
+
+/// Waits until each group either serves or has been leaderless for `OBSERVATION_PERIOD`.
+async fn plan_recovery(client: &AdminClient, topology: &Topology) -> Result<Plan> {
+    let started_at = Instant::now();
+    let mut leaderless_since = BTreeMap::new();
+    loop {
+        let (statuses, now) = (get_all_statuses(client, topology).await?, Instant::now());
+        let (mut plan, mut undecided) = (Plan::default(), Vec::new());
+        for group in topology.groups.iter().map(|placement| placement.group) {
+            let condition = assess_group(&statuses, group);
+            if condition != GroupCondition::Leaderless {
+                leaderless_since.remove(&group);
+                undecided.extend((condition == GroupCondition::Recovering).then_some(group));
+            } else if now < *leaderless_since.entry(group).or_insert(now) + OBSERVATION_PERIOD {
+                undecided.push(group);
+            } else if let Some(address) = choose_survivor(&statuses, group) {
+                plan.survivors.entry(address.to_owned()).or_default().push(group);
+            } else {
+                plan.unrecoverable.push(group);
+            }
+        }
+        let is_overdue = now > started_at + RECOVERY_TIMEOUT;
+        if undecided.is_empty() || (is_overdue && !plan.survivors.is_empty()) {
+            return Ok(plan);
+        }
+        if is_overdue {
+            bail!(Error::new(
+                ErrorKind::Unavailable,
+                format!(
+                    "groups {} do not serve yet, because a node is starting or a replica is being \
+                     rebuilt: repeat this command later",
+                    format_groups(&undecided)
+                )
+            ));
+        }
+        tokio::time::sleep(OBSERVATION_PERIOD / 20).await;
+    }
 }
 
 /// Every node must answer, which shows that no lost majority is merely cut off.
@@ -161,4 +263,61 @@ async fn request_repair(
 
 fn format_groups(groups: &[GroupId]) -> String {
     groups.iter().map(GroupId::to_string).collect::<Vec<_>>().join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use jovial_types::NodeId;
+
+    use super::*;
+
+    const GROUP: GroupId = GroupId::FIRST_PARTITION;
+
+    /// Returns three nodes whose logs end at `last_indexes`, with no leader.
+    fn create_statuses(last_indexes: [u64; 3]) -> Vec<NodeStatus> {
+        let create_status = |(id, index)| NodeStatus {
+            node: Some(NodeId(id)),
+            address: format!("node{id}"),
+            has_listed_replicas: true,
+            replicas: vec![ReplicaStatus {
+                group: GROUP,
+                last_entry: (1, index),
+                voters: (1..=3).map(NodeId).collect(),
+                ..ReplicaStatus::default()
+            }],
+            ..NodeStatus::default()
+        };
+        (1..).zip(last_indexes).map(create_status).collect()
+    }
+
+    #[test]
+    fn choose_longest_log_among_intact_replicas() {
+        let mut statuses = create_statuses([9, 8, 1]);
+        assert_eq!(choose_survivor(&statuses, GROUP), Some("node1"));
+        statuses[0].replicas[0].is_corrupt = true;
+        assert_eq!(choose_survivor(&statuses, GROUP), Some("node2"));
+        statuses[1].replicas[0].is_corrupt = true;
+        assert_eq!(choose_survivor(&statuses, GROUP), None);
+        assert_eq!(choose_survivor(&create_statuses([0, 1, 0]), GROUP), Some("node2"));
+    }
+
+    #[test]
+    fn wait_for_repairs_and_starting_nodes() {
+        let mut statuses = create_statuses([9, 8, 0]);
+        assert_eq!(assess_group(&statuses, GROUP), GroupCondition::Leaderless);
+        statuses[0].replicas[0].is_repairing = true;
+        assert_eq!(assess_group(&statuses, GROUP), GroupCondition::Recovering);
+        statuses[0] = NodeStatus::default();
+        assert_eq!(assess_group(&statuses, GROUP), GroupCondition::Recovering);
+    }
+
+    #[test]
+    fn require_trusted_majority_behind_leader() {
+        let mut statuses = create_statuses([9, 9, 0]);
+        statuses[0].led_groups.push(GROUP);
+        statuses[..2].iter_mut().for_each(|node| node.replicas[0].leader = Some(NodeId(1)));
+        assert_eq!(assess_group(&statuses, GROUP), GroupCondition::Serving);
+        statuses[1].replicas[0].is_recovering = true;
+        assert_eq!(assess_group(&statuses, GROUP), GroupCondition::Recovering);
+    }
 }

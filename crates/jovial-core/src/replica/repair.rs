@@ -1,0 +1,99 @@
+//! Replaces the data of a corrupt replica with a peer's snapshot.
+//!
+//! The replica keeps its log, its vote and its data until the snapshot is installed, and then
+//! replays its log from the snapshot on. A snapshot holds committed state, so any intact replica
+//! can supply it, with or without a leader.
+
+use std::collections::BTreeSet;
+
+use jovial_types::NodeId;
+
+use super::Position;
+use super::group::{Corruption, Replica};
+use super::message::{Append, Body, RequestEcho};
+use super::timing::SNAPSHOT_RETRY_TICKS;
+
+/// Chooses the peer to ask. It asks one at a time, since a second transfer would abort the first.
+#[derive(Default)]
+pub struct Repair {
+    source: Option<NodeId>,
+    /// The leader when `source` was chosen.
+    leader: Option<NodeId>,
+    /// The requests that are still sent to `source` unless it accepts one.
+    remaining_request_count: u32,
+    is_accepted: bool,
+    wait_ticks: u32,
+}
+
+/// The consecutive unanswered requests after which a source that had accepted is given up.
+const MAX_UNANSWERED_REQUEST_COUNT: u32 = 3;
+
+impl Repair {
+    pub fn is_in_progress(&self) -> bool {
+        self.is_accepted
+    }
+
+    pub fn record_acceptance(&mut self, node: NodeId) {
+        if self.source == Some(node) {
+            (self.is_accepted, self.remaining_request_count) = (true, MAX_UNANSWERED_REQUEST_COUNT);
+        }
+    }
+
+    /// Returns the node to send a request to now. A new leader goes first, since it may be sending a snapshot anyway.
+    pub fn tick(&mut self, leader: Option<NodeId>, peers: &BTreeSet<NodeId>) -> Option<NodeId> {
+        if self.wait_ticks > 0 {
+            self.wait_ticks -= 1;
+            return None;
+        }
+        self.wait_ticks = SNAPSHOT_RETRY_TICKS;
+        if leader.is_some() && leader != self.leader {
+            (self.source, self.leader, self.is_accepted) = (leader, leader, false);
+            self.remaining_request_count = 0;
+        } else if self.remaining_request_count > 0 {
+            self.remaining_request_count -= 1;
+        } else {
+            let next = peers.iter().find(|node| Some(**node) > self.source);
+            (self.source, self.is_accepted) = (next.or(peers.first()).copied(), false);
+        }
+        self.source
+    }
+}
+
+impl Replica {
+    pub(super) fn tick_repair(&mut self) {
+        if self.corruption == Corruption::None {
+            return;
+        }
+        let known = self.membership.nodes().chain(self.target.voters.iter().copied());
+        let peers =
+            known.chain(self.election.last_leader).filter(|node| *node != self.node).collect();
+        if let Some(source) = self.repair.tick(self.get_leader(), &peers) {
+            self.send(source, Body::RequestSnapshot { truncated: self.log().truncated() });
+        }
+    }
+
+    pub(super) fn handle_snapshot_request(&mut self, from: NodeId, truncated: Position) {
+        // Only committed entries are truncated, which this replica may not know of that one.
+        if self.leadership.is_none()
+            && self.raft.raft_log.maybe_commit(truncated.index, truncated.term)
+        {
+            self.collect_raft_output(RequestEcho::None);
+        }
+        // The first entry alone is never checkpointed.
+        let required_index = truncated.index.max(2);
+        if self.corruption != Corruption::None || self.commit < required_index {
+            return;
+        }
+        if self.log().checkpoint_index >= required_index {
+            self.send_snapshot(from);
+        } else if self.checkpoints.requested_index < required_index {
+            self.checkpoints.set_due();
+        }
+        self.send(from, Body::SnapshotPending);
+    }
+
+    /// Returns whether the sender of `append` must commit more before its snapshot can repair this replica.
+    pub(super) fn is_repair_blocked(&self, append: &Append) -> bool {
+        self.corruption != Corruption::None && append.commit < self.log().truncated().index.max(2)
+    }
+}

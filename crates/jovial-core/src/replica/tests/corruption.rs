@@ -1,0 +1,72 @@
+use super::cluster::{Cluster, GROUP};
+use crate::replica::{GroupLog, Trust};
+use crate::storage::StorageEvent;
+
+const CORRUPT: StorageEvent = StorageEvent::Corrupt { group: GROUP };
+
+fn start_with_checkpoints() -> Cluster {
+    let mut cluster = Cluster::start(&[1, 2, 3]);
+    cluster.propose("first");
+    cluster.run_for(500);
+    cluster.truncate_logs();
+    cluster
+}
+
+#[test]
+fn repair_leader_in_place_while_another_voter_is_down() {
+    let mut cluster = start_with_checkpoints();
+    cluster.propose("second");
+    cluster.run_without(1000, 3);
+    cluster.send_storage_event(1, CORRUPT);
+    cluster.run_without(2000, 3);
+    let (status, node) = (cluster.get_status(1), &cluster.nodes[&1]);
+    assert_eq!((status.is_corrupt, status.trust), (false, Trust::Trusted));
+    assert_eq!((node.install_count, node.destruction_count), (1, 0));
+    assert_eq!(node.commands, ["first", "second"]);
+}
+
+#[test]
+fn keep_data_while_no_peer_is_intact() {
+    let mut cluster = start_with_checkpoints();
+    (1..=3).for_each(|id| cluster.send_storage_event(id, CORRUPT));
+    cluster.run_for(5000);
+    for id in 1..=3 {
+        let (status, node) = (cluster.get_status(id), &cluster.nodes[&id]);
+        assert_eq!((status.is_corrupt, status.is_repairing), (true, false));
+        assert_eq!((node.install_count, node.destruction_count), (0, 0));
+    }
+}
+
+#[test]
+fn repair_corruption_found_during_install() {
+    let mut cluster = start_with_checkpoints();
+    cluster.start_node(2, GroupLog::default(), None);
+    cluster.get_node(2).is_install_stalled = true;
+    cluster.run_for(1000);
+    assert!(cluster.nodes[&2].pending_install.is_some());
+    cluster.send_storage_event(2, CORRUPT);
+    cluster.get_node(2).is_install_stalled = false;
+    cluster.poll_node(2);
+    assert!(cluster.get_status(2).is_corrupt);
+
+    cluster.run_for(3000);
+    assert!(!cluster.get_status(2).is_corrupt);
+    assert_eq!(cluster.nodes[&2].install_count, 2);
+    assert_eq!(cluster.nodes[&2].commands, ["first"]);
+}
+
+#[test]
+fn combine_intact_logs_with_checkpoint_of_lagging_replica() {
+    let mut cluster = start_with_checkpoints();
+    cluster.propose("second");
+    cluster.run_without(1000, 3);
+    cluster.network.clear();
+    for id in 1..=3 {
+        let node = &cluster.nodes[&id];
+        cluster.start_node(id, node.log.clone(), node.checkpoint.clone().filter(|_| id == 3));
+    }
+    assert!(cluster.get_status(1).is_corrupt && cluster.get_status(2).is_corrupt);
+    cluster.run_for(5000);
+    assert!(cluster.find_leader().is_some());
+    (1..=3).for_each(|id| assert_eq!(cluster.nodes[&id].commands, ["first", "second"]));
+}

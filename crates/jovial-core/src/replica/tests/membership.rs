@@ -1,0 +1,53 @@
+use super::cluster::{Cluster, has_entry};
+use crate::replica::membership::Membership;
+use crate::replica::{EntryKind, GroupLog};
+
+/// Returns a cluster of voters 1 to 3, whose leader has just appended the promotion of node 4.
+fn start_promotion() -> Cluster {
+    let mut cluster = Cluster::start(&[1, 2, 3]);
+    cluster.set_target(&[1, 3, 4], false);
+    for _ in 0..5000 {
+        let last = cluster.nodes[&1].log.entries.last().unwrap();
+        if last.kind == EntryKind::Membership && Membership::from_entry(last).voters.len() == 4 {
+            return cluster;
+        }
+        cluster.run_for(1);
+    }
+    panic!("node 4 was not promoted");
+}
+
+#[test]
+fn commit_after_membership_entry_only_with_new_majority() {
+    let mut cluster = start_promotion();
+    cluster.propose("first");
+    cluster.run_filtered(4, |_, to, message| to == 2 || !has_entry(message, "first"));
+    assert!(cluster.nodes.values().all(|node| node.commands.is_empty()));
+    cluster.run_for(1000);
+    assert_eq!(cluster.nodes[&1].commands, ["first"]);
+}
+
+#[test]
+fn keep_acknowledged_entry_across_promotion_and_disk_loss() {
+    for recipients in [&[2][..], &[2, 3], &[2, 4], &[3, 4]] {
+        let mut cluster = start_promotion();
+        cluster.propose("first");
+        cluster.run_filtered(4, |_, to, message| {
+            recipients.contains(&to) || !has_entry(message, "first")
+        });
+        let acknowledged = cluster.nodes[&1].commands.clone();
+        assert_eq!(acknowledged.len(), recipients.len() - 1);
+
+        cluster.network.clear();
+        cluster.start_node(1, GroupLog::default(), None);
+        cluster.run_without(5000, 2);
+        cluster.run_for(5000);
+        cluster.propose("second");
+        cluster.run_for(500);
+        let applied = &cluster.nodes[&3].commands;
+        assert!(
+            applied.starts_with(&acknowledged),
+            "recipients={recipients:?}, applied={applied:?}"
+        );
+        assert_eq!(applied.last().unwrap(), "second");
+    }
+}

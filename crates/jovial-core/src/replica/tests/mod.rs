@@ -1,0 +1,6 @@
+//! Scenarios on several hosts, with a network and disks that the test controls.
+
+mod cluster;
+mod corruption;
+mod malformed;
+mod membership;
