@@ -57,6 +57,8 @@ pub struct Replica {
     pub raft: Raft<MemoryLog>,
     pub identity: Identity,
     pub vote_floor: Position,
+    /// It started with the first entry alone, and has not voted since.
+    has_never_voted: bool,
     pub corruption: Corruption,
     pub repair: Repair,
     /// As of the last applied entry.
@@ -168,6 +170,7 @@ impl Replica {
             node,
             identity: Identity { incarnation, trust: stored_state.trust },
             vote_floor: stored_state.vote_floor,
+            has_never_voted: (stored_state.term, last_index) == (1, 1),
             corruption,
             repair: Repair::default(),
             membership,
@@ -229,6 +232,9 @@ impl Replica {
         if is_blank && !self.checkpoints.is_installing() {
             let mut state =
                 ReplicaState { commit: 1, trust: Trust::Unverified, ..self.get_state() };
+            if state.term > 1 {
+                state.trust = self.identity.trust;
+            }
             state.term = state.term.max(1);
             self.restart_from(
                 GroupLog { state, entries: vec![Membership::from_voters(voters).to_entry(1, 1)] },
@@ -289,6 +295,15 @@ impl Replica {
     pub fn handle_message(&mut self, origin: Origin, body: Body, node_state: &mut NodeState) {
         if self.destruction.is_some() || self.checkpoints.is_installing() {
             return;
+        }
+        // The first election needs all voters but a minority of one, so a replica that has had no
+        // part in any may have been recreated on a wiped disk. It must not pass for a rebooted one.
+        self.has_never_voted &= self.raft.vote == raft::INVALID_ID;
+        if self.has_never_voted
+            && self.identity.trust == Trust::Unverified
+            && body.implies_past_election()
+        {
+            self.identity.trust = Trust::Stale;
         }
         match body {
             Body::Append(append) => self.handle_append(origin, append),
@@ -351,8 +366,12 @@ impl Replica {
         self.election.last_leader = self.get_leader().or(self.election.last_leader);
 
         let is_corrupt = self.corruption != Corruption::None;
-        let context =
-            SendContext { sender: self.identity, is_corrupt, commit: self.commit, request };
+        let context = SendContext {
+            sender: self.identity,
+            is_corrupt,
+            commit: self.get_position(self.commit),
+            request,
+        };
         let mut messages = std::mem::take(&mut self.raft.msgs);
         for message in messages.drain(..) {
             let to = NodeId(message.to as u32);

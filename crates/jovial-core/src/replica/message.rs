@@ -163,6 +163,16 @@ impl Body {
         }
     }
 
+    /// Returns whether the message shows that the group has had a leader.
+    pub fn implies_past_election(&self) -> bool {
+        match self {
+            Self::Append(_) | Self::Heartbeat(_) => true,
+            Self::VoteRequest(request) => request.last.index > 1,
+            Self::VoteResponse(response) => response.commit.index > 1,
+            _ => false,
+        }
+    }
+
     /// Returns the size of the entries' data.
     pub fn get_payload_bytes(&self) -> usize {
         match self {
@@ -278,7 +288,7 @@ pub struct SendContext {
     pub sender: Identity,
     pub is_corrupt: bool,
     /// The commit index under the quorum rule, which can be below the one that `raft` computed.
-    pub commit: u64,
+    pub commit: Position,
     pub request: RequestEcho,
 }
 
@@ -308,7 +318,7 @@ impl SendContext {
         match (message.msg_type, self.request) {
             (MsgAppend, _) => Body::Append(Append {
                 previous: position,
-                commit: message.commit.min(self.commit),
+                commit: message.commit.min(self.commit.index),
                 entries: message.entries.into_iter().map(Entry::from_raft).collect(),
             }),
             (MsgAppendResponse, _) => {
@@ -337,7 +347,7 @@ impl SendContext {
                     is_granted,
                     candidate,
                     trust,
-                    commit,
+                    commit: if is_granted { commit } else { self.commit },
                 })
             }
             (MsgTimeoutNow, _) => Body::TimeoutNow,

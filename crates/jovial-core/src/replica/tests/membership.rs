@@ -51,3 +51,19 @@ fn keep_acknowledged_entry_across_promotion_and_disk_loss() {
         assert_eq!(applied.last().unwrap(), "second");
     }
 }
+
+#[test]
+fn wait_for_operator_if_two_wiped_voters_take_group_for_new() {
+    let mut cluster = Cluster::start(&[1, 2, 3]);
+    // The survivor's term must exceed that of a first pre-vote.
+    cluster.run_without(2000, 1);
+    cluster.run_for(5000);
+    cluster.propose("first");
+    cluster.run_without(100, 3);
+    assert_eq!(cluster.nodes[&1].commands, ["first"]);
+    cluster.network.clear();
+    cluster.set_target(&[1, 2, 3], true);
+    (1..=2).for_each(|id| cluster.start_node(id, GroupLog::default(), None));
+    cluster.run_for(5000);
+    assert_eq!(cluster.find_leader(), None);
+}
