@@ -55,3 +55,37 @@ collections (one run of each, the two above).
 
 `jovial commit` parses a line as it arrives instead of reading it whole. A line of 420 MB peaked at
 72 MiB of resident memory.
+
+## Progress of a listen
+
+In 0.3.0 the first batches of a snapshot at `t` had the upper `t`. A consumer that resumed after `t - 1`
+lost the snapshot, 20,000 rows of 20,000, without an error. A batch could also raise the upper to `t` and
+carry the first rows of `t`. The session split such a batch; the command line did not, and no resumption
+from its `upper` line was exact.
+
+| Option | Result |
+|---|---|
+| One batch per timestamp | A listener needs as much memory as the largest snapshot |
+| An optional upper | Exact, but it breaks every program that listens |
+| The upper stays as it was within a timestamp, and is the minimum within a snapshot | Chosen. `get_progress` gives the optional form, and the old recipe is refused as compacted |
+
+One case of the old recipe remains: a source whose since is 0 and whose large snapshot has rows at timestamp 0.
+`After(0)` is a valid request there, so only `resume_at` tells the two apart.
+
+## A dropped collection is not current
+
+A read on several partitions picks a timestamp and sends `At`, which a held, dropped collection still answers.
+For `Freshest` the descriptions that pick the timestamp say whether it is dropped. For `Latest` a table needs
+nothing, because its upper stopped at the drop, and its partition refuses reads and holds above that. A source's
+upper can be ahead of the timeline, so a latest read describes its sources while it fetches the first pages. A flag
+in the read request would save that request, but a deposed leader would not know of the drop.
+
+## Slow plans
+
+A plan is synchronous, so on a runtime with one thread no task can take a hold while it runs. Holding before
+every plan would add two log entries to each read-then-write. Instead a task holds the read timestamp once a plan
+has run for 200 to 400 ms, and a slow plan that conflicts is repeated under a hold. A fast plan costs one spawned task.
+
+The commit once had only what the plan left of the timeout, and reported `Indeterminate` on a healthy store.
+Subtracting the plan's time from the clock was rejected: a slow plan that always conflicts would repeat thousands
+of times. Each commit now has a timeout of its own.

@@ -8,7 +8,7 @@ mod time;
 use std::collections::VecDeque;
 
 use jovial_proto::read::{ReadChunk, ReadTime};
-use jovial_types::{CollectionKind, Error, ErrorKind, KeyRange, Result, Row, Rows, Timestamp};
+use jovial_types::{Error, ErrorKind, KeyRange, Result, Row, Rows, Timestamp};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -226,10 +226,8 @@ impl Client {
         let (mut chunks, mut unfinished) = (VecDeque::new(), Vec::new());
         // One partition picks the timestamp itself, which saves a round trip. Not so the latest
         // time of a source: each resend would pick a later one, which a lagging source never reaches.
-        let latest_sources: Vec<_> = collections()
-            .filter(|source| time == ReadTime::Latest && source.kind() == CollectionKind::Source)
-            .cloned()
-            .collect();
+        let latest_sources =
+            if time == ReadTime::Latest { time::list_sources(collections()) } else { Vec::new() };
         if let [pager] = &mut unstarted[..]
             && latest_sources.is_empty()
             && let Some((timestamp, page)) = pager.fetch_page(self, time, deadline).await?
@@ -247,8 +245,7 @@ impl Client {
         let timestamp = timestamp.max(after.unwrap_or_default());
         let first_pages: Vec<_> =
             unstarted.into_iter().map(|pager| pager.advance(self, timestamp, deadline)).collect();
-        // A dropped table's upper is below the latest time, so its partition refuses the page. A
-        // dropped source's upper may be above it.
+        // A dropped source's upper may be above the latest time.
         let (first_pages, _) = tokio::try_join!(
             futures::future::try_join_all(first_pages),
             self.describe_live_collections(&latest_sources)

@@ -2,13 +2,14 @@
 //!
 //! A dropped collection stays readable at its old timestamps while it is held, and a partition
 //! cannot tell whether `ReadTime::At` stands for the present. So whoever turns `Latest` or
-//! `Freshest` into a timestamp also checks that no collection is dropped.
+//! `Freshest` into a timestamp also checks that no collection is dropped. A table at the latest
+//! time is the exception: its upper stopped at the drop, so its partition refuses the read or hold.
 
 use std::time::Duration;
 
 use jovial_proto::data::CollectionDescription;
 use jovial_proto::read::ReadTime;
-use jovial_types::{Error, Result, Timestamp};
+use jovial_types::{CollectionKind, Error, Result, Timestamp};
 use tokio::time::Instant;
 
 use crate::{Client, Collection};
@@ -17,8 +18,8 @@ use crate::{Client, Collection};
 const MIN_ALLOWED_LEAD: Duration = Duration::from_secs(10);
 
 impl Client {
-    /// Resolves `time` for `collections` on any partitions. Fails with `NotFound` if one is
-    /// dropped, unless `time` is `At`.
+    /// Resolves `time` for `collections` on any partitions. Unless `time` is `At`, fails with
+    /// `NotFound` if one is dropped and readable at the result.
     pub(crate) async fn choose_timestamp(
         &self,
         collections: &[Collection],
@@ -34,7 +35,8 @@ impl Client {
             }
             ReadTime::Latest | ReadTime::Freshest => {
                 let timestamp = self.get_latest_timestamp(collections.first(), deadline);
-                Ok(tokio::try_join!(timestamp, self.describe_live_collections(collections))?.0)
+                let sources = list_sources(collections);
+                Ok(tokio::try_join!(timestamp, self.describe_live_collections(&sources))?.0)
             }
         }
     }
@@ -93,6 +95,13 @@ impl Client {
             ))),
         }
     }
+}
+
+pub(super) fn list_sources<'a>(
+    collections: impl IntoIterator<Item = &'a Collection>,
+) -> Vec<Collection> {
+    let is_source = |collection: &&Collection| collection.kind() == CollectionKind::Source;
+    collections.into_iter().filter(is_source).cloned().collect()
 }
 
 fn find_freshest_timestamp(descriptions: &[CollectionDescription]) -> Timestamp {

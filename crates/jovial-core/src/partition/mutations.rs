@@ -277,6 +277,13 @@ impl Partition {
             if self.rules == Rules::Version1 {
                 return Ok((collection, timestamp));
             }
+            let is_past_drop = state.dropped_at.is_some_and(|dropped_at| match state.kind {
+                CollectionKind::Table => timestamp > dropped_at,
+                CollectionKind::Source => timestamp >= state.source_upper,
+            });
+            if is_past_drop {
+                self.get_live(collection)?;
+            }
             if !is_exact {
                 return Ok((collection, state.skip_gaps(timestamp)));
             }

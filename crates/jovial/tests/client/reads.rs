@@ -266,6 +266,8 @@ async fn refuse_dropped_collection_as_current_on_every_path() {
             }
         }
     }
+    let after_drop = ReadTime::At(client.get_timestamp().await.unwrap());
+    assert_error_kind(lease.hold_timestamp(&dropped[..1], after_drop).await, ErrorKind::NotFound);
     while within_timeout(running.next_batch()).await.is_ok() {}
     assert_error_kind(running.next_batch().await, ErrorKind::NotFound);
     assert_eq!(fixture.read_keys(&dropped[0], ReadTime::At(start)).await.unwrap(), ["old"]);
