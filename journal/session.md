@@ -14,6 +14,35 @@ Reading a key as absent is not final, because a commit may be in flight. So the 
 record under the same precondition, and one of the two wins. The row cannot hold its own commit
 timestamp. The table keeps twice as much history as keys, and the timestamp is read from the update.
 
+### Aborting an attempt
+
+The Python client settled a lost streamed commit with `GetOutcome`, which fenced the caller's key for
+good. Raising `IndeterminateError` instead is truthful, but gives up a definite answer. Touching the
+key's row fails only the commits that have already read it, not one that is still in the network. So
+an attempt has a name and an abort row of its own, which its commits read beside the key's row.
+
+### Expiry
+
+Keys expired by the timeline, so a step of the store's clocks removed them all at once.
+
+| Option | Verdict |
+|---|---|
+| The elected session's monotonic clock, in memory | Never early, but nothing expires if sessions restart more often than the retention |
+| A wall clock in each record | Another clock that can step |
+| Checkpoints of the timeline, aged in timer ticks and stored in `system/idempotency` | Chosen. A tick counts only as far as the timeline moved with it. One small commit every 30 s |
+
+## Memory
+
+Request bytes were the only budget. They say little about memory: an empty protobuf entry has 2 bytes
+and decodes to over 100, a key that is a slice keeps its whole message, and responses were not counted.
+
+For responses, a budget that refuses new ones lets a hundred stalled listeners stop every read. A
+reservation for each stream's worst case admits only a few hundred idle listeners. So bytes are counted
+while they wait for a caller, and at capacity the oldest are evicted with their stream or connection.
+
+Peak resident memory of one session, development build, one run each on a shared machine:
+
+PEAKS
 ## Transfers on hot keys
 
 30 sessions, 5 accounts, read-then-write with a reservation after the first conflict.

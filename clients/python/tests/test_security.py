@@ -1,7 +1,12 @@
 """A session with mutual TLS, called with the credentials of different roles."""
 
+import contextlib
+import http.client
 import json
+import resource
+import ssl
 import subprocess
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -20,8 +25,8 @@ def secure_cluster() -> Iterator[Cluster]:
         yield cluster
 
 
-def issue_credential(cluster: Cluster, role: str, directory: Path) -> Path:
-    command = [str(BINARY), "cert", "issue", "test", "--role", role]
+def issue_credential(cluster: Cluster, role: str, directory: Path, *options: str) -> Path:
+    command = [str(BINARY), "cert", "issue", "test", "--role", role, *options]
     subprocess.check_call(
         [*command, "--ca-dir", cluster.directory / "tls/ca", "--output-dir", directory]
     )
@@ -86,3 +91,40 @@ def test_http_follows_same_rules(secure_cluster: Cluster, tmp_path: Path) -> Non
     )
     assert (own["name"], other["error"]) == ("own/table", "denied")
     assert subprocess.run([*anonymous, "-d", "{}"], capture_output=True).returncode != 0
+
+
+def test_end_listen_when_credential_expires(secure_cluster: Cluster, tmp_path: Path) -> None:
+    issue_credential(secure_cluster, "tenant:own", tmp_path, "--valid-for", "5s")
+    deadline = time.monotonic() + 60
+    with jovial.Client(secure_cluster.sessions, tls_directory=tmp_path, timeout=3) as client:
+        batches = client.listen("own/table")
+        next(batches)
+        with pytest.raises(jovial.UnavailableError):
+            for _ in batches:
+                assert time.monotonic() < deadline
+        issue_credential(secure_cluster, "tenant:own", tmp_path)
+        assert client.describe_collection("own/table").name == "own/table"
+
+
+def test_leave_connections_for_other_tenants(secure_cluster: Cluster, tmp_path: Path) -> None:
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+    def create_context(tenant: str) -> ssl.SSLContext:
+        directory = issue_credential(secure_cluster, f"tenant:{tenant}", tmp_path / tenant)
+        context = ssl.create_default_context(cafile=directory / "ca.crt")
+        context.verify_flags &= ~ssl.VERIFY_X509_STRICT
+        context.load_cert_chain(directory / "tls.crt", directory / "tls.key")
+        return context
+
+    def open_connection(context: ssl.SSLContext) -> bytes:
+        """Returns the response to one call. The connection stays open."""
+        connection = http.client.HTTPSConnection(secure_cluster.sessions[1], context=context)
+        stack.callback(connection.close)
+        connection.request("POST", "/v1/commit", "{}")
+        return connection.getresponse().read()
+
+    busy_context, other_context = create_context("busy"), create_context("other")
+    with contextlib.ExitStack() as stack:
+        assert any(b"max_connections" in open_connection(busy_context) for _ in range(1100))
+        assert b"timestamp" in open_connection(other_context)

@@ -8,12 +8,16 @@ pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 pub const MAX_BUFFERED_REQUEST_BYTES: usize = 128 << 20;
 /// What a call counts toward `MAX_BUFFERED_REQUEST_BYTES` before it has sent anything.
 pub const CALL_OVERHEAD_BYTES: usize = 8 << 10;
-/// The most bytes that calls keep beyond their request bytes: decoded entries, the conditions of
-/// streamed commits, and the targets of reads, listens and holds.
-pub const MAX_CALL_STATE_BYTES: usize = 256 << 20;
-/// What each target, condition or held collection counts toward `MAX_CALL_STATE_BYTES`, without keys.
+/// The most bytes that commits and catalog changes keep beyond their request bytes: decoded entries,
+/// conditions and names.
+pub const MAX_WRITE_STATE_BYTES: usize = 256 << 20;
+/// The most bytes that reads, listens and holds keep: their targets, and the first pages of reads.
+pub const MAX_READ_STATE_BYTES: usize = 256 << 20;
+/// What each target, condition or name counts toward those limits, without its keys.
 pub const TARGET_OVERHEAD_BYTES: usize = 256;
-/// The most bytes that wait for callers to read them.
+/// The most bytes of the pages that reads of several pages have in flight.
+pub const MAX_SCAN_BYTES: usize = 192 << 20;
+/// The most bytes that wait for callers to read them: in connections, and separately in listens.
 pub const MAX_UNSENT_RESPONSE_BYTES: usize = 128 << 20;
 /// The size at which a message of a read or a listen ends.
 pub const PAGE_BYTES: usize = 256 << 10;

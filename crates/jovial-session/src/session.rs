@@ -11,7 +11,10 @@ use tokio_util::task::TaskTracker;
 
 use crate::backlog::Backlog;
 use crate::budget::{Budget, Permit};
-use crate::limits::{CALLER_TIMEOUT, MAX_CALL_STATE_BYTES, MAX_STREAMS, MAX_UNSENT_RESPONSE_BYTES};
+use crate::limits::{
+    CALLER_TIMEOUT, MAX_READ_STATE_BYTES, MAX_SCAN_BYTES, MAX_STREAMS, MAX_UNSENT_RESPONSE_BYTES,
+    MAX_WRITE_STATE_BYTES,
+};
 use crate::registry::Registry;
 use crate::{SessionOptions, idempotency};
 
@@ -30,8 +33,11 @@ pub struct Session {
     pub holds: Registry<(Lease, ReadHold, Permit)>,
     pub reservations: Registry<Reservation>,
     pub streams: Budget,
-    pub call_state: Budget,
-    pub backlog: Backlog,
+    pub read_state: Budget,
+    pub write_state: Budget,
+    pub scan_pages: Budget,
+    pub connection_backlog: Backlog,
+    pub listen_backlog: Backlog,
     /// The calls that run to completion whether or not their callers wait.
     pub detached_calls: TaskTracker,
     lease: watch::Sender<Option<Lease>>,
@@ -46,8 +52,11 @@ impl Session {
             holds: Registry::new("max_holds", CALLER_TIMEOUT),
             reservations: Registry::new("max_reservations", RESERVATION_TIMEOUT),
             streams: Budget::new("max_streams", MAX_STREAMS),
-            call_state: Budget::new("max_call_state_bytes", MAX_CALL_STATE_BYTES),
-            backlog: Backlog::new(MAX_UNSENT_RESPONSE_BYTES),
+            read_state: Budget::new("max_read_state_bytes", MAX_READ_STATE_BYTES),
+            write_state: Budget::new("max_write_state_bytes", MAX_WRITE_STATE_BYTES),
+            scan_pages: Budget::new("max_scan_bytes", MAX_SCAN_BYTES),
+            connection_backlog: Backlog::new(MAX_UNSENT_RESPONSE_BYTES),
+            listen_backlog: Backlog::new(MAX_UNSENT_RESPONSE_BYTES),
             detached_calls: TaskTracker::new(),
             lease: watch::Sender::default(),
         }

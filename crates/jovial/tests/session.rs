@@ -25,6 +25,12 @@ fn create_commit(key: &str, value_bytes: usize) -> api::CommitRequest {
     api::CommitRequest { writes, idempotency_key: Some(format!("t/{key}")), ..Default::default() }
 }
 
+async fn read_key_ages(fleet: &Fleet) -> Option<Vec<u8>> {
+    let table = fleet.client.resolve_collection("system/idempotency").await.ok()?;
+    let snapshot = fleet.client.read(&[ReadTarget::all(&table)], ReadTime::Latest).await.unwrap();
+    snapshot.rows(0).next().map(|row| row.value.to_vec())
+}
+
 #[tokio::test]
 async fn agree_on_outcome_when_commits_and_query_race() {
     let (mut fleet, table) = start_store().await;
@@ -73,6 +79,94 @@ async fn expire_idempotency_key_after_retention() {
     };
     let reused_at = timeout(TIMEOUT, reuse_key).await.unwrap();
     assert!(reused_at >= (started_at + Duration::from_secs(2)).0);
+}
+
+#[tokio::test]
+async fn expire_idempotency_key_although_no_session_outlasts_retention() {
+    let (mut fleet, _) = start_store().await;
+    let (retention, mut first_commit_at) = (Duration::from_secs(4), None);
+    let reuse_key = async {
+        loop {
+            let arguments = ["--idempotency-retention", "4s"];
+            let (index, mut session) = fleet.spawn_session(&arguments).await.unwrap();
+            let response = session.commit(create_commit("key", 1)).await.unwrap().into_inner();
+            let first_timestamp = *first_commit_at.get_or_insert(response.timestamp);
+            assert!(response.timestamp >= first_timestamp);
+            if !response.is_duplicate && response.timestamp > first_timestamp {
+                return Duration::from_micros(response.timestamp - first_timestamp);
+            }
+            drop(session);
+            // The session is elected once the lease of its predecessor has ended.
+            let previous_ages = read_key_ages(&fleet).await;
+            while read_key_ages(&fleet).await == previous_ages {
+                sleep(POLL_INTERVAL).await;
+            }
+            sleep(retention * 2 / 3).await;
+            fleet.cluster.services[index].kill();
+        }
+    };
+    assert!(timeout(TIMEOUT, reuse_key).await.unwrap() >= retention);
+}
+
+#[tokio::test]
+async fn leave_no_source_without_view_after_cancelled_calls() {
+    let (mut fleet, _) = start_store().await;
+    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    for index in 0..100 {
+        let request = api::CreateViewRequest {
+            name: format!("t/view{index}"),
+            cluster: "c1".into(),
+            op: "count".into(),
+            inputs: vec!["t/table".into()],
+        };
+        let _ = timeout(Duration::from_millis(index / 2), session.create_view(request)).await;
+    }
+    let wait = async {
+        loop {
+            let views = session.list_views(api::ListViewsRequest::default()).await.unwrap();
+            let view_count = views.into_inner().views.len();
+            let source_count = fleet.client.list_collections(Some("t")).await.unwrap().len() - 1;
+            if view_count > 0 && view_count == source_count {
+                return;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    timeout(TIMEOUT, wait).await.unwrap();
+}
+
+#[tokio::test]
+async fn evict_unread_streams_at_capacity() {
+    let (mut fleet, _) = start_store().await;
+    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    for index in 0..40 {
+        session.commit(create_commit(&index.to_string(), 300_000)).await.unwrap();
+    }
+    let targets = vec![api::Target { collection: "t/table".into(), ..Default::default() }];
+    let request = api::ListenRequest { targets, ..Default::default() };
+    let mut listens = Vec::new();
+    for _ in 0..120 {
+        listens.push(session.listen(request.clone()).await.unwrap().into_inner());
+    }
+    sleep(Duration::from_secs(2)).await;
+    let mut reads = JoinSet::new();
+    for mut listen in listens {
+        reads.spawn(async move {
+            let mut update_count = 0;
+            loop {
+                let message = listen.message().await.map_err(|status| status.to_string())?.unwrap();
+                update_count += message.updates.len();
+                if message.upper.is_some() {
+                    assert_eq!(update_count, 40);
+                    return Ok(());
+                }
+            }
+        });
+    }
+    let results: Vec<Result<(), String>> = timeout(TIMEOUT, reads.join_all()).await.unwrap();
+    let is_evicted = |error: &String| error.contains("max_unsent_response");
+    assert!(results.iter().any(|result| result.as_ref().is_err_and(is_evicted)));
+    session.commit(create_commit("last", 1)).await.unwrap();
 }
 
 #[tokio::test]

@@ -13,7 +13,7 @@ use super::{count_key_bytes, retry_stale_names, to_key_range};
 use crate::access::Caller;
 use crate::budget::Permit;
 use crate::idempotency::{IdempotencyKey, KeyState};
-use crate::limits::{MAX_CALL_STATE_BYTES, TARGET_OVERHEAD_BYTES, TENANT_SHARE_DIVISOR};
+use crate::limits::{MAX_WRITE_STATE_BYTES, TARGET_OVERHEAD_BYTES, TENANT_SHARE_DIVISOR};
 use crate::session::{Session, translate_fenced};
 
 impl Session {
@@ -89,9 +89,9 @@ impl Session {
             + size_of_val(&part.metadata_versions[..])
             + batch_bytes.sum::<usize>();
         // A larger request would be `overloaded` for ever.
-        let limit_bytes = MAX_CALL_STATE_BYTES / TENANT_SHARE_DIVISOR * 3 / 4;
+        let limit_bytes = MAX_WRITE_STATE_BYTES / TENANT_SHARE_DIVISOR * 3 / 4;
         check_limit("decoded_bytes", byte_count, limit_bytes)?;
-        self.call_state.take_units(caller, byte_count)
+        self.write_state.take_units(caller, byte_count)
     }
 }
 
@@ -126,7 +126,7 @@ impl<'a> PendingCommit<'a> {
             precondition_count: 0,
             precondition_key_bytes: 0,
             metadata_version_count: 0,
-            permit: session.call_state.take_units(caller, 0)?,
+            permit: session.write_state.take_units(caller, 0)?,
             key: None,
         })
     }
@@ -227,7 +227,7 @@ impl<'a> PendingCommit<'a> {
     }
 
     fn take_memory(&mut self, byte_count: usize) -> Result<()> {
-        self.permit.merge(self.session.call_state.take_units(self.caller, byte_count)?);
+        self.permit.merge(self.session.write_state.take_units(self.caller, byte_count)?);
         Ok(())
     }
 

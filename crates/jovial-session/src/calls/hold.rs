@@ -5,7 +5,7 @@ use jovial_client::{Error, ErrorKind, Result};
 
 use super::{check_entry_count, to_read_time};
 use crate::access::Caller;
-use crate::limits::{CALLER_TIMEOUT, MAX_TARGETS};
+use crate::limits::{CALLER_TIMEOUT, MAX_TARGETS, TARGET_OVERHEAD_BYTES};
 use crate::session::{Session, translate_fenced};
 
 impl Session {
@@ -16,7 +16,8 @@ impl Session {
     ) -> Result<api::AcquireHoldResponse> {
         let time = to_read_time(request.timestamp, request.freshness)?;
         check_entry_count("collections", request.collections.len(), MAX_TARGETS)?;
-        let permit = self.take_name_memory(caller, &request.collections)?;
+        let byte_count = request.collections.len() * TARGET_OVERHEAD_BYTES;
+        let permit = self.read_state.take_units(caller, byte_count)?;
         let collections = self.resolve_current_collections(caller, &request.collections).await?;
         let lease = self.get_lease().await?;
         let (timestamp, hold) =

@@ -34,9 +34,9 @@ impl Session {
         self.client.resolve_current_collections(names).await
     }
 
-    /// Takes the memory for a call that keeps `names`, or their collections.
+    /// Takes the memory for a change that keeps `names`, or their collections.
     fn take_name_memory(&self, caller: &Caller, names: &[String]) -> Result<Permit> {
-        self.call_state.take_units(caller, names.len() * TARGET_OVERHEAD_BYTES)
+        self.write_state.take_units(caller, names.len() * TARGET_OVERHEAD_BYTES)
     }
 
     /// Runs a `change` of several steps in a task, which a cancellation of the call does not stop.
@@ -46,7 +46,7 @@ impl Session {
         mut permit: Permit,
         change: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        permit.merge(self.call_state.take_units(caller, CALL_OVERHEAD_BYTES)?);
+        permit.merge(self.write_state.take_units(caller, CALL_OVERHEAD_BYTES)?);
         let task = self.detached_calls.spawn(async move {
             let _permit = permit;
             change.await

@@ -20,8 +20,12 @@ use crate::limits::{MAX_TARGETS, PAGE_BYTES, TARGET_OVERHEAD_BYTES};
 use crate::session::{Session, translate_fenced};
 
 const TARGET_COPY_COUNT: usize = 3;
-/// The pages per partition in the library's requests and queues, and in the session's.
+/// The pages per partition that a long read has in flight.
+const SCAN_PAGE_COUNT: usize = 3;
+/// The pages per partition that a listen fetches ahead of a caller who does not read.
 const PREFETCH_PAGE_COUNT: usize = 6;
+/// No more partitions are counted, so that any one call fits in a tenant's share.
+const MAX_COUNTED_PARTITIONS: usize = 16;
 
 impl Session {
     pub async fn read(
@@ -44,12 +48,13 @@ impl Session {
         let targets =
             to_read_targets(&request.targets, self.client.resolve_collections(&names).await?)?;
         let permit = self.take_target_memory(caller, &targets)?;
-        let prefetch_bytes = estimate_prefetch_bytes(&targets);
+        let page_bytes = count_page_bytes(&targets);
         let mut reservation = 0;
         if request.reserve {
             let handle = self.get_lease().await?.reserve(&targets).await?;
             reservation = self.reservations.insert_handle(caller, handle)?;
         }
+        let _first_page_permit = self.read_state.take_units(caller, page_bytes)?;
         let mut scan = self.client.scan(&targets, time).await?;
         let timestamp = scan.timestamp();
 
@@ -72,8 +77,12 @@ impl Session {
         if is_last {
             return Ok(first.boxed());
         }
-        let responses = first.chain(pages.map_ok(move |(page, _)| to_response(page)));
-        self.spawn_stream(caller, prefetch_bytes, responses)
+        let page_permit = self.scan_pages.take_units(caller, SCAN_PAGE_COUNT * page_bytes)?;
+        let responses = first.chain(pages.map_ok(move |(page, _)| {
+            let _permit = &page_permit;
+            to_response(page)
+        }));
+        self.spawn_stream(caller, None, responses)
     }
 
     pub async fn listen(
@@ -84,7 +93,7 @@ impl Session {
         let start = match request.from_timestamp.map(Timestamp) {
             None => ListenStart::Snapshot(ReadTime::Latest),
             Some(Timestamp::MIN) => return Err(Error::invalid("from_timestamp must be above 0")),
-            Some(timestamp) => ListenStart::After(timestamp.previous()),
+            Some(timestamp) => ListenStart::resume_at(timestamp),
         };
         let names = list_names(&request.targets)?;
         let targets = to_read_targets(
@@ -94,35 +103,35 @@ impl Session {
         let permit = self.take_target_memory(caller, &targets)?;
         let (lease, as_batches) = (self.get_lease().await?, request.as_batches);
         let mut listen = lease.listen(&targets, start).await.map_err(translate_fenced)?;
-        self.spawn_stream(caller, estimate_prefetch_bytes(&targets), async_stream::try_stream! {
-            let _permit = permit;
-            // An upper at or below the snapshot's timestamp is not a point to resume from.
-            let mut sent_upper = listen.start_timestamp();
-            let mut builder = PageBuilder::new(targets, as_batches);
-            loop {
-                let batch = receive_batch(&lease, &mut listen).await?;
-                let complete_count = batch.updates.partition_point(|c| c.timestamp < batch.upper);
-                let (complete, partial) = batch.updates.split_at(complete_count);
-                let upper = (batch.upper > sent_upper).then_some(batch.upper.0);
-                sent_upper = sent_upper.max(batch.upper);
-                for (chunks, upper) in [(complete, upper), (partial, None)] {
-                    for chunk in chunks {
+        let prefetch_bytes = PREFETCH_PAGE_COUNT * count_page_bytes(&targets);
+        self.spawn_stream(
+            caller,
+            Some(prefetch_bytes),
+            async_stream::try_stream! {
+                let _permit = permit;
+                // The start is not progress, and during a snapshot there is none.
+                let mut sent_upper = listen.start_timestamp();
+                let mut builder = PageBuilder::new(targets, as_batches);
+                loop {
+                    let batch = receive_batch(&lease, &mut listen).await?;
+                    for chunk in &batch.updates {
                         for page in builder.add_chunk(chunk) {
                             yield page.into_listen_response(None);
                         }
                     }
-                    if upper.is_some() {
-                        yield builder.take_page().into_listen_response(upper);
+                    if let Some(upper) = batch.get_progress().filter(|upper| *upper > sent_upper) {
+                        sent_upper = upper;
+                        yield builder.take_page().into_listen_response(Some(upper.0));
                     }
                 }
-            }
-        })
+            },
+        )
     }
 
     /// Takes the memory of `targets`, of which the library and its requests keep several copies.
     fn take_target_memory(&self, caller: &Caller, targets: &[ReadTarget]) -> Result<Permit> {
         let sizes = targets.iter().map(|it| TARGET_OVERHEAD_BYTES + count_key_bytes(&it.range));
-        self.call_state.take_units(caller, TARGET_COPY_COUNT * sizes.sum::<usize>())
+        self.read_state.take_units(caller, TARGET_COPY_COUNT * sizes.sum::<usize>())
     }
 }
 
@@ -139,10 +148,10 @@ async fn receive_batch(lease: &Lease, listen: &mut Listen) -> Result<ListenBatch
     }
 }
 
-/// Returns what the library fetches ahead of a caller who does not read.
-fn estimate_prefetch_bytes(targets: &[ReadTarget]) -> usize {
+/// Returns the size of one page from each partition of `targets`.
+fn count_page_bytes(targets: &[ReadTarget]) -> usize {
     let partitions: HashSet<_> = targets.iter().map(|it| it.collection.partition()).collect();
-    partitions.len() * PREFETCH_PAGE_COUNT * PAGE_BYTES
+    partitions.len().min(MAX_COUNTED_PARTITIONS) * PAGE_BYTES
 }
 
 /// Returns the collection of each target.

@@ -24,16 +24,17 @@ pub type ResponseStream<T> = BoxStream<'static, Result<T>>;
 impl Session {
     /// Polls `source` from a task of its own. The task drops it, and with it its holds, if the
     /// caller takes no message for `CALLER_TIMEOUT`, the backlog evicts it, or the session stops.
-    /// `prefetch_bytes` is the memory of `source` while it is not polled.
+    /// `prefetch_bytes` is the memory of a listen while it is not polled. A read cannot be resumed,
+    /// so it takes its memory in advance and is never evicted.
     pub(super) fn spawn_stream<T: Send + 'static>(
         &self,
         caller: &Caller,
-        prefetch_bytes: usize,
+        prefetch_bytes: Option<usize>,
         source: impl Stream<Item = Result<T>> + Send + 'static,
     ) -> Result<ResponseStream<T>> {
         let permit = self.streams.take_units(caller, 1)?;
         let (sender, mut receiver) = mpsc::channel(1);
-        let (backlog, caller) = (self.backlog.clone(), caller.clone());
+        let (backlog, caller) = (self.listen_backlog.clone(), caller.clone());
         let forward = async move {
             let mut source = pin!(source);
             while let Some(message) = source.try_next().await.map_err(translate_fenced)? {
@@ -60,10 +61,14 @@ impl Session {
 }
 
 /// Returns the error for a stream whose caller has taken no message since this call.
-async fn wait_for_interruption(backlog: &Backlog, caller: &Caller, byte_count: usize) -> Error {
+async fn wait_for_interruption(
+    backlog: &Backlog,
+    caller: &Caller,
+    byte_count: Option<usize>,
+) -> Error {
     tokio::time::sleep(BACKLOG_DELAY).await;
     let eviction = CancellationToken::new();
-    let _guard = backlog.add_entry(caller, byte_count, &eviction);
+    let _guard = byte_count.map(|byte_count| backlog.add_entry(caller, byte_count, &eviction));
     describe_interruption(&match tokio::time::timeout(CALLER_TIMEOUT, eviction.cancelled()).await {
         Ok(()) => format!(
             "it was not read while the session was at capacity: \

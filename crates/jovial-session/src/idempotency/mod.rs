@@ -114,8 +114,10 @@ impl IdempotencyKey {
     }
 
     /// Returns the timestamp of the update that wrote `record`, which is present at `through`.
-    /// Returns an estimate if that history is gone: in an expired key, or after a restore of a
-    /// backup that has no `committed_at`.
+    ///
+    /// If that history is gone, a key of this store is far past its retention, and the result is
+    /// `through`, at which the transaction is visible too. For a key from a backup that has no
+    /// `committed_at`, it is an estimate, at which nothing restored is readable.
     async fn find_commit_timestamp(&self, record: Record, through: Timestamp) -> Result<Timestamp> {
         let Record::V1 { read_timestamp, committed_at: None, .. } = record else {
             return Ok(record.estimate_commit_timestamp());
@@ -129,7 +131,12 @@ impl IdempotencyKey {
         match read_first_chunk.await {
             Ok(Some(chunk)) => Ok(chunk.timestamp),
             Err(error) if error.kind != ErrorKind::Compacted => Err(error),
-            _ => Ok(record.estimate_commit_timestamp()),
+            _ => {
+                let table = &self.targets[0].collection;
+                let description = self.lease.client().describe_collection(table).await?;
+                let is_restored = read_timestamp < description.created_at;
+                Ok(if is_restored { record.estimate_commit_timestamp() } else { through })
+            }
         }
     }
 

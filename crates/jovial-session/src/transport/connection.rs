@@ -15,6 +15,7 @@ use hyper_util::server::conn::auto;
 use hyper_util::server::graceful::Watcher;
 use hyper_util::service::TowerToHyperService;
 use jovial_reconciler::metrics::GaugeShare;
+use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio_util::sync::CancellationToken;
 use tower::{BoxError, ServiceExt};
@@ -46,6 +47,8 @@ pub struct ConnectionServer {
 
 impl ConnectionServer {
     pub async fn serve_socket(&self, socket: TcpStream, watcher: Watcher) -> Result<(), BoxError> {
+        // The kernel would otherwise queue megabytes for a slow caller, outside the backlog.
+        let _ = SockRef::from(&socket).set_tcp_notsent_lowat(SEND_BUFFER_BYTES as u32);
         let handshake = async {
             socket.peek(&mut [0]).await?;
             let (security, protocols) = (&self.session.options.security, ["h2", "http/1.1"]);
@@ -63,7 +66,7 @@ impl ConnectionServer {
         };
         let eviction = CancellationToken::new();
         let account = Arc::new(ResponseAccount {
-            backlog: self.session.backlog.clone(),
+            backlog: self.session.connection_backlog.clone(),
             caller: caller.clone(),
             eviction: eviction.clone(),
         });
