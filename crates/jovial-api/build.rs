@@ -19,7 +19,7 @@ const REQUIRED_FIELDS: &[(&str, &[&str])] = &[
     ("GetOutcomeRequest", &["idempotency_key"]),
     ("RenewHoldRequest", &["hold"]),
     ("ReleaseHoldRequest", &["hold"]),
-    ("SetMetadataRequest", &["name", "metadata", "expected_version"]),
+    ("SetMetadataRequest", &["name", "metadata"]),
 ];
 
 /// The optional fields for which `null` is refused, since their absence changes what is written.
