@@ -42,7 +42,20 @@ while they wait for a caller, and at capacity the oldest are evicted with their 
 
 Peak resident memory of one session, development build, one run each on a shared machine:
 
-PEAKS
+| Load | MiB | Outcome |
+|---|---|---|
+| A stream of 600,000 preconditions | 78 (1,300 before) | Refused at 4,096 |
+| 1,000 listeners that never read, 10 MB of updates | 570 to 810; 600 with the kernel's send queue limited | A healthy listener got every row |
+| 2,000 unread reads of 10 MB | 600 to 840 | A later read was exact |
+| 8,000 unread reads of one page, on 8 connections | 265 | A later read was exact |
+| 600 holds of 4,096 collections | 206 | 256 granted |
+| 100 streamed commits of 12 MiB at once | 517 | 32 admitted |
+| 20 messages at once of 2,000,000 empty writes; of as many empty keys | 137; 580 | Refused |
+
+The peaks of listeners and reads remain high, because the library fetches up to three pages for each
+stream before the session can see that its caller is slow. One backlog for streams and connections
+failed: its oldest entry was a frame, so slow listens closed a connection that had commits on it.
+
 ## Transfers on hot keys
 
 30 sessions, 5 accounts, read-then-write with a reservation after the first conflict.
