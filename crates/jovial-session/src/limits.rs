@@ -25,6 +25,8 @@ pub const PAGE_BYTES: usize = 256 << 10;
 pub const MAX_CONNECTIONS: usize = 4096;
 /// The most listens, and reads of several pages, in progress.
 pub const MAX_STREAMS: usize = 1024;
+/// The most lists of collections or views in progress, each of which is in memory whole.
+pub const MAX_LISTINGS: usize = 64;
 /// The most holds, and separately the most reservations.
 pub const MAX_HANDLES: usize = 16_384;
 /// One tenant's credentials can take this fraction of each capacity.

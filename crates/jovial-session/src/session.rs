@@ -12,8 +12,8 @@ use tokio_util::task::TaskTracker;
 use crate::backlog::Backlog;
 use crate::budget::{Budget, Permit};
 use crate::limits::{
-    CALLER_TIMEOUT, MAX_READ_STATE_BYTES, MAX_SCAN_BYTES, MAX_STREAMS, MAX_UNSENT_RESPONSE_BYTES,
-    MAX_WRITE_STATE_BYTES,
+    CALLER_TIMEOUT, MAX_LISTINGS, MAX_READ_STATE_BYTES, MAX_SCAN_BYTES, MAX_STREAMS,
+    MAX_UNSENT_RESPONSE_BYTES, MAX_WRITE_STATE_BYTES,
 };
 use crate::registry::Registry;
 use crate::{SessionOptions, idempotency};
@@ -33,6 +33,7 @@ pub struct Session {
     pub holds: Registry<(Lease, ReadHold, Permit)>,
     pub reservations: Registry<Reservation>,
     pub streams: Budget,
+    pub listings: Budget,
     pub read_state: Budget,
     pub write_state: Budget,
     pub scan_pages: Budget,
@@ -52,6 +53,7 @@ impl Session {
             holds: Registry::new("max_holds", CALLER_TIMEOUT),
             reservations: Registry::new("max_reservations", RESERVATION_TIMEOUT),
             streams: Budget::new("max_streams", MAX_STREAMS),
+            listings: Budget::new("max_listings", MAX_LISTINGS),
             read_state: Budget::new("max_read_state_bytes", MAX_READ_STATE_BYTES),
             write_state: Budget::new("max_write_state_bytes", MAX_WRITE_STATE_BYTES),
             scan_pages: Budget::new("max_scan_bytes", MAX_SCAN_BYTES),

@@ -57,6 +57,7 @@ impl Session {
         request: api::ListCollectionsRequest,
     ) -> Result<api::ListCollectionsResponse> {
         let tenant = caller.authorize_listing(&request.tenant)?;
+        let _permit = self.listings.take_units(caller, 1)?;
         let mut collections = self.client.list_collections(tenant).await?;
         collections.retain(|collection| caller.authorize_collection(collection.name()).is_ok());
         let collections = collections.iter().map(|collection| api::Collection {
@@ -136,6 +137,7 @@ impl Session {
         request: api::ListViewsRequest,
     ) -> Result<api::ListViewsResponse> {
         let tenant = caller.authorize_listing(&request.tenant)?;
+        let _permit = self.listings.take_units(caller, 1)?;
         let mut views = jovial_reconciler::list_views(&self.client).await?;
         views.retain(|view| {
             let name = split_collection_name(&view.output.name);
