@@ -8,11 +8,13 @@
 //! 2. No metadata may have changed between the timestamp and its description.
 //!
 //! Holds carry over to the next attempt. So do the collections that failed the second check: that
-//! attempt describes them first, and takes its timestamp from those descriptions.
+//! attempt describes them first, and takes its timestamp from those descriptions. After a failure of
+//! the first check, the store defers its deletions for longer than an attempt takes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use jovial_client::limits::MAX_DELETION_DELAY;
 use jovial_client::{
     Collection, CollectionDescription, CollectionId, CollectionKind, Error, ErrorKind, HoldMode,
     Lease, ReadHold, Result, Timestamp,
@@ -23,6 +25,7 @@ use tokio::time::Instant;
 
 /// How long attempts go on, unless the client's timeout is longer.
 const MIN_TIMEOUT: Duration = Duration::from_secs(120);
+const MIN_DELETION_DELAY: Duration = Duration::from_secs(1);
 
 /// A timestamp, with the collections that existed then, in order of name.
 pub(crate) struct Cut {
@@ -75,11 +78,20 @@ impl CutBuilder<'_> {
     async fn attempt_cut(
         &mut self,
     ) -> Result<Option<(Timestamp, Vec<(Collection, CollectionDescription)>)>> {
-        let client = self.lease.client();
+        let (client, started_at) = (self.lease.client(), Instant::now());
         let min_timestamp = client.get_timestamp().await?;
         let mut described = self.describe(self.contended.iter()).await?;
         let timestamp = described.iter().map(|(_, it)| it.closed).min().unwrap_or(min_timestamp);
-        if !self.hold_created_collections().await? || timestamp < min_timestamp {
+        if !self.hold_created_collections().await? {
+            let duration = MAX_DELETION_DELAY.min(MIN_DELETION_DELAY + 4 * started_at.elapsed());
+            match self.lease.defer_deletions(duration).await {
+                // A tenant's credential has only the retries.
+                Err(error) if error.kind == ErrorKind::Denied => {}
+                result => result?,
+            }
+            return Ok(None);
+        }
+        if timestamp < min_timestamp {
             return Ok(None);
         }
         let remaining = self.held.values().filter(|it| !self.contended.contains(it));

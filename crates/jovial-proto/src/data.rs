@@ -125,6 +125,9 @@ pub enum Mutation {
     DowngradeHoldsUnlogged { hold: u64, sinces: CollectionTimes },
     /// Sets the metadata and its version on a hidden collection. Returns `Done`.
     RestoreMetadata { collection: CollectionId, version: u64, metadata: Bytes },
+    /// For `duration`, keeps the partition's dropped collections and grants holds on them, so that
+    /// a backup can hold those that it learns of too late. Needs an operator. Returns `Done`.
+    DeferDeletions { duration: Duration },
 }
 
 impl Mutation {

@@ -32,3 +32,6 @@ pub const MAX_PARTITION_HOLDS: usize = 4 << 20;
 pub const MAX_LEASE_OUTCOMES: usize = 1 << 20;
 /// The most uncommitted stages of a lease in one partition.
 pub const MAX_LEASE_STAGES: usize = 16_384;
+
+/// The longest time for which one request keeps a partition's dropped collections.
+pub const MAX_DELETION_DELAY: std::time::Duration = std::time::Duration::from_secs(20);

@@ -184,6 +184,22 @@ async fn back_up_a_row_that_migrates_between_dropped_tables() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn back_up_while_tables_are_dropped_as_soon_as_they_are_created() {
+    let cluster = TestCluster::start(3);
+    let lease = open_lease(cluster.addresses()).await;
+    cluster.run(&["collection", "create", "acme/orders"]);
+    cluster.commit_row("acme/orders", "key", "");
+    let create_and_drop = async |task_index| loop {
+        let specs = [CollectionSpec::table(format!("acme/temporary{task_index}"))];
+        let tables = lease.client().create_collections(&specs).await.unwrap();
+        lease.client().drop_collections(&tables).await.unwrap();
+    };
+    let change = async |_| drop(futures::future::join_all((0..16).map(&create_and_drop)).await);
+    let check = async |backup: Backup| assert_eq!(backup.summarize().row_count, 1, "{backup:?}");
+    back_up_during_changes(&lease, change, check).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn back_up_the_metadata_that_belongs_to_the_rows() {
     let cluster = TestCluster::start(3);
     let lease = open_lease(cluster.addresses()).await;

@@ -292,6 +292,17 @@ impl Lease {
         Ok(())
     }
 
+    /// For `duration`, at most 20 s, every partition keeps its dropped collections and grants holds
+    /// on them. Needs an operator's credential.
+    pub async fn defer_deletions(&self, duration: Duration) -> Result<()> {
+        let (topology, deadline) = (self.client.get_topology().await?, self.client.get_deadline());
+        let calls = topology.partitions().iter().map(|placement| {
+            self.mutate_partition(placement.group, Mutation::DeferDeletions { duration }, deadline)
+        });
+        futures::future::try_join_all(calls).await?;
+        Ok(())
+    }
+
     fn record(&self) -> &LeaseRecord {
         &self.owner.record
     }

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use jovial_proto::data::{Append, DataRequest, Mutation, TransactionPart};
 use jovial_proto::read::{ReadRequest, ReadTime};
 use jovial_types::limits::{
-    MAX_KEY_BYTES, MAX_METADATA_BYTES, MAX_MUTATION_COLLECTIONS, MAX_PRECONDITIONS,
-    MAX_REQUEST_ROW_BYTES, MAX_TRANSACTION_COLLECTIONS,
+    MAX_DELETION_DELAY, MAX_KEY_BYTES, MAX_METADATA_BYTES, MAX_MUTATION_COLLECTIONS,
+    MAX_PRECONDITIONS, MAX_REQUEST_ROW_BYTES, MAX_TRANSACTION_COLLECTIONS,
 };
 use jovial_types::{Error, GroupId, KeyRange, Result, Rows};
 
@@ -112,7 +112,12 @@ fn validate_mutation(mutation: &Mutation) -> Result<()> {
         Mutation::ReleaseHolds { collections, .. } => {
             check_limit("collection_count", collections.len(), MAX_MUTATION_COLLECTIONS)
         }
-        Mutation::DropStage { .. } => Ok(()),
+        Mutation::DeferDeletions { duration } if *duration > MAX_DELETION_DELAY => {
+            Err(Error::invalid(format!(
+                "deletions cannot be deferred for so long: duration={duration:?}, limit={MAX_DELETION_DELAY:?}"
+            )))
+        }
+        Mutation::DeferDeletions { .. } | Mutation::DropStage { .. } => Ok(()),
     }
 }
 

@@ -85,6 +85,7 @@ impl AccessSet<'_> {
                 | Mutation::DowngradeHoldsUnlogged { .. }
                 | Mutation::ReleaseHolds { .. }
                 | Mutation::DropStage { .. } => Ok(()),
+                Mutation::DeferDeletions { .. } => Ok(()),
             },
         }
     }

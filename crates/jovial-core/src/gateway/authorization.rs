@@ -5,7 +5,7 @@ use jovial_proto::control::{
     AuthorityRequest, CatalogMutation, CatalogRequest, ControlRequest, ControlResponse, Owner,
     OwnerKind,
 };
-use jovial_proto::data::DataRequest;
+use jovial_proto::data::{DataRequest, Mutation};
 use jovial_proto::{Principal, Refusal, Rejection, Role};
 use jovial_types::limits::MAX_NAME_BYTES;
 use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind};
@@ -146,6 +146,9 @@ pub fn authorize_data(
     }
     if let DataRequest::ResolveNames(names) = access_set.0 {
         return authorize_names(principal, names);
+    }
+    if let DataRequest::Mutate { mutation: Mutation::DeferDeletions { .. }, .. } = access_set.0 {
+        return require(false, principal, || "defer the deletion of collections".into());
     }
     if let DataRequest::ListHolds { collections, .. } = access_set.0 {
         let is_allowed = can_read_all(&principal.role) || !collections.is_empty();

@@ -69,7 +69,10 @@ impl Partition {
             if state.export.is_some() {
                 continue;
             }
-            if state.is_dropped() && lowest_hold.is_none() {
+            if state.is_dropped()
+                && lowest_hold.is_none()
+                && self.closed >= self.deletions_deferred_until
+            {
                 unheld_dropped.push(*id);
             }
             let upper = match state.kind {

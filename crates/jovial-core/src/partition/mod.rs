@@ -80,6 +80,8 @@ pub struct Partition {
     term: u64,
     /// The end of the latest interval that a forced recovery lost.
     lost_until: Option<Timestamp>,
+    /// While `closed` is below this, a dropped collection stays as if it were held.
+    deletions_deferred_until: Timestamp,
     /// `closed` before the entry that is being applied.
     #[serde(skip)]
     previous_closed: Timestamp,

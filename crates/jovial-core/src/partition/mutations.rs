@@ -119,6 +119,10 @@ impl Partition {
                 let state = self.get_checked_mut(*collection);
                 (state.metadata_version, state.metadata) = (*version, metadata.clone());
             }
+            Mutation::DeferDeletions { duration } => {
+                self.deletions_deferred_until =
+                    self.deletions_deferred_until.max(stamp + *duration);
+            }
             Mutation::Stage { collection, stage, rows } => {
                 self.get_live(*collection)?;
                 let stage = StageId { lease, stage: *stage };
@@ -263,7 +267,10 @@ impl Partition {
         let grant_hold = |&(collection, requested): &(CollectionId, Timestamp)| {
             let state = self.get_served(collection)?;
             // A dropped collection is readable while it is held, and a long read takes a hold.
-            if state.is_dropped() && self.holds.find_lowest(&[collection])[0].is_none() {
+            if state.is_dropped()
+                && self.closed >= self.deletions_deferred_until
+                && self.holds.find_lowest(&[collection])[0].is_none()
+            {
                 self.get_live(collection)?;
             }
             if is_exact && requested < state.since {

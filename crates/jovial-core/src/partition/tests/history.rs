@@ -185,3 +185,15 @@ fn end_descriptions_and_listings_at_their_limits() {
     assert_eq!((first.sets.len(), first.next), (16, Some((LEASE, 15))));
     assert_eq!((second.sets.len(), second.next), (4, None));
 }
+
+#[test]
+fn keep_a_dropped_table_while_deletions_are_deferred() {
+    let mut fixture = Fixture::default();
+    fixture.place(TABLE, false, PlacementRole::Owner(None));
+    fixture.mutate_at(NOW, Mutation::DeferDeletions { duration: Duration::from_micros(100) });
+    fixture.place(TABLE, true, PlacementRole::Owner(None));
+    fixture.advance_sinces(NOW + 50);
+    assert!(fixture.describe(TABLE).is_some());
+    fixture.advance_sinces(NOW + 200);
+    assert_eq!(fixture.describe(TABLE), None);
+}
