@@ -16,6 +16,7 @@ libfuzzer_sys::fuzz_target!(init: write_seed("identity", IDENTITY.as_bytes()), |
     let header = format!("jovial 3 {:08x}\n", crc32fast::hash(input));
     for contents in [input, &[header.as_bytes(), input].concat()] {
         std::fs::write(path.join("identity"), contents).unwrap();
+        std::fs::write(path.join("identity.copy"), contents).unwrap();
         std::fs::write(path.join("topology"), contents).unwrap();
         drop((directory.read_identity(), directory.read_topology()));
     }

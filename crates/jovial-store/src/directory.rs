@@ -1,11 +1,12 @@
 //! The data directory: its lock, the node's identity and the last known topology.
 //!
 //! ```text
-//! lock        locked while a process uses the directory
-//! identity    the cluster, its secret, the node id and its address; absent on a blank node
-//! topology    the addresses of the other nodes, for the next start
-//! log/        the write-ahead log
-//! data/       the storage engine
+//! lock           locked while a process uses the directory
+//! identity       the cluster, its secret, the node id and its address; absent on a blank node
+//! identity.copy  the same, from which a damaged or missing identity is restored
+//! topology       the addresses of the other nodes, for the next start
+//! log/           the write-ahead log
+//! data/          the storage engine
 //! ```
 
 use std::fs::{DirBuilder, File, TryLockError};
@@ -23,6 +24,19 @@ use serde::{Deserialize, Serialize};
 /// that stores something that the previous one cannot read, which then refuses to start.
 const FORMAT_VERSION: u32 = 3;
 const OLDEST_FORMAT_VERSION: u32 = 1;
+/// The identity cannot be recovered from peers, since it says which they are.
+const IDENTITY_COPY_NAME: &str = "identity.copy";
+
+/// A later release wrote the file, so it must not be repaired.
+#[derive(Debug)]
+struct UnsupportedVersion(String);
+
+impl std::fmt::Display for UnsupportedVersion {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let supported = OLDEST_FORMAT_VERSION..=FORMAT_VERSION;
+        write!(formatter, "unsupported format version: found={:?}, supported={supported:?}", self.0)
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
@@ -69,9 +83,27 @@ impl DataDirectory {
         self.path.join("data")
     }
 
-    /// Returns `None` for a blank node.
+    /// Returns `None` for a blank node. Restores either copy of the identity from the other.
     pub fn read_identity(&self) -> Result<Option<Identity>> {
-        let identity = self.read_record("identity")?.map(|(_, identity)| identity);
+        let copy = self.read_record::<Identity>(IDENTITY_COPY_NAME).ok().flatten();
+        let identity = match (self.read_record::<Identity>("identity"), copy) {
+            (Ok(Some((version, identity))), copy) => {
+                if version == FORMAT_VERSION && copy.is_none_or(|(_, copy)| copy != identity) {
+                    // A full disk must not keep the node from starting.
+                    let _ = self.write_record(IDENTITY_COPY_NAME, &identity);
+                }
+                Some(identity)
+            }
+            (Err(error), _) if error.is::<UnsupportedVersion>() => return Err(error),
+            (_, Some((_, identity))) => {
+                tracing::error!(
+                    "the identity file is corrupt or missing, and is restored from its copy"
+                );
+                self.write_record("identity", &identity)?;
+                Some(identity)
+            }
+            (result, None) => result?.map(|(_, identity)| identity),
+        };
         ensure!(
             identity.is_some()
                 || !(self.get_log_path().exists() || self.get_engine_path().exists()),
@@ -88,7 +120,8 @@ impl DataDirectory {
     }
 
     pub fn write_identity(&self, identity: &Identity) -> Result<()> {
-        self.write_record("identity", identity)
+        self.write_record("identity", identity)?;
+        self.write_record(IDENTITY_COPY_NAME, identity)
     }
 
     pub fn read_topology(&self) -> Result<Option<Topology>> {
@@ -120,7 +153,7 @@ impl DataDirectory {
             };
             let supported = OLDEST_FORMAT_VERSION..=FORMAT_VERSION;
             let Some(version) = version.parse().ok().filter(|it| supported.contains(it)) else {
-                bail!("unsupported format version: found={version:?}, supported={supported:?}")
+                bail!(UnsupportedVersion(version.into()))
             };
             ensure!(header == format_header(version, body), "the checksum does not match");
             Ok(Some((version, serde_json::from_str(body)?)))
@@ -186,17 +219,36 @@ mod tests {
     }
 
     #[test]
+    fn restore_each_copy_of_the_identity_from_the_other() {
+        let root = tempfile::tempdir().unwrap();
+        let (directory, identity) = open_with_identity(root.path());
+        for (name, is_deleted) in
+            [("identity", false), (IDENTITY_COPY_NAME, false), ("identity", true)]
+        {
+            let path = root.path().join(name);
+            let text = std::fs::read_to_string(&path).unwrap();
+            match is_deleted {
+                true => std::fs::remove_file(&path).unwrap(),
+                false => std::fs::write(&path, text.replace("a:1", "a:2")).unwrap(),
+            }
+            assert_eq!(directory.read_identity().unwrap().as_ref(), Some(&identity));
+            assert_eq!(std::fs::read_to_string(&path).unwrap(), text);
+        }
+    }
+
+    #[test]
     fn refuse_corrupt_identity_and_unknown_version() {
         let root = tempfile::tempdir().unwrap();
         let (directory, _) = open_with_identity(root.path());
         let path = root.path().join("identity");
         let text = std::fs::read_to_string(&path).unwrap();
         for (from, to, expected) in
-            [("a:1", "a:2", "checksum"), ("jovial 3", "jovial 9", "version")]
+            [("jovial 3", "jovial 9", "version"), ("a:1", "a:2", "checksum")]
         {
             std::fs::write(&path, text.replace(from, to)).unwrap();
             let error = format!("{:#}", directory.read_identity().unwrap_err());
             assert!(error.contains(expected), "{error}");
+            std::fs::write(root.path().join(IDENTITY_COPY_NAME), "corrupt").unwrap();
         }
     }
 
