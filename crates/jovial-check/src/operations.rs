@@ -166,7 +166,9 @@ fn is_reply_to(call: &Call, reply: &Reply) -> bool {
         }
         (_, Reply::Failed(_))
         | (Call::Commit { .. }, Reply::Committed { .. })
-        | (Call::Read { .. }, Reply::Read { .. })
+        | (Call::Read { .. } | Call::ReadFreshest { .. }, Reply::Read { .. })
+        | (Call::CreateCollection { .. }, Reply::Created { .. })
+        | (Call::CreateBackup, Reply::BackedUp { .. })
         | (Call::AcquireHolds { .. }, Reply::Held(_))
         | (Call::Describe, Reply::Described { .. })
         | (Call::ListHolds, Reply::HoldOwners(_))
@@ -175,6 +177,7 @@ fn is_reply_to(call: &Call, reply: &Reply) -> bool {
             Call::Append { .. }
             | Call::DowngradeHolds { .. }
             | Call::ReleaseHolds { .. }
+            | Call::DropCollection { .. }
             | Call::EndLease { .. },
             Reply::Done,
         ) => true,

@@ -147,7 +147,7 @@ impl RowBuffer {
     }
 
     /// Moves all buffered rows to `unsent_chunks`.
-    fn cut_chunks(&mut self) -> Result<()> {
+    pub fn cut_chunks(&mut self) -> Result<()> {
         self.buffered_bytes = 0;
         for (destination, buffer) in &mut self.buffers {
             let rows = std::mem::take(&mut buffer.builder).finish();

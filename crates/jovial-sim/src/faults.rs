@@ -12,10 +12,12 @@ use jovial_core::storage::StorageEvent;
 use jovial_core::{Input, PlaneKind};
 use jovial_types::NodeId;
 
+use crate::connection::ConnectionFilter;
 use crate::network::Cut;
 use crate::node::{Disk, Node};
 use crate::scenario::Profile;
 use crate::simulation::Simulation;
+use crate::workload::MAX_PROCESS_COUNT;
 use crate::world::{Environment, Event, Trigger};
 
 const PLANES: [PlaneKind; 2] = [PlaneKind::Control, PlaneKind::Data];
@@ -58,6 +60,12 @@ pub enum Fault {
     CrashInElection,
     /// All nodes lose power during a sync, and crash again soon after their restart.
     PowerLossInSync,
+    /// The wall clocks of all nodes step by up to two minutes, for good.
+    StepAllClocks,
+    /// A client cannot reach a node, or any node, or no client can reach a node.
+    StallClients,
+    /// Like `StallClients`, but the connections are closed and can be opened again at once.
+    ResetClients,
 }
 
 impl Fault {
@@ -81,6 +89,9 @@ impl Fault {
         Self::CrashInDowngrade,
         Self::CrashInElection,
         Self::PowerLossInSync,
+        Self::StepAllClocks,
+        Self::StallClients,
+        Self::ResetClients,
     ];
     /// The faults that must cause no outage when they come one at a time.
     pub(crate) const OF_ONE_NODE: &[Self] = Self::ALL.split_at(9).0;
@@ -103,29 +114,26 @@ struct Injector {
     state: Rc<RefCell<FaultState>>,
 }
 
-/// Injects faults for the fault phase. Returns their number, once all have ended.
-pub async fn run_faults(simulation: Simulation) -> u64 {
+/// Injects faults for the fault phase. Returns once all have ended.
+pub async fn run_faults(simulation: Simulation) {
     let injector = Injector { simulation: simulation.clone(), state: Rc::default() };
     let is_single_fault = simulation.scenario.profile == Profile::SingleFault;
-    let (mut tasks, mut fault_count) = (Vec::new(), 0);
+    let mut tasks = Vec::new();
     if is_single_fault || simulation.draw_bool(0.8) {
-        simulation.sleep(Duration::from_millis(1500)).await;
+        simulation.sleep(Duration::from_millis(if is_single_fault { 1500 } else { 800 })).await;
     }
     while simulation.is_fault_phase() {
         injector.update_state();
         let fault = simulation.choose(&simulation.scenario.faults).expect("a scenario has a fault");
         if !is_single_fault {
             tasks.push(simulation.spawn(injector.clone().inject_fault(fault)));
-            fault_count += 1;
         } else if simulation.world().list_unrecovered_nodes().is_empty() {
             injector.clone().inject_fault(fault).await;
             simulation.sleep(Duration::from_secs(1)).await;
-            fault_count += 1;
         }
         simulation.sleep_about(simulation.scenario.fault_interval).await;
     }
     join_all(tasks).await;
-    fault_count
 }
 
 impl Injector {
@@ -186,6 +194,7 @@ impl Injector {
         let mean_millis = simulation.choose(&[10, 300, 700, 1500]).expect("the list is not empty");
         let duration = simulation.draw_delay(Duration::from_millis(mean_millis));
         let until = simulation.now() + duration;
+        simulation.record_coverage("faults");
         tracing::info!(time = ?simulation.now(), ?fault, node = %id, ?duration, "injecting a fault");
         match fault {
             Fault::Crash => self.restart_node(id, until, |_| {}).await,
@@ -231,6 +240,19 @@ impl Injector {
                 simulation.sleep_until(until).await;
                 self.with_node(id, |node, _| node.wall_offset_micros = 0);
             }
+            Fault::StepAllClocks => {
+                let limit = simulation.choose_millis(&[50, 5000, 120_000]).as_micros() as i64;
+                let step = simulation.draw(-limit..=limit);
+                simulation.world().environment.wall_offset_micros += step;
+            }
+            Fault::StallClients => {
+                let filter = self.draw_connection_filter(id);
+                simulation.world().environment.stall_connections(filter, until);
+            }
+            Fault::ResetClients => {
+                let filter = self.draw_connection_filter(id);
+                simulation.world().environment.reset_connections(filter);
+            }
             Fault::SlowNode => {
                 let delay = simulation.draw_delay(Duration::from_millis(60));
                 self.with_node(id, |node, _| node.scheduling_delay = delay);
@@ -240,6 +262,10 @@ impl Injector {
             Fault::Isolate => {
                 let (is_mute, is_deaf) =
                     [(true, true), (true, false), (false, true)][simulation.draw(0..3)];
+                if simulation.draw_bool(0.5) {
+                    let filter = ConnectionFilter { node: Some(id), ..Default::default() };
+                    simulation.world().environment.stall_connections(filter, until);
+                }
                 self.cut_links(until, |from, to| (is_mute && from == id) || (is_deaf && to == id))
                     .await;
             }
@@ -263,6 +289,13 @@ impl Injector {
             }
         }
         simulation.sleep_until(until).await;
+    }
+
+    fn draw_connection_filter(&self, node: NodeId) -> ConnectionFilter {
+        let (client, node) = (Some(self.simulation.draw(0..MAX_PROCESS_COUNT)), Some(node));
+        let (client, node) =
+            [(client, node), (client, None), (None, node)][self.simulation.draw(0..3)];
+        ConnectionFilter { client, node, is_heartbeat: None }
     }
 
     /// Returns the node that reaches `trigger` next, or a little later, unless none does within a second.
@@ -298,8 +331,9 @@ impl Injector {
         for to in self.list_nodes().into_iter().filter(|to| *to != node) {
             for plane in PLANES {
                 let environment = &mut self.simulation.world().environment;
-                if let Some(delay) =
-                    environment.draw_transit().filter(|_| !environment.network.is_cut(node, to))
+                if let Some(delay) = environment
+                    .draw_transit(node, to)
+                    .filter(|_| !environment.network.is_cut(node, to))
                 {
                     environment.schedule(
                         delay,

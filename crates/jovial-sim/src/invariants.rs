@@ -1,12 +1,15 @@
 //! Checks on what no client can see. A violation panics at the event that causes it.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use jovial_core::list_decided_timestamps;
 use jovial_core::replica::{EntryKind, GroupLog, GroupWrite, Position};
-use jovial_types::{CollectionId, GroupId, NodeId, Rows, Timestamp};
+use jovial_proto::data::DataRequest;
+use jovial_proto::read::{ReadRequest, ReadTime};
+use jovial_types::{CollectionId, GroupId, LeaseId, NodeId, Rows, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::counter::Ledger;
@@ -23,15 +26,21 @@ pub struct Invariants {
     read_timestamps: FxHashMap<CollectionId, Timestamp>,
     /// Each timestamp that a client has named in a read of a collection.
     requested_reads: FxHashSet<(CollectionId, Timestamp)>,
-    /// The value and diff of each update that some replica has applied. Clients never repeat a pair.
-    applied_updates: FxHashSet<(Vec<u8>, i64)>,
+    /// The value and diff of each update that some replica has applied. The workload never repeats
+    /// a pair in a collection, but a move applies it again.
+    applied_updates: FxHashSet<(CollectionId, Vec<u8>, i64)>,
     pub ledger: Rc<RefCell<Ledger>>,
-    pub snapshot_count: u64,
-    pub archive_load_count: u64,
-    pub reported_reader_count: u64,
+    /// The leases that a client knows to be over.
+    pub ended_leases: FxHashSet<LeaseId>,
+    /// How often each kind of event that a run should exercise has occurred.
+    pub coverage: BTreeMap<&'static str, u64>,
 }
 
 impl Invariants {
+    pub fn record_coverage(&mut self, name: &'static str) {
+        *self.coverage.entry(name).or_default() += 1;
+    }
+
     /// Checks that a term has one entry at each index, and that a committed entry never changes.
     pub fn check_log(
         &mut self,
@@ -75,23 +84,32 @@ impl Invariants {
         *highest = timestamp.max(*highest);
     }
 
-    pub fn record_read_request(&mut self, collection: CollectionId, timestamp: Timestamp) {
-        self.requested_reads.insert((collection, timestamp));
+    pub fn record_request(&mut self, request: &DataRequest) {
+        match request {
+            DataRequest::Read(ReadRequest { time: ReadTime::At(timestamp), query, .. }) => self
+                .requested_reads
+                .extend(query.targets.iter().map(|it| (it.collection, *timestamp))),
+            DataRequest::Commit { attempt, .. } | DataRequest::Mutate { attempt, .. }
+                if self.ended_leases.contains(&attempt.lease_token.lease) =>
+            {
+                self.record_coverage("mutations that reached a node after their lease's end")
+            }
+            _ => {}
+        }
     }
 
-    /// Checks that `awaited`, an answer to `AwaitReader`, is `above` or the higher timestamp of a read.
+    /// Checks that `awaited`, a result of `wait_for_reader`, is the timestamp of a read above `above`.
     pub fn check_reported_reader(
         &mut self,
         source: CollectionId,
         above: Timestamp,
         awaited: Timestamp,
     ) {
-        let is_reader = awaited > above && self.requested_reads.contains(&(source, awaited));
         assert!(
-            is_reader || awaited == above,
+            awaited > above && self.requested_reads.contains(&(source, awaited)),
             "a writer was told of a read that does not wait: source={source}, above={above}, awaited={awaited}"
         );
-        self.reported_reader_count += u64::from(is_reader);
+        self.record_coverage("readers reported to writers");
     }
 
     /// Must see each write to a partition's log when it is issued, before it is synced.
@@ -119,7 +137,7 @@ impl Invariants {
         let upper = uppers.get(&collection).copied().unwrap_or_default();
         let read_timestamp = self.read_timestamps.get(&collection).copied();
         for row in rows.iter() {
-            let is_new = self.applied_updates.insert((row.value.to_vec(), row.diff));
+            let is_new = self.applied_updates.insert((collection, row.value.to_vec(), row.diff));
             assert!(
                 !is_new || timestamp >= upper,
                 "an update was added below a revealed upper: collection={collection}, timestamp={timestamp}, upper={upper}"

@@ -1,30 +1,31 @@
 //! Deterministic simulation of the production state machines.
 //!
-//! One seed selects a scenario and every delay and fault in it, so it replays exactly. The planes,
-//! the publisher and the client's retry logic are the production code. The network, the clocks, the
-//! write-ahead log and the storage engine are models.
+//! One seed selects a scenario and every delay and fault in it, so it replays exactly. The client
+//! library, the request filter, the planes and the publisher are the production code. The network,
+//! the clocks, the write-ahead log and the storage engine are models.
 //!
 //! A run fails if an assertion of the product or of the simulator fails, if `jovial-check` finds a
 //! broken promise in the clients' histories, or if the cluster does not converge after the faults.
 
-mod client;
+mod connection;
 mod counter;
 mod faults;
 mod health;
+mod history;
 mod invariants;
 mod network;
 mod node;
 mod scenario;
 mod simulation;
 mod storage;
+mod workload;
 mod world;
 
-use std::path::Path;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::executor::LocalPool;
-use futures::future::join;
+use futures::future::{Either, join, select};
 use jovial_check::Coverage;
 use jovial_core::catalog::create_initial_topology;
 use jovial_proto::control::{Bootstrap, NodeAddress};
@@ -32,9 +33,11 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 pub use crate::faults::Fault;
+use crate::history::History;
 use crate::scenario::Scenario;
 pub use crate::scenario::{Profile, Selection};
-use crate::simulation::Simulation;
+pub use crate::simulation::IS_REPLAYABLE;
+use crate::simulation::{Simulation, create_runtime};
 use crate::world::World;
 
 /// The time after the fault phase by which everything must work again.
@@ -42,8 +45,6 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 /// How long after the faults an operator looks for partitions that cannot elect.
 const OPERATOR_DELAY: Duration = Duration::from_secs(8);
 const CONVERGENCE_POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// A memory file system, since a history is flushed after every mutation.
-const HISTORY_DIRECTORY: &str = "/dev/shm";
 
 /// What a run that passed has exercised.
 #[derive(Clone, Debug, Default)]
@@ -52,13 +53,11 @@ pub struct Summary {
     pub trace_digest: u64,
     pub event_count: u64,
     pub simulated_time: Duration,
-    pub fault_count: u64,
-    pub snapshot_count: u64,
-    pub archive_load_count: u64,
-    /// The waiting reads that a source's writer was told of.
-    pub reported_reader_count: u64,
     /// The longest that a client waited for a commit, in `Profile::SingleFault`.
     pub longest_commit_wait: Duration,
+    /// How often each kind of event occurred.
+    pub counts: BTreeMap<&'static str, u64>,
+    /// The evidence that the history checker had.
     pub coverage: Coverage,
 }
 
@@ -66,8 +65,10 @@ fn create_world(seed: u64, selection: Selection) -> World {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let scenario = Scenario::draw(&mut random, selection);
     tracing::info!(seed, ?scenario);
-    let create_address =
-        |index| NodeAddress { address: format!("founder-{index}:1"), zone: String::new() };
+    let create_address = |index| NodeAddress {
+        address: format!("founder-{index}:1"),
+        zone: scenario.get_zone(index + 1),
+    };
     let bootstrap = Bootstrap {
         cluster_id: 1,
         nodes: (0..scenario.node_count).map(create_address).collect(),
@@ -90,21 +91,50 @@ async fn run_recovery(simulation: Simulation) {
     }
 }
 
-async fn run_scenario(simulation: Simulation, history_directory: Box<Path>) -> Summary {
+/// Returns the longest wait for a commit, if the profile measures it.
+async fn run_scenario(simulation: &Simulation, history: &History) -> Duration {
     let workload = async {
         if simulation.scenario.profile != Profile::Replica {
-            return client::run_workload(simulation.clone(), &history_directory).await;
+            return workload::run_workload(simulation, history).await;
         }
         simulation.spawn_detached(counter::run_placement(simulation.clone()));
         Duration::ZERO
     };
     let _operator = simulation.spawn(run_recovery(simulation.clone()));
-    let (fault_count, longest_commit_wait) =
-        join(faults::run_faults(simulation.clone()), workload).await;
+    let ((), longest_commit_wait) = join(faults::run_faults(simulation.clone()), workload).await;
     while simulation.world().check_convergence().is_err() {
         simulation.sleep(CONVERGENCE_POLL_INTERVAL).await;
+        simulation.world().start_registered_nodes();
     }
-    Summary { fault_count, longest_commit_wait, ..Summary::default() }
+    longest_commit_wait
+}
+
+async fn run_simulation(seed: u64, selection: Selection, history: &History) -> Summary {
+    jovial_client::seed_current_thread(seed);
+    let simulation = Simulation::new(create_world(seed, selection));
+    let (scenario, history) = (simulation.clone(), history.clone());
+    let scenario = simulation.spawn(async move { run_scenario(&scenario, &history).await });
+    let events = simulation.run_events(simulation.scenario.fault_phase + RECOVERY_TIMEOUT);
+    let result = select(scenario, std::pin::pin!(events))
+        .map(|result| match result {
+            Either::Left((longest_commit_wait, _)) => Some(longest_commit_wait),
+            Either::Right(_) => None,
+        })
+        .await;
+    let mut world = simulation.world();
+    let Some(longest_commit_wait) = result else {
+        let cause = world.check_convergence().err().unwrap_or_else(|| world.last_obstacle.clone());
+        drop(world);
+        panic!("no progress after the faults: {cause}");
+    };
+    Summary {
+        trace_digest: world.get_trace_digest(),
+        event_count: world.event_count,
+        simulated_time: world.environment.now,
+        longest_commit_wait,
+        counts: std::mem::take(&mut world.environment.invariants.coverage),
+        coverage: Coverage::default(),
+    }
 }
 
 /// Runs the simulation of `seed`.
@@ -113,43 +143,7 @@ async fn run_scenario(simulation: Simulation, history_directory: Box<Path>) -> S
 ///
 /// If the run finds a bug. The message describes it.
 pub fn run_seed(seed: u64, selection: Selection) -> Summary {
-    let directory = tempfile::TempDir::with_prefix_in("jovial-sim-", HISTORY_DIRECTORY)
-        .expect("the history directory is writable");
-    let mut executor = LocalPool::new();
-    let simulation = Simulation::new(create_world(seed, selection), executor.spawner());
-    let mut task = simulation.spawn(run_scenario(simulation.clone(), directory.path().into()));
-    let summary = loop {
-        executor.run_until_stalled();
-        if let Some(summary) = (&mut task).now_or_never() {
-            break summary;
-        }
-        let mut world = simulation.world();
-        if world.environment.now > simulation.scenario.fault_phase + RECOVERY_TIMEOUT {
-            let cause =
-                world.check_convergence().err().unwrap_or_else(|| world.last_obstacle.clone());
-            drop(world);
-            panic!("no progress after the faults: {cause}");
-        }
-        while !world.run_next_event() {}
-    };
-    drop(executor);
-
-    let mut coverage = Coverage::default();
-    if simulation.scenario.profile != Profile::Replica {
-        let report = jovial_check::check_files(&[directory.path().to_owned()])
-            .expect("the histories are readable");
-        assert!(report.violations.is_empty(), "a promise is broken: {}", report.violations[0]);
-        coverage = report.coverage;
-    }
-    let world = simulation.world();
-    Summary {
-        trace_digest: world.get_trace_digest(),
-        event_count: world.event_count,
-        simulated_time: world.environment.now,
-        snapshot_count: world.environment.invariants.snapshot_count,
-        archive_load_count: world.environment.invariants.archive_load_count,
-        reported_reader_count: world.environment.invariants.reported_reader_count,
-        coverage,
-        ..summary
-    }
+    let history = History::default();
+    let summary = create_runtime(seed).block_on(run_simulation(seed, selection, &history));
+    Summary { coverage: history.check(), ..summary }
 }

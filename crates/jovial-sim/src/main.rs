@@ -8,8 +8,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use jovial_sim::{Selection, Summary, run_seed};
+use jovial_sim::{IS_REPLAYABLE, Selection, Summary, run_seed};
 use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Simulates the store under faults. Set RUST_LOG to info, debug or trace to follow one seed.
 #[derive(Parser)]
@@ -31,7 +34,8 @@ struct Options {
 }
 
 thread_local! {
-    static CURRENT_SEED: Cell<u64> = const { Cell::new(0) };
+    /// Taken by the first panic of a seed. Later ones are its consequences.
+    static CURRENT_SEED: Cell<Option<u64>> = const { Cell::new(None) };
 }
 
 #[derive(Default)]
@@ -52,19 +56,20 @@ impl Totals {
         for (name, count) in [
             ("events", summary.event_count),
             ("simulated seconds", summary.simulated_time.as_secs()),
-            ("faults", summary.fault_count),
-            ("snapshots", summary.snapshot_count),
-            ("archive loads", summary.archive_load_count),
-            ("readers reported to writers", summary.reported_reader_count),
             ("acknowledged commits", coverage.acknowledged_commits),
             ("acknowledged appends", coverage.acknowledged_appends),
             ("indeterminate writes", coverage.indeterminate_writes),
             ("key ranges read", coverage.read_slices),
+            ("key ranges without a verdict", coverage.undecidable_read_slices),
+            ("frontier changes", coverage.frontier_changes),
             ("live hold intervals", coverage.live_hold_intervals),
             ("role elections", coverage.elections),
             ("calls after a fence", coverage.calls_after_fence),
             ("silent owners released", coverage.released_owners),
-        ] {
+        ]
+        .into_iter()
+        .chain(summary.counts.clone())
+        {
             *self.counts.entry(name).or_default() += count;
         }
     }
@@ -78,16 +83,21 @@ fn run_seeds(options: &Options, next_offset: &AtomicU64, totals: &Mutex<Totals>)
             return;
         }
         let seed = options.seed.wrapping_add(offset);
-        CURRENT_SEED.set(seed);
+        CURRENT_SEED.set(Some(seed));
         match std::panic::catch_unwind(|| run_seed(seed, options.selection)) {
-            Ok(summary) => lock_totals().add_summary(seed, &summary),
-            Err(_) => lock_totals().failed_count += 1,
+            Ok(summary) if CURRENT_SEED.take().is_some() => {
+                lock_totals().add_summary(seed, &summary)
+            }
+            _ => lock_totals().failed_count += 1,
         }
     }
 }
 
 fn main() -> ExitCode {
     let options = Options::parse();
+    if !IS_REPLAYABLE {
+        eprintln!("warning: seeds do not replay exactly in this build: use `cargo sim`");
+    }
     tracing_subscriber::fmt()
         .with_env_filter(
             EnvFilter::builder()
@@ -99,11 +109,12 @@ fn main() -> ExitCode {
         .init();
     std::panic::set_hook(Box::new(|panic| {
         let location = panic.location().map(ToString::to_string).unwrap_or_default();
-        println!(
-            "seed {} failed at {location}: {}",
-            CURRENT_SEED.get(),
-            panic.payload_as_str().unwrap_or_default()
-        );
+        if let Some(seed) = CURRENT_SEED.take() {
+            println!(
+                "seed {seed} failed at {location}: {}",
+                panic.payload_as_str().unwrap_or_default()
+            );
+        }
     }));
     let (started_at, next_offset, totals) = (Instant::now(), AtomicU64::new(0), Mutex::default());
     std::thread::scope(|scope| {

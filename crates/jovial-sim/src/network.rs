@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use jovial_core::{Input, PeerMessage, PlaneKind};
+use jovial_core::{ConnectionId, Input, PeerMessage, PlaneKind};
 use jovial_types::NodeId;
 use rand::Rng;
 
+use crate::connection::{Connection, ConnectionFilter};
 use crate::world::{Environment, Event};
 
+pub const ZONE_COUNT: u32 = 3;
 /// The mean extra delay of a late message. It can outlast an election or a restart.
 const LATE_DELAY: Duration = Duration::from_millis(700);
 
@@ -25,6 +27,10 @@ pub struct Network {
     pub cuts: BTreeMap<(NodeId, NodeId), Cut>,
     /// The probability of each of loss, duplication and lateness.
     pub fault_probability: f64,
+    pub connections: BTreeMap<ConnectionId, Connection>,
+    pub connection_count: u64,
+    /// The client connections that carry nothing, and until when.
+    pub stalls: Vec<(ConnectionFilter, Duration)>,
 }
 
 impl Network {
@@ -34,15 +40,22 @@ impl Network {
 }
 
 impl Environment {
-    fn draw_fault(&mut self) -> bool {
+    pub fn draw_fault(&mut self) -> bool {
         self.network.fault_probability > 0.0
             && self.random.random_bool(self.network.fault_probability)
     }
 
-    /// Returns the delay of one message, or `None` if it is lost.
-    pub fn draw_transit(&mut self) -> Option<Duration> {
+    /// Returns the delay between two nodes or clients. An endpoint's number selects its zone.
+    pub fn draw_latency(&mut self, from: u32, to: u32) -> Duration {
         let mean = if self.draw_fault() { LATE_DELAY } else { self.scenario.network_latency / 2 };
-        (!self.draw_fault()).then(|| self.scenario.network_latency / 2 + self.draw_delay(mean))
+        let is_remote = from % ZONE_COUNT != to % ZONE_COUNT;
+        let distance = self.scenario.zone_round_trip / 2 * u32::from(is_remote);
+        distance + self.scenario.network_latency / 2 + self.draw_delay(mean)
+    }
+
+    /// Returns the delay of one message, or `None` if it is lost.
+    pub fn draw_transit(&mut self, from: NodeId, to: NodeId) -> Option<Duration> {
+        (!self.draw_fault()).then(|| self.draw_latency(from.0, to.0))
     }
 
     pub fn send_peer_message(
@@ -63,7 +76,7 @@ impl Environment {
             let delay = buffered + self.draw_delay(LATE_DELAY);
             self.schedule(delay, Event::Peer { to, plane, input: Input::Peer { from, message } });
         }
-        if let Some(delay) = self.draw_transit() {
+        if let Some(delay) = self.draw_transit(from, to) {
             self.schedule(
                 buffered + delay,
                 Event::Peer { to, plane, input: Input::Peer { from, message } },

@@ -1,28 +1,31 @@
 //! A simulated node: the production planes and publisher, driven as the store drives them.
 
+mod requests;
+
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use jovial_core::control::{ControlOutput, ControlPlane};
-use jovial_core::data::{DataPlane, Publisher, validate_request};
+use jovial_core::data::{DataPlane, Publisher};
 use jovial_core::replica::{
     GroupLog, GroupStatus, GroupWrite, LogCommand, NodeConfig, ReplicaHost, RestoredState, Trust,
 };
 use jovial_core::storage::{StorageCommand, StorageEvent};
 use jovial_core::{Caller, ConnectionId, Input, Now, Output, PeerMessage, Plane, PlaneKind};
-use jovial_proto::control::Topology;
-use jovial_proto::data::{DataRequest, DataResponse, Mutation};
-use jovial_proto::frontier::FrontierRequest;
-use jovial_proto::{Rejection, Request, Response};
+use jovial_proto::control::{ClusterSecret, Topology};
+use jovial_proto::data::DataResponse;
+use jovial_proto::{Rejection, Response, ResponseFrame};
 use jovial_types::{GroupId, NodeId, Timestamp};
 use rand::Rng;
 
+use self::requests::Requests;
+use crate::connection::ConnectionFilter;
 use crate::counter::CounterPlane;
 use crate::scenario::Profile;
 use crate::storage::{Engine, Snapshot};
-use crate::world::{Environment, Event, ProcessId, Reply, Trigger};
+use crate::world::{Environment, Event, ProcessId, Trigger};
 
 /// The wall clock at the start of a simulation.
 const START_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
@@ -62,6 +65,7 @@ pub struct Disk {
     topology: Topology,
     /// Whether it has the cluster's bootstrap parameters.
     is_founder: bool,
+    secret: Option<ClusterSecret>,
 }
 
 impl Disk {
@@ -94,8 +98,7 @@ struct Process {
     started_at: Duration,
     planes: BTreeMap<PlaneKind, (Box<dyn HostedPlane>, Vec<Input>)>,
     publisher: Publisher,
-    /// The time at which the latest frame to each subscriber arrives.
-    frame_arrivals: BTreeMap<u64, Duration>,
+    requests: Requests,
     poll_times: BTreeMap<Lane, Duration>,
     engine: Engine,
     is_storage_syncing: bool,
@@ -105,6 +108,7 @@ struct Process {
 
 pub struct Node {
     pub id: NodeId,
+    pub address: String,
     pub disk: Disk,
     /// The sync marker's verdict at the next start.
     pub trust: Trust,
@@ -120,10 +124,12 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(id: NodeId, is_founder: bool, topology: Topology) -> Self {
+    /// A founder has the cluster's `secret` from the start.
+    pub fn new(id: NodeId, secret: Option<ClusterSecret>, topology: Topology) -> Self {
         Self {
             id,
-            disk: Disk { is_founder, ..Disk::new(topology) },
+            address: topology.get_node(id).expect("the node is registered").address.clone(),
+            disk: Disk { is_founder: secret.is_some(), secret, ..Disk::new(topology) },
             trust: Trust::Stale,
             wall_offset_micros: 0,
             paused_until: Duration::ZERO,
@@ -139,9 +145,10 @@ impl Node {
         self.process.as_ref().map(|_| ProcessId { node: self.id, start_count: self.start_count })
     }
 
-    fn read_clocks(&self, now: Duration, started_at: Duration) -> Now {
-        let wall = Timestamp((START_TIME + now).0.saturating_add_signed(self.wall_offset_micros));
-        Now { monotonic: now - started_at, wall }
+    fn read_clocks(&self, environment: &Environment, started_at: Duration) -> Now {
+        let offset_micros = self.wall_offset_micros + environment.wall_offset_micros;
+        let wall = Timestamp((START_TIME + environment.now).0.saturating_add_signed(offset_micros));
+        Now { monotonic: environment.now - started_at, wall }
     }
 
     pub fn start(&mut self, environment: &mut Environment) {
@@ -156,11 +163,13 @@ impl Node {
         self.start_count += 1;
         let planes = self.create_planes(environment);
         let kinds: Vec<PlaneKind> = planes.iter().map(|(kind, _)| *kind).collect();
+        let requests = Requests::new(&environment.scenario);
+        self.disk.secret.inspect(|secret| requests.filter.set_secret(secret));
         self.process = Some(Process {
             started_at: environment.now,
             planes: planes.into_iter().map(|(kind, plane)| (kind, (plane, Vec::new()))).collect(),
             publisher: Publisher::new(MAX_FRAMES_PER_SEC),
-            frame_arrivals: BTreeMap::new(),
+            requests,
             poll_times: BTreeMap::new(),
             engine: Engine::open(&self.disk.snapshots),
             is_storage_syncing: false,
@@ -188,7 +197,7 @@ impl Node {
             ..NodeConfig::new(self.id, environment.random.random())
         };
         let (now, topology) =
-            (self.read_clocks(environment.now, environment.now), self.disk.topology.clone());
+            (self.read_clocks(environment, environment.now), self.disk.topology.clone());
         if environment.scenario.profile == Profile::Replica {
             return vec![(
                 PlaneKind::Data,
@@ -199,6 +208,7 @@ impl Node {
         let restored_control = restored.take_plane(PlaneKind::Control);
         let mut control =
             ControlPlane::new(&config, now, restored_control, topology.clone(), bootstrap);
+        control.set_max_catalog_outcomes(environment.scenario.max_catalog_outcomes);
         control.set_rebuild_delay(environment.scenario.rebuild_delay);
         let mut data = DataPlane::new(&config, now, restored, topology);
         data.set_sharing_pushes(true);
@@ -209,6 +219,11 @@ impl Node {
     pub fn crash(&mut self, environment: &mut Environment) {
         let Some(process) = self.process.take() else { return };
         tracing::info!(time = ?environment.now, node = %self.id, "crashing a node");
+        // Otherwise a client learns of it only at its next send.
+        if environment.random.random_bool(0.7) {
+            environment
+                .reset_connections(ConnectionFilter { node: Some(self.id), ..Default::default() });
+        }
         if environment.random.random_bool(0.3) {
             self.store_commands(environment, &process.syncing_commands);
         }
@@ -278,51 +293,6 @@ impl Node {
         }
     }
 
-    pub fn handle_request(
-        &mut self,
-        environment: &mut Environment,
-        request_id: u64,
-        request: Request,
-    ) {
-        let caller = Caller { connection: ConnectionId(request_id), request_id };
-        match request {
-            Request::Data(request) => {
-                if let DataRequest::Mutate {
-                    mutation:
-                        Mutation::DowngradeHolds { .. } | Mutation::DowngradeHoldsUnlogged { .. },
-                    ..
-                } = request
-                {
-                    environment.fire_trigger(Trigger::Downgrade, self.id);
-                }
-                validate_request(&request).expect("the simulated clients send valid requests");
-                self.push_input(
-                    environment,
-                    PlaneKind::Data,
-                    Input::DataRequest { caller, request },
-                );
-            }
-            Request::Control(request) => {
-                let input =
-                    Input::ControlRequest { caller, principal: "simulation".into(), request };
-                self.push_input(environment, PlaneKind::Control, input);
-            }
-            Request::Frontier(request) => {
-                let process = self.process.as_mut().expect("the node is running");
-                match request {
-                    FrontierRequest::Subscribe { partitions, include_sinces } => {
-                        process.publisher.subscribe(caller, false, partitions, include_sinces)
-                    }
-                    FrontierRequest::Unsubscribe { subscription } => {
-                        process.publisher.close_connection(ConnectionId(subscription))
-                    }
-                }
-                self.schedule_poll(environment, Lane::Publisher, Duration::ZERO);
-            }
-            Request::Admin(_) => unreachable!("the driver serves admin requests"),
-        }
-    }
-
     pub fn handle_poll_timer(&mut self, environment: &mut Environment, lane: Lane) {
         let process = self.process.as_mut().expect("the node is running");
         let scheduled = process.poll_times.get_mut(&lane).expect("the poll was scheduled");
@@ -335,7 +305,7 @@ impl Node {
         }
         let _span = tracing::info_span!("poll", time = ?environment.now, node = %self.id).entered();
         let started_at = process.started_at;
-        let now = self.read_clocks(environment.now, started_at);
+        let now = self.read_clocks(environment, started_at);
         let deadline = match lane {
             Lane::Plane(plane) => Some(self.poll_plane(environment, plane, now)),
             Lane::Publisher => self.poll_publisher(environment, now),
@@ -388,18 +358,13 @@ impl Node {
         }
     }
 
-    /// Frames arrive in order and are never lost, as on a connection.
     fn poll_publisher(&mut self, environment: &mut Environment, now: Now) -> Option<Duration> {
         let process = self.process.as_mut().expect("the node is running");
         let mut frames = Vec::new();
         let deadline = process.publisher.poll(now.monotonic, &mut frames);
-        for (Caller { request_id, .. }, frame) in frames {
-            let arrival = process.frame_arrivals.entry(request_id).or_default();
-            *arrival = (environment.now
-                + environment.draw_delay(environment.scenario.network_latency))
-            .max(*arrival);
-            let reply = Ok(Response::Frontier(frame));
-            environment.schedule(*arrival - environment.now, Event::Reply { request_id, reply });
+        for (Caller { connection, request_id: id }, frame) in frames {
+            let result = Ok(Response::Frontier(frame));
+            environment.send_response(connection, ResponseFrame { id, result });
         }
         (process.publisher.subscriber_count() > 0).then_some(deadline)
     }
@@ -413,7 +378,9 @@ impl Node {
             Output::Send { to, plane, message } => {
                 environment.send_peer_message(self.id, to, plane, message)
             }
-            Output::Reply { caller, result } => send_reply(environment, caller, result),
+            Output::Reply { caller, result } => {
+                process.requests.respond(environment, caller, result)
+            }
             Output::Read { caller, group, timestamp, query } => {
                 let result = process.engine.read_page(
                     group,
@@ -429,7 +396,7 @@ impl Node {
                     );
                 } else {
                     let reply = result.map(|page| Response::Data(DataResponse::Page(page)));
-                    send_reply(environment, caller, reply.map_err(Rejection::Failed));
+                    process.requests.respond(environment, caller, reply.map_err(Rejection::Failed));
                 }
             }
             Output::Log(command) => {
@@ -446,7 +413,7 @@ impl Node {
             }
             Output::Storage { group, command: StorageCommand::LoadArchive { first_index } } => {
                 let event = process.engine.load_archive(group, first_index);
-                environment.invariants.archive_load_count += 1;
+                environment.invariants.record_coverage("archive loads");
                 self.push_input(environment, PlaneKind::for_group(group), Input::Storage(event));
             }
             Output::Storage { group, command } => {
@@ -465,7 +432,13 @@ impl Node {
             Output::Control(ControlOutput::Topology(topology)) => {
                 self.save_topology(environment, topology)
             }
-            Output::Control(_) => {}
+            Output::Control(ControlOutput::Catalog(delta)) => {
+                process.requests.filter.apply_catalog_delta(&delta)
+            }
+            Output::Control(ControlOutput::Secret(secret)) => {
+                process.requests.filter.set_secret(&secret);
+                self.disk.secret = Some(secret);
+            }
         }
     }
 
@@ -550,7 +523,7 @@ impl Node {
             .get(&group)
             .expect("a truncated log has a durable checkpoint")
             .clone();
-        match environment.draw_transit().filter(|_| !is_corrupt) {
+        match environment.draw_transit(self.id, to).filter(|_| !is_corrupt) {
             Some(transit) => {
                 let delay = transit + environment.draw_delay(SNAPSHOT_TRANSFER_TIME);
                 environment.schedule(
@@ -589,7 +562,7 @@ impl Node {
         else {
             return false;
         };
-        environment.invariants.snapshot_count += 1;
+        environment.invariants.record_coverage("snapshots");
         let event = StorageEvent::SnapshotReceived {
             group,
             from,
@@ -599,11 +572,5 @@ impl Node {
         };
         self.push_storage_event(environment, group, event);
         true
-    }
-}
-
-fn send_reply(environment: &mut Environment, caller: Caller, reply: Reply) {
-    if let Some(delay) = environment.draw_transit() {
-        environment.schedule(delay, Event::Reply { request_id: caller.request_id, reply });
     }
 }

@@ -8,6 +8,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 use crate::faults::Fault;
+use crate::network::ZONE_COUNT;
 
 /// What is simulated, and how hard it is disturbed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -43,7 +44,18 @@ pub struct Scenario {
     pub has_overlapping_disk_loss: bool,
     pub has_membership_changes: bool,
     pub has_moves: bool,
+    pub has_drops: bool,
+    pub has_views: bool,
+    pub has_backups: bool,
+    /// Of a client's request being overtaken or repeated.
+    pub late_request_probability: f64,
     pub network_latency: Duration,
+    /// Added between nodes and clients of different zones.
+    pub zone_round_trip: Duration,
+    /// The deadline of a client's call. A short one makes faults cause indeterminate outcomes.
+    pub call_timeout: Duration,
+    pub admission_limit: u64,
+    pub max_catalog_outcomes: usize,
     pub sync_latency: Duration,
     pub log_memory_bytes: usize,
     pub page_row_count: usize,
@@ -62,10 +74,18 @@ fn choose_millis(random: &mut ChaCha8Rng, options: &[u64]) -> Duration {
 }
 
 impl Scenario {
+    /// Returns the name of the zone of the node with id `node_number`.
+    pub fn get_zone(&self, node_number: u32) -> String {
+        if self.zone_round_trip.is_zero() {
+            return String::new();
+        }
+        format!("zone-{}", node_number % ZONE_COUNT)
+    }
+
     pub fn draw(random: &mut ChaCha8Rng, selection: Selection) -> Self {
-        let drawn_profile = match random.random_range(0..20) {
+        let drawn_profile = match random.random_range(0..50) {
             0 => Profile::SingleFault,
-            1..8 => Profile::Replica,
+            1..20 => Profile::Replica,
             _ => Profile::Store,
         };
         let profile = selection.profile.unwrap_or(drawn_profile);
@@ -76,7 +96,7 @@ impl Scenario {
         faults.push(choose(random, candidates));
         let (fault_phase, fault_intervals, operation_intervals): (_, &[u64], &[u64]) = match profile
         {
-            Profile::Store => (8, &[200, 500, 1200], &[30, 100, 200]),
+            Profile::Store => (choose(random, &[3, 4, 4, 8]), &[200, 500, 1200], &[30, 100, 200]),
             Profile::SingleFault => (34, &[2000], &[300]),
             Profile::Replica => (20, &[100, 250, 600], &[10, 50, 400]),
         };
@@ -92,6 +112,17 @@ impl Scenario {
             has_overlapping_disk_loss: profile == Profile::Replica && random.random_ratio(1, 8),
             has_membership_changes: !is_single_fault && random.random_bool(0.4),
             has_moves: random.random_bool(0.5),
+            has_drops: !is_single_fault && random.random_bool(0.5),
+            has_views: !is_single_fault && random.random_bool(0.25),
+            has_backups: !is_single_fault && random.random_bool(0.15),
+            late_request_probability: choose(
+                random,
+                if is_single_fault { &[0.0] } else { &[0.0, 0.0, 0.03, 0.2] },
+            ),
+            zone_round_trip: choose_millis(random, &[0, 0, 20]),
+            call_timeout: choose_millis(random, &[300, 1000, 2500]),
+            max_catalog_outcomes: choose(random, &[2, 1000]),
+            admission_limit: choose(random, &[16, 4096, 4096]),
             network_latency: Duration::from_micros(choose(random, &[50, 500, 3000])),
             sync_latency: Duration::from_micros(choose(random, &[200, 2000, 15_000])),
             log_memory_bytes: choose(random, &[32 << 10, 128 << 10, 128 << 20])

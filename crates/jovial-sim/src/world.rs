@@ -1,26 +1,28 @@
 //! The event loop's state: virtual time, the event queue, the nodes and the network.
 
 use std::cmp::Ordering;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::hash::{Hash, Hasher};
+use std::task::Waker;
 use std::time::Duration;
 
-use futures::channel::{mpsc, oneshot};
-use jovial_core::{Input, PlaneKind};
+use futures::channel::oneshot;
+use jovial_core::{ConnectionId, Input, PlaneKind};
 use jovial_proto::control::{Bootstrap, Topology};
-use jovial_proto::{Rejection, Request, Response};
+use jovial_proto::data::{DataRequest, Mutation};
+use jovial_proto::{Request, ResponseFrame};
 use jovial_types::{GroupId, NodeId};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
-use rustc_hash::{FxHashMap, FxHasher};
+use rustc_hash::FxHasher;
 
+use crate::connection::InboundRequest;
 use crate::invariants::Invariants;
 use crate::network::Network;
 use crate::node::{Lane, Node};
 use crate::scenario::Scenario;
 use crate::storage::Snapshot;
-
-pub type Reply = Result<Response, Rejection>;
 
 /// One start of a node's process. Events for an earlier start are dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,12 +40,17 @@ pub enum Event {
     },
     Request {
         process: ProcessId,
-        request_id: u64,
-        request: Request,
+        request: InboundRequest,
     },
-    Reply {
-        request_id: u64,
-        reply: Reply,
+    /// A late copy, which reaches every running node. Its responses are dropped.
+    RepeatedRequest(InboundRequest),
+    Response {
+        connection: ConnectionId,
+        frame: ResponseFrame,
+    },
+    ConnectionClosed {
+        process: ProcessId,
+        connection: ConnectionId,
     },
     Poll {
         process: ProcessId,
@@ -107,6 +114,10 @@ pub struct Environment {
     pub topology: Topology,
     /// The faults that wait for a step, each to learn the node that takes it.
     pub triggers: Vec<(Trigger, oneshot::Sender<NodeId>)>,
+    /// The step that all wall clocks have taken.
+    pub wall_offset_micros: i64,
+    /// Set while the event loop waits for the runtime's clock.
+    pub event_waker: Option<Waker>,
     has_fired_trigger: bool,
     queue: BinaryHeap<Scheduled>,
     scheduled_count: u64,
@@ -114,12 +125,32 @@ pub struct Environment {
 
 impl Environment {
     pub fn schedule(&mut self, delay: Duration, event: Event) {
+        if let Some(waker) = self.event_waker.take() {
+            waker.wake();
+        }
         self.scheduled_count += 1;
         self.queue.push(Scheduled {
             time: self.now + delay,
             sequence: self.scheduled_count,
             event: Box::new(event),
         });
+    }
+
+    pub fn get_next_event_time(&self) -> Duration {
+        self.queue.peek().expect("a task is always waiting").time
+    }
+
+    /// Must see each request that reaches `node`.
+    pub fn observe_request(&mut self, node: NodeId, request: &Request) {
+        let Request::Data(request) = request else { return };
+        self.invariants.record_request(request);
+        if let DataRequest::Mutate {
+            mutation: Mutation::DowngradeHolds { .. } | Mutation::DowngradeHoldsUnlogged { .. },
+            ..
+        } = request
+        {
+            self.fire_trigger(Trigger::Downgrade, node);
+        }
     }
 
     /// Reports that `node` has reached `trigger`. A waiting fault takes one in three, so that every step gets its turn.
@@ -142,9 +173,6 @@ impl Environment {
 pub struct World {
     pub environment: Environment,
     pub nodes: BTreeMap<NodeId, Node>,
-    /// Where the replies to each request go.
-    pub reply_senders: FxHashMap<u64, mpsc::UnboundedSender<Reply>>,
-    pub last_request_id: u64,
     pub event_count: u64,
     pub last_obstacle: String,
     trace: FxHasher,
@@ -160,7 +188,7 @@ impl World {
         let nodes = topology
             .nodes
             .iter()
-            .map(|entry| (entry.id, Node::new(entry.id, true, topology.clone())))
+            .map(|entry| (entry.id, Node::new(entry.id, Some(bootstrap.secret), topology.clone())))
             .collect();
         let environment = Environment {
             now: Duration::ZERO,
@@ -171,6 +199,8 @@ impl World {
             bootstrap,
             topology,
             triggers: Vec::new(),
+            wall_offset_micros: 0,
+            event_waker: None,
             has_fired_trigger: false,
             queue: BinaryHeap::new(),
             scheduled_count: 0,
@@ -179,8 +209,6 @@ impl World {
         Self {
             environment,
             nodes,
-            reply_senders: FxHashMap::default(),
-            last_request_id: 0,
             event_count: 0,
             last_obstacle: "a client has not finished".into(),
             trace,
@@ -196,6 +224,33 @@ impl World {
         (self.nodes.get_mut(&node).expect("a node is never deleted"), &mut self.environment)
     }
 
+    pub fn find_node(&self, address: &str) -> Option<NodeId> {
+        self.nodes.values().find(|node| node.address == address).map(|node| node.id)
+    }
+
+    /// Starts the nodes that have registered since the last call.
+    pub fn start_registered_nodes(&mut self) {
+        let topology = self.environment.topology.clone();
+        for entry in &topology.nodes {
+            if let Entry::Vacant(slot) = self.nodes.entry(entry.id) {
+                slot.insert(Node::new(entry.id, None, topology.clone()))
+                    .start(&mut self.environment);
+            }
+        }
+    }
+
+    fn deliver_request(&mut self, process: ProcessId, request: InboundRequest) {
+        let (node, environment) = self.get_node(process.node);
+        if node.get_process_id() != Some(process) {
+            environment.close_connection(request.requester.connection);
+        } else if node.paused_until > environment.now {
+            environment
+                .schedule(node.paused_until - environment.now, Event::Request { process, request });
+        } else {
+            node.handle_request(environment, request);
+        }
+    }
+
     fn get_running_node(&mut self, process: ProcessId) -> Option<(&mut Node, &mut Environment)> {
         Some(self.get_node(process.node)).filter(|(node, _)| node.get_process_id() == Some(process))
     }
@@ -209,10 +264,9 @@ impl World {
         (time, std::mem::discriminant(&*event)).hash(&mut self.trace);
         match *event {
             Event::Timer(sender) => sender.send(()).is_ok(),
-            Event::Reply { request_id, reply } => self
-                .reply_senders
-                .get(&request_id)
-                .is_some_and(|sender| sender.unbounded_send(reply).is_ok()),
+            Event::Response { connection, frame } => {
+                self.environment.deliver_response(connection, &frame)
+            }
             event => {
                 self.run_node_event(event);
                 std::mem::take(&mut self.environment.has_fired_trigger)
@@ -225,9 +279,16 @@ impl World {
             Event::Peer { to, plane, input } => {
                 self.nodes.get_mut(&to)?.push_input(&mut self.environment, plane, input)
             }
-            Event::Request { process, request_id, request } => {
+            Event::Request { process, request } => self.deliver_request(process, request),
+            Event::RepeatedRequest(request) => {
+                for process in Vec::from_iter(self.nodes.values().filter_map(Node::get_process_id))
+                {
+                    self.deliver_request(process, request.clone());
+                }
+            }
+            Event::ConnectionClosed { process, connection } => {
                 let (node, environment) = self.get_running_node(process)?;
-                node.handle_request(environment, request_id, request);
+                node.handle_closed_connection(environment, connection);
             }
             Event::Poll { process, lane } => {
                 let (node, environment) = self.get_running_node(process)?;
@@ -251,7 +312,7 @@ impl World {
                 let (node, environment) = self.get_running_node(from)?;
                 node.report_snapshot(environment, group, to, is_delivered);
             }
-            Event::Timer(_) | Event::Reply { .. } => unreachable!("the event is for a task"),
+            Event::Timer(_) | Event::Response { .. } => unreachable!("the event is for a task"),
         }
         Some(())
     }

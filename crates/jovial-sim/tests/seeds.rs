@@ -14,19 +14,32 @@ fn sum_counts(summaries: &[Summary], get_count: impl Fn(&Summary) -> u64) -> u64
     summaries.iter().map(get_count).sum()
 }
 
+fn assert_covered(summaries: &[Summary], name: &str) {
+    assert!(
+        summaries.iter().any(|summary| summary.counts.contains_key(name)),
+        "no seed had {name}"
+    );
+}
+
 fn assert_commits_survive(fault: Fault) {
     let summaries = run_seeds(Profile::Store, Some(fault), 8);
     assert!(sum_counts(&summaries, |summary| summary.coverage.acknowledged_commits) > 100);
 }
 
 #[test]
+#[cfg_attr(not(tokio_unstable), ignore = "needs a seeded Tokio: run `cargo sim-test`")]
 fn replay_seed_exactly() {
-    for profile in [Profile::Store, Profile::Replica] {
+    for (profile, seed_count) in [(Profile::Store, 24), (Profile::Replica, 4)] {
+        let run = || run_seeds(profile, None, seed_count);
         let list_digests =
-            || Vec::from_iter(run_seeds(profile, None, 4).iter().map(|it| it.trace_digest));
-        let digests = list_digests();
-        assert_eq!(digests, list_digests());
-        assert_ne!(digests[0], digests[1]);
+            |summaries: &[Summary]| Vec::from_iter(summaries.iter().map(|it| it.trace_digest));
+        let (first, second) = (run(), std::thread::scope(|scope| scope.spawn(run).join().unwrap()));
+        assert_eq!(list_digests(&first), list_digests(&second));
+        assert_ne!(first[0].trace_digest, first[1].trace_digest);
+        if profile == Profile::Store {
+            assert_covered(&first, "backups");
+            assert_covered(&first, "reads of views");
+        }
     }
 }
 
@@ -36,7 +49,24 @@ fn keep_promises_under_overlapping_faults() {
     assert!(sum_counts(&summaries, |summary| summary.coverage.indeterminate_writes) > 0);
     assert!(sum_counts(&summaries, |summary| summary.coverage.live_hold_intervals) > 0);
     assert!(sum_counts(&summaries, |summary| summary.coverage.calls_after_fence) > 0);
-    assert!(sum_counts(&summaries, |summary| summary.reported_reader_count) > 0);
+    assert!(sum_counts(&summaries, |summary| summary.coverage.frontier_changes) > 0);
+    for name in [
+        "backups",
+        "membership changes",
+        "moves",
+        "mutations that reached a node after their lease's end",
+        "overtaken requests",
+        "re-created collections",
+        "readers reported to writers",
+        "reads of views",
+        "reads under a hold",
+        "repeated requests",
+        "requests refused as overloaded",
+        "resumed listens",
+        "staged transactions",
+    ] {
+        assert_covered(&summaries, name);
+    }
 }
 
 #[test]
@@ -48,9 +78,7 @@ fn release_holds_and_keep_healthy_leases_under_single_faults() {
 
 #[test]
 fn keep_replicas_identical() {
-    assert!(
-        sum_counts(&run_seeds(Profile::Replica, None, 150), |summary| summary.snapshot_count) > 0
-    );
+    assert_covered(&run_seeds(Profile::Replica, None, 150), "snapshots");
 }
 
 #[test]

@@ -66,9 +66,9 @@ struct Group {
 #[derive(Default)]
 struct Collection {
     upper: u64,
-    /// The group whose upper applies too, unless `is_held`.
+    /// The group whose upper applies too, unless `is_lagging`.
     group: Option<u32>,
-    is_held: bool,
+    is_lagging: bool,
     /// The highest upper that an append has tried to set, if it is a source with recorded appends.
     attempted_upper: Option<u64>,
 }
@@ -88,7 +88,7 @@ impl Subscriber<'_> {
     /// Returns the state of `id`, with its group's upper applied.
     fn get_collection(&mut self, id: u32) -> &mut Collection {
         let collection = self.collections.entry(id).or_default();
-        if let Some(group) = collection.group.filter(|_| !collection.is_held) {
+        if let Some(group) = collection.group.filter(|_| !collection.is_lagging) {
             collection.upper = collection.upper.max(self.groups[&group].upper);
         }
         collection
@@ -139,7 +139,7 @@ impl Subscriber<'_> {
         }
         for &id in &tables {
             let collection = self.get_collection(id);
-            (collection.group, collection.is_held) = (Some(group), false);
+            (collection.group, collection.is_lagging) = (Some(group), false);
         }
         // The previous upper of the group says nothing about its new tables.
         self.groups.insert(group, Group { tables, ..Group::default() });
@@ -149,16 +149,16 @@ impl Subscriber<'_> {
         &mut self,
         TableGroupUpper { group: id, upper, lagging_tables }: TableGroupUpper,
     ) {
-        let previously_held =
+        let previously_lagging =
             std::mem::take(&mut self.groups.entry(id).or_default().lagging_tables);
         for &(table, upper) in &lagging_tables.0 {
             self.raise_table(table, upper);
         }
-        for table in previously_held {
-            self.get_collection(table).is_held = false;
+        for table in previously_lagging {
+            self.get_collection(table).is_lagging = false;
         }
         for (table, _) in &lagging_tables.0 {
-            self.collections.entry(*table).or_default().is_held = true;
+            self.collections.entry(*table).or_default().is_lagging = true;
         }
         let group = self.groups.entry(id).or_default();
         if upper < group.upper {

@@ -7,6 +7,8 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::leases::Leases;
+use super::names::Names;
+use super::timeline::Timeline;
 use crate::history::{Call, Event, Failure, HistoryError, Observation, Reader, Record, Reply};
 use crate::operations::{Operations, Process, Span};
 use crate::report::{Findings, report_violation};
@@ -16,7 +18,18 @@ use crate::staircase::{Sample, Staircase};
 pub struct Sinces<'a>(FxHashMap<u32, Staircase<'a>>);
 
 impl<'a> Sinces<'a> {
-    pub fn check(operations: &'a Operations, findings: &Findings) -> Self {
+    pub fn check(
+        operations: &'a Operations,
+        names: &Names<'_>,
+        timeline: &Timeline<'_>,
+        findings: &Findings,
+    ) -> Self {
+        // A read from before a collection's creation may be refused whatever its since.
+        let may_precede_creation = |collection, timestamp| {
+            names
+                .get_creation_end(collection)
+                .is_some_and(|end| timestamp <= timeline.get_upper_bound(end))
+        };
         let mut revealed = FxHashMap::<u32, Vec<Sample<'a>>>::default();
         let mut add_since = |&(collection, value): &(u32, u64), span| {
             revealed.entry(collection).or_default().push(Sample { value, span });
@@ -29,7 +42,9 @@ impl<'a> Sinces<'a> {
                 (
                     Call::Read { collections, timestamp: Some(timestamp) },
                     Reply::Failed(Failure::Compacted),
-                ) if collections.len() == 1 => {
+                ) if collections.len() == 1
+                    && !may_precede_creation(collections[0], *timestamp) =>
+                {
                     add_since(&(collections[0], timestamp.saturating_add(1)), operation.span);
                 }
                 _ => {}
@@ -133,7 +148,7 @@ pub fn check_holds(
                 (
                     Some((_, Call::Read { collections, timestamp: Some(timestamp) })),
                     Reply::Failed(Failure::Compacted),
-                ) if collections.len() > 1 => {
+                ) => {
                     owner.check_refusal(&sets, &collections, timestamp, span);
                 }
                 _ => {}
@@ -179,8 +194,9 @@ impl Owner<'_> {
         }
     }
 
-    /// Checks a read of several collections that was refused as compacted. It does not say which
-    /// of them is, so only an owner that holds them all can tell that it is wrong.
+    /// Checks a read that was refused as compacted. It does not say which collection is, so only an
+    /// owner that holds them all can tell that it is wrong. A read of one collection counts as a
+    /// revealed since too, so here it matters only at the very timestamp that was granted.
     fn check_refusal(
         &self,
         sets: &FxHashMap<u64, HoldSet>,
@@ -188,9 +204,10 @@ impl Owner<'_> {
         timestamp: u64,
         span: Span<'_>,
     ) {
+        let covers = |held| held == timestamp || held < timestamp && collections.len() > 1;
         let is_held = |collection| {
             let mut live_sets = sets.values().filter(|set| set.live_until > span.end);
-            live_sets.any(|set| set.holds.get(collection).is_some_and(|hold| hold.0 <= timestamp))
+            live_sets.any(|set| set.holds.get(collection).is_some_and(|hold| covers(hold.0)))
         };
         if collections.iter().all(is_held) {
             report_violation!(

@@ -5,6 +5,7 @@ mod frontiers;
 mod holds;
 mod leases;
 mod linearizability;
+mod names;
 mod preconditions;
 mod release;
 mod subset_sum;
@@ -21,15 +22,17 @@ use crate::report::{Findings, Report};
 pub fn check_operations(operations: &Operations) -> Result<Report, HistoryError> {
     let findings = Findings::default();
     let leases = leases::Leases::check(operations, &findings);
+    let names = names::Names::check(operations, &findings);
     let ((timeline, sinces), uppers) = rayon::join(
         || {
             let timeline = timeline::Timeline::check(operations, &leases, &findings);
-            (timeline, holds::Sinces::check(operations, &findings))
+            let sinces = holds::Sinces::check(operations, &names, &timeline, &findings);
+            (timeline, sinces)
         },
         || uppers::Uppers::check(operations, &findings),
     );
     let check_writes = || {
-        writes::check_writes(operations, &leases, &timeline, &uppers, &findings);
+        writes::check_writes(operations, &names, &leases, &timeline, &uppers, &findings);
         release::check_release(operations, &findings);
         linearizability::check_linearizability(operations, &findings);
     };

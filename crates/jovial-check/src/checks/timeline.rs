@@ -39,6 +39,14 @@ impl<'a> Timeline<'a> {
                         revealed.push(Sample { value, span });
                     }
                 }
+                (Call::ReadFreshest { collections }, &Reply::Read { timestamp: value, .. })
+                    if collections.iter().any(is_table) =>
+                {
+                    revealed.push(Sample { value, span });
+                }
+                (_, &Reply::BackedUp { timestamp: value, .. }) => {
+                    floors.push(Sample { value, span })
+                }
                 (_, Reply::Described { uppers, .. }) => {
                     let uppers = uppers.0.iter().filter(|(collection, _)| is_table(collection));
                     let highest = uppers.map(|(_, upper)| upper.saturating_sub(1)).max();

@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::contents::{Batch, Contents, Observation, Read};
 use super::leases::Leases;
+use super::names::Names;
 use super::preconditions::{TimestampBounds, check_preconditions};
 use super::timeline::Timeline;
 use super::uppers::Uppers;
@@ -15,12 +16,13 @@ use crate::report::{Coverage, Findings, report_violation};
 
 pub fn check_writes(
     operations: &Operations,
+    names: &Names<'_>,
     leases: &Leases<'_>,
     timeline: &Timeline<'_>,
     uppers: &Uppers<'_>,
     findings: &Findings,
 ) {
-    let mut collections = group_by_collection(operations, timeline, uppers, findings);
+    let mut collections = group_by_collection(operations, names, timeline, uppers, findings);
     let observations_by_batch: Vec<_> = collections
         .par_iter_mut()
         .flat_map_iter(|(_, contents)| {
@@ -66,6 +68,7 @@ fn count_write(operation: Operation<'_>, counts: &mut Coverage) {
 
 fn group_by_collection<'a>(
     operations: &'a Operations,
+    names: &Names<'_>,
     timeline: &Timeline<'_>,
     uppers: &Uppers<'_>,
     findings: &Findings,
@@ -96,8 +99,24 @@ fn group_by_collection<'a>(
             (Call::Append { collection, updates, .. }, _) => {
                 updates.iter().for_each(|(time, rows)| add_batch(*collection, *time, rows));
             }
-            (Call::Read { timestamp: requested, .. }, &Reply::Read { timestamp, ref slices }) => {
-                if let Some(requested) = requested.filter(|requested| *requested != timestamp) {
+            (_, &Reply::BackedUp { timestamp, ref tables }) => {
+                for (name, id) in names.list_live_tables(timestamp, span) {
+                    let Some((_, slices)) = tables.iter().find(|(saved, _)| saved == name) else {
+                        report_violation!(
+                            findings,
+                            SavedAndAtomic,
+                            "backup {span} at {timestamp} lacks {name:?} (collection={id})"
+                        );
+                        continue;
+                    };
+                    let reads = slices.iter().map(|slice| Read { timestamp, slice, span });
+                    collections.entry(id).or_default().reads.extend(reads);
+                }
+            }
+            (call, &Reply::Read { timestamp, ref slices }) => {
+                if let &Call::Read { timestamp: Some(requested), .. } = call
+                    && requested != timestamp
+                {
                     report_violation!(
                         findings,
                         ExactOrRefused,

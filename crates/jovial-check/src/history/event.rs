@@ -66,12 +66,28 @@ pub enum Call {
     Campaign { role: String },
     /// Gives up `lease` with its holds: a resignation or a deregistration. Replied to with `Done`.
     EndLease { lease: u64 },
+    /// Reads `collections` at the highest readable timestamp. Replied to with `Read`.
+    ReadFreshest { collections: Vec<u32> },
+    /// Creates a collection under `name`, which is free. Replied to with `Created`. Optional, but
+    /// a history that records a collection's creation must record its drop.
+    CreateCollection { name: String },
+    /// Replied to with `Done`.
+    DropCollection { collection: u32 },
+    /// Backs up every tenant. Replied to with `BackedUp`.
+    CreateBackup,
 }
 
 impl Call {
     /// Returns whether the call may change the store, so that a history without it is unsound.
     pub fn is_mutation(&self) -> bool {
-        !matches!(self, Self::Read { .. } | Self::Describe | Self::ListHolds)
+        !matches!(
+            self,
+            Self::Read { .. }
+                | Self::ReadFreshest { .. }
+                | Self::Describe
+                | Self::ListHolds
+                | Self::CreateBackup
+        )
     }
 }
 
@@ -100,6 +116,14 @@ pub enum Reply {
     Elected {
         epoch: u64,
         lease: u64,
+    },
+    Created {
+        collection: u32,
+    },
+    /// The name and the contents of each table. A backup has no ids, so those in the slices are ignored.
+    BackedUp {
+        timestamp: u64,
+        tables: Vec<(String, Vec<Slice>)>,
     },
 }
 

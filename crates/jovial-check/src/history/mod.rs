@@ -8,6 +8,8 @@
 //!    its result arrives. A call without a reply is indeterminate.
 //! 2. Record every commit, append and hold change. Collections start empty.
 //! 3. Reads and [`Observation`]s may be left out: any subset gives a sound check.
+//!    The updates of a listen, summed, and the rows of a view that copies its inputs, are recorded
+//!    as reads.
 //! 4. Encode keys so that their byte order is the order of their `u64` key numbers.
 //!
 //! ```

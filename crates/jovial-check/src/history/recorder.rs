@@ -72,18 +72,34 @@ impl Recorder {
         self.0.lock().write_event(time, event)
     }
 
+    /// Like [`Self::record_at`] for each of `events`, with one flush at the end. For a process that
+    /// has already finished.
+    pub fn record_all<'a>(
+        &self,
+        events: impl IntoIterator<Item = (u64, &'a Event)>,
+    ) -> io::Result<()> {
+        let mut output = self.0.lock();
+        events.into_iter().try_for_each(|(time, event)| output.buffer_event(time, event))?;
+        output.file.flush()
+    }
+
     pub fn flush(&self) -> io::Result<()> {
         self.0.lock().file.flush()
     }
 }
 
 impl Output {
-    fn write_event(&mut self, time: u64, event: &Event) -> io::Result<()> {
+    fn buffer_event(&mut self, time: u64, event: &Event) -> io::Result<()> {
         let elapsed = time.checked_sub(self.last_time).ok_or_else(|| {
             io::Error::other(format!("time decreased: last_time={}, time={time}", self.last_time))
         })?;
         self.write_value(&(elapsed, event))?;
         self.last_time = time;
+        Ok(())
+    }
+
+    fn write_event(&mut self, time: u64, event: &Event) -> io::Result<()> {
+        self.buffer_event(time, event)?;
         let is_needed_for_soundness = match event {
             Event::Call(_, call) => call.is_mutation(),
             Event::Observation(Observation::Resumed { .. } | Observation::OutageStarted) => true,

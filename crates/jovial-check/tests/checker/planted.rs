@@ -402,3 +402,81 @@ fn end_release_deadline_when_the_owner_resumes() {
         history.observe("parent", resumed_secs * SECOND, resumed);
     });
 }
+
+impl History {
+    /// Creates "a/t" as collection 1, writes to it at 100, drops it by time 60, and creates it as 2.
+    fn recreate_table(&mut self) {
+        let create = || Call::CreateCollection { name: "a/t".into() };
+        self.call("operator", 10..20, create(), Reply::Created { collection: 1 });
+        self.commit(30..40, 1, &[(1, build_row(1, "old"))], 100);
+        self.call("operator", 50..60, Call::DropCollection { collection: 1 }, Reply::Done);
+        self.call("operator", 70..80, create(), Reply::Created { collection: 2 });
+    }
+
+    fn back_up(&mut self, time: Range<u64>, timestamp: u64, rows: Option<&[Row]>) {
+        let tables = rows.map(|rows| ("a/t".into(), build_slices(0, KeyRange::ALL, rows)));
+        let reply = Reply::BackedUp { timestamp, tables: Vec::from_iter(tables) };
+        self.call("backup", time, Call::CreateBackup, reply);
+    }
+}
+
+#[test]
+fn detect_read_of_successor_at_timestamp_of_predecessor() {
+    assert_detected([150, 99], ExactOrRefused, "earlier collection", |history, timestamp| {
+        history.recreate_table();
+        history.read(90..95, 2, timestamp, &[]);
+    });
+}
+
+#[test]
+fn detect_precondition_on_successor_at_timestamp_of_predecessor() {
+    assert_detected([150, 99], ExactOrRefused, "earlier collection", |history, read_timestamp| {
+        history.recreate_table();
+        let precondition = Precondition { collection: 2, range: KeyRange::ALL, read_timestamp };
+        let call = build_conditional_commit(1, &[(2, build_row(1, "new"))], vec![precondition]);
+        history.call("s1", 90..95, call, Reply::Committed { timestamp: 200 });
+    });
+}
+
+#[test]
+fn detect_dropped_table_that_is_read_as_current() {
+    assert_detected([55, 65], ExactOrRefused, "as current", |history, start| {
+        history.recreate_table();
+        let slices = build_slices(1, KeyRange::ALL, &[build_row(1, "old")]);
+        let call = Call::ReadFreshest { collections: vec![1] };
+        history.call("reader", start..95, call, Reply::Read { timestamp: 100, slices });
+    });
+}
+
+#[test]
+fn detect_commit_to_dropped_table() {
+    assert_detected([55, 65], ExactOrRefused, "as current", |history, start| {
+        history.recreate_table();
+        history.commit(start..68, 1, &[(1, build_row(2, "late"))], 110);
+    });
+}
+
+#[test]
+fn detect_backup_without_table_or_row() {
+    let rows = [build_row(1, "new")];
+    for (invalid_rows, expected_text) in [(None, "lacks \"a/t\""), (Some(&[][..]), "lacks write")] {
+        assert_detected(
+            [Some(&rows[..]), invalid_rows],
+            SavedAndAtomic,
+            expected_text,
+            |history, saved| {
+                history.recreate_table();
+                history.commit(90..95, 1, &[(2, rows[0])], 200);
+                history.back_up(100..110, 250, saved);
+            },
+        );
+    }
+}
+
+#[test]
+fn detect_backup_below_acknowledged_commit() {
+    assert_detected([100, 99], ForwardOnly, "is ordered at", |history, timestamp| {
+        history.commit(30..40, 1, &[(1, build_row(1, "old"))], 100);
+        history.back_up(50..60, timestamp, None);
+    });
+}

@@ -142,6 +142,14 @@ impl Transaction {
         self.rows.stage().await
     }
 
+    /// Like [`Self::stage`], however few the rows are. The simulator tests staging with it.
+    #[doc(hidden)]
+    pub async fn stage_all(&mut self) -> Result<()> {
+        let result = self.rows.cut_chunks();
+        self.rows.record_result(result);
+        self.stage().await
+    }
+
     async fn check_kinds(&self) -> Result<()> {
         let Some(source) = &self.written_source else { return Ok(()) };
         Box::pin(self.rows.lease().client().check_kind(source, CollectionKind::Table)).await

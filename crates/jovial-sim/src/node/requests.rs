@@ -1,0 +1,163 @@
+//! Passes clients' requests through the production request filter to the planes, and their results
+//! back. It stands for `client.rs` and `responder.rs` of `jovial-store`, and has no policy.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use jovial_core::gateway::{
+    Admission, Permit, RequestFilter, Requester, VerifiedTokens, authorize_admin,
+};
+use jovial_core::{Caller, ConnectionId, Input, PlaneKind};
+use jovial_proto::admin::{AdminRequest, AdminResponse};
+use jovial_proto::frontier::FrontierRequest;
+use jovial_proto::{Rejection, Request, RequestFrame, Response, ResponseFrame};
+use jovial_types::{Error, ErrorKind};
+use rustc_hash::FxHashMap;
+
+use super::{Lane, Node};
+use crate::connection::InboundRequest;
+use crate::scenario::Scenario;
+use crate::world::Environment;
+
+const MAX_REQUEST_BYTES_IN_FLIGHT: usize = 16 << 20;
+
+/// An admitted request that awaits its result.
+struct Responder {
+    requester: Rc<Requester>,
+    frame_id: u64,
+    _permit: Permit,
+}
+
+pub struct Requests {
+    pub filter: RequestFilter,
+    responders: FxHashMap<u64, Responder>,
+    last_request_id: u64,
+}
+
+impl Requests {
+    pub fn new(scenario: &Scenario) -> Self {
+        let started_at = tokio::time::Instant::now();
+        let read_clock = move || started_at.elapsed();
+        let admission =
+            Admission::new(scenario.admission_limit, MAX_REQUEST_BYTES_IN_FLIGHT, read_clock);
+        Self {
+            filter: RequestFilter::new(admission),
+            responders: FxHashMap::default(),
+            last_request_id: 0,
+        }
+    }
+
+    fn register_caller(
+        &mut self,
+        requester: &Rc<Requester>,
+        frame_id: u64,
+        permit: Permit,
+    ) -> Caller {
+        self.last_request_id += 1;
+        let responder = Responder { requester: requester.clone(), frame_id, _permit: permit };
+        self.responders.insert(self.last_request_id, responder);
+        Caller { connection: requester.connection, request_id: self.last_request_id }
+    }
+
+    pub fn respond(
+        &mut self,
+        environment: &mut Environment,
+        caller: Caller,
+        mut result: Result<Response, Rejection>,
+    ) {
+        let Some(Responder { requester, frame_id, .. }) =
+            self.responders.remove(&caller.request_id)
+        else {
+            return;
+        };
+        if let Ok(Response::Control(response)) = &mut result {
+            self.filter.prepare_response(&requester, response);
+        }
+        environment.send_response(requester.connection, ResponseFrame { id: frame_id, result });
+    }
+}
+
+impl Node {
+    pub fn handle_request(&mut self, environment: &mut Environment, request: InboundRequest) {
+        let (connection, id) = (request.requester.connection, request.frame.id);
+        environment.observe_request(self.id, &request.frame.request);
+        if let Some(result) = self.route_request(environment, request).transpose() {
+            if matches!(&result, Err(Rejection::Failed(error)) if error.kind == ErrorKind::Overloaded)
+            {
+                environment.invariants.record_coverage("requests refused as overloaded");
+            }
+            environment.send_response(connection, ResponseFrame { id, result });
+        }
+    }
+
+    /// Returns the result, if the request has one at once.
+    fn route_request(
+        &mut self,
+        environment: &mut Environment,
+        InboundRequest { requester, frame, frame_bytes }: InboundRequest,
+    ) -> Result<Option<Response>, Rejection> {
+        let RequestFrame { id, request } = frame;
+        let process = self.process.as_mut().expect("the node is running");
+        let (requests, publisher) = (&mut process.requests, &mut process.publisher);
+        match request {
+            Request::Data(request) => {
+                let verified = &mut VerifiedTokens::default();
+                let permit = requests.filter.check_data_request(
+                    &requester,
+                    verified,
+                    &request,
+                    frame_bytes,
+                    None,
+                )?;
+                let caller = requests.register_caller(&requester, id, permit);
+                self.push_input(
+                    environment,
+                    PlaneKind::Data,
+                    Input::DataRequest { caller, request },
+                );
+            }
+            Request::Control(request) => {
+                let permit =
+                    requests.filter.check_control_request(&requester, &request, frame_bytes)?;
+                let caller = requests.register_caller(&requester, id, permit);
+                let input = Input::ControlRequest {
+                    caller,
+                    principal: requester.identity.clone(),
+                    request,
+                };
+                self.push_input(environment, PlaneKind::Control, input);
+            }
+            Request::Frontier(FrontierRequest::Subscribe { partitions, include_sinces }) => {
+                requests.filter.check_subscription(&requester, &partitions)?;
+                let caller = Caller { connection: requester.connection, request_id: id };
+                publisher.subscribe(caller, false, partitions, include_sinces);
+                self.schedule_poll(environment, Lane::Publisher, Duration::ZERO);
+            }
+            Request::Frontier(FrontierRequest::Unsubscribe { subscription }) => {
+                publisher.unsubscribe(Caller {
+                    connection: requester.connection,
+                    request_id: subscription,
+                });
+            }
+            Request::Admin(request) => {
+                authorize_admin(&requester.principal, &request)?;
+                return match request {
+                    AdminRequest::Ping => Ok(Some(Response::Admin(AdminResponse::Pong))),
+                    _ => {
+                        Err(Rejection::Failed(Error::new(ErrorKind::Unavailable, "not simulated")))
+                    }
+                };
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn handle_closed_connection(
+        &mut self,
+        environment: &mut Environment,
+        connection: ConnectionId,
+    ) {
+        self.process.as_mut().expect("the node is running").publisher.close_connection(connection);
+        self.push_input(environment, PlaneKind::Data, Input::ClientDisconnected { connection });
+    }
+}

@@ -1,0 +1,227 @@
+//! The client processes of one simulation, and what must work again after the faults. They use only
+//! the public API of the client library, and record their calls for the independent checker.
+
+mod actor;
+mod backups;
+mod holds;
+mod listener;
+mod operator;
+mod process;
+mod reads;
+mod views;
+mod watchers;
+mod writes;
+
+use std::rc::Rc;
+use std::slice::from_ref;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{RemoteHandle, join_all};
+use jovial_check::history::{Call, Observation, Reply};
+use jovial_client::CollectionKind::{self, Source, Table};
+use jovial_client::{ErrorKind, HoldDescription, LeaseState, ReadTime, Timestamp};
+use jovial_proto::Role;
+use jovial_proto::control::DEFAULT_LEASE_DURATION;
+
+use self::holds::HoldSet;
+use self::process::{Fleet, Process};
+use self::writes::Writer;
+use crate::history::History;
+use crate::scenario::Profile;
+use crate::simulation::Simulation;
+
+/// A bound on the number of client processes.
+pub const MAX_PROCESS_COUNT: u32 = 9;
+
+const COLLECTIONS: [(&str, CollectionKind); 9] = [
+    ("t0/a", Table),
+    ("t0/b", Table),
+    ("t0/s", Source),
+    ("t1/a", Table),
+    ("t1/b", Table),
+    ("t1/s", Source),
+    ("t2/a", Table),
+    ("t2/b", Table),
+    ("t2/s", Source),
+];
+const DROPPABLE_NAMES: [&str; 3] = ["t1/b", "t2/b", "t2/s"];
+const RELEASE_DEADLINE: Duration = Duration::from_millis(30_100);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+impl Process {
+    fn spawn<T: 'static>(
+        self: &Rc<Self>,
+        task: impl AsyncFnOnce(&Self) -> T + 'static,
+    ) -> RemoteHandle<T> {
+        let process = self.clone();
+        self.simulation.spawn(async move { task(&process).await })
+    }
+
+    /// Runs `task`, and cancels it at the end of the fault phase.
+    fn spawn_for_fault_phase(
+        self: &Rc<Self>,
+        task: impl AsyncFnOnce(&Self) + 'static,
+    ) -> RemoteHandle<()> {
+        self.spawn(async |process| {
+            let simulation = &process.simulation;
+            simulation.run_until(simulation.scenario.fault_phase, Box::pin(task(process))).await;
+        })
+    }
+}
+
+/// Takes a hold and falls silent. `operator` lists the holds when they must have been released.
+async fn run_silent_owner(owner: &Process, operator: &Process) {
+    let lease = owner.open_lease(DEFAULT_LEASE_DURATION).await;
+    let (table, mut holds) =
+        (owner.resolve_name(COLLECTIONS[0].0).await, HoldSet::new(owner, &lease));
+    while holds.add_collections(vec![table.clone()]).await.is_err() {
+        owner.simulation.sleep(RETRY_INTERVAL).await;
+    }
+    owner.stall_connections(false, owner.simulation.now() + 100 * RELEASE_DEADLINE);
+    operator.record_observation(Observation::Silenced { process: owner.name.to_string() });
+    operator.simulation.sleep(RELEASE_DEADLINE).await;
+    let describe = |holds: &Vec<HoldDescription>| {
+        Reply::HoldOwners(holds.iter().map(|it| it.lease.0).collect())
+    };
+    let list_holds = async || {
+        operator
+            .record_operation(
+                Call::ListHolds,
+                operator.client.list_holds(from_ref(&table)),
+                describe,
+            )
+            .await
+    };
+    operator.retry_call(list_holds).await;
+}
+
+/// Commits under a lease of the default duration. Returns the longest wait for a commit.
+async fn run_healthy_session(process: &Process) -> Duration {
+    let (simulation, lease) =
+        (&process.simulation, process.open_lease(DEFAULT_LEASE_DURATION).await);
+    let (writer, mut longest_wait) = (Writer::new(process, &lease), Duration::ZERO);
+    while simulation.is_fault_phase() {
+        let started_at = simulation.now();
+        let commit = async || {
+            assert!(lease.state() != LeaseState::Fenced, "a healthy lease expired: {lease:?}");
+            writer.commit_blind().await
+        };
+        process.retry_call(commit).await;
+        longest_wait = longest_wait.max(simulation.now() - started_at);
+        simulation.sleep_about(RETRY_INTERVAL).await;
+    }
+    longest_wait
+}
+
+/// Waits for the moves, writes to all tables at once, and reads every collection.
+async fn check_final_state(operator: &Process) {
+    let (client, simulation) = (&operator.client, &operator.simulation);
+    let list_entries = async || client.list_catalog_entries(None).await;
+    while let Some(entry) =
+        operator.retry_call(list_entries).await.iter().find(|it| it.moving_to.is_some())
+    {
+        simulation.report_obstacle(format!("a move has not finished: {entry:?}"));
+        simulation.sleep_about(RETRY_INTERVAL).await;
+    }
+    let lease = operator.open_lease(DEFAULT_LEASE_DURATION).await;
+    let commit = async || {
+        let tables = client.resolve_collections(&operator.list_names(Some(Table))).await?;
+        Writer::new(operator, &lease).insert_into_all(tables).await
+    };
+    operator.retry_call(commit).await;
+    join_all(COLLECTIONS.map(|(name, _)| read_name(operator, name))).await;
+}
+
+/// Reads the collection that has `name` now, so a cached predecessor must be replaced by itself.
+async fn read_name(process: &Process, name: &str) {
+    let read = async || {
+        let collection = process.client.resolve_collection(name).await?;
+        let time = match collection.kind() {
+            Table => ReadTime::Latest,
+            Source => match process.describe_collection(&collection).await? {
+                source
+                    if source.upper
+                        <= source
+                            .gaps
+                            .last()
+                            .map_or(source.since, |gap| gap.1.max(source.since)) =>
+                {
+                    return Ok(Timestamp::MIN);
+                }
+                source => ReadTime::At(source.upper.previous()),
+            },
+        };
+        process.read_snapshot(&[collection], time).await
+    };
+    process.retry_call(read).await;
+}
+
+/// Runs the clients, and then checks that every collection works. Returns the longest wait for a
+/// commit, if the profile measures it.
+pub async fn run_workload(simulation: &Simulation, history: &History) -> Duration {
+    let (scenario, fleet) = (&simulation.scenario, Fleet::new(simulation, history));
+    let start_session = |kind| fleet.start_process(kind, Role::Session);
+    let (operator, observer, session, tenant, first_candidate, second_candidate) = futures::join!(
+        fleet.start_process("operator", Role::Operator),
+        start_session("observer"),
+        start_session("session"),
+        fleet.start_process("tenant", Role::Tenant { tenant: "t1".into() }),
+        start_session("candidate"),
+        start_session("candidate"),
+    );
+    operator.create_collections(&COLLECTIONS.map(|(name, _)| name)).await;
+
+    let mut tasks = vec![
+        observer.spawn_for_fault_phase(watchers::watch_frontiers),
+        observer.spawn_for_fault_phase(watchers::watch_membership),
+        observer.spawn_for_fault_phase(listener::run_listener),
+        operator.spawn_for_fault_phase(operator::run_retention_changes),
+    ];
+    for process in [&session, &tenant] {
+        let operator = operator.clone();
+        tasks.push(
+            process.spawn_for_fault_phase(async move |it| actor::run_session(it, &operator).await),
+        );
+    }
+    for process in [&first_candidate, &second_candidate] {
+        let operator = operator.clone();
+        tasks.push(
+            process
+                .spawn_for_fault_phase(async move |it| actor::run_candidate(it, &operator).await),
+        );
+    }
+    tasks.extend(scenario.has_drops.then(|| operator.spawn(operator::run_drops)));
+    tasks.extend(scenario.has_moves.then(|| operator.spawn_for_fault_phase(operator::run_moves)));
+    if scenario.has_membership_changes {
+        tasks.push(operator.spawn_for_fault_phase(operator::run_membership_changes));
+    }
+    tasks.extend(scenario.has_backups.then(|| operator.spawn(backups::run_backups)));
+    let mut services = Vec::new();
+    if scenario.has_views {
+        services = views::start_services(&fleet).await;
+        tasks.push(observer.spawn(views::run_view_reader));
+    }
+    let mut measurement = async { Duration::ZERO }.boxed_local();
+    if scenario.profile == Profile::SingleFault {
+        let operator = operator.clone();
+        tasks.push(
+            start_session("silent")
+                .await
+                .spawn(async move |it| run_silent_owner(it, &operator).await),
+        );
+        measurement = start_session("healthy").await.spawn(run_healthy_session).boxed_local();
+    }
+    let (longest_wait, _) = futures::join!(measurement, join_all(tasks));
+    drop(services);
+
+    check_final_state(&operator).await;
+    read_name(&tenant, DROPPABLE_NAMES[0]).await;
+    let error = tenant
+        .client
+        .resolve_collection(COLLECTIONS[0].0)
+        .await
+        .expect_err("it is another tenant's");
+    assert!(error.kind != ErrorKind::NotFound, "another tenant's name was looked up: {error}");
+    longest_wait
+}
