@@ -31,6 +31,9 @@ struct Options {
     /// Start no more seeds after this many have failed.
     #[arg(long, default_value_t = 10)]
     max_failures: u64,
+    /// Run each seed twice, and fail it if the runs differ.
+    #[arg(long)]
+    check_replay: bool,
 }
 
 thread_local! {
@@ -84,7 +87,15 @@ fn run_seeds(options: &Options, next_offset: &AtomicU64, totals: &Mutex<Totals>)
         }
         let seed = options.seed.wrapping_add(offset);
         CURRENT_SEED.set(Some(seed));
-        match std::panic::catch_unwind(|| run_seed(seed, options.selection)) {
+        let run = || {
+            let summary = run_seed(seed, options.selection);
+            if options.check_replay {
+                let replayed_digest = run_seed(seed, options.selection).trace_digest;
+                assert_eq!(summary.trace_digest, replayed_digest, "the seed does not replay");
+            }
+            summary
+        };
+        match std::panic::catch_unwind(run) {
             Ok(summary) if CURRENT_SEED.take().is_some() => {
                 lock_totals().add_summary(seed, &summary)
             }
