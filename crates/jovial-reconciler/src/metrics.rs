@@ -1,8 +1,8 @@
 //! The readiness and the Prometheus metrics of the services in this process. If the process runs
 //! several, counts are their sums.
 
-use std::sync::LazyLock;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, LazyLock};
 
 use jovial_client::{Lease, LeaseState};
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use prometheus_client::registry::Registry;
 pub(crate) static METRICS: LazyLock<Metrics> = LazyLock::new(Metrics::default);
 
 /// The leases that services run under. Their state is read on demand, so a hung service shows.
-static LEASES: Mutex<Vec<Lease>> = Mutex::new(Vec::new());
+static LEASES: Mutex<Vec<Arc<Lease>>> = Mutex::new(Vec::new());
 
 #[derive(Default)]
 pub(crate) struct Metrics {
@@ -74,21 +74,20 @@ pub fn register_worker_metrics(registry: &mut Registry) {
 }
 
 /// Makes readiness depend on a lease until this is dropped.
-pub(crate) struct LeaseRegistration(Lease);
+pub(crate) struct LeaseRegistration(Arc<Lease>);
 
 impl LeaseRegistration {
     pub fn new(lease: &Lease) -> Self {
+        let lease = Arc::new(lease.clone());
         LEASES.lock().push(lease.clone());
-        Self(lease.clone())
+        Self(lease)
     }
 }
 
 impl Drop for LeaseRegistration {
     fn drop(&mut self) {
-        let mut leases = LEASES.lock();
-        if let Some(index) = leases.iter().position(|lease| lease.id() == self.0.id()) {
-            leases.swap_remove(index);
-        }
+        // Not by id, which the leases of two clusters can share.
+        LEASES.lock().retain(|lease| !Arc::ptr_eq(lease, &self.0));
     }
 }
 
