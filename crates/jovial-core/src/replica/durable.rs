@@ -46,6 +46,13 @@ pub struct Entry {
     pub data: Bytes,
 }
 
+impl Entry {
+    /// Returns the entry's term and index.
+    pub fn position(&self) -> Position {
+        Position { term: self.term, index: self.index }
+    }
+}
+
 /// Whether a disk still has all that it acknowledged, from the best case to the worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Trust {

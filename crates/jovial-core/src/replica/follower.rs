@@ -1,57 +1,40 @@
-//! What a replica does with its leader's messages.
+//! The follower's role: what a replica does with its leader's messages.
 
-use std::iter;
+use jovial_types::NodeId;
 
-use raft::eraftpb::{Message, MessageType};
+use super::message::{Append, AppendResponse, Body, Heartbeat, HeartbeatResponse};
+use super::raft_core::RaftCore;
 
-use super::group::Replica;
-use super::message::{Append, Heartbeat, Origin, RequestEcho};
-use super::{Entry, Position, Trust};
+#[derive(Default)]
+pub struct Follower {
+    /// The leader of the current term, unless it is unknown or suspected.
+    pub leader: Option<NodeId>,
+}
 
-impl Replica {
-    pub(super) fn handle_append(&mut self, origin: Origin, append: Append) {
-        if origin.term >= self.raft.term && self.contradicts_committed_entries(&append) {
-            tracing::error!(
-                group = %self.group, leader = %origin.node, commit = self.commit,
-                "the leader lacks entries that this replica committed, as after a forced recovery: rebuilding it"
-            );
-            self.destruction = Some(Position::default());
-            return;
-        }
-        self.step(append.into_raft(origin), RequestEcho::None);
+impl Follower {
+    pub fn handle_append(&mut self, core: &mut RaftCore, from: NodeId, append: Append) {
+        let Append { previous, commit, entries } = append;
+        let result = core.log.accept_entries(previous, entries, commit);
+        let (index, conflict) = (result.unwrap_or(previous.index), result.err());
+        core.send(
+            from,
+            Body::AppendResponse(AppendResponse { sender: core.identity, index, conflict }),
+        );
     }
 
-    fn contradicts_committed_entries(&self, append: &Append) -> bool {
-        let positions =
-            iter::once(append.previous).chain(append.entries.iter().map(Entry::position));
-        positions.take_while(|position| position.index <= self.commit).last().is_some_and(
-            |position| match self.log().get_position(position.index) {
-                Some(stored) => stored != position,
-                None => position.term > self.log().truncated().term,
-            },
-        )
-    }
-
-    pub(super) fn handle_heartbeat(&mut self, origin: Origin, heartbeat: Heartbeat) {
+    pub fn handle_heartbeat(&mut self, core: &mut RaftCore, from: NodeId, heartbeat: Heartbeat) {
         // Another incarnation's log matched the leader's up to `commit`. This one's may not.
-        let is_addressed = heartbeat.recipient == Some(self.identity.incarnation)
-            && origin.term >= self.raft.term
-            && heartbeat.commit <= self.log().last().index;
-        if is_addressed {
-            self.replicated_index = heartbeat.replicated_index;
+        if heartbeat.recipient == Some(core.identity.incarnation)
+            && heartbeat.commit <= core.log.last().index
+        {
+            core.replicated_index = heartbeat.replicated_index;
+            core.log.commit_through(heartbeat.commit);
             if heartbeat.is_rejoined {
-                self.become_trusted();
+                core.become_trusted();
             }
         }
-        let commit = if is_addressed { heartbeat.commit } else { 0 };
-        let message = Message { commit, ..origin.to_raft(MessageType::MsgHeartbeat) };
-        self.step(message, RequestEcho::Heartbeat { sequence: heartbeat.sequence });
-    }
-
-    pub(super) fn become_trusted(&mut self) {
-        if self.identity.trust != Trust::Trusted {
-            tracing::debug!(group = %self.group, "the replica has recovered");
-            self.identity.trust = Trust::Trusted;
-        }
+        let (sender, is_corrupt) = (core.identity, core.is_corrupt());
+        let response = HeartbeatResponse { sender, sequence: heartbeat.sequence, is_corrupt };
+        core.send(from, Body::HeartbeatResponse(response));
     }
 }

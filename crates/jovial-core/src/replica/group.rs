@@ -1,515 +1,470 @@
-//! One replica: its construction, its calls into `raft`, its log writes and its deliveries.
-//!
-//! `election`, `follower`, `leader`, `placement` and `checkpoint` hold the rest of its behavior.
-
-use std::collections::BTreeSet;
+//! One replica: it connects its `Raft` to the storage engine, the state machine and the operator.
 
 use bytes::Bytes;
 use jovial_types::{GroupId, NodeId};
-use raft::eraftpb::{HardState, Message, MessageType};
-use raft::{Raft, StateRole};
 
-use super::checkpoint::{CheckpointMetadata, CheckpointState};
-use super::election::Election;
-use super::leader::{CATCH_UP_WINDOW, Leadership, MAX_APPEND_BYTES};
+use super::archive::Archive;
+use super::checkpoint::{CheckpointMetadata, CheckpointState, Installation};
+use super::durable::{Entry, EntryKind, GroupLog, Position, Trust};
+use super::interface::{GroupStatus, MemberStatus, NotLeader, ReplicaEvent};
+use super::leader::Leader;
 use super::membership::Membership;
-use super::memory_log::MemoryLog;
-use super::message::{
-    Body, GroupMessage, Identity, Incarnation, Origin, RequestEcho, SendContext, from_raft_id,
-    to_raft_id,
-};
+use super::message::{Append, AppendResponse, Body, Incarnation, Origin};
 use super::node_state::NodeState;
-use super::quorum::{has_recovery_quorum, has_trusted_majority};
-use super::repair::Repair;
-use super::timing::{FAILURE_TICKS, VOTE_LEASE_TICKS};
-use super::{
-    Entry, EntryKind, GroupLog, GroupStatus, GroupTarget, GroupWrite, MemberStatus, Position,
-    ReplicaEvent, ReplicaState, Trust,
-};
-use crate::storage::{Checkpoint, StorageCommand};
+use super::raft::{Raft, Role};
+use super::raft_core::{Corruption, RaftCore};
+use super::repair::{Repair, get_required_index, handle_snapshot_request};
+use crate::storage::{Checkpoint, SnapshotId, StorageCommand, StorageEvent};
 
-/// What the storage engine has lost. The Raft log is intact, so the replica still votes and acknowledges.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Corruption {
-    None,
-    /// Some collection data.
-    Data,
-    /// The checkpoint that the log continues, so no entry can be applied.
-    Checkpoint,
-}
+/// Added to the term in a forced recovery, so that no election of the lost voters has reached it.
+pub(crate) const FORCED_TERM_INCREMENT: u64 = 1 << 20;
 
-/// How far the write-ahead log has been told of the replica's state.
-pub struct WriteProgress {
-    state: ReplicaState,
-    /// The entries after this index are not in a log command yet.
-    pub index: u64,
-    needs_reset: bool,
-    /// The command with the replica's latest write.
-    pub last_sequence: u64,
-    /// The command with its latest change of term, vote or trust.
-    pub vote_sequence: u64,
-}
+/// Added to the term of a vouched replica. If the operator is wrong, a forgotten term is then not
+/// used again, so replicas that diverge notice it.
+const VOUCHED_TERM_INCREMENT: u64 = 1 << 10;
 
 pub struct Replica {
-    pub group: GroupId,
-    pub node: NodeId,
-    /// Never ticked, because its timeouts come from an unseeded generator.
-    pub raft: Raft<MemoryLog>,
-    pub identity: Identity,
-    pub vote_floor: Position,
+    pub raft: Raft,
+    repair: Repair,
     /// It started with the first entry alone, and has not voted since.
     has_never_voted: bool,
-    pub corruption: Corruption,
-    pub repair: Repair,
-    /// As of the last applied entry.
-    pub membership: Membership,
-    pub target: GroupTarget,
-    /// The commit index under the quorum rule. `raft`'s is set back to it after each call.
-    pub commit: u64,
-    /// Every member has the log up to this index, as far as the leader knows.
-    pub replicated_index: u64,
-    pub election: Election,
-    /// `Some` exactly while `raft` is the leader.
-    pub leadership: Option<Leadership>,
-    pub checkpoints: CheckpointState,
-    /// The recipients of the snapshots that the storage engine is sending.
-    pub snapshot_recipients: BTreeSet<NodeId>,
-    pub written: WriteProgress,
     /// The term of the `LeaderReady` event that no `LeaderLost` has ended yet.
     announced_term: Option<u64>,
     restored_event: Option<ReplicaEvent>,
-    pub outbox: Vec<(NodeId, GroupMessage)>,
-    pub storage_commands: Vec<StorageCommand>,
     /// Set when the host must destroy the replica: the `vote_floor` to keep.
     pub destruction: Option<Position>,
     /// Whether the host has queued the replica for its next poll.
     pub is_active: bool,
 }
 
-/// Makes `log` continue the checkpoint at `position`. Returns whether it discarded the entries.
-///
-/// A checkpoint can be ahead of the log, because a snapshot is installed before the log is reset,
-/// and because an entry that a quorum has synced is applied without waiting for the local sync.
-fn align_log(log: &mut GroupLog, position: Position) -> bool {
-    let state = &mut log.state;
-    state.commit = state.commit.max(position.index);
-    if state.term < position.term {
-        (state.term, state.vote) = (position.term, None);
-    }
-    let is_continued =
-        state.truncated == position || log.entries.iter().any(|entry| entry.position() == position);
-    if !is_continued {
-        (state.truncated, state.commit) = (position, position.index);
-        log.entries.clear();
-    }
-    !is_continued
-}
-
-fn create_raft(
-    node: NodeId,
-    log: GroupLog,
-    applied: u64,
-    membership: &Membership,
-) -> Raft<MemoryLog> {
-    let GroupLog { state, entries } = log;
-    let vote = state.vote.map_or(raft::INVALID_ID, to_raft_id);
-    let hard_state =
-        HardState { term: state.term, vote, commit: state.commit, ..HardState::default() };
-    let mut memory_log =
-        MemoryLog::new(state.truncated, applied, hard_state, membership.to_conf_state());
-    entries.into_iter().for_each(|entry| memory_log.append(entry));
-    let config = raft::Config {
-        id: to_raft_id(node),
-        election_tick: VOTE_LEASE_TICKS as usize,
-        heartbeat_tick: 1,
-        applied,
-        max_size_per_msg: MAX_APPEND_BYTES,
-        max_inflight_msgs: CATCH_UP_WINDOW,
-        check_quorum: true,
-        pre_vote: true,
-        // Followers learn the commit index from the next append or heartbeat.
-        skip_bcast_commit: true,
-        ..raft::Config::default()
-    };
-    let logger = slog::Logger::root(slog::Discard, slog::o!());
-    Raft::new(&config, memory_log, &logger)
-        .unwrap_or_else(|error| panic!("invalid Raft state: {error}"))
-}
-
 impl Replica {
     /// Starts a replica from what the write-ahead log and the storage engine hold.
+    ///
+    /// The checkpoint can be ahead of the log, because a snapshot is installed before the log is
+    /// reset, and because an entry is applied without waiting for the local sync.
     pub fn restore(
         group: GroupId,
         node: NodeId,
         incarnation: Incarnation,
-        mut log: GroupLog,
+        log: GroupLog,
         checkpoint: Option<Checkpoint>,
     ) -> Self {
-        let stored_state = log.state;
-        let decoded = checkpoint
-            .as_ref()
-            .map_or(Some(CheckpointMetadata::default()), CheckpointMetadata::decode);
-        let index = checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.index);
-        let (corruption, applied, membership, needs_reset) = match decoded {
-            Some(metadata) if index >= log.state.truncated.index => {
-                let needs_reset = align_log(&mut log, Position { term: metadata.term, index });
-                (Corruption::None, index, metadata.membership, needs_reset)
-            }
-            _ => {
-                tracing::error!(%group, index, "the checkpoint that the log continues is missing or invalid");
-                (Corruption::Checkpoint, log.state.truncated.index, Membership::default(), false)
-            }
-        };
-        let state = checkpoint.map(|checkpoint| checkpoint.state);
-        let mut raft = create_raft(node, log, applied, &membership);
-        // A first campaign soon after the start is harmless: the pre-vote fails if there is a leader.
-        raft.election_elapsed = FAILURE_TICKS as usize - 1;
-        let last_index = raft.store().last().index;
-        Self {
-            group,
-            node,
-            identity: Identity { incarnation, trust: stored_state.trust },
-            vote_floor: stored_state.vote_floor,
-            has_never_voted: (stored_state.term, last_index) == (1, 1),
-            corruption,
+        let core = RaftCore::new(group, node, incarnation, log);
+        let truncated_index = core.log.truncated().index;
+        let mut replica = Self {
+            has_never_voted: (core.term, core.log.last().index) == (1, 1),
+            raft: Raft::new(core),
             repair: Repair::default(),
-            membership,
-            target: GroupTarget::default(),
-            commit: raft.raft_log.committed,
-            replicated_index: 0,
-            election: Election::default(),
-            leadership: None,
-            checkpoints: CheckpointState::new(applied, state.as_ref().map_or(0, Bytes::len)),
-            snapshot_recipients: BTreeSet::new(),
-            written: WriteProgress {
-                state: stored_state,
-                index: last_index,
-                needs_reset,
-                last_sequence: 0,
-                vote_sequence: 0,
-            },
             announced_term: None,
-            restored_event: (corruption == Corruption::None).then_some(ReplicaEvent::Restored {
-                group,
-                index,
-                state,
-            }),
-            outbox: Vec::new(),
-            storage_commands: Vec::new(),
+            restored_event: None,
             destruction: None,
             is_active: false,
-            raft,
+        };
+        let index = checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.index);
+        let metadata = checkpoint
+            .as_ref()
+            .map_or(Some(CheckpointMetadata::default()), CheckpointMetadata::decode);
+        match metadata.filter(|_| index >= truncated_index) {
+            Some(metadata) => {
+                replica.load_checkpoint(index, metadata, checkpoint.map(|it| it.state))
+            }
+            None => {
+                tracing::error!(%group, index, "the checkpoint that the log continues is missing or invalid");
+                replica.raft.core.corruption = Corruption::Checkpoint;
+            }
         }
+        replica
     }
 
-    /// Restarts from `log` and `checkpoint`, as the same incarnation, and rewrites the stored log.
-    pub fn restart_from(&mut self, log: GroupLog, checkpoint: Option<Checkpoint>) {
-        let mut next =
-            Self::restore(self.group, self.node, self.identity.incarnation, log, checkpoint);
-        next.require_rewrite();
-        next.written.last_sequence = self.written.last_sequence;
-        next.written.vote_sequence = self.written.vote_sequence;
-        next.election.last_leader = self.election.last_leader;
-        next.target = std::mem::take(&mut self.target);
-        next.storage_commands = std::mem::take(&mut self.storage_commands);
-        next.is_active = self.is_active;
-        *self = next;
-    }
-
-    /// Makes the next write replace all that the write-ahead log holds for the group.
-    pub fn require_rewrite(&mut self) {
-        self.written.needs_reset = true;
-        self.written.index = self.log().truncated().index;
+    /// Continues from a durable checkpoint, whose data the storage engine has.
+    fn load_checkpoint(&mut self, index: u64, metadata: CheckpointMetadata, state: Option<Bytes>) {
+        let core = &mut self.raft.core;
+        core.advance_term(metadata.term);
+        core.written.needs_reset |=
+            core.log.align_with_checkpoint(Position { term: metadata.term, index });
+        core.membership = metadata.membership;
+        core.checkpoints = CheckpointState::new(index, state.as_ref().map_or(0, Bytes::len));
+        (core.archive, core.corruption, self.repair) =
+            (Archive::default(), Corruption::None, Repair::default());
+        self.restored_event = Some(ReplicaEvent::Restored { group: core.group, index, state });
     }
 
     /// Gives a replica that has never had an entry the first one, which is the same on all `voters`.
     ///
     /// It cannot tell a new group from one that a wiped disk forgot, so it stays recovering.
     pub fn bootstrap(&mut self, voters: &[NodeId]) {
-        let is_blank = self.log().last().index == 0
-            && self.vote_floor.index == 0
-            && self.corruption == Corruption::None;
-        if is_blank && !self.checkpoints.is_installing() {
-            let mut state =
-                ReplicaState { commit: 1, trust: Trust::Unverified, ..self.get_state() };
-            if state.term > 1 {
-                state.trust = self.identity.trust;
+        let core = &mut self.raft.core;
+        let is_blank = core.log.last().index == 0 && core.vote_floor.index == 0;
+        if is_blank && !core.is_corrupt() && !core.checkpoints.is_installing() {
+            if core.term <= 1 {
+                (core.identity.trust, self.has_never_voted) = (Trust::Unverified, true);
             }
-            state.term = state.term.max(1);
-            self.restart_from(
-                GroupLog { state, entries: vec![Membership::from_voters(voters).to_entry(1, 1)] },
-                None,
-            );
+            core.advance_term(1);
+            core.log.append(Membership::from_voters(voters).to_entry(1, 1));
+            core.log.commit_through(1);
         }
     }
 
-    pub fn log(&self) -> &MemoryLog {
-        self.raft.store()
+    /// Returns whether the replica takes part in the protocol now.
+    fn is_running(&self) -> bool {
+        self.destruction.is_none() && !self.raft.core.checkpoints.is_installing()
     }
 
-    pub fn applied(&self) -> u64 {
-        self.raft.raft_log.applied
-    }
-
-    /// Returns the position of an entry that is retained, such as the applied or the committed one.
-    pub fn get_position(&self, index: u64) -> Position {
-        self.log()
-            .get_position(index)
-            .unwrap_or_else(|| panic!("no entry: group={}, index={index}", self.group))
-    }
-
-    pub fn get_leader(&self) -> Option<NodeId> {
-        from_raft_id(self.raft.leader_id)
-    }
-
-    pub fn get_state(&self) -> ReplicaState {
-        ReplicaState {
-            term: self.raft.term,
-            vote: from_raft_id(self.raft.vote),
-            commit: self.commit,
-            truncated: self.log().truncated(),
-            trust: self.identity.trust,
-            vote_floor: self.vote_floor,
-            is_removed: false,
+    fn get_ready_leader(&mut self) -> Result<(&mut Leader, &mut RaftCore), NotLeader> {
+        match &mut self.raft.role {
+            Role::Leader(leader) if leader.is_ready() => Ok((leader, &mut self.raft.core)),
+            Role::Follower(follower) => Err(NotLeader { leader: follower.leader }),
+            _ => Err(NotLeader { leader: None }),
         }
     }
 
-    /// Returns the membership of the last entry that is not applied yet.
-    pub fn find_pending_membership(&self) -> Option<Membership> {
-        let mut entries = self.log().entries_after(self.applied());
-        entries.rfind(|entry| entry.kind == EntryKind::Membership).map(Membership::from_entry)
+    pub fn propose(&mut self, data: Bytes) -> Result<u64, NotLeader> {
+        let (leader, core) = self.get_ready_leader()?;
+        match leader.transferee() {
+            None => Ok(leader.append_entry(core, EntryKind::Command, data)),
+            transferee => Err(NotLeader { leader: transferee }),
+        }
     }
 
-    /// Returns whether `supporters`, which are distinct nodes, are a quorum.
-    ///
-    /// Other replicas may have applied a pending membership already. Its majorities are only known
-    /// to share one voter with ours, and that one may be stale, so a recovery quorum must hold in both.
-    pub fn has_quorum(&self, supporters: impl Iterator<Item = (NodeId, Trust)> + Clone) -> bool {
-        has_trusted_majority(&self.membership.voters, supporters.clone())
-            || (has_recovery_quorum(&self.membership.voters, supporters.clone())
-                && self
-                    .find_pending_membership()
-                    .is_none_or(|next| has_recovery_quorum(&next.voters, supporters)))
+    pub fn read_index(&mut self, token: u64) -> Result<(), NotLeader> {
+        self.get_ready_leader().map(|(leader, _)| leader.start_read(token))
+    }
+
+    pub fn yield_leadership(&mut self) {
+        if let Role::Leader(leader) = &mut self.raft.role {
+            leader.is_yielding = true;
+        }
     }
 
     pub fn handle_message(&mut self, origin: Origin, body: Body, node_state: &mut NodeState) {
-        if self.destruction.is_some() || self.checkpoints.is_installing() {
+        if !self.is_running() {
             return;
         }
         // The first election needs all voters but a minority of one, so a replica that has had no
         // part in any may have been recreated on a wiped disk. It must not pass for a rebooted one.
-        self.has_never_voted &= self.raft.vote == raft::INVALID_ID;
-        if self.has_never_voted
-            && self.identity.trust == Trust::Unverified
-            && body.implies_past_election()
-        {
-            self.identity.trust = Trust::Stale;
+        let raft = &mut self.raft;
+        self.has_never_voted &= raft.core.vote.is_none();
+        if self.has_never_voted && !raft.core.is_trusted() && body.implies_past_election() {
+            raft.core.identity.trust = Trust::Stale;
         }
         match body {
-            Body::Append(append) => self.handle_append(origin, append),
-            Body::AppendResponse(response) => self.handle_append_response(origin, response),
-            Body::Heartbeat(heartbeat) => self.handle_heartbeat(origin, heartbeat),
-            Body::HeartbeatResponse(response) => self.handle_heartbeat_response(origin, response),
-            Body::VoteRequest(request) => self.handle_vote_request(origin, request, node_state),
-            Body::VoteResponse(response) => self.handle_vote_response(origin, response),
-            Body::TimeoutNow => self.handle_timeout_now(origin, node_state),
-            Body::Resign if origin.term == self.raft.term => {
-                self.suspect_leader(origin.node, node_state)
+            Body::Append(append) if raft.is_diverged(origin, &append) => {
+                tracing::error!(
+                    group = %raft.core.group, leader = %origin.node, commit = raft.core.log.commit().index,
+                    "the leader lacks entries that this replica committed, as after a forced recovery: rebuilding it"
+                );
+                self.destruction = Some(Position::default());
+            }
+            Body::Append(append) => raft.handle_append(origin, append),
+            Body::AppendResponse(response) => {
+                if let Some((leader, core)) = raft.accept_response(origin) {
+                    leader.handle_append_response(core, origin.node, response);
+                }
+            }
+            Body::Heartbeat(heartbeat) => raft.handle_heartbeat(origin, heartbeat),
+            Body::HeartbeatResponse(response) => {
+                if let Some((leader, core)) = raft.accept_response(origin) {
+                    leader.handle_heartbeat_response(core, origin.node, response);
+                }
+            }
+            Body::VoteRequest(request) => raft.handle_vote_request(origin, request, node_state),
+            Body::VoteResponse(response) => raft.handle_vote_response(origin, response),
+            Body::TimeoutNow => raft.handle_timeout_now(origin, node_state),
+            Body::Resign if origin.term == raft.core.term => {
+                raft.suspect_leader(origin.node, node_state)
             }
             Body::Resign => {}
             Body::CheckMembership { sender } => self.handle_check_membership(origin.node, sender),
             Body::NotMember { recipient, applied } => self.handle_not_member(recipient, applied),
             Body::RequestSnapshot { truncated } => {
-                self.handle_snapshot_request(origin.node, truncated)
+                handle_snapshot_request(&mut raft.core, origin.node, truncated)
             }
             Body::SnapshotPending => self.repair.record_acceptance(origin.node),
         }
     }
 
+    fn handle_check_membership(&mut self, node: NodeId, sender: Incarnation) {
+        if let Ok((_, core)) = self.get_ready_leader()
+            && core.log.pending_memberships().is_empty()
+            && !core.membership.contains(node)
+        {
+            core.send(node, Body::NotMember { recipient: sender, applied: core.log.applied() });
+        }
+    }
+
+    /// An entry after `applied` would show that the answer is outdated and the replica was added again.
+    fn handle_not_member(&mut self, recipient: Incarnation, applied: Position) {
+        let core = &self.raft.core;
+        let is_current = recipient == core.identity.incarnation && core.log.last() <= applied;
+        if is_current
+            && self.raft.get_leader().is_none()
+            && !core.target.voters.contains(&core.node)
+        {
+            tracing::info!(group = %core.group, "destroying a replica that was removed from its group");
+            self.destruction = Some(applied);
+        }
+    }
+
+    pub fn suspect_leader(&mut self, node: NodeId, node_state: &mut NodeState) {
+        if self.is_running() {
+            self.raft.suspect_leader(node, node_state);
+        }
+    }
+
     pub fn tick(&mut self, node_state: &mut NodeState) {
-        if self.leadership.is_some() {
-            self.tick_leader(node_state);
-        } else if self.destruction.is_none() && !self.checkpoints.is_installing() {
-            self.tick_repair();
-            self.tick_election(node_state);
+        if !self.is_running() {
+            return;
+        }
+        let raft = &mut self.raft;
+        if raft.core.is_corrupt()
+            && raft.as_leader().is_none()
+            && let Some(source) =
+                self.repair.tick(raft.get_leader(), &raft.core.list_peers(raft.last_leader))
+        {
+            raft.core.send(source, Body::RequestSnapshot { truncated: raft.core.log.truncated() });
+        }
+        raft.tick(node_state);
+    }
+
+    /// Returns whether the sender of `append` must commit more before its snapshot can repair this replica.
+    pub fn is_repair_blocked(&self, append: &Append) -> bool {
+        let core = &self.raft.core;
+        core.is_corrupt() && append.commit < get_required_index(core.log.truncated())
+    }
+
+    pub fn handle_storage_event(&mut self, event: StorageEvent) {
+        let core = &mut self.raft.core;
+        match event {
+            StorageEvent::CheckpointDue { .. } => core.checkpoints.is_due = true,
+            StorageEvent::CheckpointDurable { index, .. } => core.checkpoints.record_durable(index),
+            StorageEvent::SnapshotSent { to, is_delivered, .. } => {
+                self.handle_snapshot_sent(to, is_delivered)
+            }
+            StorageEvent::SnapshotReceived { from, snapshot, checkpoint, .. } => {
+                self.handle_snapshot_received(from, snapshot, checkpoint)
+            }
+            StorageEvent::SnapshotInstalled { snapshot, .. } => {
+                self.handle_snapshot_installed(snapshot)
+            }
+            StorageEvent::GroupDestroyed { .. } => {}
+            StorageEvent::ArchiveLoaded { entries, .. } => core.archive.handle_loaded(entries),
+            StorageEvent::ArchiveLost { .. } => {
+                core.archive.discard_entries(&mut core.storage_commands);
+                core.archive.is_lost = true;
+            }
+            StorageEvent::Corrupt { .. } => self.handle_corrupt(),
         }
     }
 
-    pub fn send(&mut self, to: NodeId, body: Body) {
-        self.outbox.push((to, GroupMessage { group: self.group, term: self.raft.term, body }));
+    fn handle_corrupt(&mut self) {
+        let core = &mut self.raft.core;
+        if let Some(installation) = &mut core.checkpoints.installation {
+            installation.is_corrupt = true;
+        }
+        if !core.is_corrupt() {
+            tracing::error!(group = %core.group, "the replica's data is corrupt, and will be rebuilt from its peers");
+            core.corruption = Corruption::Data;
+        }
     }
 
-    pub fn step(&mut self, message: Message, request: RequestEcho) {
-        if let Err(error) = self.raft.step(message) {
-            tracing::debug!(group = %self.group, %error, "raft dropped a message");
-        }
-        self.collect_raft_output(request);
-    }
-
-    pub fn handle_synced(&mut self, position: Position) {
-        self.raft.on_persist_entries(position.index, position.term);
-        self.collect_raft_output(RequestEcho::None);
-    }
-
-    /// Takes over the entries, role, commit index and messages that `raft` produced. Must follow every call to it.
-    pub fn collect_raft_output(&mut self, request: RequestEcho) {
-        self.store_new_entries();
-        if self.raft.state != StateRole::Leader {
-            self.leadership = None;
-        } else if self.leadership.is_none() {
-            self.start_leadership();
-        }
-        if self.leadership.is_some() && self.raft.raft_log.committed > self.commit {
-            self.raft.raft_log.committed = self.compute_leader_commit();
-        }
-        self.commit = self.raft.raft_log.committed;
-        self.election.last_leader = self.get_leader().or(self.election.last_leader);
-
-        let is_corrupt = self.corruption != Corruption::None;
-        let context = SendContext {
-            sender: self.identity,
-            is_corrupt,
-            commit: self.get_position(self.commit),
-            request,
-        };
-        let mut messages = std::mem::take(&mut self.raft.msgs);
-        for message in messages.drain(..) {
-            let to = NodeId(message.to as u32);
-            if message.msg_type == MessageType::MsgSnapshot {
-                self.send_snapshot(to);
-            } else {
-                let (group, term) = (self.group, message.term);
-                self.outbox.push((
-                    to,
-                    GroupMessage { group, term, body: context.convert_message(message) },
-                ));
+    fn handle_snapshot_sent(&mut self, to: NodeId, is_delivered: bool) {
+        self.raft.core.snapshot_recipients.remove(&to);
+        if let Role::Leader(leader) = &mut self.raft.role {
+            leader.handle_snapshot_sent(to, is_delivered);
+            // No follower has become able to take over by a transfer. One may still win an election.
+            if !is_delivered && self.raft.core.is_corrupt() && leader.is_settled() {
+                self.raft.resign();
             }
         }
-        self.raft.msgs = messages;
     }
 
-    fn store_new_entries(&mut self) {
-        let raft_log = &mut self.raft.raft_log;
-        let (Some(first), Some(last)) =
-            (raft_log.unstable.entries.first(), raft_log.unstable.entries.last())
+    /// A snapshot holds committed state, so it is valid whatever its sender's term is by now.
+    fn handle_snapshot_received(
+        &mut self,
+        from: NodeId,
+        snapshot: SnapshotId,
+        checkpoint: Checkpoint,
+    ) {
+        let is_idle =
+            self.is_running() && self.raft.as_leader().is_none() && self.announced_term.is_none();
+        let core = &mut self.raft.core;
+        let is_needed = |metadata: &CheckpointMetadata| {
+            let (position, commit) =
+                (Position { term: metadata.term, index: checkpoint.index }, core.log.commit());
+            match core.log.contains(position) {
+                true => core.is_corrupt(),
+                false => position.index > commit.index && position.term >= commit.term,
+            }
+        };
+        let Some(metadata) =
+            CheckpointMetadata::decode(&checkpoint).filter(|it| is_idle && is_needed(it))
         else {
+            return core.storage_commands.push(StorageCommand::DiscardSnapshot { snapshot });
+        };
+        core.checkpoints.installation =
+            Some(Installation { snapshot, from, checkpoint, metadata, is_corrupt: false });
+        core.storage_commands.push(StorageCommand::InstallSnapshot { snapshot });
+    }
+
+    fn handle_snapshot_installed(&mut self, snapshot: SnapshotId) {
+        let installation =
+            self.raft.core.checkpoints.installation.take_if(|it| it.snapshot == snapshot);
+        let Some(Installation { from, checkpoint, metadata, is_corrupt, .. }) = installation else {
             return;
         };
-        self.written.index = self.written.index.min(first.index - 1);
-        let (last_index, last_term) = (last.index, last.term);
-        for entry in &raft_log.unstable.entries {
-            raft_log.store.append(Entry::from_raft(entry.clone()));
+        let is_from_leader = self.raft.get_leader() == Some(from);
+        self.load_checkpoint(checkpoint.index, metadata, Some(checkpoint.state));
+        self.raft.become_follower(self.raft.core.term);
+        if is_corrupt {
+            self.handle_corrupt();
         }
-        raft_log.stable_entries(last_index, last_term);
+        if is_from_leader {
+            let core = &mut self.raft.core;
+            let response = AppendResponse {
+                sender: core.identity,
+                index: core.log.commit().index,
+                conflict: None,
+            };
+            core.send(from, Body::AppendResponse(response));
+        }
     }
 
-    /// Returns what the log command `sequence` must store. A new commit index alone causes no write.
-    pub fn take_write(&mut self, sequence: u64) -> Option<GroupWrite> {
-        let state = self.get_state();
-        let entries: Vec<Entry> = self.log().entries_after(self.written.index).cloned().collect();
-        let previous = self.written.state;
-        let is_reset = std::mem::take(&mut self.written.needs_reset);
-        if !is_reset
-            && entries.is_empty()
-            && (ReplicaState { commit: previous.commit, ..state }) == previous
-        {
-            return None;
-        }
-        if is_reset
-            || (state.term, state.vote, state.trust)
-                != (previous.term, previous.vote, previous.trust)
-        {
-            self.written.vote_sequence = sequence;
-        }
-        self.written.last_sequence = sequence;
-        self.written.state = state;
-        self.written.index = self.log().last().index;
-        Some(GroupWrite { group: self.group, is_reset, entries, state })
+    pub fn create_checkpoint(&mut self, index: u64, state: Bytes) -> Checkpoint {
+        let core = &mut self.raft.core;
+        let applied = core.log.applied();
+        assert_eq!(
+            index, applied.index,
+            "CheckpointDue must be answered at once: group={}",
+            core.group
+        );
+        (core.checkpoints.requested_index, core.checkpoints.state_bytes) = (index, state.len());
+        let metadata =
+            CheckpointMetadata { term: applied.term, membership: core.membership.clone() };
+        let metadata =
+            postcard::to_stdvec(&metadata).expect("checkpoint metadata is serializable").into();
+        Checkpoint { index, metadata, state }
     }
 
-    /// Emits the committed entries and the changes of leadership, in the order that `ReplicaEvent` promises.
-    pub fn deliver_events(&mut self, events: &mut Vec<ReplicaEvent>) {
+    /// Emits the committed entries and the changes of leadership, in the order that `ReplicaEvent`
+    /// promises, and then queues the messages that are due.
+    pub fn flush(&mut self, events: &mut Vec<ReplicaEvent>) {
         events.extend(self.restored_event.take());
-        let can_apply =
-            self.corruption != Corruption::Checkpoint && !self.checkpoints.is_installing();
-        while can_apply && self.applied() < self.commit {
-            let entry = self
-                .log()
-                .entries_after(self.applied())
-                .next()
-                .expect("a committed entry is retained")
-                .clone();
+        let core = &self.raft.core;
+        let (group, can_apply) =
+            (core.group, self.is_running() && core.corruption != Corruption::Checkpoint);
+        if can_apply {
+            self.apply_committed(events);
+        }
+        if !self.raft.as_leader().is_some_and(Leader::is_ready) {
+            self.announce_leader_lost(events);
+        }
+        let core = &mut self.raft.core;
+        if let Role::Leader(leader) = &mut self.raft.role {
+            if leader.become_ready(core) {
+                self.announced_term = Some(core.term);
+                events.push(ReplicaEvent::LeaderReady { group, term: core.term });
+            }
+            leader.complete_reads(core, events);
+            leader.send_messages(core);
+        }
+        let index = core.log.applied().index;
+        // A checkpoint of the first entry could be durable before the replica itself, which would then look wiped.
+        if can_apply
+            && !core.is_corrupt()
+            && std::mem::take(&mut core.checkpoints.is_due)
+            && index > 1
+        {
+            events.push(ReplicaEvent::CheckpointDue { group, index });
+        }
+    }
+
+    fn apply_committed(&mut self, events: &mut Vec<ReplicaEvent>) {
+        self.raft.advance_commit();
+        while let Some(entry) = self.raft.core.log.take_committed() {
             if self.announced_term.is_some_and(|term| term < entry.term) {
                 self.announce_leader_lost(events);
             }
-            self.apply_entry(entry, events);
-        }
-        if !self.leadership.as_ref().is_some_and(|leadership| leadership.is_ready) {
-            self.announce_leader_lost(events);
-        }
-        if self.become_ready() {
-            self.announced_term = Some(self.raft.term);
-            events.push(ReplicaEvent::LeaderReady { group: self.group, term: self.raft.term });
-        }
-        self.complete_reads(events);
-        // A checkpoint of the first entry could be durable before the replica itself, which would then look wiped.
-        let is_intact = can_apply && self.corruption == Corruption::None;
-        if is_intact && self.checkpoints.take_due() && self.applied() > 1 {
-            events.push(ReplicaEvent::CheckpointDue { group: self.group, index: self.applied() });
+            match entry.kind {
+                EntryKind::Command => {
+                    let Entry { index, term, data, .. } = entry;
+                    events.push(ReplicaEvent::Committed {
+                        group: self.raft.core.group,
+                        index,
+                        term,
+                        data,
+                    });
+                }
+                EntryKind::Empty => {}
+                EntryKind::Membership => {
+                    self.raft.apply_membership(Membership::from_entry(&entry));
+                    self.raft.advance_commit();
+                }
+            }
         }
     }
 
     pub fn announce_leader_lost(&mut self, events: &mut Vec<ReplicaEvent>) {
         if self.announced_term.take().is_some() {
-            events.push(ReplicaEvent::LeaderLost { group: self.group });
+            events.push(ReplicaEvent::LeaderLost { group: self.raft.core.group });
         }
     }
 
-    fn apply_entry(&mut self, entry: Entry, events: &mut Vec<ReplicaEvent>) {
-        // `Raft::commit_apply` would refuse an entry that only the other replicas have synced.
-        self.raft.raft_log.applied = entry.index;
-        match entry.kind {
-            EntryKind::Command => {
-                let Entry { index, term, data, .. } = entry;
-                events.push(ReplicaEvent::Committed { group: self.group, index, term, data });
-            }
-            EntryKind::Empty => {}
-            EntryKind::Membership => self.apply_membership(Membership::from_entry(&entry)),
+    /// Trusts the disk on an operator's word, if the group waits for that. Returns whether it did.
+    pub fn accept_vouching(&mut self) -> bool {
+        let is_stuck = !self.raft.core.is_trusted() && self.raft.get_leader().is_none();
+        if is_stuck {
+            self.raft.become_follower(self.raft.core.term + VOUCHED_TERM_INCREMENT);
+            self.raft.core.become_trusted();
         }
+        is_stuck
+    }
+
+    /// Declares the whole local log committed, and this replica the only voter. Refuses if the group has a leader.
+    pub fn force_sole_voter(&mut self) -> bool {
+        let core = &self.raft.core;
+        let is_usable = self.is_running() && core.corruption != Corruption::Checkpoint;
+        if !is_usable || self.raft.get_leader().is_some() || core.log.last().index == 0 {
+            return false;
+        }
+        let (term, index) = (core.term + FORCED_TERM_INCREMENT, core.log.last().index + 1);
+        tracing::warn!(group = %core.group, term, index, "forcing this replica to be the only voter");
+        self.raft.become_follower(term);
+        let core = &mut self.raft.core;
+        core.log.append(Membership::from_voters(&[core.node]).to_entry(term, index));
+        core.log.commit_through(index);
+        core.become_trusted();
+        true
     }
 
     pub fn get_status(&self, node_state: &NodeState) -> GroupStatus {
+        let (core, own_leadership) = (&self.raft.core, self.raft.as_leader());
         let describe_member = |node| {
-            let follower =
-                self.leadership.as_ref().and_then(|leadership| leadership.followers.get(&node));
-            let identity = if node == self.node {
-                Some(self.identity)
-            } else {
-                follower.and_then(|it| it.identity)
-            };
+            let progress = own_leadership.and_then(|leader| leader.get_progress(node));
+            let identity =
+                progress.map_or((node == core.node).then_some(core.identity), |it| it.identity);
             MemberStatus {
                 node,
-                is_voter: self.membership.voters.contains(&node),
+                is_voter: core.membership.voters.contains(&node),
                 is_reachable: node_state.is_reachable(node),
                 is_recovering: identity.is_some_and(|identity| identity.trust != Trust::Trusted),
-                is_caught_up: self.is_caught_up(node),
-                lag_entry_count: follower
-                    .map_or(0, |_| self.commit.saturating_sub(self.get_matched(node))),
+                is_caught_up: own_leadership.is_some_and(|leader| leader.is_caught_up(core, node)),
+                lag_entry_count: progress
+                    .map_or(0, |it| core.log.commit().index.saturating_sub(it.matched())),
             }
         };
-        let leader = self.get_leader();
+        let leader = self.raft.get_leader();
         let is_awaited = |node: &NodeId| leader.is_none() && !node_state.is_reachable(*node);
         GroupStatus {
-            group: self.group,
+            group: core.group,
             leader,
-            term: self.raft.term,
-            applied_index: self.applied(),
-            last_entry: self.log().last(),
-            trust: self.identity.trust,
-            is_corrupt: self.corruption != Corruption::None,
-            is_repairing: self.repair.is_in_progress() || self.checkpoints.is_installing(),
-            members: self.membership.nodes().map(describe_member).collect(),
-            waiting_for: self.membership.voters.iter().copied().filter(is_awaited).collect(),
+            term: core.term,
+            applied_index: core.log.applied().index,
+            last_entry: core.log.last(),
+            trust: core.identity.trust,
+            is_corrupt: core.is_corrupt(),
+            is_repairing: self.repair.is_in_progress() || core.checkpoints.is_installing(),
+            members: core.membership.nodes().map(describe_member).collect(),
+            waiting_for: core.membership.voters.iter().copied().filter(is_awaited).collect(),
         }
     }
 }

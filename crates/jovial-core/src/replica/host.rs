@@ -6,16 +6,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use jovial_types::{GroupId, NodeId};
 
-use super::checkpoint::limit_log_memory;
-use super::group::{Replica, WriteProgress};
-use super::message::{Body, GroupMessage, Origin};
+use super::durable::{
+    GroupLog, GroupWrite, LogCommand, LogEvent, Position, ReplicaState, RestoredState, Trust,
+};
+use super::group::Replica;
+use super::interface::{GroupStatus, GroupTarget, NodeConfig, NotLeader, ReplicaEvent};
+use super::message::{Body, GroupMessage, Origin, ReplicaMessage};
 use super::node_state::NodeState;
+use super::raft_core::WriteProgress;
+use super::retention::limit_log_memory;
 use super::sync_queue::SyncQueue;
 use super::timing::TICK;
-use super::{
-    GroupLog, GroupStatus, GroupTarget, GroupWrite, LogCommand, LogEvent, NodeConfig, NotLeader,
-    Position, ReplicaEvent, ReplicaMessage, ReplicaState, RestoredState, Trust,
-};
 use crate::storage::{StorageCommand, StorageEvent};
 use crate::{Monotonic, Output, PeerMessage, PlaneKind};
 
@@ -122,8 +123,8 @@ impl ReplicaHost {
     }
 
     fn insert_replica(&mut self, mut replica: Replica) {
-        let group = replica.group;
-        replica.target = self.targets.get(&group).cloned().unwrap_or_default();
+        let group = replica.raft.core.group;
+        replica.raft.core.target = self.targets.get(&group).cloned().unwrap_or_default();
         self.replicas.by_group.insert(group, Box::new(replica));
         self.replicas.activate(group);
     }
@@ -136,8 +137,8 @@ impl ReplicaHost {
             let log = GroupLog { state, entries: Vec::new() };
             let incarnation = self.node_state.draw_incarnation();
             let mut replica = Replica::restore(group, self.node_state.node, incarnation, log, None);
-            replica.require_rewrite();
-            replica.election.last_leader = contact;
+            replica.raft.core.written.needs_reset = true;
+            replica.raft.last_leader = contact;
             self.insert_replica(replica);
         }
     }
@@ -162,7 +163,7 @@ impl ReplicaHost {
             self.bootstrap_group(group, &target.voters);
         }
         if let Some(replica) = self.replicas.by_group.get_mut(&group) {
-            replica.target = target.clone();
+            replica.raft.core.target = target.clone();
         }
         self.targets.insert(group, target);
     }
@@ -220,9 +221,9 @@ impl ReplicaHost {
     /// Handles the sync of log commands.
     pub fn handle_log_event(&mut self, event: LogEvent) {
         while let Some(batch) = self.sync_queue.pop_synced(event.synced_sequence) {
-            for (group, position) in batch.positions {
+            for group in batch.groups {
                 if let Some(replica) = self.replicas.activate(group) {
-                    replica.handle_synced(position);
+                    replica.raft.core.log.record_sync(event.synced_sequence);
                 }
             }
             for (to, message) in batch.messages {
@@ -234,27 +235,9 @@ impl ReplicaHost {
     /// Handles an event for a group of this plane.
     pub fn handle_storage_event(&mut self, event: StorageEvent) {
         let group = event.group();
-        let Some(replica) = self.replicas.activate(group) else {
-            return self.handle_event_without_replica(group, event);
-        };
-        match event {
-            StorageEvent::CheckpointDue { .. } => replica.checkpoints.set_due(),
-            StorageEvent::CheckpointDurable { index, .. } => {
-                replica.handle_checkpoint_durable(index)
-            }
-            StorageEvent::SnapshotSent { to, is_delivered, .. } => {
-                replica.handle_snapshot_sent(to, is_delivered)
-            }
-            StorageEvent::SnapshotReceived { from, snapshot, checkpoint, .. } => {
-                replica.handle_snapshot_received(from, snapshot, checkpoint)
-            }
-            StorageEvent::SnapshotInstalled { snapshot, .. } => {
-                replica.handle_snapshot_installed(snapshot)
-            }
-            StorageEvent::GroupDestroyed { .. } => {}
-            StorageEvent::ArchiveLoaded { entries, .. } => replica.handle_archive_loaded(entries),
-            StorageEvent::ArchiveLost { .. } => replica.handle_archive_lost(),
-            StorageEvent::Corrupt { .. } => replica.handle_corrupt(),
+        match self.replicas.activate(group) {
+            Some(replica) => replica.handle_storage_event(event),
+            None => self.handle_event_without_replica(group, event),
         }
     }
 
@@ -294,24 +277,16 @@ impl ReplicaHost {
 
     /// Transfers the leadership of `group` as soon as another voter can take it.
     pub fn yield_leadership(&mut self, group: GroupId) {
-        if let Some(leadership) =
-            self.replicas.by_group.get_mut(&group).and_then(|it| it.leadership.as_mut())
-        {
-            leadership.is_yielding = true;
+        if let Some(replica) = self.replicas.by_group.get_mut(&group) {
+            replica.yield_leadership();
         }
     }
 
     /// Declares, on an operator's word, that the recovering local replicas of groups without a
     /// leader have lost nothing. Returns their groups. If one has, acknowledged writes may be lost.
     pub fn vouch_for_disk(&mut self) -> Vec<GroupId> {
-        let is_stuck = |replica: &&mut Replica| {
-            replica.identity.trust != Trust::Trusted && replica.get_leader().is_none()
-        };
-        let vouch = |replica: &mut Replica| {
-            replica.accept_vouching();
-            replica.group
-        };
-        self.replicas.activate_all().filter(is_stuck).map(vouch).collect()
+        let replicas = self.replicas.activate_all();
+        replicas.filter_map(|it| it.accept_vouching().then_some(it.raft.core.group)).collect()
     }
 
     /// Makes the local replica the only voter of `group`, after a permanent loss of quorum. The
@@ -323,7 +298,7 @@ impl ReplicaHost {
 
     /// Returns the leader as the local replica knows it; `None` if there is no local replica.
     pub fn get_leader(&self, group: GroupId) -> Option<NodeId> {
-        self.replicas.by_group.get(&group)?.get_leader()
+        self.replicas.by_group.get(&group)?.raft.get_leader()
     }
 
     /// Returns `false` if `node` is known to be down or silent.
@@ -338,9 +313,8 @@ impl ReplicaHost {
 
     /// Returns whether new client work for `group` should be refused as overloaded, to bound the log's memory.
     pub fn is_backlogged(&self, group: GroupId) -> bool {
-        let replica = self.replicas.by_group.get(&group);
-        let uncommitted_bytes =
-            replica.map_or(0, |replica| replica.log().get_bytes_after(replica.commit));
+        let log = self.replicas.by_group.get(&group).map(|replica| &replica.raft.core.log);
+        let uncommitted_bytes = log.map_or(0, |log| log.get_bytes_after(log.commit().index));
         uncommitted_bytes > self.log_budget_bytes / 8
             || self.is_log_full(group, 5 * self.log_budget_bytes / 4)
     }
@@ -348,8 +322,9 @@ impl ReplicaHost {
     /// Returns whether the log of `group` must wait for a sync, or for a checkpoint because the logs exceed `limit_bytes`.
     fn is_log_full(&self, group: GroupId, limit_bytes: usize) -> bool {
         let is_large = |replica: &Replica| {
+            let log = &replica.raft.core.log;
             let reclaimable_bytes =
-                replica.log().get_bytes_after(0) - replica.log().get_bytes_after(replica.commit);
+                log.get_bytes_after(0) - log.get_bytes_after(log.commit().index);
             reclaimable_bytes > limit_bytes / self.replicas.by_group.len() / 2
         };
         self.sync_queue.unsynced_bytes() > self.log_budget_bytes / 2
@@ -443,7 +418,7 @@ impl ReplicaHost {
         let mut replicas: Vec<&mut Replica> = self.replicas.activate_all().collect();
         if self.node_state.is_heartbeat_tick() {
             let mut peers: BTreeSet<NodeId> =
-                replicas.iter().flat_map(|replica| replica.membership.nodes()).collect();
+                replicas.iter().flat_map(|replica| replica.raft.core.membership.nodes()).collect();
             peers.remove(&self.node_state.node);
             self.node_state.set_shared_peers(&peers);
             for peer in peers {
@@ -451,7 +426,8 @@ impl ReplicaHost {
             }
         }
         replicas.iter_mut().for_each(|replica| replica.tick(&mut self.node_state));
-        self.log_bytes = limit_log_memory(&mut replicas, self.log_budget_bytes);
+        let mut rafts: Vec<_> = replicas.into_iter().map(|replica| &mut replica.raft).collect();
+        self.log_bytes = limit_log_memory(&mut rafts, self.log_budget_bytes);
     }
 
     /// Collects the events and storage commands of an active replica, and returns its log write.
@@ -464,17 +440,17 @@ impl ReplicaHost {
         let replica = self.replicas.by_group.get_mut(&group)?;
         replica.is_active = false;
         if replica.destruction.is_none() {
-            replica.deliver_events(events);
-            replica.flush_leader();
-            replica.request_archive_loads();
+            replica.flush(events);
         }
         self.storage_commands
-            .extend(replica.storage_commands.drain(..).map(|command| (group, command)));
-        let Some(vote_floor) = replica.destruction else { return replica.take_write(sequence) };
+            .extend(replica.raft.core.storage_commands.drain(..).map(|command| (group, command)));
+        let Some(vote_floor) = replica.destruction else {
+            return replica.raft.core.take_write(sequence);
+        };
 
         replica.announce_leader_lost(events);
         events.push(ReplicaEvent::Removed { group });
-        let vote_floor = vote_floor.max(replica.vote_floor);
+        let vote_floor = vote_floor.max(replica.raft.core.vote_floor);
         self.replicas.by_group.remove(&group);
         self.tombstones.insert(group, vote_floor);
         self.destroy_data(group);
@@ -485,8 +461,8 @@ impl ReplicaHost {
     /// Queues a replica's messages, each either for sending or behind the sync that it depends on.
     fn route_outbox(&mut self, group: GroupId) {
         let Some(replica) = self.replicas.by_group.get_mut(&group) else { return };
-        let WriteProgress { last_sequence, vote_sequence, .. } = replica.written;
-        for (to, message) in replica.outbox.drain(..) {
+        let WriteProgress { last_sequence, vote_sequence, .. } = replica.raft.core.written;
+        for (to, message) in replica.raft.core.outbox.drain(..) {
             // Nothing precedes the sync of a term or of trust. A sole voter could otherwise lead a
             // term twice, and a learner be promoted on trust that a crash takes back.
             let sequence = if message.body.needs_sync() { last_sequence } else { vote_sequence };

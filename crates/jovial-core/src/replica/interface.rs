@@ -4,7 +4,7 @@ use bytes::Bytes;
 use jovial_types::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::{Position, Trust};
+use super::durable::{Position, Trust};
 
 /// The settings of one node.
 #[derive(Clone, Debug)]

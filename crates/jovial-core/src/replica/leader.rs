@@ -1,425 +1,390 @@
-//! Replication, reads and rejoin entries on a leader.
+//! The leader's role: replication, commits, reads, rejoin entries and the transfer of leadership.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use jovial_types::NodeId;
-use raft::Progress;
-use raft::eraftpb::MessageType;
 
-use super::group::Replica;
-use super::membership::Membership;
-use super::message::{
-    AppendResponse, Body, Heartbeat, HeartbeatResponse, Identity, Origin, RequestEcho,
-    from_raft_id, to_raft_id,
-};
+use super::catch_up::CatchUpBudget;
+use super::durable::{Entry, EntryKind, Position, Trust};
+use super::interface::ReplicaEvent;
+use super::log::count_memory;
+use super::message::{Append, AppendResponse, Body, Heartbeat, HeartbeatResponse, Identity};
 use super::node_state::NodeState;
-use super::quorum::{has_recovery_quorum, has_trusted_majority};
-use super::timing::FAILURE_TICKS;
-use super::{Entry, EntryKind, NotLeader, ReplicaEvent, Trust};
+use super::progress::Progress;
+use super::raft_core::RaftCore;
+use super::timing::{FAILURE_TICKS, STABLE_TICKS, TRANSFER_TICKS};
 
 /// The size at which the entries for one follower are split into several appends.
-pub const MAX_APPEND_BYTES: u64 = 128 << 10;
-/// Unacknowledged appends to a lagging follower, at first. Each is full, and they must not crowd out
-/// other groups, so the window grows only while the follower answers each heartbeat before the next.
-pub const CATCH_UP_WINDOW: usize = 4;
-const MAX_CATCH_UP_WINDOW: usize = 16;
-/// Unacknowledged appends to a follower that keeps up.
-const REPLICATION_WINDOW: usize = 64;
-
-/// What a leader knows of another member, besides `raft`'s progress.
-#[derive(Default)]
-pub struct Follower {
-    /// From its latest response in this term.
-    pub identity: Option<Identity>,
-    pub silent_ticks: u32,
-    pub is_corrupt: bool,
-    /// The ticks until a finished snapshot transfer is reported to `raft`, and whether it succeeded.
-    pub snapshot_result: Option<(u32, bool)>,
-    acknowledged_sequence: u64,
-    /// An entry that was appended after this incarnation was first heard, while it is recovering.
-    rejoin_index: Option<u64>,
-    /// An append may have been lost, so the next heartbeat response should trigger another.
-    needs_probe: bool,
-    catch_up_window: usize,
-}
-
-impl Follower {
-    pub fn is_active(&self) -> bool {
-        self.silent_ticks < FAILURE_TICKS
-    }
-}
+const MAX_APPEND_BYTES: usize = 128 << 10;
 
 #[derive(Default)]
-pub struct Leadership {
-    pub followers: BTreeMap<NodeId, Follower>,
+pub struct Leader {
+    /// Every other member.
+    followers: BTreeMap<NodeId, Progress>,
     /// Whether `LeaderReady` is in effect.
-    pub is_ready: bool,
+    is_ready: bool,
     /// The entry that must be applied before `LeaderReady`.
-    pub ready_index: u64,
+    ready_index: u64,
+    /// The voter that is to succeed this one. Meanwhile proposals are refused.
+    transferee: Option<NodeId>,
+    /// The last entry that `transferee` had when it was told to campaign.
+    transferred_index: u64,
     /// The time since the election, or since the last leadership transfer was started or aborted.
-    pub transfer_ticks: u32,
-    pub has_aborted_transfer: bool,
+    transfer_ticks: u32,
+    has_aborted_transfer: bool,
     /// The plane wants another voter to lead.
     pub is_yielding: bool,
     age_ticks: u32,
     /// The commit indexes at the two latest heartbeat ticks, the older first.
     recent_commits: [u64; 2],
+    catch_up: CatchUpBudget,
     /// The sequence of the latest heartbeat.
     sequence: u64,
+    needs_heartbeat: bool,
     /// The token of each pending read, and the heartbeat that confirms it.
     reads: VecDeque<(u64, u64)>,
-    needs_heartbeat: bool,
-    needs_broadcast: bool,
 }
 
-impl Replica {
-    pub(super) fn start_leadership(&mut self) {
-        tracing::debug!(group = %self.group, term = self.raft.term, "elected as leader");
-        let (ready_index, recent_commits) = (self.log().last().index, [self.commit; 2]);
-        self.leadership = Some(Leadership { ready_index, recent_commits, ..Leadership::default() });
-        self.update_followers();
+impl Leader {
+    /// Starts a term. Its first entry is also the leader's own rejoin entry.
+    pub fn new(core: &mut RaftCore) -> Self {
+        tracing::debug!(group = %core.group, term = core.term, "elected as leader");
+        let mut leader = Self { recent_commits: [core.log.commit().index; 2], ..Self::default() };
+        leader.update_followers(core);
+        leader.ready_index = leader.append_entry(core, EntryKind::Empty, Bytes::new());
+        leader
     }
 
-    /// Makes the leader's followers match the membership.
-    pub(super) fn update_followers(&mut self) {
-        if let Some(leadership) = &mut self.leadership {
-            leadership.followers.retain(|node, _| self.membership.contains(*node));
-            for node in self.membership.nodes().filter(|node| *node != self.node) {
-                leadership.followers.entry(node).or_default();
-            }
-            leadership.needs_heartbeat = true;
+    /// Makes the followers match the membership.
+    pub fn update_followers(&mut self, core: &RaftCore) {
+        self.followers.retain(|node, _| core.membership.contains(*node));
+        for node in core.membership.nodes().filter(|node| *node != core.node) {
+            self.followers.entry(node).or_insert_with(|| Progress::new(core.log.last().index));
+        }
+        self.needs_heartbeat = true;
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.is_ready
+    }
+
+    pub fn transferee(&self) -> Option<NodeId> {
+        self.transferee
+    }
+
+    pub fn get_progress(&self, node: NodeId) -> Option<&Progress> {
+        self.followers.get(&node)
+    }
+
+    /// Returns the index up to which `node` has synced the leader's log.
+    pub fn get_matched(&self, core: &RaftCore, node: NodeId) -> u64 {
+        match self.followers.get(&node) {
+            Some(progress) => progress.matched(),
+            None if node == core.node => core.log.synced_index(),
+            None => 0,
         }
     }
 
-    pub(super) fn get_follower_mut(&mut self, node: NodeId) -> Option<&mut Follower> {
-        self.leadership.as_mut()?.followers.get_mut(&node)
-    }
-
-    fn get_progress(&self, node: NodeId) -> &Progress {
-        self.raft.prs().get(to_raft_id(node)).expect("raft tracks every member")
-    }
-
-    pub(super) fn get_matched(&self, node: NodeId) -> u64 {
-        self.get_progress(node).matched
-    }
-
-    /// Returns whether the members that satisfy `predicate` are a quorum. The leader has no `Follower`.
-    pub(super) fn has_member_quorum(
-        &self,
-        predicate: impl Fn(NodeId, Option<&Follower>) -> bool,
-    ) -> bool {
-        self.has_quorum(self.list_supporters(&predicate))
-    }
-
+    /// Returns the members that satisfy `predicate`, and whose trust is known.
     fn list_supporters(
         &self,
-        predicate: &impl Fn(NodeId, Option<&Follower>) -> bool,
+        core: &RaftCore,
+        predicate: impl Fn(NodeId, Option<&Progress>) -> bool + Copy,
     ) -> impl Iterator<Item = (NodeId, Trust)> + Clone {
-        let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
-        let followers = followers.filter(|(node, follower)| predicate(**node, Some(follower)));
-        let is_supporter = self.leadership.is_some() && predicate(self.node, None);
+        let followers = self.followers.iter().filter(move |(node, it)| predicate(**node, Some(it)));
         followers
-            .filter_map(|(node, follower)| Some((*node, follower.identity?.trust)))
-            .chain(is_supporter.then_some((self.node, self.identity.trust)))
+            .filter_map(|(node, progress)| Some((*node, progress.identity?.trust)))
+            .chain(predicate(core.node, None).then_some((core.node, core.identity.trust)))
     }
 
-    /// Lowers the commit index that `raft` found by a plain majority to what the quorum rule allows.
-    ///
-    /// An entry that follows a membership entry also needs a quorum of that membership.
-    pub(super) fn compute_leader_commit(&self) -> u64 {
-        let is_committed = |index: &u64| {
-            let has_entry = |node, _: Option<&Follower>| self.get_matched(node) >= *index;
-            let supporters = self.list_supporters(&has_entry);
-            let preceding = self.log().entries_after(self.applied());
-            let mut memberships = preceding
-                .take_while(|entry| entry.index < *index)
-                .filter(|entry| entry.kind == EntryKind::Membership)
-                .map(Membership::from_entry);
-            self.get_position(*index).term == self.raft.term
-                && self.has_quorum(supporters.clone())
-                && memberships.all(|next| {
-                    has_trusted_majority(&next.voters, supporters.clone())
-                        || has_recovery_quorum(&next.voters, supporters.clone())
-                })
-        };
-        let majority_index = self.raft.raft_log.committed;
-        if is_committed(&majority_index) {
-            return majority_index;
-        }
-        let matched = self.membership.nodes().map(|node| self.get_matched(node));
-        let candidates = matched.filter(|index| (self.commit + 1..majority_index).contains(index));
-        candidates.filter(is_committed).max().unwrap_or(self.commit)
+    /// Returns whether the leader and the followers that satisfy `predicate` are a quorum.
+    fn has_quorum(
+        &self,
+        core: &RaftCore,
+        predicate: impl Fn(NodeId, &Progress) -> bool + Copy,
+    ) -> bool {
+        let is_supporter =
+            |node, progress: Option<&Progress>| progress.is_none_or(|it| predicate(node, it));
+        core.get_quorum().is_reached(self.list_supporters(core, is_supporter))
     }
 
     /// Returns whether `node` follows the log closely, and could vote and lead.
-    pub(super) fn is_caught_up(&self, node: NodeId) -> bool {
-        let Some(leadership) = &self.leadership else { return false };
-        let Some(follower) = leadership.followers.get(&node) else { return node == self.node };
-        let is_trusted = follower.identity.is_some_and(|identity| identity.trust == Trust::Trusted);
-        let is_close = self.get_matched(node) >= leadership.recent_commits[0];
-        is_trusted && is_close && follower.is_active() && !follower.is_corrupt
+    pub fn is_caught_up(&self, core: &RaftCore, node: NodeId) -> bool {
+        self.followers.get(&node).map_or(node == core.node, |progress| {
+            let is_close = progress.matched() >= self.recent_commits[0];
+            progress.is_trusted() && is_close && progress.is_active() && !progress.is_corrupt
+        })
     }
 
     /// Returns the active followers that still need entries up to `index`.
-    pub(super) fn list_followers_behind(&self, index: u64) -> impl Iterator<Item = NodeId> {
-        let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
-        let active = followers.filter(|(_, follower)| follower.is_active()).map(|(node, _)| *node);
-        active.filter(move |node| self.get_matched(*node) < index)
+    pub fn list_followers_behind(&self, index: u64) -> impl Iterator<Item = NodeId> {
+        let followers = self.followers.iter();
+        followers
+            .filter(move |(_, it)| it.is_active() && it.matched() < index)
+            .map(|(node, _)| *node)
     }
 
-    pub(super) fn has_follower_behind(&self, index: u64) -> bool {
-        self.list_followers_behind(index).next().is_some()
+    /// Appends to the log, and returns the index. The next poll sends all new entries together.
+    pub fn append_entry(&mut self, core: &mut RaftCore, kind: EntryKind, data: Bytes) -> u64 {
+        self.catch_up.record_new_entry(data.len());
+        let index = core.log.last().index + 1;
+        core.log.append(Entry { index, term: core.term, kind, data });
+        index
     }
 
-    fn get_ready_leadership(&mut self) -> Result<&mut Leadership, NotLeader> {
-        let leader = self.get_leader().filter(|leader| *leader != self.node);
-        self.leadership
-            .as_mut()
-            .filter(|leadership| leadership.is_ready)
-            .ok_or(NotLeader { leader })
-    }
-
-    pub(super) fn propose(&mut self, data: Bytes) -> Result<u64, NotLeader> {
-        self.get_ready_leadership()?;
-        match self.raft.lead_transferee {
-            Some(transferee) => Err(NotLeader { leader: from_raft_id(transferee) }),
-            None => Ok(self.append_entry(EntryKind::Command, data)),
+    /// Commits the last entry of this term that a quorum has synced.
+    pub fn advance_commit(&self, core: &mut RaftCore) {
+        let (quorum, commit) = (core.get_quorum(), core.log.commit().index);
+        let is_committed = |index: &u64| {
+            let has_entry = |_, progress: Option<&Progress>| {
+                progress.map_or(core.log.synced_index(), Progress::matched) >= *index
+            };
+            core.log.contains(Position { term: core.term, index: *index })
+                && quorum.can_commit(*index, self.list_supporters(core, has_entry))
+        };
+        let candidates =
+            self.followers.values().map(Progress::matched).chain([core.log.synced_index()]);
+        if let Some(index) = candidates.filter(|index| *index > commit).filter(is_committed).max() {
+            core.log.commit_through(index);
         }
     }
 
-    /// Appends to the leader's log. The next poll sends all new entries together.
-    pub(super) fn append_entry(&mut self, kind: EntryKind, data: Bytes) -> u64 {
-        self.raft.mut_store().catch_up.record_new_entry(data.len());
-        let is_appended =
-            self.raft.append_entry(&mut [Entry { index: 0, term: 0, kind, data }.into_raft()]);
-        assert!(is_appended, "raft limits no uncommitted size: group={}", self.group);
-        self.leadership.as_mut().expect("only a leader appends").needs_broadcast = true;
-        self.raft.raft_log.last_index()
-    }
-
-    pub(super) fn read_index(&mut self, token: u64) -> Result<(), NotLeader> {
-        let leadership = self.get_ready_leadership()?;
-        leadership.reads.push_back((token, leadership.sequence + 1));
-        leadership.needs_heartbeat = true;
-        Ok(())
+    pub fn start_read(&mut self, token: u64) {
+        self.reads.push_back((token, self.sequence + 1));
+        self.needs_heartbeat = true;
     }
 
     /// Emits the reads that a quorum has confirmed. Every committed entry must have been delivered.
-    pub(super) fn complete_reads(&mut self, events: &mut Vec<ReplicaEvent>) {
-        while let Some(&(_, sequence)) =
-            self.leadership.as_ref().and_then(|leadership| leadership.reads.front())
-            && self.has_member_quorum(|_, follower| {
-                follower.is_none_or(|it| it.acknowledged_sequence >= sequence)
-            })
-            && let Some(leadership) = &mut self.leadership
+    pub fn complete_reads(&mut self, core: &RaftCore, events: &mut Vec<ReplicaEvent>) {
+        while let Some(&(_, sequence)) = self.reads.front()
+            && self.has_quorum(core, |_, progress| progress.acknowledged_sequence >= sequence)
         {
-            while let Some((token, _)) = leadership.reads.pop_front_if(|read| read.1 == sequence) {
-                events.push(ReplicaEvent::ReadReady { group: self.group, token });
+            while let Some((token, _)) = self.reads.pop_front_if(|read| read.1 == sequence) {
+                events.push(ReplicaEvent::ReadReady { group: core.group, token });
             }
         }
     }
 
-    /// Returns whether `LeaderReady` is due. The term's first entry is the leader's own rejoin entry.
-    pub(super) fn become_ready(&mut self) -> bool {
-        let applied = self.applied();
-        let is_transferring = self.raft.lead_transferee.is_some();
-        match &mut self.leadership {
-            Some(leadership)
-                if !leadership.is_ready
-                    && !is_transferring
-                    && applied >= leadership.ready_index =>
-            {
-                leadership.is_ready = true;
-                self.become_trusted();
-                true
-            }
-            _ => false,
+    /// Returns whether `LeaderReady` is due.
+    pub fn become_ready(&mut self, core: &mut RaftCore) -> bool {
+        let is_due = !self.is_ready
+            && self.transferee.is_none()
+            && core.log.applied().index >= self.ready_index;
+        if is_due {
+            self.is_ready = true;
+            core.become_trusted();
         }
-    }
-
-    /// Ends `LeaderReady` until the entries that are in the log now have been applied.
-    pub(super) fn suspend_leadership(&mut self) {
-        let ready_index = self.raft.raft_log.last_index();
-        if let Some(leadership) = &mut self.leadership {
-            leadership.is_ready = false;
-            leadership.ready_index = ready_index;
-            leadership.reads.clear();
-        }
+        is_due
     }
 
     /// Sends the entries and heartbeats that accumulated since the last poll.
-    pub(super) fn flush_leader(&mut self) {
-        let Some(leadership) = &mut self.leadership else { return };
-        let needs_heartbeat = std::mem::take(&mut leadership.needs_heartbeat);
-        if std::mem::take(&mut leadership.needs_broadcast) {
-            self.collect_raft_output(RequestEcho::None);
-            self.send_to_followers();
-        }
-        if needs_heartbeat {
-            self.send_heartbeats();
-        }
-    }
-
-    /// Sends each follower the entries that it lacks, as far as its window allows.
-    pub(super) fn send_to_followers(&mut self) {
-        if self.leadership.is_none() {
-            return;
-        }
-        for offset in 0..self.membership.voters.len() + self.membership.learners.len() {
-            let node =
-                self.membership.nodes().nth(offset).expect("offset is below the member count");
-            self.send_new_entries(node);
-        }
-        self.collect_raft_output(RequestEcho::None);
-    }
-
-    fn send_new_entries(&mut self, node: NodeId) {
-        let last_index = self.log().last().index;
-        while node != self.node && self.get_progress(node).next_idx <= last_index {
-            let message_count = self.raft.msgs.len();
-            self.raft.send_append(to_raft_id(node));
-            if self.raft.msgs.len() == message_count {
-                break;
-            }
-        }
-    }
-
-    fn send_heartbeats(&mut self) {
-        self.replicated_index =
-            self.membership.nodes().map(|node| self.get_matched(node)).min().unwrap_or(0);
-        let Some(mut leadership) = self.leadership.take() else { return };
-        leadership.sequence += 1;
-        for (node, follower) in &leadership.followers {
-            let commit = self.commit.min(self.get_matched(*node));
-            let heartbeat = Heartbeat {
-                recipient: follower.identity.map(|identity| identity.incarnation),
-                commit,
-                is_rejoined: follower.rejoin_index.is_some_and(|index| index <= commit),
-                replicated_index: self.replicated_index,
-                sequence: leadership.sequence,
-            };
-            self.send(*node, Body::Heartbeat(heartbeat));
-        }
-        self.leadership = Some(leadership);
-    }
-
-    /// Records a response of the current term. Returns `false` if this replica does not lead `node`.
-    fn record_response(&mut self, node: NodeId, sender: Identity) -> bool {
-        let Some(follower) = self.get_follower_mut(node) else { return false };
-        follower.silent_ticks = 0;
-        let previous = follower.identity.replace(sender);
-        if previous == Some(sender) {
-            return true;
-        }
-        if previous.is_some_and(|previous| previous.incarnation != sender.incarnation) {
-            *follower =
-                Follower { identity: Some(sender), needs_probe: true, ..Follower::default() };
-            let progress = Progress::new(self.raft.raft_log.last_index() + 1, CATCH_UP_WINDOW);
-            *self.raft.mut_prs().get_mut(to_raft_id(node)).expect("raft tracks every member") =
-                progress;
-        }
-        let has_rejoin_entry =
-            self.get_follower_mut(node).is_some_and(|follower| follower.rejoin_index.is_some());
-        if sender.trust != Trust::Trusted && !has_rejoin_entry {
-            let rejoin_index = self.append_entry(EntryKind::Empty, Bytes::new());
-            self.get_follower_mut(node).expect("node is a follower").rejoin_index =
-                Some(rejoin_index);
-        }
-        // The follower's earlier acknowledgements may count now.
-        self.raft.maybe_commit();
-        self.collect_raft_output(RequestEcho::None);
-        true
-    }
-
-    pub(super) fn handle_append_response(&mut self, origin: Origin, response: AppendResponse) {
-        if origin.term == self.raft.term {
-            // Only a follower that diverged in a forced recovery acknowledges more than the leader has.
-            if !self.record_response(origin.node, response.sender)
-                || response.index > self.raft.raft_log.last_index()
+    pub fn send_messages(&mut self, core: &mut RaftCore) {
+        let last_index = core.log.last().index;
+        for (node, progress) in &mut self.followers {
+            send_entries(core, *node, progress, &mut self.catch_up);
+            if self.transferee == Some(*node)
+                && progress.matched() == last_index
+                && self.transferred_index < last_index
             {
-                return;
-            }
-            if response.conflict.is_some() {
-                self.raft.adjust_max_inflight_msgs(to_raft_id(origin.node), CATCH_UP_WINDOW);
+                self.transferred_index = last_index;
+                core.send(*node, Body::TimeoutNow);
             }
         }
-        self.step(response.into_raft(origin), RequestEcho::None);
+        if self.needs_heartbeat {
+            self.send_heartbeats(core);
+        }
     }
 
-    pub(super) fn handle_heartbeat_response(
+    pub fn send_heartbeats(&mut self, core: &mut RaftCore) {
+        core.replicated_index =
+            self.followers.values().map(Progress::matched).fold(core.log.synced_index(), u64::min);
+        (self.sequence, self.needs_heartbeat) = (self.sequence + 1, false);
+        for (node, progress) in &self.followers {
+            let commit = core.log.commit().index.min(progress.matched());
+            let heartbeat = Heartbeat {
+                recipient: progress.identity.map(|identity| identity.incarnation),
+                commit,
+                is_rejoined: progress.rejoin_index.is_some_and(|index| index <= commit),
+                replicated_index: core.replicated_index,
+                sequence: self.sequence,
+            };
+            core.send(*node, Body::Heartbeat(heartbeat));
+        }
+    }
+
+    /// Records a response of the current term, and returns the progress of `node` if it is a member.
+    fn record_response(
         &mut self,
-        origin: Origin,
+        core: &mut RaftCore,
+        node: NodeId,
+        sender: Identity,
+    ) -> Option<&mut Progress> {
+        let progress = self.followers.get_mut(&node)?;
+        if progress.identity.is_some_and(|known| known.incarnation != sender.incarnation) {
+            *progress = Progress::new(core.log.last().index);
+        }
+        (progress.identity, progress.silent_ticks) = (Some(sender), 0);
+        if sender.trust != Trust::Trusted && progress.rejoin_index.is_none() {
+            progress.rejoin_index = Some(core.log.last().index + 1);
+            self.append_entry(core, EntryKind::Empty, Bytes::new());
+        }
+        self.followers.get_mut(&node)
+    }
+
+    pub fn handle_append_response(
+        &mut self,
+        core: &mut RaftCore,
+        from: NodeId,
+        response: AppendResponse,
+    ) {
+        let last_index = core.log.last().index;
+        let Some(progress) = self.record_response(core, from, response.sender) else { return };
+        match response.conflict {
+            // Only a follower that diverged in a forced recovery acknowledges more than the leader has.
+            _ if response.index > last_index => {}
+            Some(conflict) => {
+                progress.record_rejection(response.index, find_possible_match(core, conflict))
+            }
+            None => progress.record_acknowledgement(response.index),
+        }
+    }
+
+    pub fn handle_heartbeat_response(
+        &mut self,
+        core: &mut RaftCore,
+        from: NodeId,
         response: HeartbeatResponse,
     ) {
-        if origin.term != self.raft.term || !self.record_response(origin.node, response.sender) {
-            return;
-        }
-        let follower = self.get_follower_mut(origin.node).expect("the response was recorded");
-        follower.acknowledged_sequence = follower.acknowledged_sequence.max(response.sequence);
-        follower.is_corrupt = response.is_corrupt;
-        if std::mem::take(&mut follower.needs_probe) {
-            self.step(origin.to_raft(MessageType::MsgHeartbeatResponse), RequestEcho::None);
+        let sequence = response.sequence.min(self.sequence);
+        if let Some(progress) = self.record_response(core, from, response.sender) {
+            progress.is_corrupt = response.is_corrupt;
+            progress.record_heartbeat_response(sequence, core.log.last().index);
         }
     }
 
-    pub(super) fn tick_leader(&mut self, node_state: &mut NodeState) {
-        let Some(leadership) = &mut self.leadership else { return };
-        let recent_commit = leadership.recent_commits[0];
-        leadership.age_ticks = leadership.age_ticks.saturating_add(1);
-        leadership.transfer_ticks = leadership.transfer_ticks.saturating_add(1);
-        for follower in leadership.followers.values_mut() {
-            follower.silent_ticks = follower.silent_ticks.saturating_add(1);
+    pub fn handle_snapshot_sent(&mut self, to: NodeId, is_delivered: bool) {
+        if let Some(progress) = self.followers.get_mut(&to) {
+            progress.record_snapshot_sent(is_delivered);
         }
-        if leadership.age_ticks >= FAILURE_TICKS
-            && !self.has_member_quorum(|_, follower| follower.is_none_or(Follower::is_active))
-        {
-            return self.resign();
+    }
+
+    /// Returns whether enough time has passed since the election or the last transfer to judge it.
+    pub fn is_settled(&self) -> bool {
+        self.transfer_ticks >= STABLE_TICKS
+    }
+
+    pub fn can_transfer(&self) -> bool {
+        !self.has_aborted_transfer || self.is_settled()
+    }
+
+    /// Tells `successor` to campaign as soon as it has the whole log.
+    pub fn start_transfer(&mut self, successor: NodeId) {
+        (self.transferee, self.transferred_index, self.transfer_ticks) = (Some(successor), 0, 0);
+    }
+
+    /// Ends `LeaderReady` until the entries that are in the log now have been applied.
+    fn abort_transfer(&mut self, core: &RaftCore) {
+        (self.transferee, self.transfer_ticks, self.has_aborted_transfer) = (None, 0, true);
+        (self.is_ready, self.ready_index) = (false, core.log.last().index);
+        self.reads.clear();
+    }
+
+    /// Returns `false` if no quorum answers any more, so that the leader must step down.
+    pub fn tick(&mut self, core: &RaftCore, node_state: &mut NodeState) -> bool {
+        let recent_commit = self.recent_commits[0];
+        self.age_ticks = self.age_ticks.saturating_add(1);
+        self.transfer_ticks = self.transfer_ticks.saturating_add(1);
+        self.followers.values_mut().for_each(Progress::tick);
+        if self.transferee.is_some() && self.transfer_ticks >= TRANSFER_TICKS {
+            self.abort_transfer(core);
         }
         if node_state.is_heartbeat_tick() {
-            self.prepare_heartbeat();
+            self.needs_heartbeat = true;
+            self.recent_commits = [self.recent_commits[1], core.log.commit().index];
+            for progress in self.followers.values_mut() {
+                let is_close = progress.matched() >= self.recent_commits[0];
+                let is_prompt = progress.acknowledged_sequence == self.sequence;
+                progress.prepare_heartbeat(core.log.last().index, is_close, is_prompt);
+            }
         }
-        self.tick_catch_up(recent_commit, node_state);
-        self.tick_snapshots();
-        self.reconcile_placement(node_state);
+        self.renew_catch_up(core, recent_commit, node_state);
+        self.age_ticks < FAILURE_TICKS || self.has_quorum(core, |_, progress| progress.is_active())
     }
 
-    /// Steps down, and tells the followers, which may still hear this node.
-    pub(super) fn resign(&mut self) {
-        tracing::info!(group = %self.group, term = self.raft.term, "stepping down as leader");
-        for node in self
-            .leadership
-            .take()
-            .into_iter()
-            .flat_map(|leadership| leadership.followers.into_keys())
-        {
-            self.send(node, Body::Resign);
+    /// A follower lags if it lacks entry `recent_commit`.
+    fn renew_catch_up(&mut self, core: &RaftCore, recent_commit: u64, node_state: &mut NodeState) {
+        let mut follower_count = 0;
+        for node in self.list_followers_behind(recent_commit) {
+            follower_count += 1;
+            node_state.record_lag(node, core.membership.voters.contains(&node));
         }
-        let term = self.raft.term;
-        self.raft.become_follower(term, raft::INVALID_ID);
-        self.collect_raft_output(RequestEcho::None);
+        let is_available =
+            |node, _: &Progress| self.is_caught_up(core, node) && node_state.is_reachable(node);
+        if follower_count > 0 && self.has_quorum(core, is_available) {
+            self.catch_up.renew(recent_commit, follower_count, node_state.lagging_count());
+        } else {
+            self.catch_up = CatchUpBudget::default();
+        }
     }
 
-    /// Requests a heartbeat, and sets each follower's window by its lag.
-    fn prepare_heartbeat(&mut self) {
-        let last_index = self.raft.raft_log.last_index();
-        let Some(leadership) = &mut self.leadership else { return };
-        leadership.needs_heartbeat = true;
-        leadership.recent_commits = [leadership.recent_commits[1], self.commit];
-        for (node, follower) in &mut leadership.followers {
-            let progress =
-                self.raft.mut_prs().get_mut(to_raft_id(*node)).expect("raft tracks every member");
-            follower.needs_probe = progress.matched < last_index;
-            let is_close = progress.matched >= leadership.recent_commits[0];
-            let is_prompt = follower.acknowledged_sequence == leadership.sequence;
-            let window = follower.catch_up_window;
-            let window = if is_prompt && !is_close { window + 1 } else { window / 2 };
-            follower.catch_up_window = window.clamp(CATCH_UP_WINDOW, MAX_CATCH_UP_WINDOW);
-            progress.ins.set_cap(if is_close {
-                REPLICATION_WINDOW
-            } else {
-                follower.catch_up_window
-            });
-        }
+    /// Tells the followers, which may still hear this node, that it steps down.
+    pub fn announce_resignation(&self, core: &mut RaftCore) {
+        tracing::info!(group = %core.group, term = core.term, "stepping down as leader");
+        self.followers.keys().for_each(|node| core.send(*node, Body::Resign));
     }
+}
+
+/// Returns the last index at which the log may match that of a follower whose last candidate is `conflict`.
+fn find_possible_match(core: &RaftCore, conflict: Position) -> u64 {
+    let found = core.log.find_last_within(conflict);
+    let archived_end =
+        core.archive.find_end_of_term(conflict.term).filter(|_| found.term > conflict.term);
+    archived_end.unwrap_or(found.index).min(conflict.index)
+}
+
+/// Sends `node` the entries that it lacks, as far as its window and `catch_up` allow, or else a snapshot.
+fn send_entries(
+    core: &mut RaftCore,
+    node: NodeId,
+    progress: &mut Progress,
+    catch_up: &mut CatchUpBudget,
+) {
+    while let Some(index) =
+        progress.get_due_index(core.log.last().index).filter(|it| catch_up.allows(*it))
+    {
+        let (previous, entries) = if let Some(previous) = core.log.get_position(index - 1) {
+            (previous, select_entries(core.log.entries_after(previous.index)))
+        } else if let Some(previous) = core.archive.find_position(index - 1) {
+            let loaded = core.archive.read_entries(index, &mut core.storage_commands);
+            if loaded.is_empty() {
+                return;
+            }
+            (previous, select_entries(loaded.iter()))
+        } else {
+            // A follower that has not answered in this term may be down, or have the entries after all.
+            if progress.identity.is_some() {
+                progress.start_snapshot(core.checkpoints.durable_index);
+                core.send_snapshot(node);
+            }
+            return;
+        };
+        catch_up.record_append(index, entries.iter().map(|entry| entry.data.len()).sum());
+        progress.record_append(entries.len() as u64);
+        core.send(
+            node,
+            Body::Append(Append { previous, commit: core.log.commit().index, entries }),
+        );
+    }
+}
+
+/// Returns the first of `entries`, and others up to `MAX_APPEND_BYTES`.
+fn select_entries<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<Entry> {
+    let mut byte_count = 0;
+    let is_included = |entry: &&Entry| {
+        let is_first = byte_count == 0;
+        byte_count += count_memory(entry);
+        is_first || byte_count <= MAX_APPEND_BYTES
+    };
+    entries.take_while(is_included).cloned().collect()
 }

@@ -2,11 +2,9 @@
 
 use bytes::Bytes;
 use jovial_types::NodeId;
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState};
 use serde::{Deserialize, Serialize};
 
-use super::message::to_raft_id;
-use super::{Entry, EntryKind};
+use super::durable::{Entry, EntryKind};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
@@ -40,9 +38,12 @@ impl Membership {
             && self.learners.iter().all(|node| self.voters.binary_search(node).is_err())
     }
 
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("a membership is serializable").into()
+    }
+
     pub fn to_entry(&self, term: u64, index: u64) -> Entry {
-        let data = Bytes::from(postcard::to_stdvec(self).expect("a membership is serializable"));
-        Entry { index, term, kind: EntryKind::Membership, data }
+        Entry { index, term, kind: EntryKind::Membership, data: self.encode() }
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + Clone {
@@ -71,34 +72,5 @@ impl Membership {
         next.learners.push(node);
         next.learners.sort_unstable();
         next
-    }
-
-    pub fn to_conf_state(&self) -> ConfState {
-        let convert = |nodes: &[NodeId]| nodes.iter().copied().map(to_raft_id).collect();
-        ConfState {
-            voters: convert(&self.voters),
-            learners: convert(&self.learners),
-            ..ConfState::default()
-        }
-    }
-
-    /// Returns the single-node changes from `self` to `next`. No prefix of them leaves the group without voters.
-    pub fn list_changes(&self, next: &Self) -> Vec<ConfChangeV2> {
-        let voters = next.voters.iter().copied().filter(|node| !self.voters.contains(node));
-        let learners = next.learners.iter().copied().filter(|node| !self.learners.contains(node));
-        let removed = self.nodes().filter(|node| !next.contains(*node));
-        voters
-            .map(|node| (node, ConfChangeType::AddNode))
-            .chain(learners.map(|node| (node, ConfChangeType::AddLearnerNode)))
-            .chain(removed.map(|node| (node, ConfChangeType::RemoveNode)))
-            .map(|(node, change_type)| {
-                let change = ConfChangeSingle {
-                    change_type,
-                    node_id: to_raft_id(node),
-                    ..Default::default()
-                };
-                ConfChangeV2 { changes: vec![change].into(), ..Default::default() }
-            })
-            .collect()
     }
 }

@@ -1,13 +1,10 @@
-//! Messages between hosts. They are converted to and from `raft`'s types in memory, so no bytes
-//! from the network reach its protobuf decoder.
+//! Messages between hosts.
 
 use jovial_types::{GroupId, NodeId};
-use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
 
-use super::durable::MAX_TERM_OR_INDEX;
+use super::durable::{Entry, EntryKind, MAX_TERM_OR_INDEX, Position, Trust};
 use super::membership::Membership;
-use super::{Entry, EntryKind, Position, Trust};
 
 /// What one host has to tell another after a poll. Without group messages, it is a node heartbeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -182,25 +179,11 @@ impl Body {
     }
 }
 
-pub fn to_raft_id(node: NodeId) -> u64 {
-    u64::from(node.0)
-}
-
-pub fn from_raft_id(id: u64) -> Option<NodeId> {
-    (id != raft::INVALID_ID).then_some(NodeId(id as u32))
-}
-
 /// The sender and term of a received message.
 #[derive(Clone, Copy, Debug)]
 pub struct Origin {
     pub node: NodeId,
     pub term: u64,
-}
-
-impl Origin {
-    pub fn to_raft(self, msg_type: MessageType) -> Message {
-        Message { msg_type, from: to_raft_id(self.node), term: self.term, ..Message::default() }
-    }
 }
 
 impl Append {
@@ -222,136 +205,5 @@ impl Append {
                 .iter()
                 .try_fold(self.previous, follow)
                 .is_some_and(|last| last.term <= term)
-    }
-
-    pub fn into_raft(self, origin: Origin) -> Message {
-        Message {
-            index: self.previous.index,
-            log_term: self.previous.term,
-            commit: self.commit,
-            entries: self.entries.into_iter().map(Entry::into_raft).collect(),
-            ..origin.to_raft(MessageType::MsgAppend)
-        }
-    }
-}
-
-impl AppendResponse {
-    pub fn into_raft(self, origin: Origin) -> Message {
-        let conflict = self.conflict.unwrap_or_default();
-        Message {
-            index: self.index,
-            reject: self.conflict.is_some(),
-            reject_hint: conflict.index,
-            log_term: conflict.term,
-            ..origin.to_raft(MessageType::MsgAppendResponse)
-        }
-    }
-}
-
-impl VoteRequest {
-    pub fn into_raft(self, origin: Origin) -> Message {
-        let is_pre_vote = self.kind == VoteKind::PreVote;
-        Message {
-            index: self.last.index,
-            log_term: self.last.term,
-            commit: self.commit.index,
-            commit_term: self.commit.term,
-            context: if self.kind == VoteKind::Transfer {
-                raft::CAMPAIGN_TRANSFER.into()
-            } else {
-                Default::default()
-            },
-            ..origin.to_raft(if is_pre_vote {
-                MessageType::MsgRequestPreVote
-            } else {
-                MessageType::MsgRequestVote
-            })
-        }
-    }
-}
-
-impl VoteResponse {
-    pub fn into_raft(self, origin: Origin) -> Message {
-        let msg_type = if self.is_pre_vote {
-            MessageType::MsgRequestPreVoteResponse
-        } else {
-            MessageType::MsgRequestVoteResponse
-        };
-        let (commit, commit_term) = (self.commit.index, self.commit.term);
-        Message { reject: !self.is_granted, commit, commit_term, ..origin.to_raft(msg_type) }
-    }
-}
-
-/// The fields of outgoing messages that `raft` does not know.
-#[derive(Clone, Copy)]
-pub struct SendContext {
-    pub sender: Identity,
-    pub is_corrupt: bool,
-    /// The commit index under the quorum rule, which can be below the one that `raft` computed.
-    pub commit: Position,
-    pub request: RequestEcho,
-}
-
-/// What a response must repeat from its request.
-#[derive(Clone, Copy)]
-pub enum RequestEcho {
-    None,
-    Heartbeat { sequence: u64 },
-    Vote { candidate: Incarnation, trust: Trust },
-}
-
-impl SendContext {
-    /// Converts a message from `raft`, other than a snapshot.
-    pub fn convert_message(&self, message: Message) -> Body {
-        use MessageType::*;
-        let position = Position { term: message.log_term, index: message.index };
-        let commit = Position { term: message.commit_term, index: message.commit };
-        let sender = self.sender;
-        let request_vote = |kind| {
-            Body::VoteRequest(VoteRequest {
-                kind,
-                candidate: sender.incarnation,
-                last: position,
-                commit,
-            })
-        };
-        match (message.msg_type, self.request) {
-            (MsgAppend, _) => Body::Append(Append {
-                previous: position,
-                commit: message.commit.min(self.commit.index),
-                entries: message.entries.into_iter().map(Entry::from_raft).collect(),
-            }),
-            (MsgAppendResponse, _) => {
-                let conflict =
-                    message.reject.then_some(Position { index: message.reject_hint, ..position });
-                Body::AppendResponse(AppendResponse { sender, index: message.index, conflict })
-            }
-            (MsgHeartbeatResponse, RequestEcho::Heartbeat { sequence }) => {
-                Body::HeartbeatResponse(HeartbeatResponse {
-                    sender,
-                    sequence,
-                    is_corrupt: self.is_corrupt,
-                })
-            }
-            (MsgRequestPreVote, _) => request_vote(VoteKind::PreVote),
-            (MsgRequestVote, _) if message.context.is_empty() => request_vote(VoteKind::Vote),
-            (MsgRequestVote, _) => request_vote(VoteKind::Transfer),
-            (
-                MsgRequestPreVoteResponse | MsgRequestVoteResponse,
-                RequestEcho::Vote { candidate, trust },
-            ) => {
-                let is_pre_vote = message.msg_type == MsgRequestPreVoteResponse;
-                let is_granted = !message.reject;
-                Body::VoteResponse(VoteResponse {
-                    is_pre_vote,
-                    is_granted,
-                    candidate,
-                    trust,
-                    commit: if is_granted { commit } else { self.commit },
-                })
-            }
-            (MsgTimeoutNow, _) => Body::TimeoutNow,
-            (other, _) => unreachable!("raft sent an unexpected message: msg_type={other:?}"),
-        }
     }
 }

@@ -1,8 +1,17 @@
 //! Many Raft groups on one node, safe on disks that come back old or empty.
 //!
-//! [`ReplicaHost`] owns the replicas of one plane. The `raft` crate supplies log matching, votes
-//! and flow control. This module adds timers, batching, membership reconciliation, checkpoints and
-//! disk recovery, and is the only one that names that crate.
+//! [`ReplicaHost`] owns the replicas of one plane, and batches their messages and log writes. Each
+//! layer below uses only the later ones:
+//!
+//! | Files | Job |
+//! |---|---|
+//! | `host`, `sync_queue`, `retention` | What the groups of a node share |
+//! | `group`, `repair` | One replica's storage, deliveries and recovery |
+//! | `raft` | Terms, votes and the transitions between roles |
+//! | `leader`, `placement`, `candidate`, `follower` | The roles |
+//! | `raft_core`, `progress`, `quorum`, `log` | The state that the roles work on |
+//!
+//! A membership takes effect when its entry is applied, and changes by one node at a time.
 //!
 //! # Guarantees
 //!
@@ -25,22 +34,26 @@
 //!    harmless: that candidate lacks the rejoin entry, so the entry's quorum refuses it.
 
 mod archive;
+mod candidate;
 mod catch_up;
 mod checkpoint;
 mod durable;
-mod election;
 mod follower;
 mod group;
 mod host;
 mod interface;
 mod leader;
+mod log;
 mod membership;
-mod memory_log;
 mod message;
 mod node_state;
 mod placement;
+mod progress;
 mod quorum;
+mod raft;
+mod raft_core;
 mod repair;
+mod retention;
 mod sync_queue;
 #[cfg(test)]
 mod tests;
@@ -50,7 +63,7 @@ pub use durable::{
     Entry, EntryKind, GroupLog, GroupWrite, LogCommand, LogEvent, Position, ReplicaState,
     RestoredState, Trust,
 };
+pub(crate) use group::FORCED_TERM_INCREMENT;
 pub use host::ReplicaHost;
 pub use interface::{GroupStatus, GroupTarget, MemberStatus, NodeConfig, NotLeader, ReplicaEvent};
 pub use message::ReplicaMessage;
-pub(crate) use placement::FORCED_TERM_INCREMENT;

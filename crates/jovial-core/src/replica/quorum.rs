@@ -2,10 +2,51 @@
 
 use jovial_types::NodeId;
 
-use super::Trust;
+use super::durable::Trust;
+use super::log::PendingMembership;
+
+/// Decides whether a set of distinct nodes, each with its trust, may act for the group.
+#[derive(Clone, Copy)]
+pub struct Quorum<'a> {
+    /// As of the last applied entry.
+    pub voters: &'a [NodeId],
+    pub pending: &'a [PendingMembership],
+}
+
+impl Quorum<'_> {
+    /// Returns whether `supporters` may elect a leader or confirm one.
+    ///
+    /// Other replicas may have applied a pending membership already. Its majorities are only known
+    /// to share one voter with ours, and that one may be stale, so a recovery quorum must hold in both.
+    pub fn is_reached(&self, supporters: impl Iterator<Item = (NodeId, Trust)> + Clone) -> bool {
+        has_trusted_majority(self.voters, supporters.clone())
+            || (has_recovery_quorum(self.voters, supporters.clone())
+                && self
+                    .pending
+                    .last()
+                    .is_none_or(|next| has_recovery_quorum(&next.membership.voters, supporters)))
+    }
+
+    /// Returns whether entry `index` is safe once `supporters` have synced it.
+    ///
+    /// An entry that follows a membership entry also needs a quorum of that membership. Otherwise
+    /// the loss of one disk could leave it on no replica of some later quorum.
+    pub fn can_commit(
+        &self,
+        index: u64,
+        supporters: impl Iterator<Item = (NodeId, Trust)> + Clone,
+    ) -> bool {
+        let mut preceding = self.pending.iter().filter(|pending| pending.index < index);
+        self.is_reached(supporters.clone())
+            && preceding.all(|pending| {
+                let quorum = Quorum { voters: &pending.membership.voters, pending: &[] };
+                quorum.is_reached(supporters.clone())
+            })
+    }
+}
 
 /// Returns whether the trusted `supporters` are a majority of `voters`.
-pub fn has_trusted_majority(
+fn has_trusted_majority(
     voters: &[NodeId],
     supporters: impl Iterator<Item = (NodeId, Trust)>,
 ) -> bool {
@@ -16,7 +57,7 @@ pub fn has_trusted_majority(
 /// Returns whether `supporters` intersect every majority of `voters` in a replica that has
 /// forgotten nothing: 3 of 3, or 4 of 5. The stale supporters are discounted; if none is known to
 /// be stale, one is assumed to be. A sole voter cannot be outvoted, so it is believed unless stale.
-pub fn has_recovery_quorum(
+fn has_recovery_quorum(
     voters: &[NodeId],
     supporters: impl Iterator<Item = (NodeId, Trust)>,
 ) -> bool {
@@ -38,8 +79,7 @@ mod tests {
     fn is_quorum(voter_count: u32, trusts: &[Trust]) -> bool {
         let voters: Vec<NodeId> = (1..=voter_count).map(NodeId).collect();
         let supporters = (1..).map(NodeId).zip(trusts.iter().copied());
-        has_trusted_majority(&voters, supporters.clone())
-            || has_recovery_quorum(&voters, supporters)
+        Quorum { voters: &voters, pending: &[] }.is_reached(supporters)
     }
 
     #[test]

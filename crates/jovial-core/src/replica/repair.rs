@@ -8,9 +8,9 @@ use std::collections::BTreeSet;
 
 use jovial_types::NodeId;
 
-use super::Position;
-use super::group::{Corruption, Replica};
-use super::message::{Append, Body, RequestEcho};
+use super::durable::Position;
+use super::message::Body;
+use super::raft_core::RaftCore;
 use super::timing::SNAPSHOT_RETRY_TICKS;
 
 /// Chooses the peer to ask. It asks one at a time, since a second transfer would abort the first.
@@ -59,41 +59,23 @@ impl Repair {
     }
 }
 
-impl Replica {
-    pub(super) fn tick_repair(&mut self) {
-        if self.corruption == Corruption::None {
-            return;
-        }
-        let known = self.membership.nodes().chain(self.target.voters.iter().copied());
-        let peers =
-            known.chain(self.election.last_leader).filter(|node| *node != self.node).collect();
-        if let Some(source) = self.repair.tick(self.get_leader(), &peers) {
-            self.send(source, Body::RequestSnapshot { truncated: self.log().truncated() });
-        }
-    }
+/// Returns the lowest index of a snapshot that repairs a replica whose log continues `truncated`.
+pub fn get_required_index(truncated: Position) -> u64 {
+    // The first entry alone is never checkpointed.
+    truncated.index.max(2)
+}
 
-    pub(super) fn handle_snapshot_request(&mut self, from: NodeId, truncated: Position) {
-        // Only committed entries are truncated, which this replica may not know of that one.
-        if self.leadership.is_none()
-            && self.raft.raft_log.maybe_commit(truncated.index, truncated.term)
-        {
-            self.collect_raft_output(RequestEcho::None);
-        }
-        // The first entry alone is never checkpointed.
-        let required_index = truncated.index.max(2);
-        if self.corruption != Corruption::None || self.commit < required_index {
-            return;
-        }
-        if self.log().checkpoint_index >= required_index {
-            self.send_snapshot(from);
-        } else if self.checkpoints.requested_index < required_index {
-            self.checkpoints.set_due();
-        }
-        self.send(from, Body::SnapshotPending);
+pub fn handle_snapshot_request(core: &mut RaftCore, from: NodeId, truncated: Position) {
+    // Only committed entries are truncated, which this replica may not know of that one.
+    core.log.commit_if_present(truncated);
+    let required_index = get_required_index(truncated);
+    if core.is_corrupt() || core.log.commit().index < required_index {
+        return;
     }
-
-    /// Returns whether the sender of `append` must commit more before its snapshot can repair this replica.
-    pub(super) fn is_repair_blocked(&self, append: &Append) -> bool {
-        self.corruption != Corruption::None && append.commit < self.log().truncated().index.max(2)
+    if core.checkpoints.durable_index >= required_index {
+        core.send_snapshot(from);
+    } else if core.checkpoints.requested_index < required_index {
+        core.checkpoints.is_due = true;
     }
+    core.send(from, Body::SnapshotPending);
 }

@@ -4,14 +4,14 @@ use std::collections::VecDeque;
 
 use jovial_types::{GroupId, NodeId};
 
+use super::durable::GroupWrite;
 use super::message::GroupMessage;
 use super::timing::SYNC_STALL_TICKS;
-use super::{GroupWrite, Position};
 
 #[derive(Default)]
 pub struct UnsyncedBatch {
-    /// The last entry that the batch wrote to each group.
-    pub positions: Vec<(GroupId, Position)>,
+    /// The groups that the batch wrote entries to.
+    pub groups: Vec<GroupId>,
     pub messages: Vec<(NodeId, GroupMessage)>,
     bytes: usize,
     age_ticks: u32,
@@ -36,13 +36,13 @@ impl SyncQueue {
 
     /// Records the command with sequence `next_sequence()`.
     pub fn push_batch(&mut self, writes: &[GroupWrite]) {
-        let positions =
-            writes.iter().filter_map(|write| Some((write.group, write.entries.last()?.position())));
+        let groups =
+            writes.iter().filter(|write| !write.entries.is_empty()).map(|write| write.group);
         let bytes =
             writes.iter().flat_map(|write| &write.entries).map(|entry| entry.data.len()).sum();
         self.unsynced_bytes += bytes;
         self.batches.push_back(UnsyncedBatch {
-            positions: positions.collect(),
+            groups: groups.collect(),
             bytes,
             ..UnsyncedBatch::default()
         });

@@ -2,5 +2,6 @@
 
 mod cluster;
 mod corruption;
+mod differential;
 mod malformed;
 mod membership;

@@ -1,0 +1,77 @@
+//! The candidate's role: one round of votes or pre-votes.
+//!
+//! A pre-vote asks for the next term without entering it, so a replica that cannot win disturbs nobody.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jovial_types::NodeId;
+
+use super::durable::Trust;
+use super::message::{Body, Origin, VoteKind, VoteRequest, VoteResponse};
+use super::raft_core::RaftCore;
+
+pub struct Candidate {
+    kind: VoteKind,
+    /// The term that the votes are for.
+    term: u64,
+    grants: BTreeMap<NodeId, Trust>,
+    rejections: BTreeSet<NodeId>,
+    /// The pre-vote was given up in favor of a rival's.
+    pub is_deferring: bool,
+}
+
+impl Candidate {
+    /// Asks the other voters for their votes.
+    pub fn new(core: &mut RaftCore, kind: VoteKind) -> Self {
+        let term = core.term + 1;
+        if kind != VoteKind::PreVote {
+            (core.term, core.vote) = (term, Some(core.node));
+        }
+        let (candidate, last, commit) =
+            (core.identity.incarnation, core.log.last(), core.log.commit());
+        for voter in core.membership.voters.clone() {
+            if voter != core.node {
+                core.send_in_term(
+                    voter,
+                    term,
+                    Body::VoteRequest(VoteRequest { kind, candidate, last, commit }),
+                );
+            }
+        }
+        Self {
+            kind,
+            term,
+            grants: BTreeMap::new(),
+            rejections: BTreeSet::new(),
+            is_deferring: false,
+        }
+    }
+
+    pub fn is_pre_vote(&self) -> bool {
+        self.kind == VoteKind::PreVote
+    }
+
+    /// A grant carries the term that it is for, and a rejection the voter's own.
+    pub fn record_response(&mut self, core: &RaftCore, origin: Origin, response: VoteResponse) {
+        if response.is_pre_vote != self.is_pre_vote()
+            || !core.membership.voters.contains(&origin.node)
+        {
+            return;
+        }
+        if response.is_granted && origin.term == self.term {
+            self.grants.insert(origin.node, response.trust);
+        } else if !response.is_granted && origin.term == core.term {
+            self.rejections.insert(origin.node);
+        }
+    }
+
+    pub fn has_won(&self, core: &RaftCore) -> bool {
+        let supporters = self.grants.iter().map(|(node, trust)| (*node, *trust));
+        !self.is_deferring
+            && core.get_quorum().is_reached(supporters.chain([(core.node, core.identity.trust)]))
+    }
+
+    pub fn has_lost(&self, core: &RaftCore) -> bool {
+        self.rejections.len() >= core.membership.voters.len().div_ceil(2)
+    }
+}

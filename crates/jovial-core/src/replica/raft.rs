@@ -1,0 +1,334 @@
+//! The roles of a replica, and every transition between them.
+
+use std::iter;
+
+use jovial_types::NodeId;
+use rand::Rng;
+
+use super::candidate::Candidate;
+use super::durable::{Entry, Trust};
+use super::follower::Follower;
+use super::leader::Leader;
+use super::membership::Membership;
+use super::message::{
+    Append, AppendResponse, Body, Heartbeat, Origin, VoteKind, VoteRequest, VoteResponse,
+};
+use super::node_state::NodeState;
+use super::placement::reconcile_placement;
+use super::raft_core::{Corruption, RaftCore};
+use super::timing::{CAMPAIGN_STAGGER_TICKS, FAILURE_TICKS, VOTE_LEASE_TICKS};
+
+pub enum Role {
+    Follower(Follower),
+    Candidate(Candidate),
+    Leader(Box<Leader>),
+}
+
+/// The consensus protocol of one replica.
+pub struct Raft {
+    pub core: RaftCore,
+    pub role: Role,
+    /// The latest leader that this replica knew. It campaigns last.
+    pub last_leader: Option<NodeId>,
+    /// The time since the last message of a leader, the last vote or the last campaign.
+    elapsed_ticks: u32,
+    /// A random number below `FAILURE_TICKS`, drawn for each campaign.
+    jitter_ticks: u32,
+}
+
+impl Raft {
+    /// Starts as a follower. An early campaign is harmless: its pre-vote fails if there is a leader.
+    pub fn new(core: RaftCore) -> Self {
+        let role = Role::Follower(Follower::default());
+        Self { core, role, last_leader: None, elapsed_ticks: FAILURE_TICKS - 1, jitter_ticks: 0 }
+    }
+
+    pub fn get_leader(&self) -> Option<NodeId> {
+        match &self.role {
+            Role::Follower(follower) => follower.leader,
+            Role::Candidate(_) => None,
+            Role::Leader(_) => Some(self.core.node),
+        }
+    }
+
+    pub fn as_leader(&self) -> Option<&Leader> {
+        match &self.role {
+            Role::Leader(leader) => Some(leader),
+            _ => None,
+        }
+    }
+
+    /// Follows no leader in `term`, which must not be below the current one.
+    pub fn become_follower(&mut self, term: u64) {
+        self.core.advance_term(term);
+        (self.role, self.elapsed_ticks) = (Role::Follower(Follower::default()), 0);
+    }
+
+    pub fn resign(&mut self) {
+        if let Role::Leader(leader) = &self.role {
+            leader.announce_resignation(&mut self.core);
+            self.become_follower(self.core.term);
+        }
+    }
+
+    /// Handles a message that only a leader sends. Returns `None` if `origin` cannot be the current one.
+    fn follow_leader(&mut self, origin: Origin) -> Option<(&mut Follower, &mut RaftCore)> {
+        if origin.term < self.core.term {
+            // The term of this response makes the sender step down.
+            let response = AppendResponse { sender: self.core.identity, index: 0, conflict: None };
+            self.core.send(origin.node, Body::AppendResponse(response));
+            return None;
+        }
+        if origin.term > self.core.term || matches!(self.role, Role::Candidate(_)) {
+            self.become_follower(origin.term);
+        }
+        let Role::Follower(follower) = &mut self.role else { return None };
+        (follower.leader, self.last_leader, self.elapsed_ticks) =
+            (Some(origin.node), Some(origin.node), 0);
+        Some((follower, &mut self.core))
+    }
+
+    /// Handles a response to a leader. Returns `None` unless this replica leads its term.
+    pub fn accept_response(&mut self, origin: Origin) -> Option<(&mut Leader, &mut RaftCore)> {
+        if origin.term > self.core.term {
+            self.become_follower(origin.term);
+        }
+        match &mut self.role {
+            Role::Leader(leader) if origin.term == self.core.term => Some((leader, &mut self.core)),
+            _ => None,
+        }
+    }
+
+    /// Returns whether `append` is from a current leader that lacks entries which this replica committed.
+    pub fn is_diverged(&self, origin: Origin, append: &Append) -> bool {
+        let positions =
+            iter::once(append.previous).chain(append.entries.iter().map(Entry::position));
+        origin.term >= self.core.term && self.core.log.contradicts(positions)
+    }
+
+    pub fn handle_append(&mut self, origin: Origin, append: Append) {
+        if let Some((follower, core)) = self.follow_leader(origin) {
+            follower.handle_append(core, origin.node, append);
+        }
+    }
+
+    pub fn handle_heartbeat(&mut self, origin: Origin, heartbeat: Heartbeat) {
+        if let Some((follower, core)) = self.follow_leader(origin) {
+            follower.handle_heartbeat(core, origin.node, heartbeat);
+        }
+    }
+
+    /// Commits what this replica can conclude from the messages and syncs so far.
+    pub fn advance_commit(&mut self) {
+        if let Role::Leader(leader) = &self.role {
+            leader.advance_commit(&mut self.core);
+        }
+    }
+
+    pub fn apply_membership(&mut self, next: Membership) {
+        if let Role::Leader(leader) = &mut self.role {
+            // A member that leaves learns of its removal from this last heartbeat.
+            leader.send_heartbeats(&mut self.core);
+        }
+        self.core.membership = next;
+        match &mut self.role {
+            Role::Leader(leader) if self.core.is_voter() => leader.update_followers(&self.core),
+            // A leader can inherit the entry that removes it.
+            Role::Leader(_) => self.resign(),
+            // It asked other voters than those that count now.
+            Role::Candidate(_) => self.become_follower(self.core.term),
+            Role::Follower(_) => {}
+        }
+    }
+
+    pub fn tick(&mut self, node_state: &mut NodeState) {
+        match &mut self.role {
+            Role::Leader(leader) => match leader.tick(&self.core, node_state) {
+                true => reconcile_placement(leader, &mut self.core, node_state),
+                false => self.resign(),
+            },
+            _ => {
+                self.elapsed_ticks = self.elapsed_ticks.saturating_add(1);
+                self.campaign_if_due(node_state);
+            }
+        }
+    }
+
+    /// Skips the election timeout if `node` is the leader.
+    pub fn suspect_leader(&mut self, node: NodeId, node_state: &mut NodeState) {
+        if let Role::Follower(follower) = &mut self.role
+            && follower.leader.take_if(|leader| *leader == node).is_some()
+        {
+            self.elapsed_ticks = FAILURE_TICKS;
+            self.campaign_if_due(node_state);
+        }
+    }
+
+    fn is_fit_to_lead(&self, node_state: &NodeState) -> bool {
+        node_state.is_healthy() && !self.core.is_corrupt()
+    }
+
+    /// Returns the number of voters that campaign before this one.
+    fn get_campaign_rank(&self, node_state: &NodeState) -> u32 {
+        let RaftCore { group, membership: Membership { voters, .. }, target, .. } = &self.core;
+        let get_order = |node: NodeId| {
+            let is_suspect = self.last_leader == Some(node) || !node_state.is_reachable(node);
+            // The rotation spreads the leaderships of a failed node over the others.
+            let rotation =
+                (voters.partition_point(|voter| *voter < node) + group.0 as usize) % voters.len();
+            (is_suspect, target.preferred_leader != Some(node), rotation)
+        };
+        voters.iter().filter(|voter| get_order(**voter) < get_order(self.core.node)).count() as u32
+    }
+
+    fn get_timeout_ticks(&self, node_state: &NodeState) -> u32 {
+        let rank = self.get_campaign_rank(node_state);
+        // An unfit replica still campaigns in the end, since it may have the only complete log.
+        let penalty_ticks = if self.is_fit_to_lead(node_state) { 0 } else { 2 * FAILURE_TICKS };
+        penalty_ticks
+            + match &self.role {
+                Role::Candidate(candidate) if candidate.is_pre_vote() => {
+                    1 + rank + self.jitter_ticks % 3
+                }
+                Role::Candidate(_) => FAILURE_TICKS + self.jitter_ticks,
+                Role::Follower(_) | Role::Leader(_) => {
+                    FAILURE_TICKS + rank * CAMPAIGN_STAGGER_TICKS
+                }
+            }
+    }
+
+    fn campaign_if_due(&mut self, node_state: &mut NodeState) {
+        let has_live_leader =
+            matches!(self.role, Role::Follower(_)) && self.elapsed_ticks < FAILURE_TICKS;
+        if has_live_leader || self.elapsed_ticks < self.get_timeout_ticks(node_state) {
+            return;
+        }
+        // A replica whose sync has stalled would win the pre-vote, and then not get its request out.
+        if self.core.is_voter() && !self.core.log.is_synced() {
+            return;
+        }
+        self.become_follower(self.core.term);
+        if !self.core.target.voters.contains(&self.core.node) {
+            for node in self.core.list_peers(self.last_leader) {
+                self.core
+                    .send(node, Body::CheckMembership { sender: self.core.identity.incarnation });
+            }
+        }
+        self.jitter_ticks = node_state.random.random_range(0..FAILURE_TICKS);
+        self.campaign(VoteKind::PreVote);
+    }
+
+    pub fn campaign(&mut self, kind: VoteKind) {
+        // Majorities are known to intersect only across one membership change, so all committed ones must be applied.
+        let commit = self.core.log.commit().index;
+        let is_current =
+            self.core.log.pending_memberships().iter().all(|pending| pending.index > commit);
+        if self.core.is_voter() && is_current {
+            (self.role, self.elapsed_ticks) =
+                (Role::Candidate(Candidate::new(&mut self.core, kind)), 0);
+            self.count_votes();
+        }
+    }
+
+    fn count_votes(&mut self) {
+        let Role::Candidate(candidate) = &self.role else { return };
+        match (candidate.has_won(&self.core), candidate.is_pre_vote()) {
+            (true, true) => self.campaign(VoteKind::Vote),
+            (true, false) => {
+                self.role = Role::Leader(Box::new(Leader::new(&mut self.core)));
+                self.last_leader = Some(self.core.node);
+            }
+            (false, _) if candidate.has_lost(&self.core) => self.become_follower(self.core.term),
+            (false, _) => {}
+        }
+    }
+
+    pub fn handle_timeout_now(&mut self, origin: Origin, node_state: &NodeState) {
+        let is_able =
+            self.core.log.is_synced() && self.core.is_trusted() && self.is_fit_to_lead(node_state);
+        if is_able && origin.term == self.core.term && matches!(self.role, Role::Follower(_)) {
+            self.campaign(VoteKind::Transfer);
+        }
+    }
+
+    /// Returns whether this replica is, or has recently heard from, a leader other than `candidate`.
+    fn has_live_leader(&self, candidate: NodeId) -> bool {
+        match &self.role {
+            // A leader that campaigns has restarted or stepped down.
+            Role::Follower(follower) => {
+                follower.leader.is_some_and(|leader| leader != candidate)
+                    && self.elapsed_ticks < VOTE_LEASE_TICKS
+            }
+            Role::Candidate(_) => false,
+            Role::Leader(_) => true,
+        }
+    }
+
+    pub fn handle_vote_request(
+        &mut self,
+        origin: Origin,
+        request: VoteRequest,
+        node_state: &NodeState,
+    ) {
+        let (is_pre_vote, is_later) =
+            (request.kind == VoteKind::PreVote, origin.term > self.core.term);
+        // No vote is repeated, even for the same node, which may have led that term and forgotten it.
+        let is_open = is_later || (origin.term == self.core.term && self.core.vote.is_none());
+        let is_disruptive =
+            is_later && request.kind != VoteKind::Transfer && self.has_live_leader(origin.node);
+        if request.last < self.core.vote_floor || is_disruptive || !(is_open || is_pre_vote) {
+            return;
+        }
+        let last = self.core.log.last();
+        match &mut self.role {
+            _ if is_later && !is_pre_vote => self.become_follower(origin.term),
+            Role::Follower(follower) if is_later => {
+                follower.leader = follower.leader.filter(|leader| *leader != origin.node)
+            }
+            // Two pre-votes that cross would both succeed and split the vote, so one side gives way.
+            Role::Candidate(candidate) if is_later && candidate.is_pre_vote() => {
+                candidate.is_deferring |= node_state.is_peer_healthy(origin.node)
+                    && (request.last, origin.node) > (last, self.core.node)
+            }
+            _ => {}
+        }
+        // It cannot lead, so insisting on its longer log could block every election. It votes as an empty disk would.
+        let is_waived = self.core.corruption == Corruption::Checkpoint && request.last < last;
+        let is_granted = is_open
+            && (is_later || self.get_leader().is_none())
+            && (request.last >= last || is_waived);
+        if is_granted && !is_pre_vote {
+            self.become_follower(origin.term);
+            self.core.vote = Some(origin.node);
+        }
+        let response = VoteResponse {
+            is_pre_vote,
+            is_granted,
+            candidate: request.candidate,
+            trust: if is_waived { Trust::Stale } else { self.core.identity.trust },
+            commit: self.core.log.commit(),
+        };
+        let term = if is_granted { origin.term } else { self.core.term };
+        self.core.send_in_term(origin.node, term, Body::VoteResponse(response));
+        // It may be of a membership entry that this replica must apply before any election can succeed.
+        if !is_granted && self.as_leader().is_none() {
+            self.core.log.commit_if_present(request.commit);
+        }
+    }
+
+    pub fn handle_vote_response(&mut self, origin: Origin, response: VoteResponse) {
+        if response.candidate != self.core.identity.incarnation {
+            return;
+        }
+        if !response.is_granted && origin.term > self.core.term {
+            self.become_follower(origin.term);
+        }
+        if let Role::Candidate(candidate) = &mut self.role {
+            candidate.record_response(&self.core, origin, response);
+            if !response.is_granted {
+                self.core.log.commit_if_present(response.commit);
+            }
+            self.count_votes();
+        }
+    }
+}
