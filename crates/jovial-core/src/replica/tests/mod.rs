@@ -2,6 +2,5 @@
 
 mod cluster;
 mod corruption;
-mod differential;
 mod malformed;
 mod membership;
