@@ -7,10 +7,13 @@ use bytes::Bytes;
 use jovial_types::{GroupId, NodeId};
 
 use super::durable::{
-    GroupLog, GroupWrite, LogCommand, LogEvent, Position, ReplicaState, RestoredState, Trust,
+    EntryKind, GroupLog, GroupWrite, LogCommand, LogEvent, Position, ReplicaState, RestoredState,
+    Trust,
 };
 use super::group::Replica;
-use super::interface::{GroupStatus, GroupTarget, NodeConfig, NotLeader, ReplicaEvent};
+use super::interface::{
+    GroupStatus, GroupTarget, NodeConfig, NotLeader, PayloadValidator, ReplicaEvent,
+};
 use super::message::{Body, GroupMessage, Origin, ReplicaMessage};
 use super::node_state::NodeState;
 use super::raft_core::WriteProgress;
@@ -61,6 +64,7 @@ impl Replicas {
 /// The Raft replicas of one plane. Inputs are buffered; only `poll` and `checkpoint` have outputs.
 pub struct ReplicaHost {
     plane: PlaneKind,
+    validator: Option<PayloadValidator>,
     node_state: NodeState,
     replicas: Replicas,
     targets: BTreeMap<GroupId, GroupTarget>,
@@ -88,6 +92,7 @@ impl ReplicaHost {
     ) -> Self {
         let mut host = Self {
             plane,
+            validator: None,
             node_state: NodeState::new(config.node, config.seed ^ plane as u64),
             replicas: Replicas::default(),
             targets: BTreeMap::new(),
@@ -120,6 +125,24 @@ impl ReplicaHost {
             }
         }
         host
+    }
+
+    /// Drops the appends and snapshots whose contents `validator` refuses.
+    pub fn with_validator(self, validator: PayloadValidator) -> Self {
+        Self { validator: Some(validator), ..self }
+    }
+
+    fn is_valid(&self, message: &GroupMessage) -> bool {
+        let has_valid_commands = match (&message.body, self.validator) {
+            (Body::Append(append), Some(validator)) => {
+                let mut commands = append.entries.iter().filter(|it| it.kind == EntryKind::Command);
+                commands.all(|entry| (validator.is_command_valid)(message.group, &entry.data))
+            }
+            _ => true,
+        };
+        PlaneKind::for_group(message.group) == self.plane
+            && message.is_well_formed()
+            && has_valid_commands
     }
 
     fn insert_replica(&mut self, mut replica: Replica) {
@@ -186,7 +209,7 @@ impl ReplicaHost {
         }
         self.node_state.record_message(from, &message);
         for message in message.messages {
-            if !message.is_well_formed() || PlaneKind::for_group(message.group) != self.plane {
+            if !self.is_valid(&message) {
                 tracing::warn!(group = %message.group, %from, "ignored a malformed replica message");
                 continue;
             }
@@ -235,6 +258,13 @@ impl ReplicaHost {
     /// Handles an event for a group of this plane.
     pub fn handle_storage_event(&mut self, event: StorageEvent) {
         let group = event.group();
+        if let StorageEvent::SnapshotReceived { from, snapshot, checkpoint, .. } = &event
+            && self.validator.is_some_and(|it| !(it.is_state_valid)(group, &checkpoint.state))
+        {
+            tracing::warn!(%group, %from, "discarded a snapshot whose state does not decode");
+            let command = StorageCommand::DiscardSnapshot { snapshot: *snapshot };
+            return self.storage_commands.push((group, command));
+        }
         match self.replicas.activate(group) {
             Some(replica) => replica.handle_storage_event(event),
             None => self.handle_event_without_replica(group, event),

@@ -23,6 +23,14 @@ impl NodeConfig {
     }
 }
 
+/// Tells whether a group's state machine can decode what a peer sent. What it cannot decode would
+/// stop the node when it is applied, and again at every restart, so it is never stored.
+#[derive(Clone, Copy)]
+pub struct PayloadValidator {
+    pub is_command_valid: fn(GroupId, &Bytes) -> bool,
+    pub is_state_valid: fn(GroupId, &Bytes) -> bool,
+}
+
 /// The desired placement of a group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupTarget {

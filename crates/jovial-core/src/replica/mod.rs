@@ -65,5 +65,7 @@ pub use durable::{
 };
 pub(crate) use group::FORCED_TERM_INCREMENT;
 pub use host::ReplicaHost;
-pub use interface::{GroupStatus, GroupTarget, MemberStatus, NodeConfig, NotLeader, ReplicaEvent};
+pub use interface::{
+    GroupStatus, GroupTarget, MemberStatus, NodeConfig, NotLeader, PayloadValidator, ReplicaEvent,
+};
 pub use message::ReplicaMessage;

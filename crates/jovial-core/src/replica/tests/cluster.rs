@@ -8,8 +8,8 @@ use jovial_types::{GroupId, NodeId};
 
 use crate::replica::message::Body;
 use crate::replica::{
-    GroupLog, GroupStatus, GroupTarget, LogEvent, NodeConfig, ReplicaEvent, ReplicaHost,
-    ReplicaMessage, RestoredState,
+    GroupLog, GroupStatus, GroupTarget, LogEvent, NodeConfig, PayloadValidator, ReplicaEvent,
+    ReplicaHost, ReplicaMessage, RestoredState,
 };
 use crate::storage::{Checkpoint, SnapshotId, StorageCommand, StorageEvent};
 use crate::{Monotonic, Output, PeerMessage, PlaneKind};
@@ -75,7 +75,11 @@ impl Cluster {
         let checkpoints = checkpoint.iter().map(|it| (GROUP, it.clone())).collect();
         let restored = RestoredState::new([(GROUP, log.clone())].into(), checkpoints);
         let config = NodeConfig::new(NodeId(id), self.start_count);
-        let mut host = ReplicaHost::new(&config, PlaneKind::Data, self.now, restored);
+        let mut host = ReplicaHost::new(&config, PlaneKind::Data, self.now, restored)
+            .with_validator(PayloadValidator {
+                is_command_valid: |_, data| data != "undecodable",
+                is_state_valid: |_, state| postcard::from_bytes::<Vec<Bytes>>(state).is_ok(),
+            });
         host.set_target(GROUP, self.target.clone());
         let node = Node {
             host,

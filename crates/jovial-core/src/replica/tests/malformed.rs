@@ -36,6 +36,7 @@ fn keep_malformed_entries_out_of_log() {
         Entry { term: term - 1, ..command.clone() },
         Entry { kind: EntryKind::Empty, ..command.clone() },
         Entry { kind: EntryKind::Membership, ..command.clone() },
+        Entry { data: "undecodable".into(), ..command.clone() },
         create_membership(&[], &[1]),
         create_membership(&[0, 1], &[]),
         create_membership(&[1, 1, 2], &[]),
@@ -47,6 +48,17 @@ fn keep_malformed_entries_out_of_log() {
         cluster.run_for(1);
         assert_eq!(cluster.get_status(2).last_entry, previous, "entry={entry:?}");
     }
+}
+
+#[test]
+fn discard_snapshot_whose_state_does_not_decode() {
+    let mut cluster = Cluster::start(&[1, 2, 3]);
+    cluster.propose("first");
+    cluster.truncate_logs();
+    cluster.get_node(1).checkpoint.as_mut().unwrap().state = Bytes::from_static(&[0xff]);
+    cluster.start_node(2, GroupLog::default(), None);
+    cluster.run_for(3000);
+    assert_eq!((cluster.nodes[&2].install_count, cluster.get_status(2).applied_index), (0, 0));
 }
 
 /// Changes one byte of the encoding, or replaces it with the largest number.
