@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{Micros, convert_to_micros};
+use crate::report::Latency;
 use crate::workload::{Direction, Fault, Role, Workload};
 
 const FILE_NAME: &str = "run.json";
@@ -82,6 +83,15 @@ pub enum Target {
     Client(Slot),
     /// A relay, by its index among those of all parts.
     Relay(u32),
+}
+
+impl Target {
+    /// Returns the index among the processes of its role.
+    pub fn get_index(self) -> u32 {
+        match self {
+            Self::Store(index) | Self::Relay(index) | Self::Client(Slot { index, .. }) => index,
+        }
+    }
 }
 
 impl fmt::Display for Target {
@@ -212,6 +222,9 @@ pub struct RunRecord {
     pub node_samples: Vec<NodeSample>,
     #[serde(default)]
     pub relay_usage: RelayUsage,
+    /// How late the proxies delivered delayed bytes in the measured period.
+    #[serde(default)]
+    pub delay_error_ms: Latency,
     pub since_samples: Vec<SinceSample>,
     pub releases: Vec<Release>,
 }

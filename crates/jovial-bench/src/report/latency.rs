@@ -1,6 +1,6 @@
 //! Exact percentiles of latencies, in which a failure is infinite.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::clock::Micros;
 
@@ -50,13 +50,19 @@ impl Percentiles {
 }
 
 /// Milliseconds from the scheduled send. `None` is infinite, and all are 0 without samples.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Latency {
     pub p50: Option<f64>,
     pub p99: Option<f64>,
     pub p999: Option<f64>,
     pub max: Option<f64>,
     pub count: usize,
+}
+
+impl Default for Latency {
+    fn default() -> Self {
+        Percentiles::default().into()
+    }
 }
 
 impl From<Percentiles> for Latency {

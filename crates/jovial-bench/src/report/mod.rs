@@ -43,6 +43,7 @@ pub struct Report {
     pub failure_ms: Latency,
     pub operation_ms: BTreeMap<OperationKind, Latency>,
     pub clock_error_ms: f64,
+    pub delay_error_ms: Latency,
     pub failed_operations: u64,
     pub failures_by_kind: BTreeMap<&'static str, u64>,
     pub false_expirations: usize,
@@ -148,6 +149,7 @@ impl Report {
                 .map(|k| (k, compute_latency(&run, |kind| kind == k)))
                 .collect(),
             clock_error_ms: 2.0 * record.clock_error_micros as f64 / 1000.0,
+            delay_error_ms: record.delay_error_ms,
             failed_operations: failures_by_kind.values().sum(),
             failures_by_kind,
             false_expirations: processes().filter(|data| data.has_false_expiration).count(),

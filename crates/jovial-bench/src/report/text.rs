@@ -41,6 +41,10 @@ impl Report {
         rows.extend(
             (self.failure_ms.count > 0).then(|| format_row("failed commit", &self.failure_ms)),
         );
+        rows.extend(
+            (self.delay_error_ms.count > 0)
+                .then(|| format_row("delay error", &self.delay_error_ms)),
+        );
         rows
     }
 

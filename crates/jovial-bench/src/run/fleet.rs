@@ -88,12 +88,11 @@ impl Fleet {
             let affects_slot = |role: &FaultRole| {
                 *role == FaultRole::Store || role.get_client_roles().contains(&slot.role)
             };
-            if partitioned_roles.iter().any(affects_slot) {
-                let links = network.open_links(Target::Client(slot), &store.addresses, address_map);
-                argv.extend(format_address_map(&links.await?));
-            } else {
-                argv.extend(format_address_map(&address_map.entries));
-            }
+            let (source, can_be_cut) =
+                (Target::Client(slot), partitioned_roles.iter().any(affects_slot));
+            let links =
+                network.open_needed_links(source, &store.addresses, address_map, can_be_cut);
+            argv.extend(format_address_map(&links.await?));
             let role = match slot.role {
                 Role::Session => jovial_net::Role::Session,
                 Role::Controller => {

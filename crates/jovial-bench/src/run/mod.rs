@@ -4,6 +4,7 @@
 //! Cancelling [`run_part`] kills every child process and deletes the store's data.
 
 mod churn;
+mod delay_line;
 mod faults;
 mod fleet;
 mod monitor;
@@ -32,7 +33,7 @@ use crate::generator::Layout;
 use crate::history::History;
 use crate::protocol::{RunSettings, Stage};
 use crate::record::{Part, RunRecord, Schedule, Target};
-use crate::workload::{FaultRole, Workload};
+use crate::workload::{FaultRole, NetworkModel, Workload};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const PROGRESS_INTERVAL: Micros = 2 * SECOND;
@@ -76,7 +77,7 @@ impl RunOptions {
         }
     }
 
-    /// Fails if `workload` cannot run with these self.
+    /// Fails if `workload` cannot run with these options.
     pub fn validate(&self, workload: &Workload) -> Result<()> {
         ensure!(
             self.part.count == 1 || (self.store.is_some() && self.start_at.is_some()),
@@ -87,6 +88,11 @@ impl RunOptions {
                 || workload.schedule_faults().iter().all(|fault| fault.role != FaultRole::Store),
             "a fault with role=\"store\" needs a store that the benchmark starts, but --store or \
          JOVIAL_STORE names a running one"
+        );
+        ensure!(
+            self.store.is_none() || workload.network == NetworkModel::default(),
+            "network.round_trip_ms and network.zone_count need a store that the benchmark starts, \
+             but --store or JOVIAL_STORE names a running one"
         );
         Ok(())
     }
@@ -127,7 +133,7 @@ pub async fn run_part(
     let (_, hard_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit)?;
 
-    let mut network = Network::default();
+    let mut network = Network::new(workload.network.clone());
     let store = Store::open(workload, options, output_directory, &mut network).await?;
     let client = Client::connect(store.config.clone()).await?;
     let mut reference = None;
@@ -286,8 +292,11 @@ impl Launcher {
         self.record.borrow_mut().schedule = schedule;
         self.fleet.set_stage(Stage { schedule: Some(schedule), is_finishing: false });
         let run_load = async {
-            tokio::try_join!(self.inject_faults(schedule), self.churn_workers(schedule))?;
-            self.settings.clock.sleep_until(schedule.end_time).await;
+            tokio::try_join!(
+                self.inject_faults(schedule),
+                self.churn_workers(schedule),
+                self.measure_delay_error(schedule),
+            )?;
             self.drain_load(options.part).await;
             anyhow::Ok(())
         };
@@ -302,6 +311,15 @@ impl Launcher {
         self.fleet.set_stage(Stage { schedule: Some(schedule), is_finishing: true });
         self.wait_for_processes("audit", || self.fleet.list_running()).await?;
         self.fleet.ensure_running()
+    }
+
+    /// Returns at the end of the measured period.
+    async fn measure_delay_error(&self, schedule: Schedule) -> Result<()> {
+        for time in [schedule.start_time, schedule.end_time] {
+            self.settings.clock.sleep_until(time).await;
+            self.record.borrow_mut().delay_error_ms = self.network.take_delay_errors();
+        }
+        Ok(())
     }
 
     /// Waits until `list_pending` returns no process, and names one of them every few seconds.

@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use super::RunOptions;
 use super::proxy::Network;
 use crate::record::Target;
-use crate::workload::{Action, FaultRole, Workload};
+use crate::workload::{Action, FaultRole, Workload, format_zone};
 
 /// A node that does not answer in this time is left out of a sample.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(900);
@@ -198,13 +198,13 @@ impl LocalStore {
         let mut cluster = LocalCluster::prepare(cluster_options, topology.store_nodes as usize)?;
 
         let mut arguments = vec![Vec::new(); topology.store_nodes as usize];
-        if workload.list_partitioned_roles().contains(&FaultRole::Store) {
-            let translation = jovial_net::AddressMap::default();
-            for (index, arguments) in (0..).zip(&mut arguments) {
-                let links =
-                    network.open_links(Target::Store(index), cluster.addresses(), &translation);
-                *arguments = format_address_map(&links.await?);
-            }
+        let can_be_cut = workload.list_partitioned_roles().contains(&FaultRole::Store);
+        for (index, arguments) in (0..).zip(&mut arguments) {
+            let (source, direct) = (Target::Store(index), jovial_net::AddressMap::default());
+            let links = network.open_needed_links(source, cluster.addresses(), &direct, can_be_cut);
+            *arguments = format_address_map(&links.await?);
+            let zone = workload.network.get_zone(index);
+            arguments.extend(zone.map(|zone| format!("--zone={}", format_zone(zone))));
         }
         cluster.start_nodes(|index| arguments[index].clone())?;
         Ok(Self {

@@ -67,6 +67,7 @@ define_section! {
         /// Whether an operation that is refused as `overloaded` is retried until its deadline.
         retry_overloaded: bool = true,
         topology: Topology = Topology::default(),
+        network: NetworkModel = NetworkModel::default(),
         collections: Collections = Collections::default(),
         transactions: Transactions = Transactions::default(),
         sources: Sources = Sources::default(),
@@ -94,6 +95,35 @@ define_section! {
         /// Further arguments of each `jovial store` process.
         store_arguments: Vec<String> = Vec::new(),
     }
+}
+
+define_section! {
+    /// The delay on the links of a local run.
+    NetworkModel {
+        round_trip_ms: f64 = 0.0,
+        /// With 0, every link is delayed. Otherwise only those between zones are.
+        zone_count: u32 = 0,
+    }
+}
+
+impl NetworkModel {
+    /// Returns the zone of the process at `index` among those of its role, if there are zones.
+    pub fn get_zone(&self, index: u32) -> Option<u32> {
+        index.checked_rem(self.zone_count)
+    }
+
+    /// Returns the one-way delay between two processes, given each one's index in its role.
+    pub fn get_delay(&self, source_index: u32, destination_index: u32) -> Duration {
+        match (self.get_zone(source_index), self.get_zone(destination_index)) {
+            (Some(source), Some(destination)) if source == destination => Duration::ZERO,
+            _ => Duration::from_secs_f64(self.round_trip_ms / 2000.0),
+        }
+    }
+}
+
+/// Returns the name of the zone with the index `zone`.
+pub fn format_zone(zone: u32) -> String {
+    format!("zone-{}", zone + 1)
 }
 
 define_section! {

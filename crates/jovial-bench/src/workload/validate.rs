@@ -74,6 +74,8 @@ impl Workload {
             topology.controllers in PROCESS_COUNT,
             topology.relays in 0.0..=1000.0,
             topology.workers in PROCESS_COUNT,
+            network.round_trip_ms in 0.0..=10_000.0,
+            network.zone_count in 0.0..=1000.0,
             collections.tenants in 1.0..=1e6,
             collections.tables in COLLECTION_COUNT,
             collections.sources in COLLECTION_COUNT,
@@ -112,6 +114,10 @@ impl Workload {
             tables >= 2 * tenants,
             "every tenant needs at least 2 tables: collections.tables={tables}, \
              collections.tenants={tenants}"
+        );
+        ensure!(
+            self.network.round_trip_ms == 0.0 || self.topology.relays == 0,
+            "network.round_trip_ms needs topology.relays=0, because delayed links bypass relays"
         );
         let needs_session = self.transactions.table_writes_per_sec > 0.0
             || self.reads.per_sec > 0.0
