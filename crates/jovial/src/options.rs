@@ -36,7 +36,7 @@ pub struct GlobalOptions {
     pub timeout: Duration,
     /// Which logs go to standard error, such as `debug` or `jovial_client=debug`
     #[arg(long, global = true, env = "JOVIAL_LOG", value_name = "FILTER")]
-    #[arg(default_value = "info,raft=warn", value_parser = parse_log_filter)]
+    #[arg(default_value = "info", value_parser = parse_log_filter)]
     pub log: String,
     /// The format of logs
     #[arg(long, global = true, env = "JOVIAL_LOG_FORMAT", default_value = "text")]
