@@ -1,0 +1,8 @@
+//! The timing of links between processes, for clients and nodes alike.
+//!
+//! Nothing here performs I/O or reads a clock. A time is a `Duration` since any fixed origin.
+#![warn(missing_docs)]
+
+mod failure_detector;
+
+pub use failure_detector::{FailureDetector, RunningClock};
