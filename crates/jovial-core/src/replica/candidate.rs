@@ -67,8 +67,12 @@ impl Candidate {
 
     pub fn has_won(&self, core: &RaftCore) -> bool {
         let supporters = self.grants.iter().map(|(node, trust)| (*node, *trust));
+        let supporters = supporters.chain([(core.node, core.identity.trust)]);
         !self.is_deferring
-            && core.get_quorum().is_reached(supporters.chain([(core.node, core.identity.trust)]))
+            && match core.log.last().index {
+                1 => core.get_quorum().can_elect_first_leader(supporters),
+                _ => core.get_quorum().is_reached(supporters),
+            }
     }
 
     pub fn has_lost(&self, core: &RaftCore) -> bool {

@@ -170,7 +170,7 @@ impl RestoredState {
     }
 
     /// Creates `group`, unless the disk has it already. Call it with the same `voters` on each of
-    /// them. The first election needs 3 of 3 or 4 of 5 voters, so a repeated call loses nothing.
+    /// them. The first election needs every voter, so a repeated call loses nothing.
     pub fn bootstrap_group(&mut self, group: GroupId, voters: &[NodeId]) {
         self.groups.entry(group).or_default().initial_voters = Some(voters.to_vec());
     }

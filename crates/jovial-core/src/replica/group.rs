@@ -140,8 +140,8 @@ impl Replica {
         if !self.is_running() {
             return;
         }
-        // The first election needs all voters but a minority of one, so a replica that has had no
-        // part in any may have been recreated on a wiped disk. It must not pass for a rebooted one.
+        // The first election needs every voter, so a replica that has had no part in any was
+        // recreated on a wiped disk. It must not pass for a rebooted one.
         let raft = &mut self.raft;
         self.has_never_voted &= raft.core.vote.is_none();
         if self.has_never_voted && !raft.core.is_trusted() && body.implies_past_election() {

@@ -37,8 +37,8 @@ pub struct GroupTarget {
     pub voters: Vec<NodeId>,
     pub preferred_leader: Option<NodeId>,
     /// The group is not known to have had a leader, so a voter that has nothing of it creates it.
-    /// `voters` must not change while this is set. The first election needs 3 of 3 or 4 of 5
-    /// voters, so an outdated `true` on a wiped node loses nothing.
+    /// `voters` must not change while this is set. The first election needs every voter,
+    /// so an outdated `true` on a wiped node loses nothing.
     pub is_new: bool,
 }
 

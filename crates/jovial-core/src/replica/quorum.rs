@@ -27,6 +27,16 @@ impl Quorum<'_> {
                     .is_none_or(|next| has_recovery_quorum(&next.membership.voters, supporters)))
     }
 
+    /// Returns whether `supporters` may elect the group's first leader. Unless an operator has
+    /// vouched for them, that takes every voter, so one that cannot remember an election has lost its disk.
+    pub fn can_elect_first_leader(
+        &self,
+        supporters: impl Iterator<Item = (NodeId, Trust)> + Clone,
+    ) -> bool {
+        has_trusted_majority(self.voters, supporters.clone())
+            || (supporters.clone().count() == self.voters.len() && self.is_reached(supporters))
+    }
+
     /// Returns whether entry `index` is safe once `supporters` have synced it.
     ///
     /// An entry that follows a membership entry also needs a quorum of that membership. Otherwise
