@@ -3,14 +3,17 @@
 //! Writes, reads, scans, hold changes and catalog requests each have their own [`FairLimiter`], so
 //! an excess of one kind refuses only that kind. Lease requests are never refused for load.
 
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_proto::control::{CatalogRequest, ControlRequest};
 use jovial_proto::data::{DataRequest, Mutation};
 use jovial_proto::read::Query;
+use jovial_types::limits::MAX_METADATA_BYTES;
 use jovial_types::{Error, Result, TenantId};
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 
 use super::access_set::AccessSet;
 use super::limiter::{FairLimiter, Ticket};
@@ -27,6 +30,9 @@ const REQUEST_OVERHEAD_BYTES: usize = 512;
 const RESPONSE_ENTRY_BYTES: usize = 256;
 /// The entries that a listing of unknown length is charged for.
 const LISTING_ENTRY_COUNT: usize = 4096;
+/// A partition ends its descriptions after the one that passes this much metadata.
+const MAX_DESCRIPTION_BYTES: usize = 1 << 20;
+const LARGE_REQUEST_BYTES: usize = 128 << 10;
 const BUSY_RETRY_AFTER: Duration = Duration::from_millis(20);
 const SPACE_RETRY_AFTER: Duration = Duration::from_secs(5);
 
@@ -65,6 +71,8 @@ pub struct Admission {
 
 struct State {
     bytes_in_flight: usize,
+    /// The part of `bytes_in_flight` that each connection's large requests have.
+    large_bytes: FxHashMap<ConnectionId, usize>,
     /// Indexed by `Class`.
     limiters: [FairLimiter; 6],
 }
@@ -72,6 +80,7 @@ struct State {
 /// The share of the limits that a request has until it is dropped.
 pub struct Permit {
     admission: Arc<Admission>,
+    connection: ConnectionId,
     byte_count: usize,
     ticket: Option<(Class, Ticket)>,
 }
@@ -86,6 +95,14 @@ impl Drop for Permit {
     fn drop(&mut self) {
         let mut state = self.admission.state.lock();
         state.bytes_in_flight -= self.byte_count;
+        if self.byte_count > LARGE_REQUEST_BYTES
+            && let Entry::Occupied(mut own_bytes) = state.large_bytes.entry(self.connection)
+        {
+            *own_bytes.get_mut() -= self.byte_count;
+            if *own_bytes.get() == 0 {
+                own_bytes.remove();
+            }
+        }
         if let Some((class, ticket)) = self.ticket {
             state.limiters[class as usize].release((self.admission.read_clock)(), ticket);
         }
@@ -103,7 +120,11 @@ impl Admission {
         Self {
             max_bytes,
             read_clock: Box::new(read_clock),
-            state: Mutex::new(State { bytes_in_flight: 0, limiters }),
+            state: Mutex::new(State {
+                bytes_in_flight: 0,
+                large_bytes: FxHashMap::default(),
+                limiters,
+            }),
         }
     }
 
@@ -115,16 +136,7 @@ impl Admission {
         frame_bytes: usize,
     ) -> Result<Permit> {
         let byte_cost = (frame_bytes / BYTES_PER_COST_UNIT) as u64;
-        let response_bytes = RESPONSE_ENTRY_BYTES
-            * match access_set.0 {
-                DataRequest::ResolveNames(names) => names.len(),
-                DataRequest::Describe { collections, .. } => collections.len(),
-                DataRequest::ListHolds { collections, .. } if collections.is_empty() => {
-                    LISTING_ENTRY_COUNT
-                }
-                DataRequest::ListHolds { collections, .. } => collections.len(),
-                _ => 0,
-            };
+        let response_bytes = estimate_response_bytes(access_set.0);
         let charge_tenant = |class, count: usize| {
             let first = access_set.try_visit(|touch| Err(touch.collection)).err();
             let tenant = first.and_then(|collection| tenants.get_collection(collection));
@@ -161,7 +173,7 @@ impl Admission {
             }
         };
         let mut permit =
-            self.admit(charge, frame_bytes + response_bytes + REQUEST_OVERHEAD_BYTES)?;
+            self.admit(connection, charge, frame_bytes + response_bytes + REQUEST_OVERHEAD_BYTES)?;
         if let (DataRequest::Mutate { .. }, Some((_, ticket))) = (access_set.0, &mut permit.ticket)
         {
             // It may be deferred until another request needs a log entry.
@@ -181,7 +193,9 @@ impl Admission {
         request: &ControlRequest,
         frame_bytes: usize,
     ) -> Result<Permit> {
-        let ControlRequest::Catalog(request) = request else { return self.admit(None, 0) };
+        let ControlRequest::Catalog(request) = request else {
+            return self.admit(connection, None, 0);
+        };
         let cost = match request {
             CatalogRequest::WatchCollections { .. } => 0,
             CatalogRequest::ListCollections { limit, .. } => 1 + u64::from(*limit) / 64,
@@ -197,7 +211,7 @@ impl Admission {
                 }
                 _ => 0,
             };
-        self.admit(Some(charge), frame_bytes + response_bytes + REQUEST_OVERHEAD_BYTES)
+        self.admit(connection, Some(charge), frame_bytes + response_bytes + REQUEST_OVERHEAD_BYTES)
     }
 
     /// Refuses a request that adds rows under storage pressure or over a quota. Otherwise charges the
@@ -241,11 +255,19 @@ impl Admission {
         Ok(())
     }
 
-    fn admit(self: &Arc<Self>, charge: Option<Charge>, byte_count: usize) -> Result<Permit> {
+    fn admit(
+        self: &Arc<Self>,
+        connection: ConnectionId,
+        charge: Option<Charge>,
+        byte_count: usize,
+    ) -> Result<Permit> {
         let mut state = self.state.lock();
-        // Large requests stop at half of the memory, which leaves the rest to small ones.
-        let max_bytes = if byte_count > 64 << 10 { self.max_bytes / 2 } else { self.max_bytes };
-        if byte_count > 0 && state.bytes_in_flight >= max_bytes {
+        // Large requests stop at half of the memory, which leaves the rest to small ones. Those of
+        // one connection count twice against it, which leaves some to other connections.
+        let is_large = byte_count > LARGE_REQUEST_BYTES;
+        let max_bytes = if is_large { self.max_bytes / 2 } else { self.max_bytes };
+        let own_bytes = state.large_bytes.get(&connection).filter(|_| is_large).unwrap_or(&0);
+        if byte_count > 0 && state.bytes_in_flight + own_bytes >= max_bytes {
             let message = format!("too many request bytes in flight: limit={max_bytes}");
             return Err(Error::overloaded(message, BUSY_RETRY_AFTER));
         }
@@ -257,7 +279,27 @@ impl Admission {
         };
         let ticket = charge.map(acquire).transpose()?;
         state.bytes_in_flight += byte_count;
-        Ok(Permit { admission: self.clone(), byte_count, ticket })
+        if is_large {
+            *state.large_bytes.entry(connection).or_default() += byte_count;
+        }
+        Ok(Permit { admission: self.clone(), connection, byte_count, ticket })
+    }
+}
+
+/// Returns the most memory that the response to `request` takes, unless it is a page.
+fn estimate_response_bytes(request: &DataRequest) -> usize {
+    match request {
+        DataRequest::ResolveNames(names) => names.len() * RESPONSE_ENTRY_BYTES,
+        DataRequest::Describe { collections, .. } => {
+            let metadata_bytes = collections.len() * MAX_METADATA_BYTES;
+            collections.len() * RESPONSE_ENTRY_BYTES
+                + metadata_bytes.min(MAX_DESCRIPTION_BYTES + MAX_METADATA_BYTES)
+        }
+        DataRequest::ListHolds { collections, .. } if collections.is_empty() => {
+            LISTING_ENTRY_COUNT * RESPONSE_ENTRY_BYTES
+        }
+        DataRequest::ListHolds { collections, .. } => collections.len() * RESPONSE_ENTRY_BYTES,
+        _ => 0,
     }
 }
 
@@ -278,4 +320,29 @@ impl Class {
 /// Returns whether a range of `query` has no end.
 pub fn is_unbounded(query: &Query) -> bool {
     query.targets.iter().any(|target| target.range.end.is_none())
+}
+
+#[cfg(test)]
+mod tests {
+    use jovial_types::{CollectionId, GroupId};
+
+    use super::*;
+
+    #[test]
+    fn charge_describe_for_metadata_and_leave_memory_to_other_connections() {
+        let admission = Arc::new(Admission::new(4096, 16 << 20, || Monotonic::ZERO));
+        let collections = (1..=64).map(CollectionId).collect();
+        let request =
+            DataRequest::Describe { partition: GroupId(2), collections, catalog_version: 0 };
+        let fill_share = |connection| {
+            let (access_set, tenants) = (AccessSet(&request), TenantIndex::default());
+            let admit =
+                || admission.admit_data(ConnectionId(connection), &access_set, &tenants, 100).ok();
+            std::iter::from_fn(admit).collect::<Vec<_>>()
+        };
+        let first = fill_share(1);
+        assert_eq!((first.len(), fill_share(2).len()), (4, 2));
+        drop(first);
+        assert_eq!(fill_share(1).len(), 4);
+    }
 }
