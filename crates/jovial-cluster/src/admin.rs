@@ -18,6 +18,10 @@ pub struct AdminClient {
 }
 
 impl AdminClient {
+    pub fn new(security: Security, address_map: AddressMap, timeout: Duration) -> Self {
+        Self { security, address_map, timeout }
+    }
+
     /// Sends `request` to the node at `address`. The outer error is a failure to get an answer.
     pub async fn send_request(
         &self,

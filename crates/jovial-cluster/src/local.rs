@@ -90,11 +90,11 @@ impl LocalCluster {
             allocated_port_count: 0,
             reserved_ports: Vec::new(),
             marker_directory: options.is_temporary.then(create_marker_directory).transpose()?,
-            admin: AdminClient {
-                security: Security::plaintext(),
-                address_map: AddressMap::default(),
-                timeout: Duration::from_secs(10),
-            },
+            admin: AdminClient::new(
+                Security::plaintext(),
+                AddressMap::default(),
+                Duration::from_secs(10),
+            ),
             options,
         };
         if let Some(directory) = cluster.issue_credential("operator", &Role::Operator)? {

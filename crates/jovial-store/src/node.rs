@@ -122,7 +122,7 @@ pub async fn run_store(
         initializer: Initializer::new(directory.read_identity()?.is_none()),
         config,
         directory,
-        seed_client: AdminClient { security, address_map, timeout: SEED_TIMEOUT },
+        seed_client: AdminClient::new(security, address_map, SEED_TIMEOUT),
         instance_id: rand::random(),
         clock: Clock::start(),
         counters: Arc::default(),

@@ -91,7 +91,7 @@ pub fn run_node(arguments: StoreArgs, options: &GlobalOptions) -> Result<()> {
     crate::allocator::configure_for_store(config.memory_limit.0)?;
     if let Some(address) = &config.http {
         let (security, address_map) = (security.clone(), options.address_map.clone());
-        let admin = AdminClient { security, address_map, timeout: options.timeout };
+        let admin = AdminClient::new(security, address_map, options.timeout);
         jovial_console::start_console(address, config.get_node_address().address, admin)?;
     }
     runtime::block_on(async {
