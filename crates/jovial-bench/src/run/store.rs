@@ -66,11 +66,8 @@ impl Store {
             }
         };
         config.timeout = config.timeout.max(workload.get_timeout());
-        let admin = AdminClient {
-            security: config.security.clone(),
-            address_map: config.address_map.clone(),
-            timeout: STATUS_TIMEOUT,
-        };
+        let admin =
+            AdminClient::new(config.security.clone(), config.address_map.clone(), STATUS_TIMEOUT);
         Ok(Self { addresses, config, admin, local })
     }
 
