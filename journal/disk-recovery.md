@@ -52,3 +52,34 @@ another stopped, a group of three has one trusted replica, so it must wait until
 last up to 25 s. That wait is inherent. The length of the rebuild is not: a recovering replica could log new entries, and
 count, while its snapshot is still in transit. That changes the recovery protocol and its model, and is not built. This is
 from reading the quorum rule and the workload; the run was not repeated.
+
+## Entries behind a membership change
+
+A membership takes effect when it is applied, so release 0.3.0 committed an entry behind a promotion with two of the
+three old voters. With one of those wiped and the other unreachable, the remaining three of four were a recovery quorum
+without it. Stopping the commit index at the membership entry does not work: a new leader that inherits the entry can only
+commit one of its own term, which follows it. So such an entry needs a quorum of both memberships.
+
+## Repairing a corrupt replica in place
+
+A corrupt replica used to be destroyed on its leader's word, and rebuilt as a stale one. That threw away an intact log
+and perhaps the last copy of other blocks. It also needed a quorum without the replica, so with another node down the
+replica waited and its log grew: 702 MiB under a limit of 256.
+
+Now it keeps everything and asks for a snapshot that reaches the start of its log. Since a snapshot is committed state,
+any replica can send one, without a leader. The replica stays trusted throughout. The same run peaks at 128 MiB, and two
+damaged checkpoints beside a lagging third replica heal with no operator and no loss. Merging logs inside
+`recover quorum` was the alternative; this made it unnecessary, as the command only has to wait for the repairs.
+
+The price is that the state machine can step back to the snapshot and replay, as after a restart.
+
+## Two wiped founders
+
+A test of `recover quorum` found that the authority had recovered unaided from two wiped disks. Both nodes still took
+the group for new, recreated its first entry and voted as unverified: 3 of 3. A replica that has never voted now becomes
+stale when it sees evidence of an earlier election.
+
+- The first version recognized such a replica by its term, which a rejected pre-vote raises with no evidence.
+- The second left 6 of 100,000 simulation seeds waiting for an operator. With four or five voters, a founder could
+  miss the first election in good faith, and one real disk loss then made two stale replicas. The first election now needs
+  every voter, so the evidence is exact.
