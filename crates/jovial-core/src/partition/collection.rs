@@ -34,7 +34,8 @@ pub struct Collection {
     /// When the collection got its name. `MAX` while a restore loads it, and `MIN` in version 1.
     pub created_at: Timestamp,
     pub metadata_changed_at: Timestamp,
-    /// The source is written and its writers have left no gap, so they may leave none under a hold.
+    /// The source's writers have left no gap, and may leave none under a hold. One that is created
+    /// hidden, as a view is, starts without this, since its first append may skip any time.
     pub is_contiguous: bool,
 }
 

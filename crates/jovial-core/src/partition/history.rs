@@ -21,6 +21,7 @@ impl Partition {
         }
         let stamp = self.take_stamp();
         state.created_at = if placement.is_hidden { Timestamp::MAX } else { stamp };
+        state.is_contiguous = !placement.is_hidden;
         let has_predecessor = placement.has_predecessor || placement.is_hidden;
         // The predecessor may also be this collection itself, whose creation a recovery has lost.
         if let Some(start) = has_predecessor.then_some(stamp).or(self.lost_until) {

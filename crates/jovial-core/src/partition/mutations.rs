@@ -241,8 +241,9 @@ impl Partition {
         end: Timestamp,
     ) -> Result<(), Refusal> {
         let start = state.source_upper;
+        // A hold at 0 on an unwritten source stands for whichever time becomes readable first.
         if state.is_contiguous
-            && let Some(owner) = self.holds.find_owner_between(source, start, end)
+            && let Some(owner) = self.holds.find_owner_between(source, start.max(Timestamp(1)), end)
         {
             let message = format!(
                 "lease {owner} holds source {source} at a time that the append skips: gap_start={start}, gap_end={end}"

@@ -119,7 +119,8 @@ fn retain_history_across_a_jump_of_the_timeline() {
 #[test]
 fn grant_no_exact_hold_that_a_gap_can_cover() {
     let not_computed = |at| Refusal::NotComputed { collection: SOURCE, timestamp: Timestamp(at) };
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::default();
+    fixture.apply_placement(1, SOURCE, Placement { is_hidden: true, ..create_placement(SOURCE) });
     fixture.mutate(100, Mutation::OpenWriters(vec![(SOURCE, None)]));
     assert_eq!(fixture.mutate(101, create_hold(SOURCE, 5)), refused_with(not_computed(5)));
     fixture.append(102, 20, Some(10));
@@ -134,8 +135,8 @@ fn grant_no_exact_hold_that_a_gap_can_cover() {
 fn refuse_first_gap_under_a_granted_hold() {
     let mut fixture = Fixture::new();
     fixture.mutate(100, Mutation::OpenWriters(vec![(SOURCE, None)]));
-    fixture.append(101, 20, None);
-    fixture.mutate(102, create_hold(SOURCE, 25));
+    fixture.mutate(101, create_hold(SOURCE, 25));
+    fixture.append(102, 20, None);
     assert_error_kind(fixture.append(103, 40, Some(26)), ErrorKind::Conflict);
     assert_eq!(fixture.append(104, 40, Some(25)), succeeded_with(Outcome::Done));
 }
