@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::clock::Micros;
 
 /// Ends with the version of the format.
-const MAGIC: &[u8] = b"JOVIALME1";
+const MAGIC: &[u8] = b"JOVIALME2";
 pub const FILE_EXTENSION: &str = "measurements";
 
 /// A call other than a session's transaction.
@@ -47,6 +47,10 @@ impl OperationKind {
         }
     }
 
+    pub fn is_range_read(self) -> bool {
+        self.is_read() && self != Self::FullScan
+    }
+
     /// Returns whether the call is part of the workload's `[reads]`.
     pub fn is_read(self) -> bool {
         self <= Self::LargeTableRangeRead
@@ -61,12 +65,22 @@ pub enum Measurement {
         latency: Micros,
         result: Result<u64, ErrorKind>,
         tables: Vec<u32>,
+        is_conditional: bool,
+        is_multi_partition: bool,
     },
     Operation {
         kind: OperationKind,
         scheduled_time: Micros,
         latency: Micros,
         error: Option<ErrorKind>,
+        /// Whether it is an append without rows, or a read that returned none.
+        is_empty: bool,
+    },
+    /// A listener has every update of `table` below `upper`.
+    ListenUpper {
+        time: Micros,
+        table: u32,
+        upper: u64,
     },
     /// The tables that later `Frontier` values of `partition` cover.
     PartitionTables {
@@ -102,7 +116,7 @@ pub enum Measurement {
         time: Micros,
         lease: u64,
     },
-    /// A write or a hold change under an epoch that has ended.
+    /// A write or a hold change under an epoch that has ended, which a node answered.
     FencedCall {
         is_refused: bool,
     },

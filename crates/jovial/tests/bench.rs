@@ -61,7 +61,15 @@ fn report_every_field_of_run_with_burst_churn_and_tls() {
         "bursts=[{at_secs = 2, duration_secs = 2, rate_multiplier = 3, hot_tenant_rotation = 5}]",
         "large_table={rows = 5000, read_fraction = 0.2, scan = true}",
     ]);
-    for latency in ["commit_ms", "read_ms", "append_ms", "commit_to_visible_ms"] {
+    for latency in [
+        "commit_ms",
+        "read_ms",
+        "append_ms",
+        "commit_to_visible_ms",
+        "commit_to_rows_ms",
+        "append_with_rows_ms",
+        "range_read_with_rows_ms",
+    ] {
         let values =
             ["p50", "p99", "p999", "max"].map(|key| report[latency][key].as_f64().unwrap());
         assert!(values[0] > 0.0 && values.is_sorted(), "{latency}: {values:?}");
@@ -86,6 +94,58 @@ fn report_every_field_of_run_with_burst_churn_and_tls() {
     let get_offered =
         |second: usize| get_count(&report["timeline"][second]["offered_table_writes_per_sec"]);
     assert!(get_offered(3) > 2 * get_offered(0));
+}
+
+#[test]
+fn delay_links_between_zones_through_partition() {
+    let fault = format!("faults=[{}]", format_fault(2, 1, "partition", "store"));
+    let report = run_workload(&[
+        "network={round_trip_ms = 20, zone_count = 3}",
+        "topology.sessions=3",
+        "reads.key_skew=2",
+        &fault,
+    ]);
+    // A commit needs a replica in another zone.
+    let round_trips = report["round_trips"]["commit"]["p50"].as_f64().unwrap();
+    assert!(round_trips >= 1.0);
+    assert!((20.0 * round_trips - report["commit_ms"]["p50"].as_f64().unwrap()).abs() < 1e-6);
+    let counts = report["classes"].as_array().unwrap().iter();
+    let counts: Vec<_> = counts.map(|class| get_count(&class["commit_ms"]["count"])).collect();
+    let commit_count = get_count(&report["commit_ms"]["count"]);
+    assert_eq!([&counts[..3], &counts[3..]].map(|it| it.iter().sum::<u64>()), [commit_count; 2]);
+    assert!(get_count(&report["faults"][0]["other_zone_commit_ms"]["count"]) > 0);
+    assert!(
+        get_count(&report["range_read_with_rows_ms"]["count"])
+            > 4 * get_count(&report["empty_range_read_ms"]["count"])
+    );
+    assert!(report["warnings"][0].as_str().unwrap().contains("at least 60 s"));
+}
+
+#[test]
+fn fail_run_whose_audit_is_incomplete() {
+    let (cluster, directory) = (TestCluster::start(1), tempfile::tempdir().unwrap());
+    let mut command = cluster.create_command(&["bench", WORKLOAD, "--work-dir"]);
+    command.arg(directory.path());
+    for assignment in ["listens.tables=0", "topology.controllers=0"] {
+        command.args(["--set", assignment]);
+    }
+    let bench = std::thread::spawn(|| run_command(command, ""));
+    // Both sessions have resolved and preloaded their tables once the load writes a further row.
+    let mut name = String::new();
+    wait_until("the load has started", || {
+        let tables = cluster.run(&["collection", "list"]);
+        let mut names = tables.iter().filter_map(|table| table["name"].as_str());
+        name = names.find(|name| name.ends_with("/table0")).unwrap_or_default().into();
+        !name.is_empty() && cluster.run(&["read", &name])[0]["rows"].as_array().unwrap().len() > 10
+    });
+    cluster.run(&["collection", "drop", &name]);
+    let finished = bench.join().unwrap();
+    assert!(!finished.0.status.success());
+    assert!(
+        finished.get_stderr().contains("the final audit is incomplete"),
+        "{}",
+        finished.get_stderr()
+    );
 }
 
 #[test]

@@ -118,6 +118,13 @@ impl Layout {
         collection < count && collection.is_multiple_of(count.div_ceil(SAMPLED_COLLECTION_COUNT))
     }
 
+    /// Returns the evenly spaced tables that have a listener. The first is the busiest.
+    pub fn list_listened_tables(&self, workload: &Workload) -> impl Iterator<Item = u32> + use<> {
+        let table_count = u64::from(self.tables().end);
+        let count = u64::from(workload.listens.tables).min(table_count);
+        (0..count).map(move |index| (index * table_count / count) as u32)
+    }
+
     /// Returns the sources that `worker` writes.
     pub fn list_worker_sources(&self, worker: u32, worker_count: u32) -> Vec<u32> {
         self.sources().skip(worker as usize).step_by(worker_count as usize).collect()

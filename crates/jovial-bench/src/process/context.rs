@@ -144,13 +144,34 @@ impl Context {
         scheduled_time: Micros,
         result: &Result<T, Error>,
     ) {
+        self.measure_row_operation(kind, scheduled_time, result, false);
+    }
+
+    /// Measures a read, whose `result` is its number of rows.
+    pub fn measure_read(
+        &self,
+        kind: OperationKind,
+        scheduled_time: Micros,
+        result: &Result<u64, Error>,
+    ) {
+        self.measure_row_operation(kind, scheduled_time, result, matches!(result, Ok(0)));
+    }
+
+    /// Like [`Self::measure_operation`], for one that carries no rows if `is_empty`.
+    pub fn measure_row_operation<T>(
+        &self,
+        kind: OperationKind,
+        scheduled_time: Micros,
+        result: &Result<T, Error>,
+        is_empty: bool,
+    ) {
         if result.is_err() && self.is_leaving.load(Ordering::Relaxed) {
             return;
         }
         let latency = self.now().saturating_sub(scheduled_time);
         let error = result.as_ref().err().inspect(|error| self.log_failure(&kind, error));
         let error = error.map(|error| error.kind);
-        self.measure(&Measurement::Operation { kind, scheduled_time, latency, error });
+        self.measure(&Measurement::Operation { kind, scheduled_time, latency, error, is_empty });
     }
 
     pub fn log_failure(&self, operation: &dyn std::fmt::Debug, error: &Error) {

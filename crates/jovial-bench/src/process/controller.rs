@@ -10,6 +10,7 @@ use jovial_client::{Error, ErrorKind, Leadership, Timestamp};
 use parking_lot::Mutex;
 use rand::prelude::*;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
+use tokio_util::task::TaskTracker;
 
 use super::context::{Collections, Context};
 use super::frontiers::record_frontiers;
@@ -137,7 +138,7 @@ impl Controller {
                     read_snapshot(context, &self.collections, &plan, Some(held_read.timestamp))
                         .await
                 };
-                context.measure_operation(kind, scheduled_time, &read.await);
+                context.measure_read(kind, scheduled_time, &read.await);
             }
         };
         let get_rate = |phase: &Phase, _: &_| per_sec * phase.rate_multiplier;
@@ -184,19 +185,27 @@ impl Controller {
         context.notify(Notice::Elected { lease, epoch: epoch_number }).await;
         context.notify(Notice::Ready).await;
 
+        let calls = TaskTracker::new();
         tokio::select! {
             () = leadership.wait_until_ended() => {}
-            () = self.act_periodically(leadership, &holds) => {}
+            () = self.act_periodically(leadership, &holds, &calls) => {}
         }
         *self.holds.lock() = None;
         context.history.record_observation(Observation::LeaseEnded { lease });
         context.measure(&Measurement::LeaseLost { time: context.now(), lease });
+        calls.close();
+        calls.wait().await;
         self.probe_fence(leadership, &holds).await;
         Ok(())
     }
 
     /// Downgrades and writes. Each runs in its own task, so a stalled partition delays no other.
-    async fn act_periodically(&'static self, leadership: &Leadership, holds: &Arc<Holds>) {
+    async fn act_periodically(
+        &'static self,
+        leadership: &Leadership,
+        holds: &Arc<Holds>,
+        calls: &TaskTracker,
+    ) {
         let context = self.context;
         let mut rng = context.create_rng("phases");
         let downgrade_ms = context.workload().holds.downgrade_interval_ms;
@@ -208,7 +217,7 @@ impl Controller {
                 _ = writes.tick() => false,
             };
             let (leadership, holds, time) = (leadership.clone(), holds.clone(), context.now());
-            tokio::spawn(async move {
+            calls.spawn(async move {
                 if is_downgrade {
                     let result = holds.downgrade().await;
                     return context.measure_operation(OperationKind::DowngradeHolds, time, &result);
@@ -229,15 +238,20 @@ impl Controller {
         retry_overloaded(self.context, commit).await
     }
 
-    /// Tries a write and a hold change under an epoch that has ended. The checker requires both
-    /// to be refused.
+    /// Sends a write and a hold change under an epoch that has ended, as a process would that has
+    /// not noticed. The checker requires both to be refused.
     async fn probe_fence(&self, leadership: &Leadership, holds: &Arc<Holds>) {
         let write = self.write_under_epoch(leadership).await.map(drop);
         let results = [("write", write), ("hold change", holds.downgrade().await)];
         for (call, result) in results {
-            self.context.measure(&Measurement::FencedCall { is_refused: result.is_err() });
-            let outcome =
-                result.map_or_else(|error| format!("refused ({error})"), |()| "ACCEPTED".into());
+            let outcome = match &result {
+                Ok(()) => "ACCEPTED".into(),
+                Err(error) if error.kind == ErrorKind::Fenced => format!("refused ({error})"),
+                Err(error) => format!("not answered ({error})"),
+            };
+            if result.as_ref().err().is_none_or(|error| error.kind == ErrorKind::Fenced) {
+                self.context.measure(&Measurement::FencedCall { is_refused: result.is_err() });
+            }
             let event = format!("{call} under ended epoch {}: {outcome}", leadership.epoch());
             self.context.notify(Notice::Event(event)).await;
         }

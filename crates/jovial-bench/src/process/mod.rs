@@ -8,6 +8,7 @@ mod controller;
 mod frontiers;
 mod holds;
 mod lease;
+mod listens;
 mod load;
 mod reads;
 mod session;

@@ -3,12 +3,14 @@
 use jovial_check::history::{self, Call, Reply, SliceBuilder};
 use jovial_client::{Collection, KeyRange, ReadTarget, ReadTime, Result, Timestamp};
 use rand::prelude::*;
+use rand_distr::Zipf;
 
 use super::context::{Collections, Context};
 use super::retry_overloaded;
 use crate::generator::{TableSampler, encode_key};
 use crate::history::convert_row;
 use crate::measurement::{Measurement, OperationKind};
+use crate::workload::Reads;
 
 /// The most collections in one read of the audit.
 const AUDIT_BATCH_SIZE: usize = 16;
@@ -24,15 +26,17 @@ impl ReadPlan {
         Self { collections, range: history::KeyRange::ALL }
     }
 
-    /// Covers `keys_per_range` adjacent keys among `key_count`, from a uniform start.
+    /// Covers `keys_per_range` adjacent keys among `key_count`, from a start with `key_skew`.
     pub fn draw_range(
         context: &Context,
         tables: Vec<u32>,
         key_count: u32,
         rng: &mut SmallRng,
     ) -> Self {
-        let length = context.workload().reads.keys_per_range;
-        let first = u64::from(rng.random_range(0..=key_count.saturating_sub(length)));
+        let Reads { keys_per_range: length, key_skew, .. } = context.workload().reads;
+        let start_count = key_count.saturating_sub(length) + 1;
+        let starts = Zipf::new(start_count.into(), key_skew).expect("key_skew is validated");
+        let first = u64::from((starts.sample(rng) as u32).clamp(1, start_count) - 1);
         let range = history::KeyRange { first, last: first + u64::from(length) - 1 };
         Self { collections: tables, range }
     }
@@ -61,13 +65,13 @@ pub fn build_target(collection: &Collection, range: history::KeyRange) -> ReadTa
     }
 }
 
-/// Reads `plan` at `timestamp`, or at the latest time, page by page.
+/// Reads `plan` at `timestamp`, or at the latest time, page by page. Returns the number of rows.
 pub async fn read_snapshot(
     context: &Context,
     collections: &Collections,
     plan: &ReadPlan,
     timestamp: Option<Timestamp>,
-) -> Result<()> {
+) -> Result<u64> {
     retry_overloaded(context, || attempt_read(context, collections, plan, timestamp)).await
 }
 
@@ -76,7 +80,7 @@ async fn attempt_read(
     collections: &Collections,
     plan: &ReadPlan,
     timestamp: Option<Timestamp>,
-) -> Result<()> {
+) -> Result<u64> {
     let numbers = plan.collections.iter();
     let targets: Vec<_> =
         numbers.clone().map(|n| build_target(&collections[*n], plan.range)).collect();
@@ -84,18 +88,22 @@ async fn attempt_read(
     let call =
         Call::Read { collections: plan.collections.clone(), timestamp: timestamp.map(|t| t.0) };
     let call_id = context.history.record_call(call);
+    let mut row_count = 0;
     let result: Result<Reply> = async {
         let time = timestamp.map_or(ReadTime::Latest, ReadTime::At);
         let mut scan = context.client.scan(&targets, time).await?;
         while let Some(chunk) = scan.next_chunk().await? {
             let builder = &mut builders[chunk.target_index as usize];
-            chunk.rows.iter().for_each(|row| builder.push(convert_row(row)));
+            for row in chunk.rows.iter() {
+                builder.push(convert_row(row));
+                row_count += 1;
+            }
         }
         let slices = builders.into_iter().flat_map(SliceBuilder::finish).collect();
         Ok(Reply::Read { timestamp: scan.timestamp().0, slices })
     }
     .await;
-    let outcome = result.as_ref().map(drop).map_err(Clone::clone);
+    let outcome = result.as_ref().map(|_| row_count).map_err(Clone::clone);
     context.history.record_reply(call_id, result.map_err(|error| error.kind));
     outcome
 }

@@ -1,13 +1,19 @@
-//! A session: preloads its share of the rows, commits transactions and reads the latest time.
+//! A session: preloads its share of the rows, commits transactions, reads the latest time and
+//! listens to a sample of the tables.
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, bail};
+use futures::future::join_all;
+use jovial_client::Timestamp;
 use parking_lot::Mutex;
 use rand::prelude::*;
+use tokio::sync::watch;
 
 use super::context::{Collections, Context};
 use super::lease::{call_with_lease, wait_for_lease};
+use super::listens::Listener;
 use super::load::{Arrival, build_samplers, run_stream};
 use super::reads::{ReadPlan, audit_collections, read_snapshot};
+use super::retry_until_available;
 use super::transaction::{commit_blind, commit_conditional};
 use crate::generator::{GeneratedRow, KEY_BYTES, Phase, RowGenerator, TableSampler};
 use crate::measurement::{Measurement, OperationKind};
@@ -40,21 +46,41 @@ pub async fn run_session(context: &'static Context) -> Result<()> {
     if context.incarnation == 0 {
         session.preload_tables().await.context("cannot preload the tables")?;
     }
+    let (end_sender, end) = watch::channel(Timestamp::MAX);
+    let mut finished = end.clone();
+    let listened_tables = session.select_own(layout.list_listened_tables(workload));
+    let create_listener = |table| Listener::new(context, table, &session.collections[table]);
+    let mut listeners: Vec<_> = listened_tables.map(create_listener).collect();
     context.notify(Notice::Ready).await;
 
-    tokio::try_join!(
-        session.run_transactions("transactions", &samplers, |phase| {
-            workload.transactions.table_writes_per_sec * phase.rate_multiplier
-        }),
-        session.run_transactions("hot_transactions", &hot_samplers, |phase| {
-            phase.hot_tenant_table_writes_per_sec
-        }),
-        session.run_reads(&samplers),
-        session.scan_large_table(),
-    )?;
-    context.notify(Notice::Drained).await;
+    let run_load = async {
+        tokio::try_join!(
+            session.run_transactions("transactions", &samplers, |phase| {
+                workload.transactions.table_writes_per_sec * phase.rate_multiplier
+            }),
+            session.run_transactions("hot_transactions", &hot_samplers, |phase| {
+                phase.hot_tenant_table_writes_per_sec
+            }),
+            session.run_reads(&samplers),
+            session.scan_large_table(),
+        )?;
+        context.notify(Notice::Drained).await;
+        context.wait_until_finishing().await;
+        end_sender.send_replace(retry_until_available(|| context.client.get_timestamp()).await?);
+        anyhow::Ok(())
+    };
+    let listen = join_all(listeners.iter_mut().map(|listener| listener.listen_through(&end)));
+    // A failure of the load, or a listen that never catches up, must end the wait.
+    let limit_wait = async {
+        run_load.await?;
+        tokio::time::sleep(workload.get_timeout()).await;
+        bail!("a listen has not caught up: timeout_secs={}", workload.timeout_secs)
+    };
+    tokio::select! {
+        result = limit_wait => return result,
+        _ = async { tokio::join!(listen, finished.wait_for(|end| *end < Timestamp::MAX)) } => {}
+    }
 
-    context.wait_until_finishing().await;
     let own_tables: Vec<u32> = session.select_own(layout.tables()).collect();
     audit_collections(context, &session.collections, &own_tables, None).await;
     Ok(())
@@ -115,6 +141,9 @@ impl Session {
         let start = |Arrival { scheduled_time, sampler, admission }: Arrival<'_>| {
             let tables = sampler.sample_tables(table_count, &mut rng);
             let is_conditional = rng.random_bool(settings.read_write_fraction);
+            let get_partition = |table: &u32| self.collections[*table].partition();
+            let is_multi_partition =
+                tables.iter().any(|table| get_partition(table) != get_partition(&tables[0]));
             async move {
                 let result = match admission {
                     Ok(()) => self.commit(&tables, is_conditional).await,
@@ -128,6 +157,8 @@ impl Session {
                     latency,
                     result,
                     tables,
+                    is_conditional,
+                    is_multi_partition,
                 });
             }
         };
@@ -169,7 +200,7 @@ impl Session {
                     admission?;
                     read_snapshot(context, &self.collections, &plan, None).await
                 };
-                context.measure_operation(kind, scheduled_time, &read.await);
+                context.measure_read(kind, scheduled_time, &read.await);
             }
         };
         run_stream(context, "reads", samplers, get_rate, start).await

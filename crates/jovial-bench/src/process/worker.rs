@@ -36,7 +36,7 @@ struct Worker {
     collections: Collections,
     sources: Vec<Source>,
     writers: tokio::sync::Mutex<Option<Arc<Writers>>>,
-    generators: Mutex<(RowGenerator, SmallRng)>,
+    rows: Mutex<RowGenerator>,
 }
 
 pub async fn run_worker(context: &'static Context) -> Result<()> {
@@ -49,7 +49,7 @@ pub async fn run_worker(context: &'static Context) -> Result<()> {
         collections: context.resolve_collections(&numbers).await?,
         sources: numbers.iter().map(create_source).collect(),
         writers: Default::default(),
-        generators: Mutex::new((rows, context.create_rng("appends"))),
+        rows: Mutex::new(rows),
     }));
     worker.open_current_writers().await?;
     context.notify(Notice::Ready).await;
@@ -113,9 +113,11 @@ impl Worker {
             for &(phase, index) in &phases {
                 let scheduled_time = cycle_time + phase;
                 timer.sleep_until(scheduled_time).await?;
+                let is_empty = !rng.random_bool(self.context.workload().sources.nonempty_fraction);
                 appends.spawn(async move {
-                    let result = self.advance_source(index, scheduled_time).await;
-                    self.context.measure_operation(OperationKind::Append, scheduled_time, &result);
+                    let result = self.advance_source(index, scheduled_time, is_empty).await;
+                    let kind = OperationKind::Append;
+                    self.context.measure_row_operation(kind, scheduled_time, &result, is_empty);
                 });
             }
             cycle_time += interval;
@@ -125,7 +127,12 @@ impl Worker {
 
     /// Returns once an append that started at or after `scheduled_time` has succeeded. So after a
     /// stall, one append serves all the intervals that were missed.
-    async fn advance_source(&self, index: usize, scheduled_time: Micros) -> Result<(), Error> {
+    async fn advance_source(
+        &self,
+        index: usize,
+        scheduled_time: Micros,
+        is_empty: bool,
+    ) -> Result<(), Error> {
         let context = self.context;
         let lock = self.sources[index].last_append_time.lock();
         let mut last_append_time =
@@ -136,9 +143,11 @@ impl Worker {
             let start_time = context.now();
             call_with_lease(context, |lease| async move {
                 let writers = self.open_writers(lease).await?;
-                match self.append(&writers, index).await {
+                match self.append(&writers, index, is_empty).await {
                     // An earlier append with an unknown outcome took effect.
-                    Err(AppendError::UpperMismatch { .. }) => self.append(&writers, index).await,
+                    Err(AppendError::UpperMismatch { .. }) => {
+                        self.append(&writers, index, is_empty).await
+                    }
                     result => result,
                 }
                 .map_err(Error::from)
@@ -149,11 +158,16 @@ impl Worker {
         Ok(())
     }
 
-    async fn append(&self, writers: &Writers, index: usize) -> Result<(), AppendError> {
+    async fn append(
+        &self,
+        writers: &Writers,
+        index: usize,
+        is_empty: bool,
+    ) -> Result<(), AppendError> {
         let (handle, history) = (&writers.handles[index], &self.context.history);
         let expected_upper = handle.upper();
         let new_upper = self.context.client.estimate_timestamp().max(expected_upper.next());
-        let updates = Vec::from_iter(self.draw_rows().map(|rows| (new_upper.previous(), rows)));
+        let updates = Vec::from_iter((!is_empty).then(|| (new_upper.previous(), self.draw_rows())));
         let call_id = history.record_call(Call::Append {
             lease: writers.lease.id().0,
             collection: self.sources[index].number,
@@ -168,10 +182,8 @@ impl Worker {
         result
     }
 
-    fn draw_rows(&self) -> Option<jovial_client::Rows> {
-        let settings = &self.context.workload().sources;
-        let (rows, rng) = &mut *self.generators.lock();
-        let is_nonempty = rng.random_bool(settings.nonempty_fraction);
-        is_nonempty.then(|| encode_rows(&rows.draw_insertions(settings.rows_per_append)))
+    fn draw_rows(&self) -> jovial_client::Rows {
+        let row_count = self.context.workload().sources.rows_per_append;
+        encode_rows(&self.rows.lock().draw_insertions(row_count))
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use super::latency::{Sample, convert_to_millis, select_quantile};
+use super::latency::{Latency, Percentiles, Sample, convert_to_millis, select_quantile};
 use super::run_data::{RunData, Transaction};
 use super::visibility::Visibility;
 use crate::clock::{Micros, SECOND, convert_to_secs};
@@ -13,6 +13,7 @@ use crate::workload::{Action, FaultRole, Role};
 
 /// How long after a fault's end a stall is attributed to the end.
 const RETURN_PERIOD: Micros = 10 * SECOND;
+const BASELINE_PERIOD: Micros = 10 * SECOND;
 
 /// One fault. A latency or a time is `None` if it is infinite.
 #[derive(Clone, Debug, Serialize)]
@@ -30,6 +31,10 @@ pub struct FaultReport {
     /// During the fault, of the transactions on partitions that no target led.
     pub untouched_commit_p99_ms: Option<f64>,
     pub untouched_visible_p99_ms: Option<f64>,
+    /// The commits among those from sessions outside the zones of the targets.
+    pub other_zone_commit_ms: Latency,
+    /// The same class of commits in the 10 s before the fault.
+    pub other_zone_baseline_ms: Latency,
     /// From the end until the last affected client was current: it had committed or appended
     /// again, or had seen every table's upper pass the end.
     pub time_to_current_secs: Option<f64>,
@@ -54,6 +59,16 @@ pub fn build_fault_reports(run: &RunData, visibility: &Visibility) -> Vec<FaultR
             .list_transactions(fault.start_time, fault.end_time)
             .filter(|t| run.is_untouched(t, fault));
         let mut untouched: Vec<Sample> = untouched.map(Transaction::get_commit_sample).collect();
+        let network = &run.record.workload.network;
+        let zones = Vec::from_iter(fault.targets.iter().map(|it| network.get_zone(it.get_index())));
+        let compute_other_zone_latency = |start_time, end_time| {
+            let transactions = run.list_transactions(start_time, end_time).filter(|it| {
+                run.is_untouched(it, fault) && (it.zone.is_none() || !zones.contains(&it.zone))
+            });
+            Percentiles::compute(transactions.map(Transaction::get_commit_sample).collect()).into()
+        };
+        // A commit that is scheduled just before the fault runs into it.
+        let baseline_end_time = fault.start_time.saturating_sub(SECOND / 2);
         let convert_time =
             |time: Micros| convert_to_secs(time.saturating_sub(run.schedule().start_time));
         let convert_delay = |time: Micros| convert_to_secs(time.saturating_sub(fault.end_time));
@@ -71,6 +86,11 @@ pub fn build_fault_reports(run: &RunData, visibility: &Visibility) -> Vec<FaultR
             return_stall_ms: find_longest_stall(fault.end_time, return_end_time),
             untouched_commit_p99_ms: convert_to_millis(select_quantile(&mut untouched, 0.99)),
             untouched_visible_p99_ms: convert_to_millis(visibility.untouched_p99_by_fault[index]),
+            other_zone_commit_ms: compute_other_zone_latency(fault.start_time, fault.end_time),
+            other_zone_baseline_ms: compute_other_zone_latency(
+                baseline_end_time.saturating_sub(BASELINE_PERIOD),
+                baseline_end_time,
+            ),
             time_to_current_secs: find_current_time(run, visibility, index).map(convert_delay),
             time_to_rehold_secs: find_rehold_time(run, fault, next_start_time).map(convert_delay),
         }

@@ -2,7 +2,7 @@
 
 use html_escape::encode_text;
 
-use super::text::{FAULT_HEADER, LATENCY_HEADER, format_number};
+use super::text::{FAULT_HEADER, LATENCY_HEADER, ROUND_TRIP_HEADER, format_number};
 use super::{Report, TimelineEntry};
 
 const STYLE: &str = include_str!("report.css");
@@ -92,12 +92,13 @@ impl Report {
              <meta name=\"viewport\" content=\"width=device-width\">\
              <title>jovial bench: {name}</title><style>{STYLE}</style>\
              <h1>{name}</h1><p class=\"{verdict}\">{} violations in {} checked operations</p>\
-             <div class=\"columns\">{}{}</div>{}{}<h2>History check</h2><pre>{}</pre>\
+             <div class=\"columns\">{}{}{}</div>{}{}<h2>History check</h2><pre>{}</pre>\
              <details><summary>Workload</summary><pre>{}</pre></details></html>\n",
             self.violations,
             self.operations_checked,
             render_table(["result", ""], &self.list_summary_rows()),
             render_table(LATENCY_HEADER, &self.list_latency_rows()),
+            render_table(ROUND_TRIP_HEADER, &self.list_round_trip_rows()),
             charts.concat(),
             render_table(FAULT_HEADER, &self.list_fault_rows()),
             encode_text(&self.check.to_string()),

@@ -59,6 +59,15 @@ pub struct Latency {
     pub count: usize,
 }
 
+impl Latency {
+    /// Returns the same latency in units of `unit_ms`.
+    pub fn divide(self, unit_ms: f64) -> Self {
+        let [p50, p99, p999, max] =
+            [self.p50, self.p99, self.p999, self.max].map(|value| Some(value? / unit_ms));
+        Self { p50, p99, p999, max, count: self.count }
+    }
+}
+
 impl Default for Latency {
     fn default() -> Self {
         Percentiles::default().into()

@@ -1,9 +1,11 @@
 //! Turns the files of a run into its report, and checks its histories.
 
+mod classes;
 mod faults;
 mod holds;
 mod html;
 mod latency;
+mod listens;
 mod run_data;
 mod text;
 mod visibility;
@@ -11,9 +13,10 @@ mod visibility;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde::Serialize;
 
+pub use self::classes::ClassReport;
 pub use self::faults::FaultReport;
 pub use self::latency::Latency;
 use self::latency::{Percentiles, SampleSeries, convert_to_millis, convert_to_sample};
@@ -25,17 +28,32 @@ use crate::measurement::OperationKind;
 use crate::record::NodeSample;
 use crate::workload::Workload;
 
+/// A shorter run has too few samples, checkpoints and compactions for its figures to be quoted.
+const MIN_HEADLINE_SECS: f64 = 60.0;
+/// The share of the round trip that the p99 of the delay's error may reach without a warning.
+const MAX_DELAY_ERROR: f64 = 0.05;
+
 /// The result of a run. `docs/benchmark.md` defines each field. `None` is infinite.
 #[derive(Debug, Serialize)]
 pub struct Report {
     pub name: String,
+    /// Why the figures should not be quoted.
+    pub warnings: Vec<String>,
     pub setup_secs: f64,
     pub offered_table_writes_per_sec: f64,
     pub table_writes_per_sec: f64,
     pub commit_ms: Latency,
     pub read_ms: Latency,
+    pub range_read_with_rows_ms: Latency,
+    pub empty_range_read_ms: Latency,
     pub append_ms: Latency,
+    pub append_with_rows_ms: Latency,
+    pub empty_append_ms: Latency,
     pub commit_to_visible_ms: Latency,
+    pub commit_to_rows_ms: Latency,
+    pub classes: Vec<ClassReport>,
+    /// With a network delay, the main latencies in round trips.
+    pub round_trips: BTreeMap<String, Latency>,
     pub worst_window_p99_ms: Option<f64>,
     pub bystander_p99_ms: Option<f64>,
     pub longest_stall_ms: Option<f64>,
@@ -112,7 +130,7 @@ impl Report {
         for kind in processes().flat_map(|data| &data.failures) {
             *failures_by_kind.entry(kind.as_str()).or_default() += 1;
         }
-        let kinds = processes().flat_map(|data| data.samples.keys().copied());
+        let kinds = processes().flat_map(|data| data.samples.keys().map(|(kind, _)| *kind));
         let kinds: std::collections::BTreeSet<_> = kinds.collect();
         let fenced_calls = || processes().flat_map(|data| &data.fenced_calls);
         let compute_rate = |total: u64| total as f64 / record.workload.duration_secs;
@@ -127,8 +145,9 @@ impl Report {
         let disk_bytes: BTreeMap<u32, u64> = last_samples.map(|s| (s.node, s.disk_bytes)).collect();
         let check = jovial_check::check_files(directories)?;
 
-        Ok(Self {
+        let mut report = Self {
             name: record.workload.name.clone(),
+            warnings: list_warnings(&run),
             setup_secs: record.setup_secs,
             offered_table_writes_per_sec: compute_rate(
                 timeline.iter().map(|e| e.offered_table_writes_per_sec).sum(),
@@ -137,8 +156,23 @@ impl Report {
                 timeline.iter().map(|e| e.table_writes_per_sec).sum(),
             ),
             commit_ms,
-            read_ms: compute_latency(&run, OperationKind::is_read),
-            append_ms: compute_latency(&run, |kind| kind == OperationKind::Append),
+            read_ms: compute_latency(&run, |kind, _| kind.is_read()),
+            range_read_with_rows_ms: compute_latency(&run, |kind, is_empty| {
+                kind.is_range_read() && !is_empty
+            }),
+            empty_range_read_ms: compute_latency(&run, |kind, is_empty| {
+                kind.is_range_read() && is_empty
+            }),
+            append_ms: compute_latency(&run, |kind, _| kind == OperationKind::Append),
+            append_with_rows_ms: compute_latency(&run, |kind, is_empty| {
+                kind == OperationKind::Append && !is_empty
+            }),
+            empty_append_ms: compute_latency(&run, |kind, is_empty| {
+                kind == OperationKind::Append && is_empty
+            }),
+            commit_to_rows_ms: listens::compute_commit_to_rows(&run).into(),
+            classes: classes::build_class_reports(&run, &visibility.percentiles_by_class),
+            round_trips: BTreeMap::new(),
             commit_to_visible_ms: visibility.percentiles.into(),
             worst_window_p99_ms: convert_to_millis(visibility.worst_window_p99),
             bystander_p99_ms: convert_to_millis(visibility.bystander_p99),
@@ -146,7 +180,7 @@ impl Report {
             failure_ms: Percentiles::compute(failure_samples.collect()).into(),
             operation_ms: kinds
                 .into_iter()
-                .map(|k| (k, compute_latency(&run, |kind| kind == k)))
+                .map(|k| (k, compute_latency(&run, |kind, _| kind == k)))
                 .collect(),
             clock_error_ms: 2.0 * record.clock_error_micros as f64 / 1000.0,
             delay_error_ms: record.delay_error_ms,
@@ -181,14 +215,78 @@ impl Report {
             faults: faults::build_fault_reports(&run, &visibility),
             timeline,
             workload: record.workload.clone(),
-        })
+        };
+        let round_trip_ms = record.workload.network.round_trip_ms;
+        if round_trip_ms > 0.0 {
+            let latencies = report.list_main_latencies().into_iter();
+            report.round_trips =
+                latencies.map(|(name, latency)| (name, latency.divide(round_trip_ms))).collect();
+        }
+        Ok(report)
+    }
+
+    /// Fails if the history has a violation, or if a lost write could have gone unnoticed.
+    pub fn ensure_verified(&self) -> Result<()> {
+        let first = self.check.violations.first().map(ToString::to_string).unwrap_or_default();
+        ensure!(
+            self.violations == 0,
+            "the history has {} violations, such as {first}",
+            self.violations
+        );
+        ensure!(
+            self.collections_not_audited == 0,
+            "the final audit is incomplete: collections_not_audited={}",
+            self.collections_not_audited
+        );
+        Ok(())
+    }
+
+    /// Returns the latencies of transactions, appends and range reads that have samples.
+    fn list_main_latencies(&self) -> Vec<(String, Latency)> {
+        let mut latencies = vec![("commit".to_owned(), self.commit_ms)];
+        latencies
+            .extend(self.classes.iter().map(|it| (format!("commit/{}", it.name), it.commit_ms)));
+        latencies.push(("commit_to_visible".into(), self.commit_to_visible_ms));
+        for class in &self.classes {
+            latencies
+                .push((format!("commit_to_visible/{}", class.name), class.commit_to_visible_ms));
+        }
+        let others = [
+            ("commit_to_rows", self.commit_to_rows_ms),
+            ("append_with_rows", self.append_with_rows_ms),
+            ("empty_append", self.empty_append_ms),
+            ("range_read_with_rows", self.range_read_with_rows_ms),
+            ("empty_range_read", self.empty_range_read_ms),
+        ];
+        latencies.extend(others.map(|(name, latency)| (name.into(), latency)));
+        latencies.retain(|(_, latency)| latency.count > 0);
+        latencies
     }
 }
 
-fn compute_latency(run: &RunData, is_included: impl Fn(OperationKind) -> bool) -> Latency {
+fn list_warnings(run: &RunData) -> Vec<String> {
+    let (workload, mut warnings) = (&run.record.workload, Vec::new());
+    if workload.duration_secs < MIN_HEADLINE_SECS {
+        warnings.push(format!(
+            "duration_secs={} is too short to quote: a headline run lasts at least \
+             {MIN_HEADLINE_SECS} s",
+            workload.duration_secs
+        ));
+    }
+    let error_ms = run.record.delay_error_ms.p99.unwrap_or_default();
+    if error_ms > MAX_DELAY_ERROR * workload.network.round_trip_ms {
+        warnings.push(format!(
+            "the machine was too busy for a precise network delay: delay_error_ms.p99={error_ms}"
+        ));
+    }
+    warnings
+}
+
+/// `is_included` gets the kind of an operation, and whether it carried no rows.
+fn compute_latency(run: &RunData, is_included: impl Fn(OperationKind, bool) -> bool) -> Latency {
     let entries = run.processes.iter().flat_map(|(_, data)| &data.samples);
-    let samples = entries.filter(|(kind, _)| is_included(**kind)).flat_map(|(_, samples)| samples);
-    Percentiles::compute(samples.copied().collect()).into()
+    let samples = entries.filter(|((kind, is_empty), _)| is_included(*kind, *is_empty));
+    Percentiles::compute(samples.flat_map(|(_, samples)| samples).copied().collect()).into()
 }
 
 /// Nodes are sampled at each whole second, and a sample covers the second before it.

@@ -8,6 +8,7 @@ use jovial_types::ErrorKind;
 use rayon::prelude::*;
 
 use super::latency::{INFINITE, Sample, convert_to_sample};
+use super::listens::ListenLog;
 use crate::clock::{Micros, SECOND};
 use crate::generator::Layout;
 use crate::measurement::{FILE_EXTENSION, Measurement, OperationKind, read_measurements};
@@ -27,9 +28,32 @@ pub struct Transaction {
     pub tables: Box<[u32]>,
     /// Whether its session was faulted meanwhile.
     pub is_excluded: bool,
+    pub is_conditional: bool,
+    pub is_multi_partition: bool,
+    /// The zone of its session.
+    pub zone: Option<u32>,
 }
 
 impl Transaction {
+    /// Returns a blind transaction that completes at time 15.
+    #[cfg(test)]
+    pub fn build_example(
+        scheduled_time: Micros,
+        result: Result<u64, ErrorKind>,
+        tables: &[u32],
+    ) -> Self {
+        Self {
+            scheduled_time,
+            completion_time: 15,
+            result,
+            tables: tables.into(),
+            is_excluded: false,
+            is_conditional: false,
+            is_multi_partition: false,
+            zone: None,
+        }
+    }
+
     pub fn get_commit_sample(&self) -> Sample {
         self.result
             .map_or(INFINITE, |_| convert_to_sample(self.completion_time - self.scheduled_time))
@@ -57,7 +81,10 @@ pub type SinceSeries = Vec<(Micros, Vec<(u32, u64)>)>;
 #[derive(Default)]
 pub struct ProcessData {
     transactions: Vec<Transaction>,
-    pub samples: BTreeMap<OperationKind, Vec<Sample>>,
+    /// By kind, and by whether the operation carried no rows.
+    pub samples: BTreeMap<(OperationKind, bool), Vec<Sample>>,
+    /// By table.
+    pub listens: BTreeMap<u32, ListenLog>,
     pub failures: Vec<ErrorKind>,
     /// For each fault, the first completion of a commit or an append scheduled after its end.
     pub recovery_times: Vec<Option<Micros>>,
@@ -195,7 +222,14 @@ impl ProcessData {
     ) {
         let schedule = record.schedule;
         match measurement {
-            Measurement::Transaction { scheduled_time, latency, result, tables } => {
+            Measurement::Transaction {
+                scheduled_time,
+                latency,
+                result,
+                tables,
+                is_conditional,
+                is_multi_partition,
+            } => {
                 let completion_time = scheduled_time + latency;
                 let is_excluded = info.is_excluded(scheduled_time, completion_time);
                 match result {
@@ -212,9 +246,12 @@ impl ProcessData {
                     result,
                     tables,
                     is_excluded,
+                    is_conditional,
+                    is_multi_partition,
+                    zone: record.workload.network.get_zone(info.slot.index),
                 });
             }
-            Measurement::Operation { kind, scheduled_time, latency, error } => {
+            Measurement::Operation { kind, scheduled_time, latency, error, is_empty } => {
                 if kind == OperationKind::Append && error.is_none() {
                     self.note_success(scheduled_time, scheduled_time + latency, record);
                 }
@@ -224,9 +261,12 @@ impl ProcessData {
                 if is_measured && !info.is_excluded(scheduled_time, scheduled_time + latency) {
                     let sample =
                         if error.is_some() { INFINITE } else { convert_to_sample(latency) };
-                    self.samples.entry(kind).or_default().push(sample);
+                    self.samples.entry((kind, is_empty)).or_default().push(sample);
                     self.failures.extend(error);
                 }
+            }
+            Measurement::ListenUpper { time, table, upper } => {
+                self.listens.entry(table).or_default().push((time, upper))
             }
             Measurement::HoldsAcquired { time, lease, hold_count } => {
                 self.acquisitions.push((time, lease, hold_count))

@@ -5,12 +5,15 @@ use std::fmt;
 use super::{FaultReport, Latency, Report};
 
 pub const LATENCY_HEADER: [&str; 6] = ["latency (ms)", "p50", "p99", "p99.9", "max", "count"];
-pub const FAULT_HEADER: [&str; 7] = [
+pub const ROUND_TRIP_HEADER: [&str; 6] =
+    ["latency (round trips)", "p50", "p99", "p99.9", "max", "count"];
+pub const FAULT_HEADER: [&str; 8] = [
     "fault",
     "seconds",
     "stall ms",
     "return stall ms",
     "untouched p99 ms",
+    "other zones p99 ms",
     "current after s",
     "holds after s",
 ];
@@ -24,31 +27,38 @@ fn format_mebibytes(byte_count: u64) -> String {
     format!("{} MiB", byte_count >> 20)
 }
 
+fn format_latency_row(name: &str, latency: &Latency) -> [String; 6] {
+    let [p50, p99, p999, max] =
+        [latency.p50, latency.p99, latency.p999, latency.max].map(format_number);
+    [name.replace('_', " ").replace('/', ", "), p50, p99, p999, max, latency.count.to_string()]
+}
+
 impl Report {
+    pub(super) fn list_round_trip_rows(&self) -> Vec<[String; 6]> {
+        let names = self.list_main_latencies().into_iter().map(|(name, _)| name);
+        names.filter_map(|it| Some(format_latency_row(&it, self.round_trips.get(&it)?))).collect()
+    }
+
     pub(super) fn list_latency_rows(&self) -> Vec<[String; 6]> {
-        let format_row = |name: &str, latency: &Latency| {
-            let [p50, p99, p999, max] =
-                [latency.p50, latency.p99, latency.p999, latency.max].map(format_number);
-            [name.into(), p50, p99, p999, max, latency.count.to_string()]
-        };
-        let mut rows = vec![
-            format_row("commit", &self.commit_ms),
-            format_row("commit to visible", &self.commit_to_visible_ms),
-        ];
+        let latencies = self.list_main_latencies().into_iter();
+        let mut rows: Vec<_> = latencies.map(|(name, it)| format_latency_row(&name, &it)).collect();
         rows.extend(
-            self.operation_ms.iter().map(|(kind, latency)| format_row(kind.as_str(), latency)),
+            self.operation_ms
+                .iter()
+                .map(|(kind, latency)| format_latency_row(kind.as_str(), latency)),
         );
         rows.extend(
-            (self.failure_ms.count > 0).then(|| format_row("failed commit", &self.failure_ms)),
+            (self.failure_ms.count > 0)
+                .then(|| format_latency_row("failed commit", &self.failure_ms)),
         );
         rows.extend(
             (self.delay_error_ms.count > 0)
-                .then(|| format_row("delay error", &self.delay_error_ms)),
+                .then(|| format_latency_row("delay error", &self.delay_error_ms)),
         );
         rows
     }
 
-    pub(super) fn list_fault_rows(&self) -> Vec<[String; 7]> {
+    pub(super) fn list_fault_rows(&self) -> Vec<[String; 8]> {
         let format_row = |fault: &FaultReport| {
             [
                 fault.description.clone(),
@@ -56,6 +66,11 @@ impl Report {
                 format_number(fault.longest_stall_ms),
                 format_number(fault.return_stall_ms),
                 format_number(fault.untouched_visible_p99_ms),
+                format!(
+                    "{}, before {}",
+                    format_number(fault.other_zone_commit_ms.p99),
+                    format_number(fault.other_zone_baseline_ms.p99)
+                ),
                 format_number(fault.time_to_current_secs),
                 format_number(fault.time_to_rehold_secs),
             ]
@@ -141,7 +156,12 @@ impl Report {
             let (cores, size) = (self.relay_cpu_cores, format_mebibytes(self.relay_rss_bytes_max));
             ("relays", format!("{cores:.2} CPU cores in all, {size} in the largest process"))
         });
-        rows.into_iter().chain(relay_row).map(|(name, value)| [name.into(), value]).collect()
+        let warnings = self.warnings.iter().map(|warning| ("warning", warning.clone()));
+        rows.into_iter()
+            .chain(relay_row)
+            .chain(warnings)
+            .map(|(name, value)| [name.into(), value])
+            .collect()
     }
 }
 
@@ -166,6 +186,7 @@ impl fmt::Display for Report {
             self.list_summary_rows(),
         )?;
         write_table(formatter, LATENCY_HEADER, self.list_latency_rows())?;
+        write_table(formatter, ROUND_TRIP_HEADER, self.list_round_trip_rows())?;
         write_table(formatter, FAULT_HEADER, self.list_fault_rows())?;
         self.check.fmt(formatter)
     }

@@ -4,6 +4,7 @@
 use anyhow::Result;
 use rayon::prelude::*;
 
+use super::classes::ClassSamples;
 use super::latency::{
     INFINITE, Percentiles, Sample, SampleSeries, convert_to_sample, select_quantile,
 };
@@ -127,6 +128,7 @@ impl FrontierLog {
 /// The figures of one controller, or the worst of each among several.
 pub struct Visibility {
     pub percentiles: Percentiles,
+    pub percentiles_by_class: Vec<Percentiles>,
     pub worst_window_p99: Sample,
     pub bystander_p99: Sample,
     pub p99_by_second: Vec<Sample>,
@@ -169,6 +171,7 @@ impl Visibility {
         let (schedule, faults) = (run.schedule(), &run.record.faults);
         let mut all = SampleSeries::new(run.second_count());
         let mut bystanders = SampleSeries::new(run.second_count());
+        let mut classes = ClassSamples::new(run);
         let mut untouched = vec![Vec::new(); faults.len()];
         for transaction in run.list_transactions(schedule.start_time, schedule.end_time) {
             let time = transaction.scheduled_time;
@@ -177,6 +180,7 @@ impl Visibility {
                 continue;
             };
             all.push(second, sample);
+            classes.push(transaction, sample);
             if transaction.tables.iter().all(|table| is_bystander[*table as usize]) {
                 bystanders.push(second, sample);
             }
@@ -190,6 +194,7 @@ impl Visibility {
         }
         Self {
             percentiles: all.compute_percentiles(),
+            percentiles_by_class: classes.compute_percentiles(),
             worst_window_p99: all.compute_worst_window_p99(),
             bystander_p99: bystanders.compute_worst_window_p99(),
             p99_by_second: all.compute_p99_by_second(),
@@ -207,6 +212,12 @@ impl Visibility {
         };
         Self {
             percentiles: self.percentiles.take_worst(other.percentiles),
+            percentiles_by_class: std::iter::zip(
+                self.percentiles_by_class,
+                other.percentiles_by_class,
+            )
+            .map(|(left, right)| left.take_worst(right))
+            .collect(),
             worst_window_p99: self.worst_window_p99.max(other.worst_window_p99),
             bystander_p99: self.bystander_p99.max(other.bystander_p99),
             p99_by_second: take_maxima(self.p99_by_second, other.p99_by_second),
@@ -273,14 +284,7 @@ mod tests {
         let slot = Slot { role: Role::Controller, index: 0 };
         let info =
             ProcessInfo { slot, path: Default::default(), excluded_periods: faults.to_vec() };
-        let tables = tables.into();
-        let transaction = Transaction {
-            scheduled_time: 5,
-            completion_time: 15,
-            result,
-            tables,
-            is_excluded: false,
-        };
+        let transaction = Transaction::build_example(5, result, tables);
         build_log().compute_sample(&transaction, &info)
     }
 

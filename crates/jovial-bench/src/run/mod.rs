@@ -190,7 +190,9 @@ pub async fn run_part(
     }
     if options.store.is_some() && options.part.count == 1 {
         for batch in launcher.collections.chunks(CREATE_BATCH_SIZE) {
-            launcher.client.drop_collections(batch).await.context("cannot drop the collections")?;
+            if let Err(error) = launcher.client.drop_collections(batch).await {
+                eprintln!("warning: cannot drop the collections of the run: {error}");
+            }
         }
     }
     record.save(output_directory)

@@ -73,6 +73,7 @@ define_section! {
         sources: Sources = Sources::default(),
         holds: Holds = Holds::default(),
         reads: Reads = Reads::default(),
+        listens: Listens = Listens::default(),
         churn: Churn = Churn::default(),
         large_table: LargeTable = LargeTable::default(),
         bursts: Vec<Burst> = Vec::new(),
@@ -179,7 +180,16 @@ define_section! {
         tables_per_read: Bounds = Bounds(1, 3),
         historical_fraction: f64 = 0.3,
         keys_per_range: u32 = 20,
+        /// The skew of a range's first key. The keys of writes have skew 1.
+        key_skew: f64 = 0.0,
         full_scan_fraction: f64 = 0.02,
+    }
+}
+
+define_section! {
+    /// The listens of all sessions together, which measure `commit_to_rows_ms`.
+    Listens {
+        tables: u32 = 30,
     }
 }
 

@@ -94,6 +94,7 @@ impl Workload {
             reads.per_sec in RATE,
             reads.historical_fraction in FRACTION,
             reads.keys_per_range in POSITIVE,
+            reads.key_skew in SKEW,
             reads.full_scan_fraction in FRACTION,
             churn.worker_exits_per_sec in 0.0..=1000.0,
             churn.worker_crash_fraction in FRACTION,

@@ -68,7 +68,7 @@ impl ReportFiles {
         Ok(())
     }
 
-    /// Prints and writes `report`. Fails if its history has a violation.
+    /// Prints and writes `report`. Fails unless its run is verified.
     pub fn publish(&self, report: &Report, output: Output) -> Result<()> {
         let write = |path: &Path, text: String| {
             std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
@@ -81,16 +81,6 @@ impl ReportFiles {
             write(path, report.render_html())?;
         }
         printed?;
-        ensure_no_violations(report)
+        report.ensure_verified()
     }
-}
-
-pub fn ensure_no_violations(report: &Report) -> Result<()> {
-    let first = report.check.violations.first().map(ToString::to_string).unwrap_or_default();
-    ensure!(
-        report.violations == 0,
-        "the history has {} violations, such as {first}",
-        report.violations
-    );
-    Ok(())
 }

@@ -16,8 +16,8 @@ use self::files::{OutputDirectory, ReportFiles};
 use crate::options::GlobalOptions;
 use crate::runtime;
 
-/// The threads of the launcher, which are busy only while it proxies traffic for partitions.
-const LAUNCHER_THREAD_COUNT: usize = 6;
+/// The threads of the launcher, beside those of its proxies.
+const LAUNCHER_THREAD_COUNT: usize = 2;
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
@@ -194,7 +194,7 @@ impl MergeArguments {
     }
 }
 
-/// Runs a whole workload. Keeps `directory` if the run fails or its history has a violation.
+/// Runs a whole workload. Keeps `directory` if the run fails or is not verified.
 async fn run_and_report(
     workload: &Workload,
     options: &RunOptions,
@@ -203,7 +203,7 @@ async fn run_and_report(
     let path = directory.path().to_owned();
     directory.keep_on_error(jovial_bench::run_part(workload, options, &path).await)?;
     let report = directory.keep_on_error(build_report(vec![path]).await)?;
-    if report.violations > 0 {
+    if report.ensure_verified().is_err() {
         directory.keep();
     }
     Ok(report)

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use jovial_bench::{PeakSearch, Trial};
 
-use super::files::{OutputDirectory, ensure_no_violations};
+use super::files::OutputDirectory;
 use super::{WorkloadArguments, run_and_report};
 use crate::options::GlobalOptions;
 
@@ -33,7 +33,7 @@ impl PeakArguments {
             workload.transactions.table_writes_per_sec = rate.round();
             let mut directory = OutputDirectory::create(None, &run_options.work_directory)?;
             let report = run_and_report(&workload, &run_options, &mut directory).await?;
-            ensure_no_violations(&report)?;
+            report.ensure_verified()?;
             let trial = Trial::new(&report, self.max_p99_ms);
             search.record_result(rate, trial.is_sustained);
             options.output().print(&trial, trial)?;
