@@ -241,7 +241,9 @@ impl Controller {
     /// Sends a write and a hold change under an epoch that has ended, as a process would that has
     /// not noticed. The checker requires both to be refused.
     async fn probe_fence(&self, leadership: &Leadership, holds: &Arc<Holds>) {
+        leadership.ignore_end_until_refused();
         let write = self.write_under_epoch(leadership).await.map(drop);
+        leadership.ignore_end_until_refused();
         let results = [("write", write), ("hold change", holds.downgrade().await)];
         for (call, result) in results {
             let outcome = match &result {

@@ -90,6 +90,7 @@ impl Lease {
         stale: &LeaseToken,
         deadline: Instant,
     ) -> Result<()> {
+        self.record().is_end_ignored.store(false, std::sync::atomic::Ordering::Relaxed);
         let mut receiver = self.record().status.subscribe();
         if receiver.borrow().lease_token.expiry <= stale.expiry {
             self.owner.heartbeat.request_renewal();

@@ -4,7 +4,7 @@ mod attempt;
 mod election;
 mod heartbeat;
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -95,6 +95,8 @@ struct LeaseRecord {
     attempt_ended: Notify,
     /// The last id given to a hold set, a stage, a reservation or a campaign.
     last_handle_id: AtomicU64,
+    /// See [`Lease::ignore_end_until_refused`].
+    is_end_ignored: AtomicBool,
 }
 
 #[derive(Clone, Copy)]
@@ -121,6 +123,7 @@ impl LeaseRecord {
             sequencer: Mutex::default(),
             attempt_ended: Notify::new(),
             last_handle_id: AtomicU64::new(0),
+            is_end_ignored: AtomicBool::new(false),
         })
     }
 
@@ -303,6 +306,13 @@ impl Lease {
         Ok(())
     }
 
+    /// Sends calls although the lease is known to have ended, until a node refuses its token. The
+    /// benchmark tests the store's own fencing with this.
+    #[doc(hidden)]
+    pub fn ignore_end_until_refused(&self) {
+        self.record().is_end_ignored.store(true, Ordering::Relaxed);
+    }
+
     fn record(&self) -> &LeaseRecord {
         &self.owner.record
     }
@@ -314,7 +324,7 @@ impl Lease {
     /// Returns the latest lease token, or an error if the lease has ended.
     pub(crate) fn get_lease_token(&self) -> Result<LeaseToken> {
         let status = self.record().get_status();
-        match status.end {
+        match status.end.filter(|_| !self.record().is_end_ignored.load(Ordering::Relaxed)) {
             None => Ok(status.lease_token),
             Some(LeaseState::Closed) => {
                 Err(Error::invalid(format!("lease {} is closed", self.id())))
