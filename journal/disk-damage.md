@@ -26,6 +26,16 @@ sync marker tells them apart, but not after a reboot.
 
 These were compared by reasoning. Only the chosen one was built.
 
+That left a lost commit: acknowledge it on two nodes, cut their power within the second, and flip one bit of
+the last record on each.
+
+| Option | Verdict |
+|---|---|
+| Sync the watermark whenever the log is idle | Only narrows the window, and doubles the syncs of a light load |
+| A tag in each sector | Exact for any damage smaller than a sector, but copies every record and splits rows on disk |
+| A footer that shows that the write reached its end | Sectors can land out of order, so two torn nodes would need an operator |
+| Ask whether one wrong byte explains the CRC's difference | Chosen: no format change, and no cost before a start. A torn payload of 4 KiB passes for damage with a probability of 1 in 4,000, which only makes that node stale |
+
 ## Which groups a lost record affects
 
 Replay used to stop at the first gap. Continuing is safe only if one can tell what the gap held. Checking that

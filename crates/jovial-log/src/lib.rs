@@ -25,6 +25,7 @@ mod recovery;
 mod replay;
 mod scrubber;
 mod segment;
+mod tail;
 mod version1;
 mod watermark;
 
@@ -144,7 +145,9 @@ impl Log {
         let found = recovered.identity.map(|identity| SyncPoint { identity, sequence });
         let trust = match marker.assess_log(found) {
             _ if recovered.is_truncated => Trust::Stale,
-            Trust::Unverified if recovered.has_unreadable_bytes => Trust::Stale,
+            Trust::Unverified if recovered.has_unreadable_bytes || recovered.has_damaged_tail => {
+                Trust::Stale
+            }
             trust => trust,
         };
         for log in recovered.groups.values_mut() {

@@ -150,13 +150,22 @@ pub struct CheckedHeader {
     pub version: u32,
     pub header: Header,
     payload_bytes: u64,
-    payload_checksum: u32,
+    pub payload_checksum: u32,
 }
 
 impl CheckedHeader {
     /// Parses the header at `offset` of `contents`, which begin at the start of the file.
     pub fn parse(contents: &[u8], offset: usize, key: FileKey) -> Option<Self> {
-        let mut fields = contents.get(offset..offset + HEADER_BYTES)?;
+        Self::parse_bytes(contents.get(offset..offset + HEADER_BYTES)?, offset, key)
+    }
+
+    /// Returns the payload of this header, which is at `offset`, unless `contents` ends before it.
+    pub fn get_payload<'a>(&self, contents: &'a [u8], offset: usize) -> Option<&'a [u8]> {
+        contents[offset + HEADER_BYTES..].get(..usize::try_from(self.payload_bytes).ok()?)
+    }
+
+    /// Parses `HEADER_BYTES` that belong at `offset`.
+    pub fn parse_bytes(mut fields: &[u8], offset: usize, key: FileKey) -> Option<Self> {
         let checksum = fields.get_u32_le();
         (checksum == key.compute_checksum(offset, fields)).then(|| Self {
             version: fields.get_u32_le(),
@@ -187,9 +196,8 @@ impl<'a> Record<'a> {
             return None;
         }
         let checked = CheckedHeader::parse(contents, offset, key)?;
-        let start = offset + HEADER_BYTES;
-        let payload = contents[start..].get(..usize::try_from(checked.payload_bytes).ok()?)?;
-        let end = (start + payload.len()).next_multiple_of(ALIGNMENT_BYTES);
+        let payload = checked.get_payload(contents, offset)?;
+        let end = (offset + HEADER_BYTES + payload.len()).next_multiple_of(ALIGNMENT_BYTES);
         let is_valid =
             checked.header.is_valid() && checked.payload_checksum == crc32fast::hash(payload);
         is_valid.then_some(Self { header: checked.header, payload, end })

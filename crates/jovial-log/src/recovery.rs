@@ -1,8 +1,9 @@
 //! Reads the log back at start.
 //!
 //! Only the last record can be torn by a crash, because each is synced before the next is written.
-//! A record is therefore lost, and not torn, if a later one exists or the watermark names it. Replay
-//! continues after it, and the digests show which groups it mattered to.
+//! A record is therefore lost, and not torn, if a later one exists or the watermark names it, or if
+//! only one of its bytes is wrong. Replay continues after it, and the digests show which groups it
+//! mattered to.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::os::unix::fs::FileExt;
@@ -16,6 +17,7 @@ use crate::pool::{SegmentFile, open_segment_files};
 use crate::record::{CheckedHeader, FORMAT_VERSION, HEADER_BYTES, Header, Record, find_records};
 use crate::replay::Replay;
 use crate::segment::Segment;
+use crate::tail::has_damaged_record;
 use crate::watermark::read_watermark;
 use crate::{LogConfig, PAGE_BYTES, version1};
 
@@ -29,6 +31,8 @@ pub struct RecoveredLog {
     pub is_truncated: bool,
     /// Some bytes could not be read, and may have been the newest records.
     pub has_unreadable_bytes: bool,
+    /// The record after the last valid one was written whole, and so may have been synced.
+    pub has_damaged_tail: bool,
     /// The segments are damaged or outdated, so all of `groups` must be written again.
     pub needs_rewrite: bool,
     /// The oldest first.
@@ -124,8 +128,15 @@ pub fn recover_log(config: &LogConfig) -> Result<RecoveredLog, LogError> {
     let mut recovered = RecoveredLog { lost_paths, ..RecoveredLog::default() };
     let first_live_sequence = last.map_or(1, |header| header.first_live_sequence);
     let mut replay = Replay::new(first_live_sequence);
+    let next_sequence = last.map_or(1, |header| header.sequence + 1);
     for (newest, mut file) in files {
         if newest.is_none_or(|header| header.sequence < first_live_sequence) {
+            let mut contents = read_prefix(&mut file, HEADER_BYTES)?;
+            let first = CheckedHeader::parse(&contents, 0, file.key);
+            if first.is_some_and(|first| first.header.sequence == next_sequence) {
+                contents = read_prefix(&mut file, usize::MAX)?;
+            }
+            recovered.has_damaged_tail |= has_damaged_record(&contents, 0, file.key, next_sequence);
             recovered.has_unreadable_bytes |= file.is_damaged;
             recovered.free_files.push(file);
             continue;
@@ -134,6 +145,10 @@ pub fn recover_log(config: &LogConfig) -> Result<RecoveredLog, LogError> {
         recovered.has_unreadable_bytes |= file.is_damaged;
         let mut records = format.find_records(&file, &contents);
         records.retain(|record| record.header.sequence >= first_live_sequence);
+        if let Some(last) = records.last().filter(|it| it.header.sequence + 1 == next_sequence) {
+            recovered.has_damaged_tail |=
+                has_damaged_record(&contents, last.end, file.key, next_sequence);
+        }
         let first_sequence = records.first().map_or(0, |record| record.header.sequence);
         let mut segment = Segment::new(file, first_sequence);
         records.iter().for_each(|record| replay.apply_record(&mut segment, record));
@@ -155,6 +170,9 @@ pub fn recover_log(config: &LogConfig) -> Result<RecoveredLog, LogError> {
             synced_sequence = recovered.last_sequence,
             "the end of the write-ahead log is corrupt or missing, and will be recovered from peers"
         );
+    }
+    if recovered.has_damaged_tail {
+        tracing::error!(next_sequence, "the last record of the write-ahead log is corrupt");
     }
     recovered.needs_rewrite = is_damaged
         || recovered.is_truncated

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -204,6 +205,67 @@ fn torn_tail_is_dropped_and_the_disk_stays_trusted() {
     for _ in 0..2 {
         let opened = fixture.open();
         assert_eq!((opened.trust, list_texts(&opened)), (Trust::Trusted, vec!["synced"]));
+    }
+}
+
+/// Writes a last record, in a new segment if `is_first`, and undoes the watermark and the marker as
+/// a power loss does. Returns the segment, its previous contents and the bytes of the record.
+fn write_until_power_loss(
+    fixture: &mut Fixture,
+    is_first: bool,
+) -> (PathBuf, Vec<u8>, Range<usize>) {
+    let mut log = fixture.open().log;
+    fixture.append(&mut log, "first");
+    let watermark_path = fixture.config.directory.join("watermark");
+    let deadline = Instant::now() + Duration::from_secs(60);
+    let text = (0..300).map(|index| format!("{index},")).collect::<String>();
+    let (watermark, path, old, start) = loop {
+        assert!(Instant::now() < deadline);
+        let watermark = fs::read(&watermark_path).unwrap();
+        let segments = fixture.list_segments().into_iter();
+        let old: BTreeMap<_, _> =
+            segments.map(|it| (it.clone(), fs::read(it).unwrap_or_default())).collect();
+        let text = format!("{}:{text}", fixture.expected[&GroupId(2)].entries.len());
+        fixture.append(&mut log, &text);
+        let path = fixture.find_text(&text).unwrap().0;
+        let mut old = old.get(&path).cloned().unwrap_or_default();
+        let new = fs::read(&path).unwrap();
+        old.resize(new.len(), 0);
+        let start = old.iter().zip(&new).position(|(old, new)| old != new).unwrap() / 8 * 8;
+        if (start == 0) == is_first {
+            break (watermark, path, old, start);
+        }
+    };
+    drop(log);
+    fs::write(watermark_path, watermark).unwrap();
+    fixture.reboot();
+    (path, old, start..start + text.len())
+}
+
+#[test]
+fn tell_a_wrong_byte_from_a_torn_write_after_a_power_loss() {
+    for is_first in [false, true] {
+        let mut fixture = Fixture::new(0);
+        let (path, old, record) = write_until_power_loss(&mut fixture, is_first);
+        let image = fixture.save_image("image");
+        let open_edited = |edit: &dyn Fn(&mut Vec<u8>)| {
+            fixture.restore_image(&image);
+            edit_file(&path, edit);
+            let trust = fixture.open().trust;
+            fixture.reboot();
+            trust
+        };
+        for offset in record.clone().take(52).step_by(3).chain(record.clone().step_by(199)) {
+            let trust = open_edited(&|bytes| bytes[offset] ^= offset as u8 | 1);
+            assert_eq!(trust, Trust::Stale, "is_first={is_first}, offset={offset}");
+        }
+        for start in (record.start / 512 * 512..record.end).step_by(512) {
+            for lost in [start..start + 512, start..old.len()] {
+                let trust =
+                    open_edited(&|bytes| bytes[lost.clone()].copy_from_slice(&old[lost.clone()]));
+                assert_eq!(trust, Trust::Unverified, "is_first={is_first}, lost={lost:?}");
+            }
+        }
     }
 }
 
