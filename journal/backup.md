@@ -47,7 +47,9 @@ attempts with changing metadata, it saved metadata that was newer than the rows,
 | Keep the holds, follow the catalog's change feed, and retry only if a new collection is already gone | 200 of 200 backups exact, over a 50 ms round trip with a table dropped every 400 ms. With one or three clients that create and drop without pause, 0.2 to 0.3 s. With eight, one backup had no cut after 25 s |
 | The same, and after a failed attempt the partitions defer their deletions for a time | 0.3 s with eight clients. Chosen |
 | A hold on whole partitions, released by its owner | A lost release stops all compaction until the lease ends. A deadline needs no owner |
-| A history of metadata in the store | Up to 64 KiB for each change within the retention. The store keeps only the time of the last change, and the backup takes its timestamp from its description of the collections that keep changing |
+| A history of metadata in the store | Up to 64 KiB for each change within the retention. Not built |
+| Take the timestamp from the description of the collections whose metadata keeps changing | Exact, but one change on any other partition between two descriptions fails the attempt, so success falls exponentially with the partitions |
+| A cache of the last 4 MiB of replaced metadata on each replica, outside the replicated state | Chosen. A lost entry costs one attempt |
 
 ## Hidden collections
 
@@ -58,3 +60,15 @@ starts their history and their next versions at that time.
 
 A restored source keeps its upper, and gets a gap from there to the publication. Raising the upper to the
 present would also refuse the lost interval, but a writer that resumes from the upper would skip its input.
+
+## Sources inside a gap, and offsets
+
+A restored source's writer replays the lost interval, and its since follows it into the gap. A second backup
+then found no readable timestamp, and saved the source as unwritten: every row was lost with only a warning.
+Keeping the since below the gap would stop compaction for the whole replay. So a backup reads the stored
+updates inside the gap, and restores them inside one. A hold that skips a gap also covers the upper.
+
+A source whose timestamps are offsets has no lost interval with an end: the old cluster may have reached any
+offset. A gap from the upper would make the source unreadable for good, and refusing only a listener that is
+ahead of the upper fails once the writer has caught up. So the listener has to say which history it read. The
+gap that such a source gets in the timeline already records the time of the change, and serves as its version.

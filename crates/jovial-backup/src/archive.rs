@@ -62,6 +62,9 @@ pub(crate) struct CollectionRecord {
     /// The timestamp of the rows, if it is not just below `upper`.
     #[serde(default)]
     pub snapshot_timestamp: Option<Timestamp>,
+    /// The source was not readable just below `upper`, and stays so after a restore.
+    #[serde(default)]
+    pub is_in_gap: bool,
     pub contents: Contents,
     pub extent: Extent,
     /// The updates between `snapshot_timestamp` and `upper`, in order of timestamp.

@@ -16,7 +16,7 @@ use jovial_reconciler::{DefinitionHistory, ViewDefinition};
 use crate::archive::{
     Backup, CONCURRENCY, CollectionRecord, Manifest, PartWriter, UpdateRecord, ViewRecord,
 };
-use crate::checksum::Contents;
+use crate::checksum::{Contents, scan_stored_rows};
 use crate::cut::{Cut, choose_cut};
 use crate::files::sync_parent_directory;
 use crate::idempotency::CommitTimestamps;
@@ -114,7 +114,7 @@ async fn choose_cut_with_views(
 
 /// Returns the timestamp at which to read a source that is held at `since`, and the upper of the
 /// copy. The timestamp is the last readable one up to `timestamp`, or else the first after it.
-/// Returns `None` if none is readable.
+/// Returns `None` if the source is unwritten, or if it is in a gap both then and at its upper.
 fn choose_source_bounds(
     description: &CollectionDescription,
     since: Timestamp,
@@ -129,6 +129,9 @@ fn choose_source_bounds(
         (since..*upper).contains(time)
             && gaps.iter().all(|(start, end)| !(start..end).contains(&time))
     };
+    if !is_readable(&timestamp.min(upper.previous())) && !is_readable(&upper.previous()) {
+        return None;
+    }
     let boundaries = gaps.iter().flat_map(|(start, end)| [start.previous(), *end]);
     let candidates = boundaries.chain([target, since]).filter(is_readable);
     let time = candidates.min_by_key(|time| (*time > target, time.0.abs_diff(target.0)))?;
@@ -148,10 +151,13 @@ async fn copy_collection(
         CollectionKind::Table => Some((cut.timestamp, cut.timestamp.next())),
         CollectionKind::Source => choose_source_bounds(description, since, cut.timestamp),
     };
+    // Its writer continues from the stored updates, so they are saved although no client can read them.
+    let is_in_gap = bounds.is_none() && description.upper > Timestamp::MIN;
+    let bounds = bounds.or(is_in_gap.then(|| (description.upper.previous(), description.upper)));
     let mut contents = Contents::default();
     if let Some((timestamp, _)) = bounds {
         let commit_timestamps = CommitTimestamps::read(client, entry, since, timestamp).await?;
-        let mut scan = client.scan(&[ReadTarget::all(collection)], ReadTime::At(timestamp)).await?;
+        let mut scan = scan_stored_rows(client, collection, timestamp, is_in_gap).await?;
         while let Some(chunk) = scan.next_chunk().await? {
             let rows = match &commit_timestamps {
                 Some(timestamps) => timestamps.annotate_rows(&chunk.rows),
@@ -160,11 +166,6 @@ async fn copy_collection(
             contents.add_rows(&rows);
             writer.write_chunk(&rows).await?;
         }
-    } else if description.upper > Timestamp::MIN {
-        tracing::warn!(
-            source = collection.name(),
-            "no timestamp is readable, so it is saved as unwritten"
-        );
     }
     let mut record = CollectionRecord {
         name: collection.name().to_owned(),
@@ -174,6 +175,7 @@ async fn copy_collection(
         metadata: description.metadata.clone(),
         upper: bounds.map_or(Timestamp::MIN, |(_, upper)| upper),
         snapshot_timestamp: None,
+        is_in_gap,
         contents,
         extent: writer.finish_extent(),
         later_updates: Vec::new(),

@@ -2,7 +2,9 @@
 
 use std::fmt;
 
-use jovial_client::{Client, Collection, ReadTarget, ReadTime, Result, Row, Rows, Timestamp};
+use jovial_client::{
+    Client, Collection, QueryOptions, ReadTarget, ReadTime, Result, Row, Rows, Scan, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -83,12 +85,27 @@ pub async fn compute_collection_checksum(
     collection: &Collection,
     time: ReadTime,
 ) -> Result<(Timestamp, Contents)> {
-    let mut scan = client.scan(&[ReadTarget::all(collection)], time).await?;
+    let scan = client.scan(&[ReadTarget::all(collection)], time).await?;
+    Ok((scan.timestamp(), compute_scan_checksum(scan).await?))
+}
+
+/// Reads what a backup saves of `collection`, which includes counts beyond 64 bits.
+pub(crate) async fn scan_stored_rows(
+    client: &Client,
+    collection: &Collection,
+    timestamp: Timestamp,
+    can_read_gaps: bool,
+) -> Result<Scan> {
+    let options = QueryOptions { can_split_counts: true, can_read_gaps, history_version: None };
+    client.scan_with(&[ReadTarget::all(collection)], ReadTime::At(timestamp), options).await
+}
+
+pub(crate) async fn compute_scan_checksum(mut scan: Scan) -> Result<Contents> {
     let mut contents = Contents::default();
     while let Some(chunk) = scan.next_chunk().await? {
         contents.add_rows(&chunk.rows);
     }
-    Ok((scan.timestamp(), contents))
+    Ok(contents)
 }
 
 #[cfg(test)]

@@ -1,14 +1,14 @@
 //! Chooses the timestamp of a backup, and the collections and metadata as of that timestamp.
 //!
-//! A dropped collection is deleted unless it is held, and metadata has no history. So an attempt
-//! picks a timestamp and then checks that nothing of that time is already gone:
+//! A dropped collection is deleted unless it is held, and metadata has only a short history. So an
+//! attempt picks a timestamp and then checks that nothing of that time is already gone:
 //!
 //! 1. The catalog's change feed names every collection created since the previous attempt, even one
 //!    that is dropped by now. Each must still accept a hold at or below the timestamp.
-//! 2. No metadata may have changed between the timestamp and its description.
+//! 2. Each partition must still know the metadata of the timestamp when it describes a collection.
 //!
 //! Holds carry over to the next attempt. So do the collections that failed the second check: that
-//! attempt describes them first, and takes its timestamp from those descriptions. After a failure of
+//! attempt describes them first. After a failure of
 //! the first check, the store defers its deletions for longer than an attempt takes.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -79,9 +79,8 @@ impl CutBuilder<'_> {
         &mut self,
     ) -> Result<Option<(Timestamp, Vec<(Collection, CollectionDescription)>)>> {
         let (client, started_at) = (self.lease.client(), Instant::now());
-        let min_timestamp = client.get_timestamp().await?;
-        let mut described = self.describe(self.contended.iter()).await?;
-        let timestamp = described.iter().map(|(_, it)| it.closed).min().unwrap_or(min_timestamp);
+        let timestamp = client.get_timestamp().await?;
+        let mut described = self.describe(self.contended.iter(), timestamp).await?;
         if !self.hold_created_collections().await? {
             let duration = MAX_DELETION_DELAY.min(MIN_DELETION_DELAY + 4 * started_at.elapsed());
             match self.lease.defer_deletions(duration).await {
@@ -91,11 +90,8 @@ impl CutBuilder<'_> {
             }
             return Ok(None);
         }
-        if timestamp < min_timestamp {
-            return Ok(None);
-        }
         let remaining = self.held.values().filter(|it| !self.contended.contains(it));
-        described.extend(self.describe(remaining).await?);
+        described.extend(self.describe(remaining, timestamp).await?);
         described.retain(|(_, it)| {
             it.created_at <= timestamp && it.dropped_at.is_none_or(|time| time >= timestamp)
         });
@@ -119,9 +115,11 @@ impl CutBuilder<'_> {
     async fn describe(
         &self,
         collections: impl Iterator<Item = &Collection>,
+        timestamp: Timestamp,
     ) -> Result<Vec<(Collection, CollectionDescription)>> {
         let collections: Vec<_> = collections.cloned().collect();
-        let descriptions = self.lease.client().describe_collections(&collections).await?;
+        let descriptions =
+            self.lease.client().describe_with_metadata_at(&collections, timestamp).await?;
         Ok(collections.into_iter().zip(descriptions).collect())
     }
 

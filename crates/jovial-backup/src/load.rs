@@ -108,7 +108,8 @@ async fn load_source(
         async |rows: &Rows| append_rows(rows, writer.upper(), writer.upper().next()).await;
     let timestamp = record.get_snapshot().timestamp;
     let rows = write_batches(backup, record, 0, timestamp.0, append_batch).await?;
-    retry_overloaded(async || append_rows(&rows, timestamp, timestamp).await).await?;
+    let readable_from = if record.is_in_gap { timestamp.next() } else { timestamp };
+    retry_overloaded(async || append_rows(&rows, timestamp, readable_from).await).await?;
 
     for records in record.later_updates.chunk_by(|left, right| left.timestamp == right.timestamp) {
         let (mut append, timestamp) = (writer.begin_append(), records[0].timestamp);

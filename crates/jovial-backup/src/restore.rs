@@ -21,7 +21,7 @@ use jovial_reconciler::{ViewDefinition, define_views, list_views};
 
 use crate::archive::{Backup, CONCURRENCY, CollectionRecord, Manifest};
 use crate::backup::read_wall_clock;
-use crate::checksum::{Contents, compute_collection_checksum};
+use crate::checksum::{Contents, compute_scan_checksum, scan_stored_rows};
 use crate::import::restore_import_progress;
 use crate::load::{load_rows, mark_incomplete, retry_overloaded};
 
@@ -244,7 +244,8 @@ impl<'a> Restore<'a> {
             }
             CollectionKind::Source => (None, record.upper.previous()),
         };
-        Ok(compute_collection_checksum(self.client(), collection, ReadTime::At(time)).await?.1)
+        let scan = scan_stored_rows(self.client(), collection, time, record.is_in_gap).await?;
+        Ok(compute_scan_checksum(scan).await?)
     }
 
     async fn restore_collection(&self, destination: &Destination<'_>) -> Result<()> {

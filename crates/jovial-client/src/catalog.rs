@@ -10,7 +10,7 @@ use jovial_proto::control::{
 };
 use jovial_proto::data::{CollectionDescription, DataRequest, DataResponse};
 use jovial_types::limits::MAX_TRANSACTION_COLLECTIONS;
-use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, GroupId, Result};
+use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, GroupId, Result, Timestamp};
 use rand::seq::IndexedRandom;
 use tokio::time::Instant;
 
@@ -172,8 +172,12 @@ impl Client {
     ) -> Result<()> {
         let mut confirmations = Vec::new();
         for partition in partitions {
-            let request =
-                DataRequest::Describe { partition, collections: Vec::new(), catalog_version };
+            let request = DataRequest::Describe {
+                partition,
+                collections: Vec::new(),
+                catalog_version,
+                metadata_at: Timestamp::MAX,
+            };
             confirmations
                 .push(self.call_data(Call::new(partition, Effect::Query, deadline), request));
         }
@@ -401,6 +405,16 @@ impl Client {
         &self,
         collections: &[Collection],
     ) -> Result<Vec<CollectionDescription>> {
+        self.describe_with_metadata_at(collections, Timestamp::MAX).await
+    }
+
+    /// Like [`Self::describe_collections`], with the metadata as of the recent time `metadata_at`.
+    /// Where the store no longer knows that, `metadata_changed_at` is above `metadata_at`.
+    pub async fn describe_with_metadata_at(
+        &self,
+        collections: &[Collection],
+        metadata_at: Timestamp,
+    ) -> Result<Vec<CollectionDescription>> {
         let deadline = self.get_deadline();
         let describe = |partition, indexes: Vec<usize>| async move {
             let ids = BTreeSet::from_iter(indexes.iter().map(|index| collections[*index].id()));
@@ -413,6 +427,7 @@ impl Client {
                     partition,
                     collections: batch.clone(),
                     catalog_version: 0,
+                    metadata_at,
                 };
                 let response =
                     self.call_data(Call::new(partition, Effect::Query, deadline), request).await?;

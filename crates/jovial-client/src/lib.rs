@@ -62,7 +62,7 @@ pub use jovial_proto::control::{
     OwnerKind, Quota, split_collection_name, validate_name,
 };
 pub use jovial_proto::data::{CollectionDescription, HoldDescription};
-pub use jovial_proto::read::{ReadChunk, ReadTime};
+pub use jovial_proto::read::{QueryOptions, ReadChunk, ReadTime};
 pub use jovial_types::*;
 
 pub use crate::catalog::{CatalogChange, CatalogWatch, CollectionSpec};

@@ -22,7 +22,13 @@ pub enum DataRequest {
     Read(ReadRequest),
     /// Returns `Descriptions`, linearizably. Waits until the partition has applied the catalog
     /// through `catalog_version`, so it also confirms a create, a drop or a change of retention.
-    Describe { partition: GroupId, collections: Vec<CollectionId>, catalog_version: u64 },
+    /// The metadata is that of `metadata_at` if the leader still knows it, or else the current one.
+    Describe {
+        partition: GroupId,
+        collections: Vec<CollectionId>,
+        catalog_version: u64,
+        metadata_at: Timestamp,
+    },
     /// Returns `Holds`: a page of those on `collections`, or on every collection if it is empty.
     /// `after` is the `next` of the previous page.
     ListHolds { partition: GroupId, collections: Vec<CollectionId>, after: Option<(LeaseId, u64)> },
@@ -195,6 +201,20 @@ pub struct CollectionDescription {
     pub metadata_changed_at: Timestamp,
     /// Every later change of the metadata is above this, and a later `dropped_at` at or above it.
     pub closed: Timestamp,
+}
+
+impl CollectionDescription {
+    /// Returns a number that rises whenever the offsets of a source may have been given other
+    /// updates: by a drop and a create, a restore or a forced recovery. It starts at 0.
+    pub fn history_version(&self) -> u64 {
+        find_history_version(&self.gaps)
+    }
+}
+
+/// Returns the end of the latest of `gaps` that was left while the source's upper was an offset.
+pub fn find_history_version(gaps: &[(Timestamp, Timestamp)]) -> u64 {
+    let gaps = gaps.iter().filter(|(start, _)| *start == Timestamp::TIMELINE_START);
+    gaps.map(|(_, end)| end.0).max().unwrap_or(0)
 }
 
 /// One hold set on one partition.

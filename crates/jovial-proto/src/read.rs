@@ -42,6 +42,18 @@ pub struct Query {
     pub updates_after: Option<Timestamp>,
     /// The `next` cursor of the previous page.
     pub cursor: Option<Cursor>,
+    pub options: QueryOptions,
+}
+
+/// Changes what a read refuses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueryOptions {
+    /// Returns a count beyond 64 bits as several equal rows, as a read of updates always does.
+    pub can_split_counts: bool,
+    /// Returns the sum of the stored updates at a time in a gap, which is not the contents.
+    pub can_read_gaps: bool,
+    /// Refuses a read at or after an offset if a target's history version is above this.
+    pub history_version: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -57,12 +57,13 @@ impl PinnedRead {
         query: Query,
     ) -> Self {
         let data = pin_data(&group.state.lock(), timestamp, &query);
-        let can_split_counts = query.updates_after.is_some();
+        let can_split_counts = query.options.can_split_counts || query.updates_after.is_some();
         Self { shared, group, timestamp, query, data, can_split_counts }
     }
 
     /// Returns a count beyond 64 bits as several equal rows, as a read of updates always does.
-    pub fn allow_split_counts(self) -> Self {
+    #[cfg(test)]
+    pub(crate) fn allow_split_counts(self) -> Self {
         Self { can_split_counts: true, ..self }
     }
 

@@ -57,9 +57,6 @@ impl ReadTask {
                 Some(responder.respond(reads::convert_page(page)))
             }
             reader => {
-                // A move must carry a count that no client can read.
-                let is_move = matches!(reader, Reader::Plane { .. });
-                let read = if is_move { read.allow_split_counts() } else { read };
                 member.reads.submit(read, is_scan, reader);
                 None
             }

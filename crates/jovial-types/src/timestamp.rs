@@ -16,6 +16,8 @@ impl Timestamp {
     pub const MIN: Self = Self(0);
     /// The highest timestamp.
     pub const MAX: Self = Self(u64::MAX);
+    /// September 2001. A source's writer chooses its timestamps, and lower ones are offsets, not times.
+    pub const TIMELINE_START: Self = Self(1_000_000_000_000_000);
 
     /// Returns the timestamp one microsecond later.
     #[must_use]

@@ -9,8 +9,8 @@ use std::time::Duration;
 use common::{TIMEOUT, TestCluster, create_command, run_command, wait_for, wait_until};
 use jovial_backup::{Backup, SavedCollection, create_backup};
 use jovial_client::{
-    Client, ClientConfig, CollectionSpec, ErrorKind, Lease, LeaseOptions, OwnerKind, ReadTarget,
-    ReadTime, Row, Rows, Timestamp,
+    Client, ClientConfig, CollectionSpec, ErrorKind, Lease, LeaseOptions, ListenOptions,
+    ListenStart, OwnerKind, ReadTarget, ReadTime, Row, Rows, Timestamp,
 };
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -221,6 +221,126 @@ async fn back_up_the_metadata_that_belongs_to_the_rows() {
         }
     };
     back_up_during_changes(&lease, change_tables, check).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn back_up_while_metadata_changes_on_every_partition() {
+    let cluster = TestCluster::start(3);
+    let lease = open_lease(cluster.addresses()).await;
+    let specs: Vec<_> = (0..24).map(|index| CollectionSpec::table(format!("t{index}/t"))).collect();
+    let tables = lease.client().create_collections(&specs).await.unwrap();
+    let change_metadata = async |table| {
+        for version in 0.. {
+            lease.set_metadata(table, version, version.to_string()).await.unwrap();
+        }
+    };
+    let change =
+        async |_| drop(futures::future::join_all(tables.iter().map(&change_metadata)).await);
+    let check = async |backup: Backup| assert_eq!(backup.summarize().collection_count, 24);
+    back_up_during_changes(&lease, change, check).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn back_up_a_table_that_moves() {
+    let (cluster, files) = (TestCluster::start(3), Files::new());
+    let lease = open_lease(cluster.addresses()).await;
+    let client = lease.client();
+    cluster.run(&["import", "acme/orders", &files.write_rows("rows", 5000)]);
+    cluster.run(&["collection", "create", "other/orders"]);
+    let tables = client.resolve_collections(&["acme/orders", "other/orders"]).await.unwrap();
+    let partitions = [tables[0].partition(), tables[1].partition()];
+    assert_ne!(partitions[0], partitions[1]);
+    let move_table = async |index: u64| {
+        let destination = partitions[index as usize % 2].0.to_string();
+        let mut command = cluster.create_command(&["collection", "move", "acme/orders"]);
+        command.args(["--to", &destination]);
+        tokio::task::spawn_blocking(|| run_command(command, "")).await.unwrap().expect_success();
+    };
+    let check = async |backup: Backup| {
+        backup.verify_rows().await.unwrap();
+        assert_eq!(backup.summarize().row_count, 5000);
+    };
+    back_up_during_changes(&lease, move_table, check).await;
+}
+
+#[test]
+fn restore_a_count_beyond_64_bits() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    cluster.run(&["collection", "create", "acme/orders"]);
+    let add_count = |table, diff: i64| {
+        let line = json!({"writes": [{"table": table, "key": "k", "value": "", "diff": diff}]});
+        cluster.run_with_input(&["commit"], line.to_string()).expect_success();
+    };
+    [i64::MAX, i64::MAX, 7].into_iter().for_each(|diff| add_count("acme/orders", diff));
+    cluster.run(&["backup", &files.get_path("backup")]);
+    cluster.run(&["restore", &files.get_path("backup"), "--tenant", "acme", "--as", "copy"]);
+    cluster.run_with_input(&["read", "copy/orders"], "").expect_error("invalid");
+    (0..2).for_each(|_| add_count("copy/orders", -i64::MAX));
+    assert_eq!(cluster.run(&["read", "copy/orders"])[0]["rows"][0]["count"], 7);
+}
+
+fn build_rows(key: &str) -> Rows {
+    Rows::from_iter([Row { key: key.as_bytes(), value: b"", diff: 1 }])
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn back_up_a_source_whose_writer_is_inside_a_gap() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let lease = open_lease(cluster.addresses()).await;
+    let client = lease.client();
+    client.create_collections(&[CollectionSpec::source("first/events")]).await.unwrap();
+    let start = client.get_timestamp().await.unwrap() - Duration::from_secs(3600);
+    // The second append replays times that the first restore has lost.
+    for (tenant, copy, timestamp) in [("first", "second", start), ("second", "third", start.next())]
+    {
+        let source = client.resolve_collection(&format!("{tenant}/events")).await.unwrap();
+        let writer = lease.open_writer(&source).await.unwrap();
+        let updates = vec![(timestamp, build_rows(tenant))];
+        writer.compare_and_append(writer.upper(), timestamp.next(), updates).await.unwrap();
+        let show = ["collection", "show", source.name()];
+        wait_until("compaction", || cluster.run(&show)[0]["since"].as_u64() > Some(0));
+        cluster.run(&["backup", &files.get_path(tenant)]);
+        cluster.run(&["restore", &files.get_path(tenant), "--tenant", tenant, "--as", copy]);
+    }
+    let source = client.resolve_collection("third/events").await.unwrap();
+    let lost = client.read(&[ReadTarget::all(&source)], ReadTime::At(start.next())).await;
+    assert_eq!(lost.unwrap_err().kind, ErrorKind::Compacted);
+    let writer = lease.open_writer(&source).await.unwrap();
+    writer.compare_and_append(Timestamp(start.0 + 2), Timestamp::MAX, Vec::new()).await.unwrap();
+    assert_eq!(cluster.read_keys("third/events"), ["first", "second"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_to_resume_from_an_offset_of_a_replaced_history() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let lease = open_lease(cluster.addresses()).await;
+    let (client, name, backup) = (lease.client(), "acme/events", files.get_path("backup"));
+    let create = ["collection", "create", name, "--kind", "source", "--retention", "1h"];
+    cluster.run(&create);
+    cluster.run(&["backup", &backup]);
+    let mut previous_version = None;
+    for replace in [&create[..], &["restore", &backup], &create] {
+        let source = client.resolve_current_collections(&[name]).await.unwrap().remove(0);
+        let writer = lease.open_writer(&source).await.unwrap();
+        let updates = [3, 7].map(|offset| (Timestamp(offset), build_rows("key"))).into();
+        writer.compare_and_append(Timestamp::MIN, Timestamp(10), updates).await.unwrap();
+        let lines = cluster.run(&["listen", name, "--at", "5", "--until", "5"]);
+        let version = lines.last().unwrap()["history_version"].as_u64().unwrap_or(0);
+        assert_eq!(client.describe_collection(&source).await.unwrap().history_version(), version);
+        let resume = ["listen", name, "--after", "5", "--until", "9", "--history-version"];
+        assert_eq!(
+            cluster.run(&[&resume[..], &[&version.to_string()]].concat())[0]["timestamp"],
+            7
+        );
+        if let Some(history_version) = previous_version.replace(version) {
+            let options = ListenOptions { history_version, ..ListenOptions::default() };
+            let (targets, start) = ([ReadTarget::all(&source)], ListenStart::After(Timestamp(5)));
+            let mut listen = lease.listen_with(&targets, start, options).await.unwrap();
+            assert_eq!(listen.next_batch().await.unwrap_err().kind, ErrorKind::Compacted);
+        }
+        cluster.run(&["collection", "drop", name]);
+        cluster.run(replace);
+    }
 }
 
 #[test]

@@ -137,16 +137,20 @@ class Client:
             yield from decode_rows(pages)
 
     def listen(
-        self, *targets: Target | str, from_timestamp: int | None = None
+        self, *targets: Target | str, from_timestamp: int | None = None, history_version: int = 0
     ) -> Generator[Batch, None, None]:
         """Yields the latest contents as the first batch, and then every later update once.
 
         With `from_timestamp`, such as an earlier batch's `upper`, yields only the updates at or
-        above it. Resumes through another session if one fails.
+        above it. Resumes through another session if one fails. An offset of a source also needs the
+        `history_version` that `describe_collection` gave before that offset was read.
         """
         encoded_targets = [encode_target(target) for target in targets]
         request = api.ListenRequest(
-            targets=encoded_targets, from_timestamp=from_timestamp, as_batches=True
+            targets=encoded_targets,
+            from_timestamp=from_timestamp,
+            history_version=history_version,
+            as_batches=True,
         )
         while True:
             updates: list[Update] = []
@@ -200,6 +204,7 @@ class Client:
             retention_ms=response.retention_ms,
             metadata=response.metadata,
             metadata_version=response.metadata_version,
+            history_version=response.history_version,
         )
 
     def set_metadata(self, name: str, metadata: Data, *, expected_version: int) -> int:

@@ -105,6 +105,7 @@ class CollectionDescription(Collection):
     retention_ms: int
     metadata: bytes
     metadata_version: int
+    history_version: int = 0
 
 
 @dataclass(frozen=True)

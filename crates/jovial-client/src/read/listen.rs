@@ -13,13 +13,14 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use jovial_proto::read::{PAGE_BYTES, ReadChunk, ReadPage, ReadTime};
+use jovial_proto::read::{PAGE_BYTES, QueryOptions, ReadChunk, ReadPage, ReadTime};
 use jovial_types::{CollectionKind, Error, ErrorKind, Result, Timestamp};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::pager::{Pager, request_page};
+use super::time::list_sources;
 use super::{ReadTarget, Scan, build_stopped_error, list_collections};
 use crate::backoff::{Backoff, is_transient};
 use crate::{Client, Collection, HoldMode, Lease, ReadHold};
@@ -60,6 +61,9 @@ pub struct ListenOptions {
     /// Whether the listen holds its targets at what it has delivered, which is the default. With
     /// `false`, the caller must hold them, or a slow listen fails with `Compacted`.
     pub is_held: bool,
+    /// For a start `After` an offset of a source: the [`Listen::history_version`] under which that
+    /// offset was read. If the source's is higher, the listen fails with `Compacted`. 0 by default.
+    pub history_version: u64,
 }
 
 impl Default for ListenOptions {
@@ -68,6 +72,7 @@ impl Default for ListenOptions {
             progress_interval: Duration::from_millis(250),
             min_poll_interval: Duration::ZERO,
             is_held: true,
+            history_version: 0,
         }
     }
 }
@@ -99,6 +104,7 @@ pub struct Listen {
     /// What ended the listen. Every later call returns it.
     error: Option<Error>,
     start_timestamp: Timestamp,
+    history_version: u64,
     /// The `upper` of the previous batch.
     upper: Timestamp,
     hold: Option<ReadHold>,
@@ -152,7 +158,16 @@ impl Lease {
             };
             hold = Some(held);
         }
-        let feeds = Pager::partition_targets(targets, Some(start_timestamp))?
+        let history_version = match start {
+            ListenStart::Snapshot(_) if start_timestamp < Timestamp::TIMELINE_START => {
+                let sources = client.describe_collections(&list_sources(&collections)).await?;
+                sources.iter().map(|source| source.history_version()).max().unwrap_or(0)
+            }
+            _ => options.history_version,
+        };
+        let query_options =
+            QueryOptions { history_version: Some(history_version), ..QueryOptions::default() };
+        let feeds = Pager::partition_targets(targets, Some(start_timestamp), query_options)?
             .into_iter()
             .map(Feed::new)
             .collect();
@@ -174,13 +189,15 @@ impl Lease {
             sender,
         };
         let task = client.router().runtime().spawn(async move {
-            let Err(error) = merger.deliver_all(snapshot_targets, start_timestamp).await;
+            let Err(error) =
+                merger.deliver_all(snapshot_targets, start_timestamp, query_options).await;
             let _ = merger.sender.send(Err(error)).await;
         });
         Ok(Listen {
             lease: self.clone(),
             error: None,
             start_timestamp,
+            history_version,
             upper: start_timestamp,
             hold,
             batches,
@@ -213,6 +230,12 @@ impl Listen {
     /// Returns the timestamp of the snapshot, or the one that the updates follow.
     pub fn start_timestamp(&self) -> Timestamp {
         self.start_timestamp
+    }
+
+    /// Returns the [`ListenOptions::history_version`] with which to resume from an upper that is an
+    /// offset, below [`Timestamp::TIMELINE_START`].
+    pub fn history_version(&self) -> u64 {
+        self.history_version
     }
 
     /// Asks for progress through `timestamp` now, not at the next progress interval. Tables are
@@ -320,12 +343,20 @@ impl Merger {
         &mut self,
         snapshot_targets: Option<Vec<ReadTarget>>,
         start: Timestamp,
+        options: QueryOptions,
     ) -> Result<std::convert::Infallible> {
         if let Some(targets) = snapshot_targets {
             // The timeout of a page must not end a listen, which has no deadline.
             let client = self.client.with_timeout(Duration::MAX);
             let start_scan = || {
-                client.start_scan(&targets, None, ReadTime::At(start), true, client.get_deadline())
+                client.start_scan(
+                    &targets,
+                    None,
+                    ReadTime::At(start),
+                    options,
+                    true,
+                    client.get_deadline(),
+                )
             };
             deliver_snapshot(crate::backoff::retry_transient(start_scan).await?, &self.sender)
                 .await?;

@@ -7,7 +7,7 @@ mod time;
 
 use std::collections::VecDeque;
 
-use jovial_proto::read::{ReadChunk, ReadTime};
+use jovial_proto::read::{QueryOptions, ReadChunk, ReadTime};
 use jovial_types::{Error, ErrorKind, KeyRange, Result, Row, Rows, Timestamp};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -155,10 +155,20 @@ impl Client {
     /// one page holds its targets until it ends, under the client's latest lease, or under one that
     /// it opens.
     pub async fn scan(&self, targets: &[ReadTarget], time: ReadTime) -> Result<Scan> {
+        self.scan_with(targets, time, QueryOptions::default()).await
+    }
+
+    /// Like [`Self::scan`], with the `options` that a copy of a collection needs.
+    pub async fn scan_with(
+        &self,
+        targets: &[ReadTarget],
+        time: ReadTime,
+        options: QueryOptions,
+    ) -> Result<Scan> {
         let deadline = self.get_deadline();
         let mut choice_count = 1;
         loop {
-            match self.start_scan(targets, None, time, false, deadline).await {
+            match self.start_scan(targets, None, time, options, false, deadline).await {
                 Err(error)
                     if error.kind == ErrorKind::Compacted
                         && !matches!(time, ReadTime::At(_))
@@ -190,7 +200,16 @@ impl Client {
                 "the updates end before they start: after={after}, timestamp={timestamp}"
             )));
         }
-        let scan = self.start_scan(targets, Some(after), time, false, self.get_deadline()).await;
+        let scan = self
+            .start_scan(
+                targets,
+                Some(after),
+                time,
+                QueryOptions::default(),
+                false,
+                self.get_deadline(),
+            )
+            .await;
         scan.map_err(|error| self.interpret_read_error(error, targets))
     }
 
@@ -203,7 +222,7 @@ impl Client {
         deadline: Instant,
     ) -> Result<()> {
         let targets = [ReadTarget::range(collection, KeyRange::new("", ""))];
-        let pager = Pager::partition_targets(&targets, None)?.remove(0);
+        let pager = Pager::partition_targets(&targets, None, QueryOptions::default())?.remove(0);
         pager.advance(self, timestamp, deadline).await.map(drop)
     }
 
@@ -213,10 +232,11 @@ impl Client {
         targets: &[ReadTarget],
         after: Option<Timestamp>,
         mut time: ReadTime,
+        options: QueryOptions,
         is_held: bool,
         deadline: Instant,
     ) -> Result<Scan> {
-        let mut unstarted = Pager::partition_targets(targets, after)?;
+        let mut unstarted = Pager::partition_targets(targets, after, options)?;
         let collections = || targets.iter().map(|target| &target.collection);
         if let Some(bound) =
             if let ReadTime::At(timestamp) = time { Some(timestamp) } else { after }

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use jovial_proto::Refusal;
 use jovial_proto::data::{DataRequest, DataResponse};
-use jovial_proto::read::{self, Cursor, Query, ReadChunk, ReadPage, ReadRequest, ReadTime};
+use jovial_proto::read::{
+    self, Cursor, Query, QueryOptions, ReadChunk, ReadPage, ReadRequest, ReadTime,
+};
 use jovial_types::{GroupId, Result, Timestamp};
 use tokio::time::Instant;
 
@@ -28,6 +30,7 @@ pub(super) struct Pager {
     after: Option<Timestamp>,
     /// The timestamp of a read that has more pages, and where they start.
     continuation: Option<(Timestamp, Cursor)>,
+    options: QueryOptions,
 }
 
 impl Pager {
@@ -35,19 +38,27 @@ impl Pager {
     pub fn partition_targets(
         targets: &[ReadTarget],
         after: Option<Timestamp>,
+        options: QueryOptions,
     ) -> Result<Vec<Self>> {
         targets.iter().try_for_each(ReadTarget::validate)?;
-        Ok(Self::group_targets((0..).zip(targets.iter().cloned()), after))
+        Ok(Self::group_targets((0..).zip(targets.iter().cloned()), after, options))
     }
 
     fn group_targets(
         targets: impl IntoIterator<Item = (u32, ReadTarget)>,
         after: Option<Timestamp>,
+        options: QueryOptions,
     ) -> Vec<Self> {
         let groups =
             group_by_partition(targets, |(_, target)| target.collection.partition()).into_iter();
         groups
-            .map(|(partition, targets)| Self { partition, targets, after, continuation: None })
+            .map(|(partition, targets)| Self {
+                partition,
+                targets,
+                after,
+                continuation: None,
+                options,
+            })
             .collect()
     }
 
@@ -86,6 +97,7 @@ impl Pager {
             targets: self.targets.iter().map(convert).collect(),
             updates_after: self.after,
             cursor,
+            options: self.options,
         };
         let call = Call::new(self.partition, Effect::Query, deadline);
         (call, DataRequest::Read(ReadRequest { partition: self.partition, time, query, max_wait }))
@@ -185,14 +197,14 @@ impl Pager {
             return vec![self];
         }
         let Some((timestamp, cursor)) = self.continuation else {
-            return Self::group_targets(self.targets, self.after);
+            return Self::group_targets(self.targets, self.after, self.options);
         };
         let later = self.targets.split_off(cursor.target_index as usize + 1);
-        let mut pagers = Self::group_targets(self.targets.pop(), self.after);
+        let mut pagers = Self::group_targets(self.targets.pop(), self.after, self.options);
         let earlier_after = if self.after.is_some() { cursor.timestamp } else { timestamp };
         pagers[0].continuation = Some((timestamp, Cursor { target_index: 0, ..cursor }));
-        pagers.extend(Self::group_targets(self.targets, Some(earlier_after)));
-        pagers.extend(Self::group_targets(later, self.after));
+        pagers.extend(Self::group_targets(self.targets, Some(earlier_after), self.options));
+        pagers.extend(Self::group_targets(later, self.after, self.options));
         pagers
     }
 }
@@ -223,7 +235,8 @@ mod tests {
         let build_table =
             |id| Collection::new(CollectionId(id), "a/b".into(), CollectionKind::Table, GroupId(2));
         let targets = [1, 2, 3].map(|id| ReadTarget::all(&build_table(id)));
-        let mut pager = Pager::partition_targets(&targets, after).unwrap().remove(0);
+        let mut pager =
+            Pager::partition_targets(&targets, after, QueryOptions::default()).unwrap().remove(0);
         let cursor = Cursor {
             timestamp: cursor_timestamp,
             target_index: 1,

@@ -106,6 +106,7 @@ fn build_probe(group: GroupId) -> Request {
             partition,
             collections: Vec::new(),
             catalog_version: 0,
+            metadata_at: jovial_types::Timestamp::MAX,
         }),
     }
 }

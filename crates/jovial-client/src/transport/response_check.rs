@@ -5,7 +5,7 @@ use jovial_proto::data::{DataRequest, DataResponse, Mutation, Outcome};
 use jovial_proto::{Request, Response};
 use jovial_types::{Error, ErrorKind, Result};
 
-/// Fails with `Indeterminate` if `response` has another number of entries than `request`, or names
+/// Fails with `Indeterminate` if `response` has a number of entries that does not fit `request`, or names
 /// a target that `request` lacks. Callers check the variant, with `extract_response`.
 pub fn check_response(request: &Request, response: &Response) -> Result<()> {
     let is_consistent = match (request, response) {
@@ -34,7 +34,8 @@ fn is_data_consistent(request: &DataRequest, response: &DataResponse) -> bool {
             indexes.all(|index| (index as usize) < read.query.targets.len())
         }
         (DataRequest::Describe { collections, .. }, DataResponse::Descriptions(descriptions)) => {
-            descriptions.len() == collections.len()
+            // A response ends early if the metadata is large.
+            descriptions.len() <= collections.len()
         }
         (DataRequest::ResolveNames(names), DataResponse::Entries(entries)) => {
             entries.len() == names.len()
@@ -70,7 +71,7 @@ mod tests {
         let request = Request::Data(DataRequest::Read(ReadRequest {
             partition: GroupId(2),
             time: ReadTime::Latest,
-            query: Query { targets, updates_after: None, cursor: None },
+            query: Query { targets, ..Query::default() },
             max_wait: std::time::Duration::ZERO,
         }));
         for target_index in 0..2 {

@@ -159,9 +159,15 @@ impl DataPlane {
                 let reads = &mut self.get_leader(partition)?.reads;
                 reads.add_writer(now.monotonic, caller, source, above, max_wait);
             }
-            DataRequest::Describe { partition, collections, catalog_version } => {
+            DataRequest::Describe { partition, collections, catalog_version, metadata_at } => {
                 let (state, leader) = self.get_led_partition(partition)?;
-                leader.catalog_sync.describe_at(state, catalog_version, caller, collections)?;
+                leader.catalog_sync.describe_at(
+                    state,
+                    catalog_version,
+                    caller,
+                    collections,
+                    metadata_at,
+                )?;
             }
             DataRequest::ListHolds { partition, collections, after } => {
                 let responder = Responder::Holds(caller, collections, after);

@@ -332,8 +332,12 @@ mod tests {
     fn charge_describe_for_metadata_and_leave_memory_to_other_connections() {
         let admission = Arc::new(Admission::new(4096, 16 << 20, || Monotonic::ZERO));
         let collections = (1..=64).map(CollectionId).collect();
-        let request =
-            DataRequest::Describe { partition: GroupId(2), collections, catalog_version: 0 };
+        let request = DataRequest::Describe {
+            partition: GroupId(2),
+            collections,
+            catalog_version: 0,
+            metadata_at: jovial_types::Timestamp::MAX,
+        };
         let fill_share = |connection| {
             let (access_set, tenants) = (AccessSet(&request), TenantIndex::default());
             let admit =

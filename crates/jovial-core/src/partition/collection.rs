@@ -1,10 +1,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use jovial_proto::data::find_history_version;
 use jovial_types::{
     CollectionId, CollectionKind, Error, ErrorKind, GroupId, LeaseId, Result, Timestamp,
 };
 use serde::{Deserialize, Serialize};
+
+use super::metadata_history::MetadataVersion;
 
 /// The replicated state of one collection, apart from its data and its holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +86,11 @@ impl Collection {
         self.writer.map_or(0, |(generation, _)| generation)
     }
 
+    pub(super) fn get_metadata_version(&self) -> MetadataVersion {
+        let (version, changed_at) = (self.metadata_version, self.metadata_changed_at);
+        MetadataVersion { version, metadata: self.metadata.clone(), changed_at }
+    }
+
     /// Returns the metadata version or the generation that follows `current`.
     pub fn get_next_version(&self, current: u64) -> u64 {
         current.max(self.version_floor) + 1
@@ -99,6 +107,24 @@ impl Collection {
         let skip_gap =
             |it, &(start, end): &(_, _)| if (start..end).contains(&it) { end } else { it };
         self.gaps.iter().fold(timestamp, skip_gap)
+    }
+
+    /// Returns `compacted` if `position` is an offset of a history that has been replaced since the
+    /// reader learned `known_version`.
+    pub fn check_history_version(
+        &self,
+        id: CollectionId,
+        position: Timestamp,
+        known_version: u64,
+    ) -> Result<()> {
+        let current_version = find_history_version(&self.gaps);
+        if position >= Timestamp::TIMELINE_START || known_version >= current_version {
+            return Ok(());
+        }
+        let message = format!(
+            "source {id} was created again, restored or recovered, so a listen from an offset needs the history version under which that offset was read: timestamp={position}, history_version={known_version}, current_history_version={current_version}"
+        );
+        Err(Error::new(ErrorKind::Compacted, message))
     }
 
     /// Returns `compacted` unless the contents at every time in `first..=last` are known.

@@ -8,10 +8,6 @@ use jovial_types::{CollectionId, CollectionKind, LeaseId, Timestamp};
 use super::{Collection, Partition, Placement, Rules};
 use crate::control::is_forced_term;
 
-/// September 2001. A source's writer chooses its timestamps, and lower ones are not times at all,
-/// so a gap in the timeline leaves them readable.
-const TIMELINE_START: Timestamp = Timestamp(1_000_000_000_000_000);
-
 impl Partition {
     /// Returns the state of a collection that the catalog has created.
     pub(super) fn create_collection(&mut self, placement: &Placement) -> Collection {
@@ -30,7 +26,7 @@ impl Partition {
                 CollectionKind::Table => state.since = state.since.max(start),
                 // A restore appends the history that its backup has.
                 CollectionKind::Source if placement.is_hidden => {}
-                CollectionKind::Source => state.add_gap(TIMELINE_START, start),
+                CollectionKind::Source => state.add_gap(Timestamp::TIMELINE_START, start),
             }
         }
         state
@@ -49,7 +45,9 @@ impl Partition {
             CollectionKind::Table => {
                 state.add_gap(state.since, if has_undecided { stamp } else { state.last_write })
             }
-            CollectionKind::Source => state.add_gap(state.source_upper.max(TIMELINE_START), stamp),
+            CollectionKind::Source => {
+                state.add_gap(state.source_upper.max(Timestamp::TIMELINE_START), stamp)
+            }
         }
     }
 
@@ -71,7 +69,7 @@ impl Partition {
                     state.add_gap(upper, end);
                 }
                 CollectionKind::Source => {
-                    state.add_gap(state.source_upper.max(TIMELINE_START), end);
+                    state.add_gap(state.source_upper.max(Timestamp::TIMELINE_START), end);
                     // A lost entry may have superseded the write handle. No lease has the id 0.
                     state.writer = state.writer.map(|(generation, _)| (generation, LeaseId(0)));
                 }

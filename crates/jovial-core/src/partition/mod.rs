@@ -13,6 +13,7 @@ mod compaction;
 mod history;
 mod holds;
 mod jumps;
+mod metadata_history;
 mod mutations;
 mod placement;
 mod range_set;
@@ -40,6 +41,7 @@ pub use self::command::{
 pub use self::holds::HoldSetId;
 use self::holds::{Durability, HoldTable};
 use self::jumps::TimelineJumps;
+use self::metadata_history::MetadataHistory;
 pub use self::placement::{
     Import, ImportPage, ImportProgress, MovedCollection, Placement, PlacementRole,
 };
@@ -82,6 +84,8 @@ pub struct Partition {
     lost_until: Option<Timestamp>,
     /// While `closed` is below this, a dropped collection stays as if it were held.
     deletions_deferred_until: Timestamp,
+    #[serde(skip)]
+    metadata_history: MetadataHistory,
     /// `closed` before the entry that is being applied.
     #[serde(skip)]
     previous_closed: Timestamp,
@@ -105,6 +109,7 @@ impl Partition {
             self.collections.restore_order();
         }
         self.raise_closed(entry.stamp);
+        self.metadata_history.evict_versions(self.closed);
     }
 
     fn apply_command(&mut self, command: &Command, effects: &mut Vec<Effect>) -> Applied {
@@ -279,15 +284,19 @@ impl Partition {
     }
 
     /// Describes a prefix of `collections`, which is all of them unless their metadata is large.
+    /// The metadata is that of `metadata_at` if it is still known, or else the current one.
     pub fn describe_collections(
         &self,
         collections: &[CollectionId],
+        metadata_at: Timestamp,
     ) -> Vec<Option<CollectionDescription>> {
         let mut byte_count = 0;
         let fits = |collection: &&CollectionId| {
             let is_below_limit = byte_count < MAX_DESCRIPTION_BYTES;
             let state = self.collections.get(*collection);
             byte_count += state.map_or(0, |it| it.metadata.len() + size_of_val(&it.gaps[..]));
+            let earlier = self.metadata_history.find_version(**collection, metadata_at);
+            byte_count += earlier.map_or(0, |it| it.metadata.len());
             is_below_limit
         };
         let collections = &collections[..collections.iter().take_while(fits).count()];
@@ -296,13 +305,15 @@ impl Partition {
             let state = self.get_served(*collection).ok()?;
             let undecided =
                 self.find_lowest_undecided(*collection).map(|undecided| &undecided.transaction);
+            let earlier = self.metadata_history.find_version(*collection, metadata_at);
+            let metadata = earlier.cloned().unwrap_or_else(|| state.get_metadata_version());
             Some(CollectionDescription {
                 since: state.since,
                 upper: self.get_upper(*collection, state),
                 retention: state.retention,
                 is_dropped: state.is_dropped(),
-                metadata_version: state.metadata_version,
-                metadata: state.metadata.clone(),
+                metadata_version: metadata.version,
+                metadata: metadata.metadata,
                 writer: state.writer,
                 gaps: state.gaps.clone(),
                 undecided: undecided
@@ -310,7 +321,7 @@ impl Partition {
                 lowest_hold,
                 created_at: state.created_at,
                 dropped_at: state.dropped_at,
-                metadata_changed_at: state.metadata_changed_at,
+                metadata_changed_at: metadata.changed_at,
                 closed: self.closed,
             })
         };

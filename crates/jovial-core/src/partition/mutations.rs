@@ -101,6 +101,10 @@ impl Partition {
             Mutation::Append(append) => self.append_updates(lease, append, effects)?,
             Mutation::SetMetadata { collection, expected_version, metadata } => {
                 self.check_metadata_version(*collection, *expected_version)?;
+                let replaced = self.collections[collection].get_metadata_version();
+                if rules == Rules::Current {
+                    self.metadata_history.add_version(*collection, stamp, replaced);
+                }
                 let state = self.get_checked_mut(*collection);
                 state.metadata_version = state.get_next_version(state.metadata_version);
                 state.metadata = metadata.clone();
@@ -303,7 +307,18 @@ impl Partition {
             Ok((collection, timestamp))
         };
         let granted: CollectionTimes = sinces.iter().map(grant_hold).collect::<Result<_, _>>()?;
-        self.holds.acquire_holds(id, &granted, stamp);
+        // A backup reads a source that is still inside a gap just below its upper.
+        let choose_held =
+            |(&(collection, requested), &(_, granted)): (&(_, Timestamp), &(_, _))| {
+                let state = &self.collections[&collection];
+                let last_stored = match state.kind {
+                    CollectionKind::Table => granted,
+                    CollectionKind::Source => state.source_upper.previous(),
+                };
+                (collection, last_stored.max(requested).max(state.since).min(granted))
+            };
+        let held: CollectionTimes = sinces.iter().zip(granted.iter()).map(choose_held).collect();
+        self.holds.acquire_holds(id, &held, stamp);
         Ok(Outcome::Sinces(granted))
     }
 }

@@ -5,8 +5,8 @@ use std::collections::HashSet;
 use futures::{StreamExt, TryStreamExt};
 use jovial_api as api;
 use jovial_client::{
-    Collection, Error, ErrorKind, Lease, LeaseState, Listen, ListenBatch, ListenStart, ReadTarget,
-    ReadTime, Result, Timestamp,
+    Collection, Error, ErrorKind, Lease, LeaseState, Listen, ListenBatch, ListenOptions,
+    ListenStart, ReadTarget, ReadTime, Result, Timestamp,
 };
 
 use super::page::{Page, PageBuilder};
@@ -102,7 +102,10 @@ impl Session {
         )?;
         let permit = self.take_target_memory(caller, &targets)?;
         let (lease, as_batches) = (self.get_lease().await?, request.as_batches);
-        let mut listen = lease.listen(&targets, start).await.map_err(translate_fenced)?;
+        let options =
+            ListenOptions { history_version: request.history_version, ..ListenOptions::default() };
+        let mut listen =
+            lease.listen_with(&targets, start, options).await.map_err(translate_fenced)?;
         let prefetch_bytes = PREFETCH_PAGE_COUNT * count_page_bytes(&targets);
         self.spawn_stream(
             caller,

@@ -98,7 +98,12 @@ fn list_requests(
         build_commit(attempt, tables, 1),
         build_commit(attempt, &tables[..1], 1),
         DataRequest::Commit { attempt, parts: vec![part] },
-        DataRequest::Describe { partition, collections: collections.clone(), catalog_version: 1 },
+        DataRequest::Describe {
+            partition,
+            collections: collections.clone(),
+            catalog_version: 1,
+            metadata_at: Timestamp::MAX,
+        },
         DataRequest::ListHolds { partition, collections: collections.clone(), after: None },
         DataRequest::Reserve {
             partition,
@@ -115,7 +120,8 @@ fn list_requests(
     {
         let targets =
             vec![read::ReadTarget { collection: table, range: range.clone(), shard: Some((0, 2)) }];
-        let query = Query { targets, updates_after, cursor: Some(cursor.clone()) };
+        let query =
+            Query { targets, updates_after, cursor: Some(cursor.clone()), ..Query::default() };
         data.push(DataRequest::Read(ReadRequest {
             partition,
             time,

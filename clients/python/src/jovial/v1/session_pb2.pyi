@@ -196,14 +196,16 @@ class ReadResponse(_message.Message):
     def __init__(self, timestamp: _Optional[int] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., reservation: _Optional[int] = ..., batches: _Optional[_Iterable[_Union[RowBatch, _Mapping]]] = ...) -> None: ...
 
 class ListenRequest(_message.Message):
-    __slots__ = ("targets", "from_timestamp", "as_batches")
+    __slots__ = ("targets", "from_timestamp", "as_batches", "history_version")
     TARGETS_FIELD_NUMBER: _ClassVar[int]
     FROM_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     AS_BATCHES_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_VERSION_FIELD_NUMBER: _ClassVar[int]
     targets: _containers.RepeatedCompositeFieldContainer[Target]
     from_timestamp: int
     as_batches: bool
-    def __init__(self, targets: _Optional[_Iterable[_Union[Target, _Mapping]]] = ..., from_timestamp: _Optional[int] = ..., as_batches: _Optional[bool] = ...) -> None: ...
+    history_version: int
+    def __init__(self, targets: _Optional[_Iterable[_Union[Target, _Mapping]]] = ..., from_timestamp: _Optional[int] = ..., as_batches: _Optional[bool] = ..., history_version: _Optional[int] = ...) -> None: ...
 
 class Update(_message.Message):
     __slots__ = ("collection", "key", "value", "timestamp", "diff")
@@ -320,7 +322,7 @@ class DescribeCollectionRequest(_message.Message):
     def __init__(self, name: _Optional[str] = ...) -> None: ...
 
 class DescribeCollectionResponse(_message.Message):
-    __slots__ = ("name", "kind", "since", "upper", "retention_ms", "metadata", "metadata_version")
+    __slots__ = ("name", "kind", "since", "upper", "retention_ms", "metadata", "metadata_version", "history_version")
     NAME_FIELD_NUMBER: _ClassVar[int]
     KIND_FIELD_NUMBER: _ClassVar[int]
     SINCE_FIELD_NUMBER: _ClassVar[int]
@@ -328,6 +330,7 @@ class DescribeCollectionResponse(_message.Message):
     RETENTION_MS_FIELD_NUMBER: _ClassVar[int]
     METADATA_FIELD_NUMBER: _ClassVar[int]
     METADATA_VERSION_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_VERSION_FIELD_NUMBER: _ClassVar[int]
     name: str
     kind: CollectionKind
     since: int
@@ -335,7 +338,8 @@ class DescribeCollectionResponse(_message.Message):
     retention_ms: int
     metadata: bytes
     metadata_version: int
-    def __init__(self, name: _Optional[str] = ..., kind: _Optional[_Union[CollectionKind, str]] = ..., since: _Optional[int] = ..., upper: _Optional[int] = ..., retention_ms: _Optional[int] = ..., metadata: _Optional[bytes] = ..., metadata_version: _Optional[int] = ...) -> None: ...
+    history_version: int
+    def __init__(self, name: _Optional[str] = ..., kind: _Optional[_Union[CollectionKind, str]] = ..., since: _Optional[int] = ..., upper: _Optional[int] = ..., retention_ms: _Optional[int] = ..., metadata: _Optional[bytes] = ..., metadata_version: _Optional[int] = ..., history_version: _Optional[int] = ...) -> None: ...
 
 class SetMetadataRequest(_message.Message):
     __slots__ = ("name", "metadata", "expected_version")

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jovial_proto::Rejection;
 use jovial_proto::control::CollectionEntry;
-use jovial_types::{CollectionId, GroupId};
+use jovial_types::{CollectionId, GroupId, Timestamp};
 
 use super::closing::InheritedVotes;
 use super::proposals::{Proposals, Responder};
@@ -39,7 +39,7 @@ pub struct CatalogSync {
     /// The collections that the partition will have after the submitted commands.
     assigned: BTreeSet<CollectionId>,
     /// `Describe` requests, each with the catalog version that it waits for.
-    waiting: Vec<(u64, Caller, Vec<CollectionId>)>,
+    waiting: Vec<(u64, Caller, Vec<CollectionId>, Timestamp)>,
     inherited_votes: InheritedVotes,
     pub removed: BTreeSet<CollectionId>,
     /// With the id of each move.
@@ -64,9 +64,10 @@ impl CatalogSync {
         version: u64,
         caller: Caller,
         collections: Vec<CollectionId>,
+        metadata_at: Timestamp,
     ) -> Result<(), Rejection> {
         self.inherited_votes.check_uppers(partition, &collections)?;
-        self.waiting.push((version, caller, collections));
+        self.waiting.push((version, caller, collections, metadata_at));
         Ok(())
     }
 
@@ -94,10 +95,10 @@ impl CatalogSync {
             self.submit_placements(id, catalog, &changes.collections, proposals);
         }
         self.version = Some(catalog.version());
-        for (_, caller, collections) in
+        for (_, caller, collections, metadata_at) in
             self.waiting.extract_if(.., |(version, ..)| *version <= catalog.version())
         {
-            proposals.submit_barrier(Responder::Descriptions(caller, collections));
+            proposals.submit_barrier(Responder::Descriptions(caller, collections, metadata_at));
         }
     }
 
@@ -135,6 +136,6 @@ impl CatalogSync {
 
     /// Removes and returns the callers that still wait for the catalog.
     pub fn take_waiting_callers(&mut self) -> impl Iterator<Item = Caller> {
-        self.waiting.drain(..).map(|(_, caller, _)| caller)
+        self.waiting.drain(..).map(|(_, caller, ..)| caller)
     }
 }

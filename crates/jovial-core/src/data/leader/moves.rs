@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use jovial_proto::read::{Query, ReadPage, ReadTarget};
+use jovial_proto::read::{Query, QueryOptions, ReadPage, ReadTarget};
 use jovial_types::{CollectionId, GroupId, NodeId};
 
 use super::Context;
@@ -129,7 +129,8 @@ impl Exports {
         let caller =
             Caller { connection: ConnectionId::INTERNAL, request_id: self.next_request_id };
         let targets = vec![ReadTarget { collection, ..ReadTarget::default() }];
-        let query = Query { targets, updates_after: progress.through, cursor };
+        let options = QueryOptions { can_split_counts: true, ..QueryOptions::default() };
+        let query = Query { targets, updates_after: progress.through, cursor, options };
         context.outputs.push(Output::Read { caller, group, timestamp, query });
     }
 

@@ -32,7 +32,7 @@ pub enum Responder {
     Downgrade(Caller, HoldSetId, CollectionTimes),
     Vote(NodeId, TransactionId),
     Decision(NodeId, TransactionId),
-    Descriptions(Caller, Vec<CollectionId>),
+    Descriptions(Caller, Vec<CollectionId>, Timestamp),
     Holds(Caller, Vec<CollectionId>, Option<HoldSetId>),
     Reserved(Caller),
 }
@@ -58,9 +58,11 @@ impl Responder {
             (Self::Decision(node, transaction), _) => {
                 Outgoing::respond(node, id, PartitionResponse::DecisionLogged(transaction))
             }
-            (Self::Descriptions(caller, collections), _) => Outgoing::Reply(
+            (Self::Descriptions(caller, collections, metadata_at), _) => Outgoing::Reply(
                 caller,
-                Ok(DataResponse::Descriptions(partition.describe_collections(&collections))),
+                Ok(DataResponse::Descriptions(
+                    partition.describe_collections(&collections, metadata_at),
+                )),
             ),
             (Self::Holds(caller, collections, after), _) => Outgoing::Reply(
                 caller,
@@ -87,7 +89,7 @@ impl Responder {
             }
             Self::Outcome(caller)
             | Self::Downgrade(caller, ..)
-            | Self::Descriptions(caller, _)
+            | Self::Descriptions(caller, ..)
             | Self::Holds(caller, ..)
             | Self::Reserved(caller) => {
                 outbox.reject(caller, Rejection::NotLeader { group: partition, leader });

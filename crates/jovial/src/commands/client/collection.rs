@@ -221,7 +221,7 @@ fn print_summaries(
 }
 
 async fn show_collections(client: &Client, names: &[String], output: Output) -> anyhow::Result<()> {
-    let collections = client.resolve_collections(names).await?;
+    let collections = super::resolve_distinct(client, names).await?;
     let descriptions = client.describe_collections(&collections).await?;
     let view_ids = list_view_ids(client, &collections).await;
     let mut records = Vec::new();

@@ -9,8 +9,8 @@ use clap::Args;
 use clap::builder::NonEmptyStringValueParser;
 use jovial_api::json::text;
 use jovial_client::{
-    Client, Collection, Error, ErrorKind, FrontierOptions, KeyRange, ListenStart, ReadChunk,
-    ReadTarget, ReadTime, Scan, Timestamp,
+    Client, Collection, Error, ErrorKind, FrontierOptions, KeyRange, ListenOptions, ListenStart,
+    ReadChunk, ReadTarget, ReadTime, Scan, Timestamp,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -203,6 +203,9 @@ pub struct ListenArguments {
     #[arg(long, value_name = "TIMESTAMP", value_parser = parse_timestamp)]
     #[arg(conflicts_with_all = ["at", "freshest"])]
     after: Option<Timestamp>,
+    /// With an offset as --after: the `history_version` that was printed with its upper
+    #[arg(long, value_name = "VERSION", requires = "after")]
+    history_version: Option<u64>,
     /// Exit after the updates at this timestamp
     #[arg(long, value_name = "TIMESTAMP", value_parser = parse_timestamp)]
     until: Option<Timestamp>,
@@ -215,7 +218,14 @@ impl ListenArguments {
         let lease = client.open_lease(super::build_lease_options("listen")).await?;
         let start =
             self.after.map_or(ListenStart::Snapshot(self.time.get_read_time()), ListenStart::After);
-        let mut listen = lease.listen(&targets, start).await?;
+        let history_version = self.history_version.unwrap_or(0);
+        let options = ListenOptions { history_version, ..ListenOptions::default() };
+        let mut listen = lease.listen_with(&targets, start, options).await?;
+        let history_version = listen.history_version();
+        let print_upper = |upper: Timestamp| match history_version {
+            0 => output.print(&json!({"upper": upper}), ""),
+            _ => output.print(&json!({"upper": upper, "history_version": history_version}), ""),
+        };
         let end = self.until.map_or(Timestamp::MAX, Timestamp::next);
         let start_timestamp = listen.start_timestamp();
         // `--after` may be the last upper that the same command printed, which leaves nothing to do.
@@ -228,7 +238,7 @@ impl ListenArguments {
         }
         let mut upper = self.after.map_or(Timestamp::MIN, Timestamp::next);
         if upper == end && output.is_json() {
-            output.print(&json!({"upper": upper}), "")?;
+            print_upper(upper)?;
         }
         while upper < end {
             let mut batch = tokio::select! {
@@ -247,7 +257,7 @@ impl ListenArguments {
             upper = progress.min(end);
             // People see progress in the timestamps of the updates.
             if output.is_json() {
-                output.print(&json!({"upper": upper}), "")?;
+                print_upper(upper)?;
             }
         }
         Ok(())

@@ -105,10 +105,17 @@ impl<'a> Window<'a> {
         })
     }
 
-    fn check_history(&self, first: Timestamp, last: Timestamp) -> Result<(), Rejection> {
+    fn check_history(&self, query: &Query, last: Timestamp) -> Result<(), Rejection> {
+        let first = query.updates_after.unwrap_or(last);
+        let known_version = query.options.history_version.unwrap_or(u64::MAX);
         self.targets
             .iter()
-            .try_for_each(|(id, state)| state.check_history(*id, first, last))
+            .try_for_each(|(id, state)| {
+                if !(query.options.can_read_gaps && state.since <= first) {
+                    state.check_history(*id, first, last)?;
+                }
+                state.check_history_version(*id, first, known_version)
+            })
             .map_err(Rejection::Failed)
     }
 }
@@ -136,7 +143,7 @@ impl WaitingRead {
         let is_current =
             self.time == ReadTime::Latest || (self.time, after) == (ReadTime::Freshest, None);
         window.check_reachable(if is_current { Timestamp::MAX } else { timestamp })?;
-        window.check_history(after.unwrap_or(timestamp), timestamp)?;
+        window.check_history(&self.query, timestamp)?;
         // The latest time orders later operations, so it is published even if no target is a table.
         let is_readable = timestamp < window.source_upper.min(window.revealed_upper)
             && (self.time != ReadTime::Latest || timestamp <= published);
