@@ -135,6 +135,16 @@ impl Client {
         result.map(drop).map_err(|error| self.shared.names.interpret_error(error, [collection]))
     }
 
+    /// Cancels the moves of `collections`, and returns once their partitions serve them. A move
+    /// that has finished stays so. Needs an operator's credential.
+    pub async fn cancel_moves(&self, collections: &[Collection]) -> Result<()> {
+        let build = |batch: &[Collection]| {
+            CatalogMutation::CancelMoves(batch.iter().map(Collection::id).collect())
+        };
+        let result = self.change_collections(collections, build).await;
+        result.map(drop).map_err(|error| self.shared.names.interpret_error(error, collections))
+    }
+
     async fn change_collections<T>(
         &self,
         items: &[T],

@@ -219,8 +219,10 @@ impl Client {
             }
             entry.is_some_and(|entry| {
                 collection.set_partition(entry.partition);
-                // The partition removes a dropped collection before the catalog does.
-                !entry.is_dropped || entry.moving_to.is_some() || entry.partition != tried_partition
+                // The partition removes a dropped collection before the catalog does. One that was
+                // in a move may instead still be frozen.
+                let may_be_frozen = entry.moving_to.is_some() || entry.move_count > 0;
+                !entry.is_dropped || may_be_frozen || entry.partition != tried_partition
             })
         };
         Ok(collections.iter().zip(entries).map(update).collect())

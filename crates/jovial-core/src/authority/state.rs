@@ -116,6 +116,10 @@ impl AuthorityState {
         self.leases.len()
     }
 
+    pub fn is_entry_valid(data: &[u8]) -> bool {
+        Command::try_decode(data).is_some()
+    }
+
     /// Applies a log entry. Returns one result for each request in it.
     pub fn apply_entry(&mut self, term: u64, data: &[u8]) -> Vec<Result<ControlResponse>> {
         self.term = term;

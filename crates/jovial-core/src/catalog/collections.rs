@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use jovial_proto::control::{
-    CollectionEntry, EventKind, MAX_COLLECTIONS, NewCollection, Quota, TenantEntry,
+    CollectionEntry, EventKind, MAX_COLLECTIONS, NewCollection, Predecessor, Quota, TenantEntry,
     split_collection_name,
 };
 use jovial_types::{CollectionId, Error, ErrorKind, GroupId, Result, TenantId};
@@ -27,7 +27,7 @@ pub(super) enum Creation {
 }
 
 /// The number of collections in each partition that may get more.
-struct PartitionSizes(BTreeMap<GroupId, usize>);
+pub(super) struct PartitionSizes(BTreeMap<GroupId, usize>);
 
 impl PartitionSizes {
     /// Returns the partition for `count` more collections of a tenant that uses `current`.
@@ -43,13 +43,13 @@ impl PartitionSizes {
 }
 
 impl CatalogState {
-    fn is_usable_partition(&self, partition: GroupId) -> bool {
+    pub(super) fn is_usable_partition(&self, partition: GroupId) -> bool {
         let placement = self.view.topology().get_group(partition);
         partition.is_partition()
             && placement.is_some_and(|it| !it.is_new || partition.0 < self.initial_group_count)
     }
 
-    fn get_partition_sizes(&self) -> PartitionSizes {
+    pub(super) fn get_partition_sizes(&self) -> PartitionSizes {
         let partitions = self.view.topology().partitions().iter().map(|placement| placement.group);
         let usable = partitions.filter(|&partition| self.is_usable_partition(partition));
         PartitionSizes(usable.map(|it| (it, self.view.count_partition(it))).collect())
@@ -57,7 +57,7 @@ impl CatalogState {
 
     /// Returns the entry of `name` with room for `count` more collections, and adds it to `change`
     /// if it is new or has another partition.
-    fn place_tenant(
+    pub(super) fn place_tenant(
         &self,
         name: &str,
         count: usize,
@@ -128,14 +128,22 @@ impl CatalogState {
         Ok(missing)
     }
 
-    /// Returns whether a collection may have had `name`. Every id up to `last_collection` has an
-    /// entry or a tombstone, unless version 1 removed it or it was skipped as possibly lost.
-    fn has_predecessor(&self, name: &str) -> bool {
-        let entry_count = self.view.iter_collections().len() as u64;
-        entry_count + self.tombstones.insertion_count() < u64::from(self.last_collection.0)
+    fn find_predecessor(&self, version: StoredVersion, name: &str) -> Predecessor {
+        // Every id up to `last_collection` has an entry or a tombstone, unless version 1 removed it
+        // or it was skipped as possibly lost.
+        let recorded_count =
+            self.view.iter_collections().len() as u64 + self.tombstones.insertion_count();
+        if version == StoredVersion::V1
             || self.tombstones.may_contain(name)
             || self.view.iter_dropped(name.into()).next().is_some()
             || self.view.find_hidden_collection(name).is_some()
+        {
+            Predecessor::Recent
+        } else if recorded_count < u64::from(self.last_collection.0) {
+            Predecessor::Unrecorded
+        } else {
+            Predecessor::None
+        }
     }
 
     /// Checks that each tenant of `counts` would use no more entries than remain free, so that no
@@ -182,7 +190,9 @@ impl CatalogState {
                 );
                 return Err(Error::new(ErrorKind::AlreadyExists, message));
             }
-            change.delta.collections.push(CollectionEntry { is_dropped: true, ..hidden.clone() });
+            let mut hidden = hidden.clone();
+            self.mark_dropped(&mut hidden);
+            change.delta.collections.push(hidden);
         }
         let mut counts = BTreeMap::<&str, usize>::new();
         for (tenant, _) in &missing {
@@ -209,7 +219,8 @@ impl CatalogState {
                 moving_to: None,
                 move_count: 0,
                 is_dropped: false,
-                has_predecessor: version == StoredVersion::V1 || self.has_predecessor(&new.name),
+                arrival: None,
+                predecessor: self.find_predecessor(version, &new.name),
                 is_hidden: creation == Creation::Hidden,
             });
         }
@@ -218,7 +229,7 @@ impl CatalogState {
 
     /// Applies `update` to each of `collections`, which must not be dropped, and records an event
     /// that starts with `action` for those that it changes.
-    fn plan_update(
+    pub(super) fn plan_update(
         &self,
         collections: &[CollectionId],
         (kind, action): (EventKind, String),
@@ -243,16 +254,25 @@ impl CatalogState {
         Ok(change)
     }
 
+    /// Cancels a move too, so that the partition which applies the drop is the last one to serve.
+    pub(super) fn mark_dropped(&self, entry: &mut CollectionEntry) {
+        entry.is_dropped = true;
+        self.cancel_move(entry);
+    }
+
     pub(super) fn plan_drop(&self, collections: &[CollectionId]) -> Result<Change> {
         self.plan_update(collections, (EventKind::Collection, "dropped".to_owned()), |entry| {
-            entry.is_dropped = true;
+            self.mark_dropped(entry);
             Ok(())
         })
     }
 
     pub(super) fn plan_publication(&self, collections: &[CollectionId]) -> Result<Change> {
         self.plan_update(collections, (EventKind::Collection, "published".to_owned()), |entry| {
-            entry.is_hidden = false;
+            // The origin may already have sent the hidden state to the destination.
+            if std::mem::take(&mut entry.is_hidden) {
+                self.cancel_move(entry);
+            }
             Ok(())
         })
     }
@@ -267,80 +287,6 @@ impl CatalogState {
             entry.retention = retention;
             Ok(())
         })
-    }
-
-    pub(super) fn plan_move(
-        &self,
-        collections: &[CollectionId],
-        partition: GroupId,
-    ) -> Result<Change> {
-        if !self.is_usable_partition(partition) {
-            let message =
-                format!("no such partition, or it has no leader yet: partition={partition}");
-            return Err(Error::new(ErrorKind::NotFound, message));
-        }
-        let event = (EventKind::Move, format!("started a move to partition {partition} of"));
-        self.plan_update(collections, event, |entry| match entry.moving_to {
-            Some(moving_to) if moving_to != partition => Err(Error::new(
-                ErrorKind::Conflict,
-                format!(
-                    "collection is already moving: name={:?}, moving_to={moving_to}",
-                    entry.name
-                ),
-            )),
-            None if partition != entry.partition => {
-                entry.moving_to = Some(partition);
-                entry.move_count = entry.move_count.max(self.move_id_floor);
-                Ok(())
-            }
-            _ => Ok(()),
-        })
-    }
-
-    /// Starts those of the balancer's `moves` that are still possible.
-    pub(super) fn start_moves(&self, moves: &[(CollectionId, GroupId)], change: &mut Change) {
-        let mut destinations = BTreeMap::<GroupId, Vec<CollectionId>>::new();
-        for &(collection, partition) in moves {
-            let entry = self.view.get_collection(collection);
-            if entry.is_some_and(|it| {
-                !it.is_dropped && it.moving_to.is_none() && it.partition != partition
-            }) {
-                destinations.entry(partition).or_default().push(collection);
-            }
-        }
-        for (partition, collections) in destinations {
-            if let Ok(started) = self.plan_move(&collections, partition) {
-                change.delta.collections.extend(started.delta.collections);
-                change.events.extend(started.events);
-            }
-        }
-    }
-
-    pub(super) fn finish_moves(&self, moves: &[(CollectionId, u32)], change: &mut Change) {
-        let finished = moves.iter().filter_map(|&(collection, move_count)| {
-            let entry =
-                self.view.get_collection(collection).filter(|it| it.move_count == move_count)?;
-            let partition = entry.moving_to?;
-            Some(CollectionEntry {
-                partition,
-                moving_to: None,
-                move_count: move_count.wrapping_add(1),
-                ..entry.clone()
-            })
-        });
-        let finished: BTreeMap<CollectionId, CollectionEntry> =
-            finished.map(|it| (it.id, it)).collect();
-        let mut destinations: BTreeSet<GroupId> =
-            finished.values().map(|it| it.partition).collect();
-        for entry in self.view.iter_moving().filter(|entry| !finished.contains_key(&entry.id)) {
-            destinations.retain(|&partition| Some(partition) != entry.moving_to);
-        }
-        for partition in destinations {
-            change
-                .events
-                .push((EventKind::Move, format!("finished the moves to partition {partition}")));
-        }
-        change.delta.collections.extend(finished.into_values());
     }
 
     pub(super) fn plan_quota(&self, tenant: &str, quota: Quota) -> Change {
@@ -362,7 +308,7 @@ impl CatalogState {
 }
 
 /// Names the first few of `entries`, for the event log.
-fn format_names(entries: &[CollectionEntry]) -> String {
+pub(super) fn format_names(entries: &[CollectionEntry]) -> String {
     let names: Vec<String> =
         entries.iter().take(3).map(|entry| format!("{:?}", entry.name)).collect();
     match entries.len() - names.len() {

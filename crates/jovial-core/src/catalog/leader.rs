@@ -13,8 +13,9 @@ use jovial_types::{CollectionId, Error, GroupId, NodeId, Result, TenantId};
 
 use super::balancer::Balancer;
 use super::health::ClusterHealth;
+use super::reports::CollectionReports;
 use super::state::{Action, Command, Maintenance};
-use super::{CatalogDelta, CatalogState};
+use super::{CatalogDelta, CatalogState, CatalogView};
 use crate::control::{
     AuthorityReport, Context, ControlMessage, FairShare, NodeReport, NodeUsage, Queries,
 };
@@ -45,6 +46,8 @@ struct Proposer {
     caller: Caller,
     principal: Arc<str>,
     weight: usize,
+    /// The collections that the mutation drops.
+    dropped: BTreeSet<CollectionId>,
 }
 
 #[derive(Debug)]
@@ -62,8 +65,7 @@ pub(crate) struct CatalogLeader {
     snapshot: Option<Arc<CatalogDelta>>,
     health: ClusterHealth,
     leader_hints: Vec<(GroupId, NodeId)>,
-    removed_collections: BTreeSet<CollectionId>,
-    finished_moves: BTreeSet<(CollectionId, u32)>,
+    reports: CollectionReports,
     balancer: Balancer,
     maintain_at: Monotonic,
 }
@@ -81,8 +83,7 @@ impl CatalogLeader {
             snapshot: None,
             health: ClusterHealth::new(rebuild_delay),
             leader_hints: Vec::new(),
-            removed_collections: BTreeSet::new(),
-            finished_moves: BTreeSet::new(),
+            reports: CollectionReports::default(),
             balancer: Balancer::new(now.monotonic),
             maintain_at: now.monotonic,
         }
@@ -110,6 +111,9 @@ impl CatalogLeader {
         if let Err(error) = validate_request(&request) {
             return context.reply(caller, Err(error));
         }
+        if let Some(reason) = self.find_obstacle(&state.view, &request) {
+            return context.reject_as_not_ready(caller, &reason);
+        }
         let is_full = !self.shares.can_acquire(&principal, MAX_PROPOSED_WEIGHT)
             || self.status_callers.len() >= MAX_STATUS_CALLERS;
         match request {
@@ -124,7 +128,11 @@ impl CatalogLeader {
             CatalogRequest::Mutate { token, mutation } => {
                 let weight = 1 + count_collections(&mutation) / COLLECTIONS_PER_WEIGHT;
                 self.shares.acquire(&principal, weight);
-                let proposer = Proposer { caller, principal: principal.clone(), weight };
+                let dropped = match &mutation {
+                    CatalogMutation::DropCollections(ids) => ids.iter().copied().collect(),
+                    _ => BTreeSet::new(),
+                };
+                let proposer = Proposer { caller, principal: principal.clone(), weight, dropped };
                 self.propose(
                     context,
                     Some(proposer),
@@ -141,6 +149,32 @@ impl CatalogLeader {
         }
     }
 
+    /// Returns why `request` must wait for the partitions, if it must.
+    fn find_obstacle(&self, view: &CatalogView, request: &CatalogRequest) -> Option<String> {
+        if self.reports.is_recovering(view) && uses_collections(request) {
+            let partitions = self.reports.list_unreported(view);
+            return Some(format!("the recovered catalog waits for partitions {partitions:?}"));
+        }
+        let CatalogRequest::Mutate {
+            mutation:
+                CatalogMutation::CreateCollections { collections, .. }
+                | CatalogMutation::CreateHiddenCollections(collections),
+            ..
+        } = request
+        else {
+            return None;
+        };
+        // Once a name resolves to its new collection, the previous one must accept no write.
+        let drops = self.proposed.iter().flatten().map(|proposer| &proposer.dropped);
+        let drops: Vec<_> = drops.filter(|dropped| !dropped.is_empty()).collect();
+        let is_being_dropped = |name: &&str| match view.find_collection(name) {
+            Some(entry) => drops.iter().any(|dropped| dropped.contains(&entry.id)),
+            None => view.iter_dropped((*name).into()).any(|it| !self.reports.is_drop_applied(it)),
+        };
+        let name = collections.iter().map(|new| &*new.name).find(is_being_dropped)?;
+        Some(format!("the partition of the previous collection {name:?} has not applied its drop"))
+    }
+
     pub fn handle_report(
         &mut self,
         now: Now,
@@ -154,25 +188,11 @@ impl CatalogLeader {
             return;
         }
         report.partitions.retain(|it| state.view.topology().get_group(it.replicas.group).is_some());
-        for partition in &report.partitions {
-            // A partition that a collection has left cannot speak for its holds.
-            let group = partition.replicas.group;
-            let is_listed = |&id: &CollectionId| {
-                let entry = state.view.get_collection(id).filter(|it| it.is_dropped);
-                entry.is_some_and(|it| it.partition == group || it.moving_to == Some(group))
-            };
-            self.removed_collections
-                .extend(partition.removed_collections.iter().copied().filter(is_listed));
-            self.finished_moves.extend(partition.moved_collections.iter().filter(
-                |(id, move_count)| {
-                    let entry = state.view.get_collection(*id);
-                    entry.is_some_and(|it| {
-                        it.moving_to == Some(group) && it.move_count == *move_count
-                    })
-                },
-            ));
+        for partition in &mut report.partitions {
+            let collections = std::mem::take(&mut partition.collections);
+            self.reports.record_report(state, partition.replicas.group, collections);
         }
-        if !self.finished_moves.is_empty() {
+        if self.reports.has_ended_moves() {
             self.maintain_at = now.monotonic;
         }
         self.health.record_node(now.monotonic, from, report, usage);
@@ -191,6 +211,7 @@ impl CatalogLeader {
         if !state.is_serving(self.term) {
             return;
         }
+        self.reports.record_version(version);
         let follower = self.followers.entry(from).or_default();
         let has_restarted = version < follower.acknowledged_version;
         if has_restarted
@@ -209,7 +230,7 @@ impl CatalogLeader {
 
     /// Takes the result of this leader's oldest proposal.
     pub fn handle_applied(&mut self, context: &mut Context, result: Result<ControlResponse>) {
-        if let Some(Proposer { caller, principal, weight }) =
+        if let Some(Proposer { caller, principal, weight, .. }) =
             self.proposed.pop_front().expect("a leader applies only its own proposals")
         {
             self.shares.release(&principal, weight);
@@ -289,18 +310,19 @@ impl CatalogLeader {
         let now = context.now.monotonic;
         self.health.record_group(now, context.node, context.create_group_report(GroupId::CATALOG));
         self.leader_hints = self.health.list_leader_hints(state.view.topology());
-        let maintenance = Maintenance {
+        let mut maintenance = Maintenance {
             topology: self.balancer.plan_topology(now, &state.view, &self.health),
-            removed_collections: std::mem::take(&mut self.removed_collections)
-                .into_iter()
-                .collect(),
-            finished_moves: std::mem::take(&mut self.finished_moves).into_iter().collect(),
-            started_moves: self.balancer.plan_moves(now, &state.view, &self.health),
             storage_quota_flags: self.list_storage_quota_flags(now, state),
+            ..Maintenance::default()
         };
+        if !self.reports.is_recovering(&state.view) {
+            maintenance.started_moves = self.balancer.plan_moves(now, &state.view, &self.health);
+        }
+        let actions = self.reports.take_actions(now, state, &self.health, &mut maintenance);
         if maintenance != Maintenance::default() {
             self.propose(context, None, Action::Maintain(maintenance));
         }
+        actions.into_iter().for_each(|action| self.propose(context, None, action));
     }
 
     /// Returns the tenants whose `is_over_storage_quota` is wrong. The flag is cleared only on the
@@ -383,11 +405,22 @@ fn answer_query(
     })
 }
 
+/// Returns whether `request` reads or changes collections, as opposed to nodes, events or status.
+fn uses_collections(request: &CatalogRequest) -> bool {
+    match request {
+        CatalogRequest::Mutate { mutation, .. } => count_collections(mutation) > 0,
+        CatalogRequest::ResolveIds(ids) => !ids.is_empty(),
+        CatalogRequest::GetClusterStatus | CatalogRequest::ListEvents { .. } => false,
+        _ => true,
+    }
+}
+
 fn count_collections(mutation: &CatalogMutation) -> usize {
     match mutation {
         CatalogMutation::CreateCollections { collections, .. }
         | CatalogMutation::CreateHiddenCollections(collections) => collections.len(),
         CatalogMutation::DropCollections(collections)
+        | CatalogMutation::CancelMoves(collections)
         | CatalogMutation::SetRetention { collections, .. }
         | CatalogMutation::MoveCollections { collections, .. } => collections.len(),
         // A publication is larger than a batch, and must not take the whole capacity.
@@ -432,6 +465,7 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
             }
             CatalogMutation::DropCollections(collections)
             | CatalogMutation::PublishCollections(collections)
+            | CatalogMutation::CancelMoves(collections)
             | CatalogMutation::SetRetention { collections, .. }
             | CatalogMutation::MoveCollections { collections, .. } => {
                 check_count(collections.len())

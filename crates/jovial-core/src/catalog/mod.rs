@@ -10,8 +10,11 @@ mod cells;
 mod collections;
 mod health;
 mod leader;
+mod moves;
 mod nodes;
 mod placement;
+mod recovery;
+mod reports;
 mod state;
 #[cfg(test)]
 mod tests;

@@ -12,6 +12,7 @@ use jovial_types::{CollectionId, Error, ErrorKind, GroupId, NodeId, Result, Tena
 use serde::{Deserialize, Serialize};
 
 use super::collections::Creation;
+use super::recovery::Reconciliation;
 use super::tombstones::Tombstones;
 use super::{CatalogDelta, CatalogView, create_initial_topology, v1};
 use crate::control::{
@@ -44,6 +45,14 @@ pub(super) enum Action {
         mutation: CatalogMutation,
     },
     Maintain(Maintenance),
+    /// Like `Recover`, after a node has shown this version, which the catalog lacks.
+    RecoverAbove(u64),
+    /// Ends a recovery.
+    Reconcile(Reconciliation),
+    /// With the id of each move and the reason.
+    AbandonMoves(BTreeMap<CollectionId, (u32, String)>),
+    /// Drops the collections whose import a forced recovery of their partition has lost.
+    DropLost(Vec<CollectionId>),
 }
 
 /// What the leader concluded from the nodes' reports.
@@ -84,6 +93,9 @@ pub(crate) struct CatalogState {
     pub(super) tombstones: Tombstones,
     /// The lowest id of a move that starts.
     pub(super) move_id_floor: u32,
+    /// The moves that began in stored version 1, whose destinations may already be serving. They are
+    /// never cancelled.
+    pub(super) version_1_moves: BTreeSet<CollectionId>,
     pub(super) events: EventLog,
     /// Replaces [`MAX_OUTCOMES`].
     #[serde(skip)]
@@ -108,10 +120,21 @@ impl CatalogState {
         &self.view
     }
 
+    pub fn is_entry_valid(data: &[u8]) -> bool {
+        Command::try_decode(data).is_some()
+    }
+
     pub fn apply_entry(&mut self, term: u64, data: &[u8]) -> Result<ControlResponse> {
         self.term = term;
         let (version, command) = Command::decode(data);
-        self.apply_command(version, command)
+        let result = self.apply_command(version, command);
+        if version == StoredVersion::V1 {
+            self.version_1_moves = self.view.iter_moving().map(|entry| entry.id).collect();
+        } else {
+            let is_moving = |entry: &CollectionEntry| entry.moving_to.is_some();
+            self.version_1_moves.retain(|id| self.view.get_collection(*id).is_some_and(is_moving));
+        }
+        result
     }
 
     pub(super) fn is_initialized(&self) -> bool {
@@ -131,7 +154,18 @@ impl CatalogState {
         let Command { timestamp, action } = command;
         match action {
             Action::Initialize(bootstrap) => self.initialize(version, timestamp, &bootstrap),
-            Action::Recover => self.recover(version, timestamp),
+            Action::Recover => self.recover(version, timestamp, 0),
+            Action::RecoverAbove(seen_version) => self.recover(version, timestamp, seen_version),
+            Action::Reconcile(reconciliation) => {
+                if self.view.recovery_version() == Some(reconciliation.recovery_version) {
+                    let change = self.plan_reconciliation(&reconciliation);
+                    self.commit_version(timestamp, None, change, None);
+                }
+            }
+            Action::AbandonMoves(moves) => {
+                self.commit_change(timestamp, None, self.plan_abandonment(&moves))
+            }
+            Action::DropLost(lost) => self.commit_change(timestamp, None, self.plan_loss(&lost)),
             Action::Maintain(maintenance) => {
                 let change = self.plan_maintenance(maintenance);
                 if version > StoredVersion::V1 {
@@ -185,13 +219,13 @@ impl CatalogState {
         }
     }
 
-    fn recover(&mut self, version: StoredVersion, timestamp: Timestamp) {
+    fn recover(&mut self, version: StoredVersion, timestamp: Timestamp, seen_version: u64) {
         if version > StoredVersion::V1 {
-            // A partition creates a collection anew if lost entries had moved or removed it.
-            let mut snapshot = self.view.create_snapshot();
-            snapshot.collections.iter_mut().for_each(|entry| entry.has_predecessor = true);
-            self.view = snapshot.into();
             self.skip_issued_values(timestamp);
+            let version = self.view.version().max(seen_version.saturating_add(RECOVERY_SKIP));
+            let recovery_version = Some(version);
+            self.view =
+                CatalogDelta { version, recovery_version, ..self.view.create_snapshot() }.into();
             self.move_id_floor = self.last_collection.0;
             self.outcome_count = skip_counter(self.outcome_count, timestamp);
         } else {
@@ -247,6 +281,7 @@ impl CatalogState {
             CatalogMutation::MoveCollections { collections, partition } => {
                 self.plan_move(collections, *partition)
             }
+            CatalogMutation::CancelMoves(collections) => self.plan_cancellation(collections),
             CatalogMutation::SetQuota { tenant, quota } => {
                 self.check_tenant_ids(1).map(|()| self.plan_quota(tenant, *quota))
             }
@@ -292,6 +327,7 @@ impl CatalogState {
                 self.describe_entries(entries, partitions)
             }
             CatalogMutation::DropCollections(collections)
+            | CatalogMutation::CancelMoves(collections)
             | CatalogMutation::SetRetention { collections, .. }
             | CatalogMutation::MoveCollections { collections, .. } => {
                 let entries = collections.iter().map(get_entry);
@@ -345,10 +381,19 @@ impl CatalogState {
     }
 
     fn commit_change(&mut self, timestamp: Timestamp, principal: Option<&str>, change: Change) {
-        let Change { mut delta, events } = change;
-        if delta.count_entries() == 0 {
-            return;
+        if change.delta.count_entries() > 0 {
+            self.commit_version(timestamp, principal, change, self.view.recovery_version());
         }
+    }
+
+    fn commit_version(
+        &mut self,
+        timestamp: Timestamp,
+        principal: Option<&str>,
+        Change { mut delta, events }: Change,
+        recovery_version: Option<u64>,
+    ) {
+        delta.recovery_version = recovery_version;
         (delta.base_version, delta.version) = (self.view.version(), self.view.version() + 1);
         if let Some(topology) = &mut delta.topology {
             topology.version = delta.version;

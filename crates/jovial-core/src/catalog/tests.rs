@@ -1,16 +1,17 @@
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use jovial_proto::control::{
     Bootstrap, CatalogMutation, CollectionEntry, ControlResponse, DEFAULT_RETENTION, Floors,
-    NewCollection, NodeAddress, Quota, create_catalog_token,
+    NewCollection, NodeAddress, Predecessor, Quota, create_catalog_token,
 };
 use jovial_types::{CollectionId, CollectionKind, ErrorKind, GroupId, NodeId, Result, Timestamp};
 
 use super::placement::{PARTITIONS_PER_NODE, ReplicaCounts};
+use super::recovery::Reconciliation;
 use super::state::{Action, Command, MAX_OUTCOMES, Maintenance};
 use super::{CatalogState, CatalogView};
-use crate::control::{Stored, parse_golden_file};
+use crate::control::{CollectionCopy, CopyState, Stored, parse_golden_file};
 
 pub(super) struct TestCatalog {
     pub state: CatalogState,
@@ -251,6 +252,93 @@ fn keep_the_id_of_an_address_and_three_active_nodes() {
     assert_eq!(catalog.state.events.list_events(0, 1)[0].principal.as_deref(), Some("operator"));
 }
 
+#[test]
+fn ignore_the_report_of_a_move_that_has_been_ended() {
+    let mut catalog = TestCatalog::with_zones(&[""]);
+    let id = catalog.create_hidden(&["t/a"]).unwrap()[0];
+    let abandon = |move_id| Action::AbandonMoves([(id, (move_id, "reason".to_owned()))].into());
+    let endings = [
+        None,
+        Some(CatalogMutation::CancelMoves(vec![id])),
+        Some(CatalogMutation::PublishCollections(vec![id])),
+        Some(CatalogMutation::DropCollections(vec![id])),
+    ];
+    for (move_id, ending) in (0u32..).zip(endings) {
+        let (collections, partition) = (vec![id], GroupId(3));
+        catalog.mutate(CatalogMutation::MoveCollections { collections, partition }).unwrap();
+        catalog.apply(abandon(move_id.wrapping_sub(1))).unwrap();
+        assert_eq!(catalog.state.view.iter_moving().len(), 1);
+        match ending {
+            Some(mutation) => catalog.mutate(mutation).unwrap(),
+            None => catalog.apply(abandon(move_id)).unwrap(),
+        };
+        let finished_moves = vec![(id, move_id)];
+        catalog
+            .apply(Action::Maintain(Maintenance { finished_moves, ..Default::default() }))
+            .unwrap();
+        let entry = catalog.state.view.get_collection(id).unwrap();
+        assert_eq!((entry.partition, entry.moving_to), (GroupId(2), None));
+    }
+}
+
+#[test]
+fn rebuild_lost_entries_from_the_most_recent_copies() {
+    let mut catalog = TestCatalog::with_zones(&[""]);
+    let names = ["t/same", "t/moved", "t/frozen", "t/finished", "t/removed", "t/reused"];
+    let entries = catalog.create(&names).unwrap();
+    let copy = |index: usize, move_count, state| CollectionCopy {
+        move_count,
+        state,
+        ..(&entries[index]).into()
+    };
+    let create = |id, name: &str| CollectionCopy {
+        id: CollectionId(id),
+        name: name.into(),
+        ..copy(0, 0, CopyState::Served)
+    };
+    let origin = [
+        (0, CopyState::Served),
+        (1, CopyState::Exported),
+        (2, CopyState::Exported),
+        (5, CopyState::Served),
+    ];
+    let destination = vec![
+        copy(1, 1, CopyState::Served),
+        copy(2, 0, CopyState::Imported),
+        copy(3, 0, CopyState::Imported),
+        create(7, "t/reused"),
+        create(8, "u/new"),
+        create(9, ""),
+    ];
+    let origin = origin.map(|(index, state)| copy(index, 0, state)).to_vec();
+    let copies = BTreeMap::from([(GroupId(2), origin), (GroupId(3), destination)]);
+    catalog.apply(Action::RecoverAbove(NOW.0)).unwrap();
+    let version = catalog.state.view.recovery_version().unwrap();
+    assert!(version > NOW.0);
+    catalog
+        .apply(Action::Reconcile(Reconciliation::new(&catalog.state.view, version, copies)))
+        .unwrap();
+
+    let view = &catalog.state.view;
+    let describe =
+        |it: &CollectionEntry| (it.name.to_string(), it.id.0, it.partition.0, it.arrival);
+    let expected = [
+        ("lost+found/9", 9, 3, None),
+        ("t/finished", 4, 3, Some(0)),
+        ("t/frozen", 3, 2, None),
+        ("t/moved", 2, 3, Some(1)),
+        ("t/reused", 7, 3, None),
+        ("t/same", 1, 2, None),
+        ("u/new", 8, 3, None),
+    ];
+    let expected =
+        expected.map(|(name, id, partition, arrival)| (name.to_owned(), id, partition, arrival));
+    assert_eq!(Vec::from_iter(view.iter_names(None, None).map(describe)), expected);
+    assert!([5, 6].iter().all(|id| view.get_collection(CollectionId(*id)).unwrap().is_dropped));
+    assert_eq!(view.find_collection("u/new").unwrap().tenant, view.find_tenant("u").unwrap().id);
+    assert_eq!(view.recovery_version(), None);
+}
+
 /// 2027-01-15.
 const NOW: Timestamp = Timestamp(1_800_000_000_000_000);
 
@@ -258,15 +346,16 @@ const NOW: Timestamp = Timestamp(1_800_000_000_000_000);
 fn mark_only_reused_names_as_having_predecessors() {
     let mut catalog = TestCatalog::with_zones(&[""]);
     let entries = catalog.create(&["t/held", "t/removed"]).unwrap();
-    assert!(entries.iter().all(|entry| !entry.has_predecessor));
+    assert!(entries.iter().all(|entry| entry.predecessor == Predecessor::None));
     catalog.mutate(CatalogMutation::DropCollections(vec![entries[0].id])).unwrap();
     catalog.drop_and_remove(entries[1].id);
     catalog.state = CatalogState::decode(&catalog.state.encode()).1;
 
     let entries = catalog.create(&["t/held", "t/removed", "t/new"]).unwrap();
-    assert_eq!(Vec::from_iter(entries.iter().map(|it| it.has_predecessor)), [true, true, false]);
+    let expected = [Predecessor::Recent, Predecessor::Recent, Predecessor::None];
+    assert_eq!(Vec::from_iter(entries.iter().map(|it| it.predecessor)), expected);
     catalog.apply(Action::Recover).unwrap();
-    assert!(catalog.create(&["t/possibly_lost"]).unwrap()[0].has_predecessor);
+    assert_eq!(catalog.create(&["t/lost"]).unwrap()[0].predecessor, Predecessor::Unrecorded);
 }
 
 #[test]
@@ -280,7 +369,7 @@ fn wait_for_the_partition_of_a_predecessor() {
     for _ in 0..2 {
         let response = catalog.mutate(create_mutation(&["t/a"], true)).unwrap();
         let ControlResponse::Collections { affected_partitions, .. } = response else { panic!() };
-        assert_eq!(affected_partitions, [old.partition, partition]);
+        assert_eq!(affected_partitions, [old.partition]);
     }
 }
 
@@ -356,7 +445,7 @@ fn skip_the_values_of_an_earlier_cluster() {
     let nodes = vec![NodeAddress::default()];
     catalog.apply(Action::Initialize(Bootstrap { nodes, floors, ..Default::default() })).unwrap();
     let entry = catalog.create(&["t/a"]).unwrap().remove(0);
-    assert!(entry.has_predecessor && entry.id.0 > 100_000_000, "{entry:?}");
+    assert!(entry.predecessor == Predecessor::Unrecorded && entry.id.0 > 100_000_000, "{entry:?}");
     assert!(catalog.state.view.version() > NOW.0);
 }
 
@@ -400,6 +489,15 @@ fn open_stored_version_1() {
     assert_eq!(Vec::from_iter(state.view.iter_collections().map(describe)), expected);
     assert_eq!(state.view.find_tenant("u").unwrap().quota.write_bytes_per_sec, Some(20));
     assert_eq!((state.view.topology().cluster_id, state.view.topology().nodes.len()), (77, 6));
+}
+
+#[test]
+fn cancel_no_move_of_stored_version_1() {
+    let state = replay_golden_file(include_bytes!("../control/golden/catalog.v1"));
+    let error = TestCatalog { state, last_token: 1000 }
+        .mutate(CatalogMutation::CancelMoves(vec![CollectionId(4)]))
+        .unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Conflict);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use jovial_types::{CollectionId, CollectionKind, GroupId, NodeId, Result, Tenant
 use serde::Deserialize;
 
 use super::state::{self, Maintenance};
-use super::{CatalogDelta, CatalogState};
+use super::{CatalogDelta, CatalogState, CatalogView};
 use crate::control::EventLog;
 
 #[derive(Deserialize)]
@@ -127,7 +127,8 @@ impl From<CollectionEntry> for current::CollectionEntry {
             moving_to: entry.moving_to,
             move_count: entry.move_count,
             is_dropped: entry.is_dropped,
-            has_predecessor: true,
+            arrival: entry.move_count.checked_sub(1),
+            predecessor: current::Predecessor::Recent,
             is_hidden: false,
         }
     }
@@ -143,10 +144,13 @@ impl From<State> for CatalogState {
             tenants: state.tenants,
             collections: state.collections.into_iter().map(Into::into).collect(),
             removed_collections: state.removed_collections,
+            recovery_version: None,
         };
+        let view = CatalogView::from(snapshot);
         Self {
             term: state.term,
-            view: snapshot.into(),
+            version_1_moves: view.iter_moving().map(|entry| entry.id).collect(),
+            view,
             secret: state.secret,
             initial_group_count: state.initial_group_count,
             last_node: state.last_node,

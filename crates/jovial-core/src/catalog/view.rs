@@ -20,6 +20,8 @@ pub struct CatalogDelta {
     pub collections: Vec<CollectionEntry>,
     /// Dropped collections that their partitions have deleted.
     pub removed_collections: Vec<CollectionId>,
+    /// The value of [`CatalogView::recovery_version`] at `version`.
+    pub recovery_version: Option<u64>,
 }
 
 impl CatalogDelta {
@@ -43,6 +45,7 @@ impl CatalogDelta {
 #[serde(from = "CatalogDelta")]
 pub struct CatalogView {
     version: u64,
+    recovery_version: Option<u64>,
     topology: Topology,
     tenants: BTreeMap<TenantId, TenantEntry>,
     tenant_ids: BTreeMap<Arc<str>, TenantId>,
@@ -76,6 +79,12 @@ impl From<CatalogDelta> for CatalogView {
 impl CatalogView {
     pub fn version(&self) -> u64 {
         self.version
+    }
+
+    /// Returns the version at which the catalog resumed after it lost entries, until it has learned
+    /// from the partitions what they have. Until then its collections are not to be followed.
+    pub fn recovery_version(&self) -> Option<u64> {
+        self.recovery_version
     }
 
     pub fn topology(&self) -> &Topology {
@@ -171,6 +180,7 @@ impl CatalogView {
             tenants: self.tenants.values().cloned().collect(),
             collections: self.collections.values().cloned().collect(),
             removed_collections: Vec::new(),
+            recovery_version: self.recovery_version,
         }
     }
 
@@ -181,7 +191,7 @@ impl CatalogView {
         } else if delta.base_version != self.version || delta.version <= self.version {
             return false;
         }
-        self.version = delta.version;
+        (self.version, self.recovery_version) = (delta.version, delta.recovery_version);
         if let Some(topology) = &delta.topology {
             self.update_topology(topology);
         }

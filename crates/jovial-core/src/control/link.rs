@@ -10,7 +10,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::upstream::Upstream;
-use super::{AuthorityReport, ControlMessage, ControlOutput, NodeReport, NodeUsage};
+use super::{
+    AuthorityReport, CollectionReport, ControlMessage, ControlOutput, NodeReport, NodeUsage,
+};
 use crate::authority::ReleaseSet;
 use crate::catalog::{CatalogDelta, CatalogView};
 use crate::timeline::{TimelineClient, TimelineMessage, TimelineReplica};
@@ -120,17 +122,16 @@ impl ControlLink {
         self.releases.version()
     }
 
-    /// Replaces the report. One with new removals or moves is sent at once.
+    /// Replaces the report. One that the catalog may be waiting for is sent at once.
     pub fn set_report(&mut self, report: NodeReport) {
-        let list_finished = |report: &NodeReport| -> Vec<CollectionId> {
-            let lists = report.partitions.iter().map(|partition| {
-                let moved = partition.moved_collections.iter().map(|(collection, _)| collection);
-                moved.chain(&partition.removed_collections)
-            });
-            lists.flatten().copied().collect()
-        };
-        let finished = list_finished(&report);
-        if !finished.is_empty() && finished != list_finished(&self.report) {
+        fn iter_news(report: &NodeReport) -> impl Iterator<Item = &CollectionReport> {
+            let reports = report.partitions.iter().map(|partition| &partition.collections);
+            reports.filter(|it| {
+                let count = it.dropped.len() + it.removed.len() + it.imported.len();
+                count + it.failed_moves.len() > 0 || it.copies.is_some()
+            })
+        }
+        if iter_news(&report).next().is_some() && !iter_news(&report).eq(iter_news(&self.report)) {
             self.catalog_upstream.request_soon();
         }
         self.report = report;

@@ -1,9 +1,11 @@
 //! What data planes and the leaders of the authority and the catalog tell each other.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use jovial_proto::control::{ClusterSecret, GroupPlacement, TimelineJump, Topology};
-use jovial_types::{CollectionId, GroupId, NodeId, TenantId};
+use jovial_types::{CollectionId, CollectionKind, GroupId, NodeId, TenantId};
 use serde::{Deserialize, Serialize};
 
 use crate::authority::ReleaseUpdate;
@@ -83,12 +85,50 @@ pub struct PartitionReport {
     pub load_per_sec: u64,
     /// The shares of `load_per_sec` of up to 64 of the busiest collections.
     pub busiest_collections: Vec<(CollectionId, u64)>,
-    /// Dropped collections that the partition has deleted and the catalog still lists.
-    pub removed_collections: Vec<CollectionId>,
-    /// Finished moves that the catalog still lists, each with the entry's current `move_count`.
-    pub moved_collections: Vec<(CollectionId, u32)>,
+    pub collections: CollectionReport,
     /// The bytes that each tenant with a storage quota has in this partition.
     pub tenant_bytes: Vec<(TenantId, u64)>,
+}
+
+/// How far a partition has followed the catalog.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CollectionReport {
+    /// The version of the latest change that concerned the partition.
+    pub catalog_version: u64,
+    /// The collections that refuse writes and are not deleted yet, in order of id.
+    pub dropped: Vec<CollectionId>,
+    /// The collections that the catalog lists and the partition has deleted or lost.
+    pub removed: Vec<CollectionId>,
+    /// The moves that the catalog may finish, each with its id.
+    pub imported: Vec<(CollectionId, u32)>,
+    /// The moves that the catalog should abandon, each with its id and the reason.
+    pub failed_moves: BTreeMap<CollectionId, (u32, String)>,
+    /// Everything that the partition has, while the catalog recovers at `catalog_version`.
+    pub copies: Option<Vec<CollectionCopy>>,
+}
+
+/// A partition's complete copy of a collection. The catalog's log stores it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CollectionCopy {
+    pub id: CollectionId,
+    /// Empty if the partition has not followed the catalog since the upgrade from stored version 1.
+    pub name: Arc<str>,
+    pub kind: CollectionKind,
+    pub retention: Duration,
+    pub is_dropped: bool,
+    pub is_hidden: bool,
+    pub move_count: u32,
+    pub state: CopyState,
+}
+
+/// Among the copies with one `move_count`, the highest state has the most recent contents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum CopyState {
+    /// Frozen at the destination of a move.
+    Imported,
+    /// Frozen at the origin of a move.
+    Exported,
+    Served,
 }
 
 /// What the driver measures, for the balancer.

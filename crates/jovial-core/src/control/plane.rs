@@ -14,9 +14,23 @@ use rand_chacha::ChaCha8Rng;
 use super::{Context, ControlMessage, Stored};
 use crate::authority::{AuthorityLeader, AuthorityState, estimate_tick_time};
 use crate::catalog::{CatalogLeader, CatalogState, DEFAULT_REBUILD_DELAY};
-use crate::replica::{GroupStatus, NodeConfig, ReplicaEvent, ReplicaHost, RestoredState};
+use crate::replica::{
+    GroupStatus, NodeConfig, PayloadValidator, ReplicaEvent, ReplicaHost, RestoredState,
+};
 use crate::timeline::TimelineMessage;
 use crate::{Caller, Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind};
+
+/// Keeps out of the logs what the authority or the catalog could not apply.
+const PAYLOAD_VALIDATOR: PayloadValidator = PayloadValidator {
+    is_command_valid: |group, data| match group {
+        GroupId::AUTHORITY => AuthorityState::is_entry_valid(data),
+        _ => CatalogState::is_entry_valid(data),
+    },
+    is_state_valid: |group, data| match group {
+        GroupId::AUTHORITY => AuthorityState::try_decode(data).is_some(),
+        _ => CatalogState::try_decode(data).is_some(),
+    },
+};
 
 /// A node's view of the control layer, for its status and metrics.
 #[derive(Clone, Debug, Default)]
@@ -77,7 +91,8 @@ impl ControlPlane {
         random.set_stream(u64::MAX);
         let mut shared = Shared {
             node: config.node,
-            host: ReplicaHost::new(config, PlaneKind::Control, now.monotonic, restored),
+            host: ReplicaHost::new(config, PlaneKind::Control, now.monotonic, restored)
+                .with_validator(PAYLOAD_VALIDATOR),
             random,
             topology: Topology::default(),
             bootstrap,

@@ -34,14 +34,20 @@ pub(crate) trait Stored: Serialize + DeserializeOwned {
     /// Panics if `data`, whose checksum is valid, is from a later release. Skipping it would make
     /// the replicas diverge.
     fn decode(data: &[u8]) -> (StoredVersion, Self) {
-        let result = match data.strip_prefix(&MAGIC) {
-            None => postcard::from_bytes::<Self::V1>(data).map(|it| (StoredVersion::V1, it.into())),
-            Some([2, body @ ..]) => postcard::from_bytes(body).map(|it| (StoredVersion::V2, it)),
-            Some(rest) => panic!("a later release wrote this data: version={:?}", rest.first()),
-        };
-        result.unwrap_or_else(|error| {
-            panic!("stored value does not decode: type={}, {error}", std::any::type_name::<Self>())
+        Self::try_decode(data).unwrap_or_else(|| {
+            let (name, header) = (std::any::type_name::<Self>(), &data[..data.len().min(3)]);
+            panic!(
+                "stored value is malformed or from a later release: type={name}, header={header:?}"
+            )
         })
+    }
+
+    fn try_decode(data: &[u8]) -> Option<(StoredVersion, Self)> {
+        match data.strip_prefix(&MAGIC) {
+            None => Some((StoredVersion::V1, postcard::from_bytes::<Self::V1>(data).ok()?.into())),
+            Some([2, body @ ..]) => Some((StoredVersion::V2, postcard::from_bytes(body).ok()?)),
+            Some(_) => None,
+        }
     }
 }
 

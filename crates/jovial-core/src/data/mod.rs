@@ -41,7 +41,7 @@ pub use self::validation::validate_request;
 use crate::control::{
     ControlLink, GroupReport, LinkConfig, NodeReport, NodeUsage, PartitionReport, REPORT_INTERVAL,
 };
-use crate::partition::{Effect, Entry, Partition};
+use crate::partition::{Effect, Entry, PAYLOAD_VALIDATOR, Partition};
 use crate::replica::{NodeConfig, ReplicaEvent, ReplicaHost, RestoredState};
 use crate::transaction::{Coordinator, CoordinatorAction};
 use crate::{Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind};
@@ -109,7 +109,8 @@ impl DataPlane {
     pub fn new(config: &NodeConfig, now: Now, restored: RestoredState, topology: Topology) -> Self {
         Self {
             node: config.node,
-            replicas: ReplicaHost::new(config, PlaneKind::Data, now.monotonic, restored),
+            replicas: ReplicaHost::new(config, PlaneKind::Data, now.monotonic, restored)
+                .with_validator(PAYLOAD_VALIDATOR),
             link: ControlLink::new(
                 LinkConfig { node: config.node, seed: config.seed, topology },
                 now,
@@ -331,7 +332,8 @@ impl DataPlane {
 
     fn update_report(&mut self, now: Monotonic) {
         let partitions = self.partitions.iter_mut().filter_map(|(id, replica)| {
-            let report = replica.leader.as_mut()?.build_report(now, self.link.catalog());
+            let report =
+                replica.leader.as_mut()?.build_report(now, &replica.state, self.link.catalog());
             let replicas = GroupReport::from(&self.replicas.get_status(*id)?);
             Some(PartitionReport {
                 replicas,

@@ -328,7 +328,8 @@ mod tests {
             partition: Default::default(),
             moving_to: Default::default(),
             move_count: Default::default(),
-            has_predecessor: Default::default(),
+            arrival: Default::default(),
+            predecessor: Default::default(),
         };
         let mut tenants = TenantIndex::default();
         tenants.apply_delta(&CatalogDelta {

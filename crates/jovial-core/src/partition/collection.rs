@@ -1,3 +1,4 @@
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -40,6 +41,11 @@ pub struct Collection {
     /// The source's writers have left no gap, and may leave none under a hold. One that is created
     /// hidden, as a view is, starts without this, since its first append may skip any time.
     pub is_contiguous: bool,
+    /// The sequence number of the attempt that opened `writer`.
+    pub writer_sequence: u64,
+    /// From the catalog, which needs both after a forced recovery. Version 1 has no name.
+    pub name: Arc<str>,
+    pub move_count: u32,
 }
 
 /// A move of a collection to `destination`.
@@ -71,6 +77,9 @@ impl Collection {
             created_at: Timestamp::MIN,
             metadata_changed_at: Timestamp::MIN,
             is_contiguous: false,
+            writer_sequence: 0,
+            name: Arc::default(),
+            move_count: 0,
         }
     }
 

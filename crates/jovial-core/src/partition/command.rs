@@ -79,6 +79,16 @@ pub enum Command {
     BeginTerm {
         term: u64,
     },
+    /// The catalog was recovered at `version`. No earlier version is applied from here on.
+    FenceCatalog {
+        version: u64,
+    },
+    /// Asks the catalog to abandon a move.
+    FailMove {
+        collection: CollectionId,
+        move_id: u32,
+        reason: String,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -149,13 +159,12 @@ pub enum Effect {
     Appended(CollectionId),
     /// The partition started or stopped serving the collection, or dropped it.
     PlacementChanged(CollectionId),
-    /// The dropped collection is gone, and the catalog may delete it.
+    /// The collection is gone: it was dropped, or a forced recovery lost its import.
     Removed(CollectionId),
-    /// The collection has moved in, and the catalog may assign it to this partition.
-    Imported {
-        collection: CollectionId,
-        move_id: u32,
-    },
+    /// A collection has moved in, with writes that this log does not have.
+    Arrived,
+    /// The catalog should get a report at once.
+    ReportChanged,
     SincesAdvanced,
     Decided,
 }

@@ -66,7 +66,7 @@ impl Partition {
             let lowest_hold =
                 cursor.find_index(lowest_holds, *id).map(|index| lowest_holds[index].1);
             max_retention = max_retention.max(state.retention);
-            if state.export.is_some() {
+            if state.export.is_some() || self.imports.contains_key(id) {
                 continue;
             }
             if state.is_dropped()
@@ -104,6 +104,7 @@ impl Partition {
         unheld_dropped.retain(|id| !self.has_undecided_on(*id));
         self.remove_collections(&unheld_dropped, effects);
         effects.extend(unheld_dropped.into_iter().map(Effect::Removed));
+        self.fail_overdue_handovers(effects);
         effects.push(Effect::SincesAdvanced);
     }
 }

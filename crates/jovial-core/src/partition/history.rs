@@ -3,9 +3,10 @@
 //! Callers name collections, and keep timestamps, metadata versions and generations across a drop
 //! and a create, a restore or a forced recovery. None of these may match something else afterwards.
 
+use jovial_proto::control::Predecessor;
 use jovial_types::{CollectionId, CollectionKind, LeaseId, Timestamp};
 
-use super::{Collection, Partition, Placement, Rules};
+use super::{Collection, Effect, Partition, Placement, Rules};
 use crate::control::is_forced_term;
 
 impl Partition {
@@ -18,9 +19,14 @@ impl Partition {
         let stamp = self.take_stamp();
         state.created_at = if placement.is_hidden { Timestamp::MAX } else { stamp };
         state.is_contiguous = !placement.is_hidden;
-        let has_predecessor = placement.has_predecessor || placement.is_hidden;
+        let predecessor_end = match placement.predecessor {
+            _ if placement.is_hidden => Some(stamp),
+            Predecessor::Recent => Some(stamp),
+            Predecessor::Unrecorded => self.unrecorded_until,
+            Predecessor::None => None,
+        };
         // The predecessor may also be this collection itself, whose creation a recovery has lost.
-        if let Some(start) = has_predecessor.then_some(stamp).or(self.lost_until) {
+        if let Some(start) = predecessor_end.max(self.lost_until) {
             state.version_floor = start.0;
             match state.kind {
                 CollectionKind::Table => state.since = state.since.max(start),
@@ -52,7 +58,10 @@ impl Partition {
     }
 
     /// After a forced recovery, records that the entries up to the current timestamp may be lost.
-    pub(super) fn begin_term(&mut self, term: u64) {
+    pub(super) fn begin_term(&mut self, term: u64, effects: &mut Vec<Effect>) {
+        if self.term == 0 {
+            self.unrecorded_until = Some(self.closed.next());
+        }
         if !is_forced_term(std::mem::replace(&mut self.term, term), term) {
             return;
         }
@@ -60,6 +69,11 @@ impl Partition {
         let lagging_tables = self.list_lagging_tables(|_| false);
         let (table_upper, end) = (self.previous_closed.next(), self.take_stamp());
         self.lost_until = Some(end);
+        let exports = self.collections.iter().filter_map(|(id, state)| Some((*id, state.export?)));
+        // The destination may have copied lost entries.
+        for (id, export) in Vec::from_iter(exports) {
+            self.fail_move(id, export.move_id, "its origin had a forced recovery", effects);
+        }
         for (id, state) in self.collections.iter_mut() {
             state.version_floor = state.version_floor.max(end.0);
             match state.kind {

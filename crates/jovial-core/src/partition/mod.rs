@@ -14,6 +14,7 @@ mod history;
 mod holds;
 mod jumps;
 mod metadata_history;
+mod moves;
 mod mutations;
 mod placement;
 mod range_set;
@@ -42,15 +43,16 @@ pub use self::holds::HoldSetId;
 use self::holds::{Durability, HoldTable};
 use self::jumps::TimelineJumps;
 use self::metadata_history::MetadataHistory;
-pub use self::placement::{
-    Import, ImportPage, ImportProgress, MovedCollection, Placement, PlacementRole,
-};
+use self::moves::Handover;
+pub use self::moves::{Import, ImportPage, ImportProgress, MovedCollection};
+pub use self::placement::{Placement, PlacementRole};
 pub use self::range_set::RangeSet;
 use self::stages::StageTable;
+pub use self::stored::PAYLOAD_VALIDATOR;
 use self::stored::Rules;
 use self::transactions::Unsettled;
 use self::undecided::UndecidedTable;
-use crate::storage::StorageCommand;
+use crate::storage::{StageId, StorageCommand};
 
 /// The metadata and gaps at which a list of descriptions ends.
 const MAX_DESCRIPTION_BYTES: usize = 1 << 20;
@@ -66,11 +68,11 @@ pub struct Partition {
     /// The catalog version that `collections` and `imports` reflect.
     catalog_version: u64,
     collections: CollectionTable,
-    /// The collections that are moving out and no longer served. A subset of `collections`.
+    /// The collections that are not served until the catalog ends their move. A subset of `collections`.
     frozen: BTreeSet<CollectionId>,
     /// The final upper of each dropped table in `collections`.
     dropped_tables: BTreeMap<CollectionId, Timestamp>,
-    /// The collections that are moving in. Disjoint from `collections`.
+    /// The collections that are moving in. From its last page on, an import is in `frozen` too.
     imports: BTreeMap<CollectionId, Import>,
     holds: HoldTable,
     attempts: AttemptTable,
@@ -82,6 +84,12 @@ pub struct Partition {
     term: u64,
     /// The end of the latest interval that a forced recovery lost.
     lost_until: Option<Timestamp>,
+    /// Above every time at which a `Predecessor::Unrecorded` was readable. `None` until it is known.
+    unrecorded_until: Option<Timestamp>,
+    handovers: BTreeMap<CollectionId, Handover>,
+    failed_moves: BTreeMap<CollectionId, (u32, String)>,
+    /// The stages that their owners dropped while undecided transactions claimed them.
+    dropped_claims: BTreeSet<StageId>,
     /// While `closed` is below this, a dropped collection stays as if it were held.
     deletions_deferred_until: Timestamp,
     #[serde(skip)]
@@ -140,7 +148,11 @@ impl Partition {
                 self.freeze_collection(*collection, *move_id, effects)
             }
             Command::Import(page) => self.import_page(page, effects),
-            Command::BeginTerm { term } => self.begin_term(*term),
+            Command::BeginTerm { term } => self.begin_term(*term, effects),
+            Command::FenceCatalog { version } => self.fence_catalog(*version, effects),
+            Command::FailMove { collection, move_id, reason } => {
+                self.fail_move(*collection, *move_id, reason, effects)
+            }
             Command::Barrier => {}
         }
         Applied::Done
@@ -175,7 +187,7 @@ impl Partition {
         rows: &Rows,
         effects: &mut Vec<Effect>,
     ) {
-        // A forced recovery of the catalog can remove a table between a vote and its decision.
+        // After a forced recovery, the catalog can remove a table between a vote and its decision.
         if !rows.is_empty() && self.collections.contains_key(&collection) {
             effects.push(Effect::Storage(StorageCommand::Write {
                 collection,

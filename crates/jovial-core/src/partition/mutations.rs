@@ -26,14 +26,11 @@ impl Partition {
         {
             return Applied::Blocked;
         }
-        let lease = attempt.lease_token.lease;
+        let id = TransactionId { lease: attempt.lease_token.lease, sequence: attempt.sequence };
         let result = self
             .take_lease_stamp(attempt)
-            .and_then(|stamp| self.execute_mutation(lease, stamp, mutation, effects));
-        Applied::Outcome(
-            self.attempts
-                .record_result(TransactionId { lease, sequence: attempt.sequence }, result),
-        )
+            .and_then(|stamp| self.execute_mutation(id, stamp, mutation, effects));
+        Applied::Outcome(self.attempts.record_result(id, result))
     }
 
     /// Returns `Done` only once for an attempt, so that a duplicate cannot raise a hold that was
@@ -76,14 +73,14 @@ impl Partition {
 
     fn execute_mutation(
         &mut self,
-        lease: LeaseId,
+        TransactionId { lease, sequence }: TransactionId,
         stamp: Timestamp,
         mutation: &Mutation,
         effects: &mut Vec<Effect>,
     ) -> Result<Outcome, Refusal> {
         let rules = self.rules;
         match mutation {
-            Mutation::OpenWriters(sources) => return self.open_writers(lease, sources),
+            Mutation::OpenWriters(sources) => return self.open_writers(lease, sequence, sources),
             Mutation::AcquireHolds { hold, sinces, is_exact } => {
                 return self.acquire_holds((lease, *hold), sinces, *is_exact, stamp);
             }
@@ -136,10 +133,13 @@ impl Partition {
                         format!("stage {} is being committed", stage.stage),
                     ));
                 }
+                if self.is_draining_stages(*collection) && !self.stages.contains(stage) {
+                    return Err(Refusal::Moved { collection: *collection });
+                }
                 self.stages.add_chunk(stage, *collection, rows, stamp, effects)?;
             }
             Mutation::DropStage { stage } => {
-                self.stages.drop_stages(effects, |id, _| id == StageId { lease, stage: *stage });
+                self.drop_stage(StageId { lease, stage: *stage }, effects);
             }
         }
         Ok(Outcome::Done)
@@ -167,11 +167,16 @@ impl Partition {
     fn open_writers(
         &mut self,
         lease: LeaseId,
+        sequence: u64,
         sources: &[(CollectionId, Option<u64>)],
     ) -> Result<Outcome, Refusal> {
         for (source, expected_generation) in sources {
-            let current_generation =
-                self.get_writable(*source, CollectionKind::Source)?.generation();
+            let state = self.get_writable(*source, CollectionKind::Source)?;
+            // A late send of an attempt that its owner gave up must not fence the owner's next handle.
+            if state.writer.is_some_and(|(_, it)| it == lease) && sequence < state.writer_sequence {
+                return Err(Refusal::Aborted);
+            }
+            let current_generation = state.generation();
             if let Some(expected_generation) =
                 expected_generation.filter(|expected| *expected != current_generation)
             {
@@ -181,9 +186,11 @@ impl Partition {
                 return Err(refuse(ErrorKind::Conflict, message));
             }
         }
+        let sequence = if self.rules == Rules::Current { sequence } else { 0 };
         let open_writer = |(source, _): &(CollectionId, _)| {
             let state = self.get_checked_mut(*source);
             state.writer = Some((state.get_next_version(state.generation()), lease));
+            state.writer_sequence = sequence;
             (state.generation(), state.source_upper)
         };
         Ok(Outcome::Writers(sources.iter().map(open_writer).collect()))

@@ -8,7 +8,7 @@ use jovial_types::limits::MAX_STAGED_BYTES;
 use jovial_types::{CollectionId, ErrorKind, LeaseId, Rows, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{Effect, Partition, refuse};
+use super::{Effect, Partition, Rules, refuse};
 use crate::storage::{StageId, StorageCommand};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -84,6 +84,10 @@ impl StageTable {
         Ok(())
     }
 
+    pub fn contains(&self, id: StageId) -> bool {
+        self.stages.contains_key(&id)
+    }
+
     pub fn claim_stage(&mut self, id: StageId) {
         self.stages.remove(&id);
     }
@@ -132,6 +136,29 @@ impl StageTable {
 }
 
 impl Partition {
+    pub(super) fn drop_stage(&mut self, stage: StageId, effects: &mut Vec<Effect>) {
+        self.stages.drop_stages(effects, |id, _| id == stage);
+        if self.rules == Rules::Current && self.is_stage_claimed(stage) {
+            self.dropped_claims.insert(stage);
+        }
+    }
+
+    /// Returns the stage of an aborted transaction, unless its owner has dropped it.
+    pub(super) fn release_claim(
+        &mut self,
+        lease: LeaseId,
+        collection: CollectionId,
+        staged: StagedRows,
+        effects: &mut Vec<Effect>,
+    ) {
+        let stage = StageId { lease, stage: staged.stage };
+        if self.dropped_claims.remove(&stage) {
+            effects.push(Effect::Storage(StorageCommand::DropStage { stage }));
+        } else {
+            self.stages.restore_stage(lease, collection, staged, self.closed);
+        }
+    }
+
     pub(super) fn commit_stage(
         &mut self,
         stage: StageId,
@@ -140,6 +167,10 @@ impl Partition {
         effects: &mut Vec<Effect>,
     ) {
         self.stages.claim_stage(stage);
+        self.dropped_claims.remove(&stage);
+        if let Some(handover) = self.handovers.get_mut(&collection) {
+            handover.last_staged_write = handover.last_staged_write.max(timestamp);
+        }
         effects.push(Effect::Storage(if self.collections.contains_key(&collection) {
             StorageCommand::CommitStage { stage, collection, timestamp }
         } else {

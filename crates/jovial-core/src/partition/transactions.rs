@@ -181,7 +181,7 @@ impl Partition {
             // client used one sequence number for two different transactions.
             Decision::Commit(_) | Decision::Abort => {
                 for (table, staged) in &transaction.part.staged_writes {
-                    self.stages.restore_stage(id.lease, *table, *staged, self.closed);
+                    self.release_claim(id.lease, *table, *staged, effects);
                 }
                 Err(Refusal::Aborted)
             }

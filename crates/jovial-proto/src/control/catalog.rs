@@ -63,7 +63,8 @@ pub enum CatalogMutation {
     DropCollections(Vec<CollectionId>),
     /// Returns `Collections`.
     SetRetention { collections: Vec<CollectionId>, retention: Duration },
-    /// Returns `Collections`. Starts to move them. A move has finished when `moving_to` is `None`.
+    /// Returns `Collections`. Starts to move them. A move has ended when `moving_to` is `None`, and
+    /// `partition` then tells whether it finished or was cancelled or abandoned.
     MoveCollections { collections: Vec<CollectionId>, partition: GroupId },
     /// Returns `Done`. Creates the tenant if it is missing.
     SetQuota { tenant: String, quota: Quota },
@@ -78,6 +79,9 @@ pub enum CatalogMutation {
     CreateHiddenCollections(Vec<NewCollection>),
     /// Returns `Collections` with no entries. Reveals up to [`MAX_COLLECTIONS`] at one version.
     PublishCollections(Vec<CollectionId>),
+    /// Returns `Collections`. Those that are moving stay in their partitions. A drop or a publication
+    /// cancels a move too.
+    CancelMoves(Vec<CollectionId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,15 +102,28 @@ pub struct CollectionEntry {
     pub retention: Duration,
     /// The partition that owns the collection, or that owned it when the current move began.
     pub partition: GroupId,
-    /// The destination of the current move. A move is never cancelled or redirected.
+    /// The destination of the current move. It serves the collection only once it is `partition`.
     pub moving_to: Option<GroupId>,
     /// The id of the current or next move. It rises with each move, and jumps after a recovery.
     pub move_count: u32,
+    /// The id of the move that brought the collection to `partition`, unless it was created there.
+    pub arrival: Option<u32>,
     pub is_dropped: bool,
-    /// The name may have belonged to another collection before. True when in doubt.
-    pub has_predecessor: bool,
+    pub predecessor: Predecessor,
     /// It occupies its name and is writable by id, but no lookup, listing or watch shows it.
     pub is_hidden: bool,
+}
+
+/// Whether another collection may have had a collection's name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Predecessor {
+    #[default]
+    None,
+    /// Only before the catalog began to record names: before the upgrade from stored version 1, the
+    /// start from a backup, or the latest forced recovery.
+    Unrecorded,
+    /// At any time before the collection's creation.
+    Recent,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

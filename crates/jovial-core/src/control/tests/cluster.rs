@@ -9,7 +9,8 @@ use jovial_types::{GroupId, NodeId, Result, Timestamp};
 
 use crate::catalog::create_initial_topology;
 use crate::control::{
-    ControlLink, ControlOutput, ControlPlane, GroupReport, LinkConfig, NodeReport, PartitionReport,
+    CollectionCopy, CollectionReport, ControlLink, ControlOutput, ControlPlane, GroupReport,
+    LinkConfig, NodeReport, PartitionReport,
 };
 use crate::replica::{GroupLog, NodeConfig, RestoredState};
 use crate::storage::{Checkpoint, SnapshotId, StorageCommand, StorageEvent};
@@ -285,7 +286,17 @@ impl Process {
                 let (group, voters) = (placement.group, placement.replicas.clone());
                 let replicas =
                     GroupReport { group, term: 1, healthy_voters: voters.clone(), voters };
-                PartitionReport { replicas, ..PartitionReport::default() }
+                let catalog = self.link.catalog();
+                let dropped = catalog.iter_partition(group).filter(|entry| entry.is_dropped);
+                let collections = CollectionReport {
+                    catalog_version: catalog.recovery_version().unwrap_or_default(),
+                    dropped: dropped.map(|entry| entry.id).collect(),
+                    copies: catalog
+                        .recovery_version()
+                        .map(|_| catalog.iter_partition(group).map(CollectionCopy::from).collect()),
+                    ..CollectionReport::default()
+                };
+                PartitionReport { replicas, collections, ..PartitionReport::default() }
             });
             self.link.set_report(NodeReport {
                 partitions: partitions.collect(),

@@ -1,6 +1,6 @@
 //! Logs the catalog's changes to a partition, and reports what the partition has finished.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use jovial_proto::Rejection;
 use jovial_proto::control::CollectionEntry;
@@ -10,7 +10,7 @@ use super::closing::InheritedVotes;
 use super::proposals::{Proposals, Responder};
 use crate::Caller;
 use crate::catalog::CatalogView;
-use crate::control::CatalogChanges;
+use crate::control::{CatalogChanges, CollectionReport};
 use crate::partition::{Command, Export, Partition, Placement, PlacementRole};
 
 fn find_placement(partition: GroupId, entry: &CollectionEntry) -> Option<Placement> {
@@ -23,11 +23,14 @@ fn find_placement(partition: GroupId, entry: &CollectionEntry) -> Option<Placeme
         return None;
     };
     Some(Placement {
+        name: entry.name.clone(),
         kind: entry.kind,
         retention: entry.retention,
         is_dropped: entry.is_dropped,
         role,
-        has_predecessor: entry.has_predecessor,
+        move_count: entry.move_count,
+        arrival: entry.arrival,
+        predecessor: entry.predecessor,
         is_hidden: entry.is_hidden,
     })
 }
@@ -42,8 +45,8 @@ pub struct CatalogSync {
     waiting: Vec<(u64, Caller, Vec<CollectionId>, Timestamp)>,
     inherited_votes: InheritedVotes,
     pub removed: BTreeSet<CollectionId>,
-    /// With the id of each move.
-    pub imported: BTreeMap<CollectionId, u32>,
+    /// The version of the latest `FenceCatalog` that was submitted.
+    fenced_version: u64,
 }
 
 impl CatalogSync {
@@ -54,7 +57,7 @@ impl CatalogSync {
             waiting: Vec::new(),
             inherited_votes: InheritedVotes::new(partition),
             removed: BTreeSet::new(),
-            imported: BTreeMap::new(),
+            fenced_version: 0,
         }
     }
 
@@ -83,6 +86,32 @@ impl CatalogSync {
         if catalog.version() < partition.catalog_version().max(1) {
             return;
         }
+        let submitted_version = if let Some(version) = catalog.recovery_version() {
+            // The catalog may lack entries that this partition has followed.
+            if std::mem::replace(&mut self.fenced_version, version) != version {
+                proposals.submit_after_floor(Command::FenceCatalog { version });
+            }
+            (self.version, self.removed) = (None, BTreeSet::new());
+            0
+        } else {
+            self.submit_changes(id, partition, catalog, changes, proposals);
+            catalog.version()
+        };
+        for (_, caller, collections, metadata_at) in
+            self.waiting.extract_if(.., |(version, ..)| *version <= submitted_version)
+        {
+            proposals.submit_barrier(Responder::Descriptions(caller, collections, metadata_at));
+        }
+    }
+
+    fn submit_changes(
+        &mut self,
+        id: GroupId,
+        partition: &Partition,
+        catalog: &CatalogView,
+        changes: Option<&CatalogChanges>,
+        proposals: &mut Proposals,
+    ) {
         if self.version.is_none() {
             self.assigned =
                 partition.collections().keys().chain(partition.imports().keys()).copied().collect();
@@ -95,11 +124,6 @@ impl CatalogSync {
             self.submit_placements(id, catalog, &changes.collections, proposals);
         }
         self.version = Some(catalog.version());
-        for (_, caller, collections, metadata_at) in
-            self.waiting.extract_if(.., |(version, ..)| *version <= catalog.version())
-        {
-            proposals.submit_barrier(Responder::Descriptions(caller, collections, metadata_at));
-        }
     }
 
     fn submit_placements(
@@ -126,12 +150,27 @@ impl CatalogSync {
         }
     }
 
-    /// Stops reporting what `catalog` already reflects.
-    pub fn forget_acknowledged(&mut self, catalog: &CatalogView) {
+    /// Returns what the partition `id` has done and `catalog` does not reflect yet.
+    pub fn build_report(
+        &mut self,
+        id: GroupId,
+        partition: &Partition,
+        catalog: &CatalogView,
+    ) -> CollectionReport {
         self.removed.retain(|collection| catalog.get_collection(*collection).is_some());
-        self.imported.retain(|collection, move_id| {
-            catalog.get_collection(*collection).is_some_and(|entry| entry.move_count == *move_id)
-        });
+        let incoming = catalog.iter_moving().filter(|entry| entry.moving_to == Some(id));
+        let moves = incoming.map(|entry| (entry.id, entry.move_count));
+        let dropped = partition.collections().iter().filter(|(_, state)| state.is_dropped());
+        let fenced_version =
+            catalog.recovery_version().filter(|it| *it == partition.catalog_version());
+        CollectionReport {
+            catalog_version: partition.catalog_version(),
+            dropped: dropped.map(|(collection, _)| *collection).collect(),
+            removed: self.removed.iter().copied().collect(),
+            imported: moves.filter(|(it, move_id)| partition.has_imported(*it, *move_id)).collect(),
+            failed_moves: partition.failed_moves().clone(),
+            copies: fenced_version.map(|_| partition.list_copies()),
+        }
     }
 
     /// Removes and returns the callers that still wait for the catalog.

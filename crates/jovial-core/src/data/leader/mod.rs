@@ -135,12 +135,8 @@ impl Leader {
             Effect::Removed(collection) => {
                 self.has_finished_work |= self.catalog_sync.removed.insert(collection)
             }
-            Effect::Imported { collection, move_id } => {
-                // The writes that the collection brought are not in the record of recent ones.
-                self.proposals.recent_writes.forget_through(partition.closed());
-                self.catalog_sync.imported.insert(collection, move_id);
-                self.has_finished_work = true;
-            }
+            Effect::Arrived => self.proposals.recent_writes.forget_through(partition.closed()),
+            Effect::ReportChanged => self.has_finished_work = true,
             Effect::SincesAdvanced => {
                 let served =
                     partition.collections().iter().filter(|(id, _)| !partition.is_frozen(**id));
@@ -212,7 +208,12 @@ impl Leader {
     }
 
     /// Returns the partition's report, apart from its replicas and its tenants' sizes.
-    pub fn build_report(&mut self, now: Monotonic, catalog: &CatalogView) -> PartitionReport {
+    pub fn build_report(
+        &mut self,
+        now: Monotonic,
+        partition: &Partition,
+        catalog: &CatalogView,
+    ) -> PartitionReport {
         let elapsed = now - self.load_counted_from;
         if elapsed >= crate::control::REPORT_INTERVAL / 2 {
             let get_rate = |count: u64| count * 1000 / elapsed.as_millis() as u64;
@@ -226,18 +227,9 @@ impl Leader {
             busiest.truncate(REPORTED_COLLECTION_COUNT);
             (self.last_report.busiest_collections, self.load_counted_from) = (busiest, now);
         }
-        self.catalog_sync.forget_acknowledged(catalog);
         self.has_finished_work = false;
-        PartitionReport {
-            removed_collections: self.catalog_sync.removed.iter().copied().collect(),
-            moved_collections: self
-                .catalog_sync
-                .imported
-                .iter()
-                .map(|(collection, move_id)| (*collection, *move_id))
-                .collect(),
-            ..self.last_report.clone()
-        }
+        let collections = self.catalog_sync.build_report(self.id, partition, catalog);
+        PartitionReport { collections, ..self.last_report.clone() }
     }
 
     /// Answers everything that waits on this leader. `successor` is a hint for the callers.

@@ -14,6 +14,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{Entry, Partition};
+use crate::replica::PayloadValidator;
 
 const CURRENT_VERSION: u8 = 2;
 
@@ -36,22 +37,31 @@ fn encode_versioned(value: &impl Serialize) -> Bytes {
     buffer.into()
 }
 
-/// Panics on an unknown version, because a replica that skipped an entry would diverge.
-fn decode_versioned<Version1, Current>(bytes: &[u8]) -> Current
+fn decode_versioned<Version1, Current>(bytes: &[u8]) -> Option<Current>
 where
     Version1: DeserializeOwned + Into<Current>,
     Current: DeserializeOwned,
 {
-    let decoded = match bytes.split_first() {
-        Some((&CURRENT_VERSION, body)) => postcard::from_bytes(body),
-        Some((1, body)) => postcard::from_bytes::<Version1>(body).map(Into::into),
-        _ => panic!(
-            "unknown partition format: version={:?}, supported_version={CURRENT_VERSION}",
-            bytes.first()
-        ),
-    };
-    decoded.expect("checksummed partition data is well formed")
+    match bytes.split_first()? {
+        (&CURRENT_VERSION, body) => postcard::from_bytes(body).ok(),
+        (1, body) => postcard::from_bytes::<Version1>(body).map(Into::into).ok(),
+        _ => None,
+    }
 }
+
+/// A replica that skipped what it has stored would diverge.
+fn fail_decoding(bytes: &[u8]) -> ! {
+    panic!(
+        "stored partition data does not decode: version={:?}, supported_version={CURRENT_VERSION}",
+        bytes.first()
+    )
+}
+
+/// Keeps out of the log what a partition could not apply.
+pub const PAYLOAD_VALIDATOR: PayloadValidator = PayloadValidator {
+    is_command_valid: |_, bytes| Entry::try_decode(bytes).is_some(),
+    is_state_valid: |_, bytes| decode_versioned::<version_1::Partition, Partition>(bytes).is_some(),
+};
 
 impl Entry {
     pub fn encode(&self) -> Bytes {
@@ -60,6 +70,10 @@ impl Entry {
 
     /// The rows of the result share `bytes`.
     pub fn decode(bytes: &Bytes) -> Self {
+        Self::try_decode(bytes).unwrap_or_else(|| fail_decoding(bytes))
+    }
+
+    fn try_decode(bytes: &Bytes) -> Option<Self> {
         Rows::share_buffer(bytes, || decode_versioned::<version_1::Entry, _>(bytes))
     }
 }
@@ -70,6 +84,6 @@ impl Partition {
     }
 
     pub fn decode(bytes: &[u8]) -> Self {
-        decode_versioned::<version_1::Partition, _>(bytes)
+        decode_versioned::<version_1::Partition, _>(bytes).unwrap_or_else(|| fail_decoding(bytes))
     }
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use jovial_proto::CollectionTimes;
 use jovial_proto::data::{Attempt, HoldDescription, Mutation};
 use jovial_proto::read::ReadPage;
-use jovial_types::{CollectionId, CollectionKind, LeaseId, Timestamp};
+use jovial_types::{CollectionId, CollectionKind, GroupId, LeaseId, Timestamp};
 use serde::Deserialize;
 
 use super::Rules;
@@ -20,7 +20,7 @@ use crate::partition::stages::StageTable;
 use crate::partition::transactions::Unsettled;
 use crate::partition::undecided::UndecidedTable;
 use crate::partition::{
-    self as current, Decision, Export, Import, PlacementRole, Transaction, TransactionId,
+    self as current, Decision, Export, ImportProgress, PlacementRole, Transaction, TransactionId,
 };
 
 #[derive(Deserialize)]
@@ -86,7 +86,7 @@ pub struct Partition {
     collections: Vec<(CollectionId, Collection)>,
     frozen: BTreeSet<CollectionId>,
     dropped_tables: BTreeMap<CollectionId, Timestamp>,
-    imports: BTreeMap<CollectionId, Import>,
+    imports: BTreeMap<CollectionId, (u32, GroupId, ImportProgress)>,
     holds: HoldTable,
     attempts: AttemptTable,
     stages: StageTable,
@@ -126,7 +126,18 @@ impl From<Command> for current::Command {
 
 impl From<Placement> for current::Placement {
     fn from(Placement { kind, retention, is_dropped, role }: Placement) -> Self {
-        Self { kind, retention, is_dropped, role, has_predecessor: false, is_hidden: false }
+        let (name, move_count, arrival, predecessor, is_hidden) = Default::default();
+        Self {
+            name,
+            kind,
+            retention,
+            is_dropped,
+            role,
+            move_count,
+            arrival,
+            predecessor,
+            is_hidden,
+        }
     }
 }
 
@@ -165,13 +176,16 @@ impl From<Partition> for current::Partition {
     fn from(old: Partition) -> Self {
         let mut collections = current::CollectionTable::default();
         old.collections.into_iter().for_each(|(id, state)| collections.insert(id, state.into()));
+        let migrate_import = |(id, (move_id, origin, progress))| {
+            (id, current::Import { move_id, origin, progress, rounds: Default::default() })
+        };
         Self {
             closed: old.closed,
             catalog_version: old.catalog_version,
             collections,
             frozen: old.frozen,
             dropped_tables: old.dropped_tables,
-            imports: old.imports,
+            imports: old.imports.into_iter().map(migrate_import).collect(),
             holds: old.holds,
             attempts: old.attempts,
             stages: old.stages,

@@ -40,6 +40,7 @@ impl Fixture {
         let moved = self.partition.export_collection(TABLE);
         let page = ImportPage { collection: TABLE, move_id, page_index: 0, page: None, moved };
         destination.apply(0, Command::Import(Box::new(page)));
+        destination.finish_move(move_id);
     }
 }
 
@@ -58,13 +59,43 @@ fn refuse_times_and_versions_of_a_predecessor() {
         fixture.apply_placement(
             NOW,
             id,
-            Placement { has_predecessor: true, ..create_placement(id) },
+            Placement { predecessor: Predecessor::Recent, ..create_placement(id) },
         );
         assert!(!fixture.is_readable(id, NOW - 1) && fixture.is_readable(id, NOW + 1));
     }
     assert!(fixture.is_readable(SOURCE, 5), "a logical timestamp is not a time");
     let applied = fixture.mutate_at(NOW + 2, create_metadata(0));
     assert_eq!(applied, succeeded_with(Outcome::MetadataVersion(NOW + 1)));
+}
+
+#[test]
+fn refuse_only_times_at_which_an_unrecorded_predecessor_may_have_existed() {
+    let mut fixture = Fixture::default();
+    let create_source = |fixture: &mut Fixture, stamp, id| {
+        let placement =
+            Placement { predecessor: Predecessor::Unrecorded, ..create_placement(SOURCE) };
+        let placements = vec![(id, Some(placement))];
+        fixture.apply(stamp, Command::ApplyCatalog { version: stamp, placements });
+    };
+    fixture.apply(NOW, Command::BeginTerm { term: 1 });
+    create_source(&mut fixture, NOW + 100, SOURCE);
+    assert!(!fixture.is_readable(SOURCE, NOW - 1) && fixture.is_readable(SOURCE, NOW));
+
+    let (second, third) = (CollectionId(8), CollectionId(9));
+    fixture.apply(NOW + 200, Command::FenceCatalog { version: NOW + 200 });
+    create_source(&mut fixture, NOW + 300, second);
+    create_source(&mut fixture, NOW + 400, third);
+    assert!(!fixture.is_readable(third, NOW + 299) && fixture.is_readable(third, NOW + 300));
+}
+
+#[test]
+fn refuse_precondition_in_the_future() {
+    let mut transaction = require_unchanged(create_write(1, "a"), "a");
+    transaction.part.preconditions[0].read_timestamp = Timestamp(100);
+    assert_error_kind(
+        Fixture::new().apply(100, Command::Transaction(transaction)),
+        ErrorKind::Invalid,
+    );
 }
 
 #[test]

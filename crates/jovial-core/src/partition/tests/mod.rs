@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use jovial_proto::LeaseToken;
+use jovial_proto::control::Predecessor;
 use jovial_proto::data::{
     Append, Attempt, Mutation, Outcome, Precondition, StagedRows, TransactionPart,
 };
@@ -10,6 +11,7 @@ use jovial_types::{GroupId, KeyRange, Row};
 use super::*;
 
 mod history;
+mod moves;
 
 const TABLE: CollectionId = CollectionId(1);
 const OTHER_TABLE: CollectionId = CollectionId(2);
@@ -55,6 +57,16 @@ impl Fixture {
     fn apply_placement(&mut self, stamp: u64, collection: CollectionId, placement: Placement) {
         let placements = vec![(collection, Some(placement))];
         self.apply(stamp, Command::ApplyCatalog { version: 1, placements });
+    }
+
+    /// Assigns `TABLE` to this partition, as the result of the move `move_id`.
+    fn finish_move(&mut self, move_id: u32) {
+        let (arrival, move_count) = (Some(move_id), move_id + 1);
+        self.apply_placement(
+            0,
+            TABLE,
+            Placement { arrival, move_count, ..create_placement(TABLE) },
+        );
     }
 
     fn mutate(&mut self, stamp: u64, mutation: Mutation) -> Applied {
@@ -105,11 +117,14 @@ impl Fixture {
 
 fn create_placement(collection: CollectionId) -> Placement {
     Placement {
+        name: format!("tenant/{collection}").into(),
         kind: if collection == SOURCE { CollectionKind::Source } else { CollectionKind::Table },
         retention: Duration::from_micros(10),
         is_dropped: false,
         role: PlacementRole::Owner(None),
-        has_predecessor: false,
+        move_count: 0,
+        arrival: None,
+        predecessor: Predecessor::None,
         is_hidden: false,
     }
 }
@@ -450,6 +465,30 @@ fn move_carries_holds_and_the_closed_timestamp() {
         moved,
     };
     destination.apply(0, Command::Import(Box::new(page)));
+    destination.finish_move(0);
     assert_eq!(destination.describe(TABLE).unwrap().lowest_hold, Some((LEASE, Timestamp(50))));
     assert_eq!(destination.apply(0, Command::Transaction(create_write(3, "a"))), committed_at(601));
+}
+
+#[test]
+fn stage_that_is_dropped_while_claimed_ends_with_the_abort() {
+    let mut fixture = Fixture::new();
+    fixture.mutate(100, Mutation::Stage { collection: TABLE, stage: 1, rows: create_rows("a") });
+    let mut transaction = distribute(create_write(1, "a"));
+    transaction.part.staged_writes.push((TABLE, StagedRows { stage: 1, chunk_count: 1 }));
+    fixture.apply(110, Command::Transaction(transaction));
+    fixture.mutate(120, Mutation::DropStage { stage: 1 });
+    assert!(fixture.effects.is_empty());
+    fixture.decide(1, Decision::Abort);
+    assert!(matches!(fixture.effects[0], Effect::Storage(StorageCommand::DropStage { .. })));
+    assert_eq!(fixture.partition.count_stages(LEASE), 0);
+}
+
+#[test]
+fn late_open_does_not_fence_a_newer_handle_of_its_lease() {
+    let mut fixture = Fixture::new();
+    fixture.mutate(101, Mutation::OpenWriters(vec![(SOURCE, None)]));
+    let late = fixture.mutate(100, Mutation::OpenWriters(vec![(SOURCE, None)]));
+    assert_eq!(late, refused_with(Refusal::Aborted));
+    assert_eq!(fixture.describe(SOURCE).unwrap().writer, Some((1, LEASE)));
 }

@@ -1,0 +1,130 @@
+//! Starts and ends moves. `partition/moves.rs` describes the protocol.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jovial_proto::control::{CollectionEntry, EventKind};
+use jovial_types::{CollectionId, Error, ErrorKind, GroupId, Result};
+
+use super::CatalogState;
+use super::collections::format_names;
+use super::state::Change;
+
+impl CatalogState {
+    pub(super) fn plan_move(
+        &self,
+        collections: &[CollectionId],
+        partition: GroupId,
+    ) -> Result<Change> {
+        if !self.is_usable_partition(partition) {
+            let message =
+                format!("no such partition, or it has no leader yet: partition={partition}");
+            return Err(Error::new(ErrorKind::NotFound, message));
+        }
+        let event = (EventKind::Move, format!("started a move to partition {partition} of"));
+        self.plan_update(collections, event, |entry| match entry.moving_to {
+            Some(moving_to) if moving_to != partition => Err(Error::new(
+                ErrorKind::Conflict,
+                format!(
+                    "collection is already moving: name={:?}, moving_to={moving_to}",
+                    entry.name
+                ),
+            )),
+            None if partition != entry.partition => {
+                entry.moving_to = Some(partition);
+                entry.move_count = entry.move_count.max(self.move_id_floor);
+                Ok(())
+            }
+            _ => Ok(()),
+        })
+    }
+
+    /// Starts those of the balancer's `moves` that are still possible.
+    pub(super) fn start_moves(&self, moves: &[(CollectionId, GroupId)], change: &mut Change) {
+        let mut destinations = BTreeMap::<GroupId, Vec<CollectionId>>::new();
+        for &(collection, partition) in moves {
+            let entry = self.view.get_collection(collection);
+            if entry.is_some_and(|it| {
+                !it.is_dropped && it.moving_to.is_none() && it.partition != partition
+            }) {
+                destinations.entry(partition).or_default().push(collection);
+            }
+        }
+        for (partition, collections) in destinations {
+            if let Ok(started) = self.plan_move(&collections, partition) {
+                change.delta.collections.extend(started.delta.collections);
+                change.events.extend(started.events);
+            }
+        }
+    }
+
+    pub(super) fn finish_moves(&self, moves: &[(CollectionId, u32)], change: &mut Change) {
+        let finished = moves.iter().filter_map(|&(collection, move_count)| {
+            let entry =
+                self.view.get_collection(collection).filter(|it| it.move_count == move_count)?;
+            let partition = entry.moving_to?;
+            Some(CollectionEntry {
+                partition,
+                moving_to: None,
+                move_count: move_count.wrapping_add(1),
+                arrival: Some(move_count),
+                ..entry.clone()
+            })
+        });
+        let finished: BTreeMap<CollectionId, CollectionEntry> =
+            finished.map(|it| (it.id, it)).collect();
+        let mut destinations: BTreeSet<GroupId> =
+            finished.values().map(|it| it.partition).collect();
+        for entry in self.view.iter_moving().filter(|entry| !finished.contains_key(&entry.id)) {
+            destinations.retain(|&partition| Some(partition) != entry.moving_to);
+        }
+        for partition in destinations {
+            change
+                .events
+                .push((EventKind::Move, format!("finished the moves to partition {partition}")));
+        }
+        change.delta.collections.extend(finished.into_values());
+    }
+
+    /// Ends the move of `entry`, if it has one that may be cancelled. Returns whether none remains.
+    pub(super) fn cancel_move(&self, entry: &mut CollectionEntry) -> bool {
+        if entry.moving_to.is_some() && !self.version_1_moves.contains(&entry.id) {
+            (entry.moving_to, entry.move_count) = (None, entry.move_count.wrapping_add(1));
+        }
+        entry.moving_to.is_none()
+    }
+
+    pub(super) fn plan_cancellation(&self, collections: &[CollectionId]) -> Result<Change> {
+        let event = (EventKind::Move, "cancelled the move of".to_owned());
+        self.plan_update(collections, event, |entry| {
+            if self.cancel_move(entry) {
+                return Ok(());
+            }
+            let message = format!(
+                "a move that began before the upgrade cannot be cancelled: name={:?}",
+                entry.name
+            );
+            Err(Error::new(ErrorKind::Conflict, message))
+        })
+    }
+
+    /// Cancels those of `moves` that are still in progress. Each has its id and a reason.
+    pub(super) fn plan_abandonment(&self, moves: &BTreeMap<CollectionId, (u32, String)>) -> Change {
+        let mut entries_by_reason = BTreeMap::<_, Vec<_>>::new();
+        for (collection, (move_id, reason)) in moves {
+            let entry = self.view.get_collection(*collection);
+            let entry = entry.filter(|it| it.moving_to.is_some() && it.move_count == *move_id);
+            if let Some(mut entry) = entry.cloned()
+                && self.cancel_move(&mut entry)
+            {
+                entries_by_reason.entry(reason).or_default().push(entry);
+            }
+        }
+        let mut change = Change::default();
+        for (reason, entries) in entries_by_reason {
+            let message = format!("abandoned the move of {}: {reason}", format_names(&entries));
+            change.events.push((EventKind::Move, message));
+            change.delta.collections.extend(entries);
+        }
+        change
+    }
+}

@@ -1,0 +1,174 @@
+//! Rebuilds the entries that a forced recovery lost from what the partitions have.
+//!
+//! 1. The catalog resumes with a `recovery_version`, and neither changes nor shows its collections.
+//! 2. Each partition logs a fence against earlier versions, and reports its copies of collections.
+//!    It follows no placement, so it neither deletes nor creates anything.
+//! 3. When all have reported, the catalog assigns each collection to its most recent copy, and drops
+//!    those that have none.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use jovial_proto::control::{CollectionEntry, EventKind, Predecessor, split_collection_name};
+use jovial_types::{CollectionId, GroupId};
+use serde::{Deserialize, Serialize};
+
+use super::collections::format_names;
+use super::state::Change;
+use super::{CatalogState, CatalogView};
+use crate::control::{CollectionCopy, CopyState};
+
+/// The tenant of a collection whose name neither the catalog nor its partition knows.
+const FALLBACK_TENANT: &str = "lost+found";
+
+/// The differences between the catalog and the partitions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Reconciliation {
+    pub recovery_version: u64,
+    adopted: Vec<(GroupId, CollectionCopy)>,
+    missing: Vec<CollectionId>,
+}
+
+/// The copy of a partition that agrees with the entry and has no move.
+impl From<&CollectionEntry> for CollectionCopy {
+    fn from(entry: &CollectionEntry) -> Self {
+        Self {
+            id: entry.id,
+            name: entry.name.clone(),
+            kind: entry.kind,
+            retention: entry.retention,
+            is_dropped: entry.is_dropped,
+            is_hidden: entry.is_hidden,
+            move_count: entry.move_count,
+            state: CopyState::Served,
+        }
+    }
+}
+
+/// Orders the copies of one collection from the oldest to the most recent.
+fn get_recency(copy: &CollectionCopy) -> impl Ord + use<> {
+    // Stored version 1 has no `move_count`, and serves one copy at most.
+    (copy.name.is_empty() && copy.state == CopyState::Served, copy.move_count, copy.state)
+}
+
+impl Reconciliation {
+    /// `copies` has the report of every partition.
+    pub fn new(
+        view: &CatalogView,
+        recovery_version: u64,
+        copies: BTreeMap<GroupId, Vec<CollectionCopy>>,
+    ) -> Self {
+        let copies =
+            copies.into_iter().flat_map(|(id, all)| all.into_iter().map(move |it| (id, it)));
+        // The destination of a cancelled move may not have deleted its copy yet.
+        let is_cancelled = |partition: GroupId, copy: &CollectionCopy| {
+            view.get_collection(copy.id).is_some_and(|entry| {
+                copy.state == CopyState::Imported
+                    && copy.move_count < entry.move_count
+                    && (partition, Some(copy.move_count)) != (entry.partition, entry.arrival)
+            })
+        };
+        let mut copies: Vec<_> = copies.filter(|(id, copy)| !is_cancelled(*id, copy)).collect();
+        copies.sort_by_key(|(_, copy)| get_recency(copy));
+        let mut latest = BTreeMap::new();
+        latest.extend(copies.into_iter().map(|(partition, copy)| (copy.id, (partition, copy))));
+        let ids = view.iter_collections().map(|entry| entry.id);
+        let missing = ids.filter(|id| !latest.contains_key(id)).collect();
+        let differs = |(partition, copy): &(GroupId, CollectionCopy)| {
+            view.get_collection(copy.id).is_none_or(|entry| {
+                (entry.partition, entry.moving_to) != (*partition, None) || *copy != entry.into()
+            })
+        };
+        Self { recovery_version, adopted: latest.into_values().filter(differs).collect(), missing }
+    }
+}
+
+impl CatalogState {
+    pub(super) fn plan_reconciliation(&self, reconciliation: &Reconciliation) -> Change {
+        let mut change = self.plan_loss(&reconciliation.missing);
+        let mut entries = BTreeMap::new();
+        let (mut sizes, mut tenants) = (self.get_partition_sizes(), BTreeMap::new());
+        for (partition, copy) in &reconciliation.adopted {
+            let mut entry = self.view.get_collection(copy.id).cloned().unwrap_or_else(|| {
+                let (tenant, name): (_, Arc<str>) = match split_collection_name(&copy.name) {
+                    Ok((tenant, _)) => (tenant, copy.name.clone()),
+                    Err(_) => (FALLBACK_TENANT, format!("{FALLBACK_TENANT}/{}", copy.id).into()),
+                };
+                let place_tenant = || self.place_tenant(tenant, 0, &mut sizes, &mut change).id;
+                CollectionEntry {
+                    id: copy.id,
+                    tenant: *tenants.entry(tenant).or_insert_with(place_tenant),
+                    name,
+                    kind: copy.kind,
+                    retention: copy.retention,
+                    partition: *partition,
+                    moving_to: None,
+                    move_count: 0,
+                    arrival: None,
+                    is_dropped: false,
+                    predecessor: Predecessor::Recent,
+                    is_hidden: true,
+                }
+            });
+            if entry.partition != *partition || copy.state == CopyState::Imported {
+                (entry.partition, entry.arrival) = (*partition, Some(copy.move_count));
+            }
+            // Either side may be the newer one. A drop and a publication are final, and a longer
+            // retention loses nothing.
+            entry.is_dropped |= copy.is_dropped;
+            entry.is_hidden &= copy.is_hidden;
+            entry.retention = entry.retention.max(copy.retention);
+            entry.moving_to = None;
+            entry.move_count = entry.move_count.max(copy.move_count).wrapping_add(1);
+            entries.insert(entry.id, entry);
+        }
+        let adopted = Vec::from_iter(entries.values().cloned());
+        let message = match adopted.is_empty() {
+            true => "every partition has reported to the recovered catalog".to_owned(),
+            false => format!("took from the partitions the entries of {}", format_names(&adopted)),
+        };
+        change.events.push((EventKind::Cluster, message));
+        entries.extend(change.delta.collections.drain(..).map(|entry| (entry.id, entry)));
+        self.drop_superseded(&mut entries);
+        // In order of id, so that a name is free before it is taken again.
+        change.delta.collections = entries.into_values().collect();
+        change
+    }
+
+    /// Leaves each name to its newest collection, whose creation proves that the others were dropped.
+    fn drop_superseded(&self, entries: &mut BTreeMap<CollectionId, CollectionEntry>) {
+        let names: Vec<_> = entries.values().map(|entry| (entry.name.clone(), entry.id)).collect();
+        let mut newest = BTreeMap::new();
+        for (name, id) in &names {
+            let named = self.view.find_collection(name).or(self.view.find_hidden_collection(name));
+            let newest = newest.entry(name).or_insert(named.map_or(*id, |entry| entry.id));
+            if *newest != *id {
+                let older = std::cmp::min(*newest, *id);
+                *newest = std::cmp::max(*newest, *id);
+                let get_listed = || self.view.get_collection(older).expect("it is listed").clone();
+                entries.entry(older).or_insert_with(get_listed).is_dropped = true;
+            }
+        }
+    }
+
+    /// Drops `collections`, which no partition has, so that none starts again as an empty one.
+    pub(super) fn plan_loss(&self, collections: &[CollectionId]) -> Change {
+        let entries = collections.iter().filter_map(|id| self.view.get_collection(*id));
+        let mark_lost = |entry: &CollectionEntry| CollectionEntry {
+            is_dropped: true,
+            moving_to: None,
+            move_count: entry.move_count.wrapping_add(1),
+            ..entry.clone()
+        };
+        let mut change = Change::default();
+        change.delta.collections =
+            entries.filter(|it| !it.is_dropped || it.moving_to.is_some()).map(mark_lost).collect();
+        if !change.delta.collections.is_empty() {
+            let names = format_names(&change.delta.collections);
+            let message =
+                format!("dropped {names}, which no partition has after a forced recovery");
+            change.events.push((EventKind::Collection, message));
+        }
+        change
+    }
+}

@@ -1,0 +1,161 @@
+//! What the catalog's leader concludes from the partitions' reports on their collections.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use std::time::Duration;
+
+use jovial_proto::control::CollectionEntry;
+use jovial_types::{CollectionId, GroupId};
+
+use super::health::ClusterHealth;
+use super::recovery::Reconciliation;
+use super::state::{Action, Maintenance};
+use super::{CatalogState, CatalogView};
+use crate::Monotonic;
+use crate::control::{CollectionCopy, CollectionReport};
+
+/// A move is abandoned when its origin or its destination has not reported for this long.
+const MOVE_PARTITION_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Debug, Default)]
+pub(super) struct CollectionReports {
+    /// The highest catalog version that a node or a partition has seen.
+    seen_version: u64,
+    /// Each partition's latest `CollectionReport::dropped`.
+    dropped: BTreeMap<GroupId, Vec<CollectionId>>,
+    removed: BTreeSet<CollectionId>,
+    lost: BTreeSet<CollectionId>,
+    imported: BTreeSet<(CollectionId, u32)>,
+    failed_moves: BTreeMap<CollectionId, (u32, String)>,
+    /// The copies of each partition, with the `recovery_version` that they were reported for.
+    copies: BTreeMap<GroupId, (u64, Vec<CollectionCopy>)>,
+    silent_since: BTreeMap<GroupId, Monotonic>,
+}
+
+impl CollectionReports {
+    pub fn record_version(&mut self, version: u64) {
+        self.seen_version = self.seen_version.max(version);
+    }
+
+    pub fn record_report(
+        &mut self,
+        state: &CatalogState,
+        group: GroupId,
+        report: CollectionReport,
+    ) {
+        let view = &state.view;
+        self.record_version(report.catalog_version);
+        // No version above the fence is applied, unless lost entries had used it too.
+        if view.recovery_version().is_some_and(|version| report.catalog_version > version) {
+            self.record_version(view.version() + 1);
+        }
+        if self.is_recovering(view) {
+            self.copies.extend(report.copies.map(|it| (group, (report.catalog_version, it))));
+            return;
+        }
+        self.dropped.insert(group, report.dropped);
+        for entry in report.removed.iter().filter_map(|id| view.get_collection(*id)) {
+            // A partition that a collection has left cannot speak for it.
+            if entry.is_dropped && (entry.partition == group || entry.moving_to == Some(group)) {
+                self.removed.insert(entry.id);
+            } else if entry.partition == group && entry.arrival.is_some() {
+                self.lost.insert(entry.id);
+            }
+        }
+        let find_destination = |id, move_id| {
+            view.get_collection(id).filter(|entry| entry.move_count == move_id)?.moving_to
+        };
+        let imported = report.imported.into_iter();
+        self.imported.extend(imported.filter(|(id, it)| find_destination(*id, *it) == Some(group)));
+        self.failed_moves.extend(report.failed_moves.into_iter().filter(|(id, (move_id, _))| {
+            find_destination(*id, *move_id).is_some() && !state.version_1_moves.contains(id)
+        }));
+    }
+
+    /// Returns whether a frozen collection waits for the catalog.
+    pub fn has_ended_moves(&self) -> bool {
+        !self.imported.is_empty() || !self.failed_moves.is_empty()
+    }
+
+    /// Returns whether the catalog has lost entries, and has yet to learn them from the partitions.
+    /// A leader has every version that was committed, so a higher one proves a loss too.
+    pub fn is_recovering(&self, view: &CatalogView) -> bool {
+        view.recovery_version().is_some() || self.seen_version > view.version()
+    }
+
+    /// Lists the partitions that a recovering catalog waits for.
+    pub fn list_unreported(&self, view: &CatalogView) -> Vec<u32> {
+        let is_unreported = |group: &GroupId| {
+            self.copies.get(group).is_none_or(|it| Some(it.0) != view.recovery_version())
+        };
+        let groups = view.topology().partitions().iter().map(|placement| placement.group);
+        groups.filter(is_unreported).map(|group| group.0).collect()
+    }
+
+    /// Returns whether the partition of the dropped `entry` refuses writes to it.
+    pub fn is_drop_applied(&self, entry: &CollectionEntry) -> bool {
+        self.removed.contains(&entry.id)
+            || self
+                .dropped
+                .get(&entry.partition)
+                .is_some_and(|it| it.binary_search(&entry.id).is_ok())
+    }
+
+    /// Adds the finished work to `maintenance`, and returns the actions that must follow it.
+    pub fn take_actions(
+        &mut self,
+        now: Monotonic,
+        state: &CatalogState,
+        health: &ClusterHealth,
+        maintenance: &mut Maintenance,
+    ) -> Vec<Action> {
+        let view = &state.view;
+        if self.is_recovering(view) {
+            let (seen_version, copies) = (self.seen_version, take(&mut self.copies));
+            *self = Self { seen_version, copies, ..Self::default() };
+            return Vec::from_iter(self.plan_recovery(view));
+        }
+        self.fail_unreachable_moves(now, state, health);
+        maintenance.removed_collections = Vec::from_iter(take(&mut self.removed));
+        maintenance.finished_moves = Vec::from_iter(take(&mut self.imported));
+        // The origin of a failed move may have lost what its destination has.
+        maintenance.finished_moves.retain(|(id, _)| !self.failed_moves.contains_key(id));
+        let (moves, lost) = (take(&mut self.failed_moves), Vec::from_iter(take(&mut self.lost)));
+        let abandonment = (!moves.is_empty()).then_some(Action::AbandonMoves(moves));
+        abandonment
+            .into_iter()
+            .chain((!lost.is_empty()).then_some(Action::DropLost(lost)))
+            .collect()
+    }
+
+    fn plan_recovery(&mut self, view: &CatalogView) -> Option<Action> {
+        if self.seen_version > view.version() {
+            return Some(Action::RecoverAbove(self.seen_version));
+        }
+        let version = view.recovery_version().filter(|_| self.list_unreported(view).is_empty())?;
+        let copies = take(&mut self.copies).into_iter().map(|(group, (_, it))| (group, it));
+        Some(Action::Reconcile(Reconciliation::new(view, version, copies.collect())))
+    }
+
+    fn fail_unreachable_moves(
+        &mut self,
+        now: Monotonic,
+        state: &CatalogState,
+        health: &ClusterHealth,
+    ) {
+        let previous = take(&mut self.silent_since);
+        for entry in state.view.iter_moving().filter(|it| !state.version_1_moves.contains(&it.id)) {
+            let groups = entry.moving_to.into_iter().chain([entry.partition]);
+            for group in groups.filter(|group| health.get_current(now, *group).is_none()) {
+                let silent_since = previous.get(&group).copied().unwrap_or(now);
+                self.silent_since.insert(group, silent_since);
+                if now >= silent_since + MOVE_PARTITION_TIMEOUT {
+                    let reason = format!(
+                        "partition {group} has had no leader for {MOVE_PARTITION_TIMEOUT:?}"
+                    );
+                    self.failed_moves.insert(entry.id, (entry.move_count, reason));
+                }
+            }
+        }
+    }
+}
