@@ -15,11 +15,13 @@ pub struct AdminClient {
     pub security: Security,
     pub address_map: AddressMap,
     pub timeout: Duration,
+    /// If set, a node outside this cluster refuses every request.
+    pub cluster_id: Option<u64>,
 }
 
 impl AdminClient {
     pub fn new(security: Security, address_map: AddressMap, timeout: Duration) -> Self {
-        Self { security, address_map, timeout }
+        Self { security, address_map, timeout, cluster_id: None }
     }
 
     /// Sends `request` to the node at `address`. The outer error is a failure to get an answer.
@@ -28,10 +30,10 @@ impl AdminClient {
         address: &str,
         request: Request,
     ) -> Result<Result<Response, Rejection>> {
-        self.send_cluster_request(None, address, request).await
+        self.send_cluster_request(self.cluster_id, address, request).await
     }
 
-    /// Like [`Self::send_request`], but a node outside `cluster_id`, if that is set, refuses.
+    /// Like [`Self::send_request`], with `cluster_id` instead of the client's own.
     pub async fn send_cluster_request(
         &self,
         cluster_id: Option<u64>,

@@ -45,6 +45,13 @@ fn use_cluster_of_most_seeds() {
     assert_eq!(read_key(&tied_seeds, &[&option]).unwrap(), "own");
     assert!(read_key(other_address, &[&option]).unwrap_err().contains("another cluster"));
 
+    for arguments in [&["ready", other_address][..], &["recover", "vouch", other_address]] {
+        let finished = run_command(create_command(&[arguments, &[&option]].concat()), "");
+        assert!(finished.expect_error("invalid").contains("another cluster"), "{arguments:?}");
+    }
+    own.run(&["ready", &own.addresses()[0], &option]);
+    own.run_with_input(&["init", &option], "").expect_error("invalid");
+
     own.nodes[2].kill();
     std::fs::remove_dir_all(own.get_data_directory(2)).unwrap();
     own.nodes[2].spec.argv.push(format!("--join={other_address}"));

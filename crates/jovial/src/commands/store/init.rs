@@ -40,6 +40,11 @@ impl InitArgs {
 }
 
 pub fn initialize_nodes(arguments: &InitArgs, options: &GlobalOptions) -> Result<()> {
+    if let Some(cluster_id) = options.cluster_id {
+        let message =
+            format!("init draws a new cluster id, so unset --cluster-id: cluster_id={cluster_id}");
+        return Err(Error::invalid(message).into());
+    }
     let (client, addresses) = (create_admin_client(options)?, options.get_store_addresses());
     let cluster_id = runtime::block_on(async {
         let floors = arguments.compute_floors().await?;

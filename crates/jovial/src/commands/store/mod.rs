@@ -48,5 +48,10 @@ impl Command {
 
 fn create_admin_client(options: &GlobalOptions) -> anyhow::Result<AdminClient> {
     let (security, address_map) = (options.security.load()?, options.address_map.clone());
-    Ok(AdminClient { security, address_map, timeout: options.timeout })
+    Ok(AdminClient {
+        security,
+        address_map,
+        timeout: options.timeout,
+        cluster_id: options.cluster_id,
+    })
 }
