@@ -4,7 +4,9 @@
 //! transaction writes the key that it read. The leader checks applied and proposed writes when it
 //! proposes a vote, and the state machine checks undecided transactions when it applies one.
 
-use crate::explore::{Protocol, Rules, Steps, assert_each_rule_needed, assert_safe};
+use self::Rule::*;
+use crate::explore::{Model, Rules, Steps, assert_each_rule_needed, assert_safe};
+use crate::property::Property;
 
 const MAX_IN_FLIGHT_COMMANDS: usize = 2;
 /// How far the clock of partition 1 is ahead.
@@ -80,7 +82,6 @@ struct Conditional {
 }
 
 impl Conditional {
-    /// Each of `transactions` is the partition that it reads and those that it writes.
     fn new(transactions: &[(Option<usize>, [bool; 2])]) -> Self {
         let transactions = transactions.iter().map(|&(read_partition, is_written)| Transaction {
             read_partition,
@@ -106,18 +107,18 @@ impl Conditional {
         let (transaction, state) = (self.transactions[index], &self.partitions[partition]);
         let is_overwriting = |command: &Command| match *command {
             Command::Vote { index, has_conflict } => {
-                rules.has(Rule::CheckProposedWrites)
+                rules.has(CheckProposedWrites)
                     && !has_conflict
                     && self.transactions[index].is_written[partition]
             }
             Command::Decide { index } => {
-                rules.has(Rule::CheckProposedDecisions)
+                rules.has(CheckProposedDecisions)
                     && self.transactions[index].get_commit_timestamp().is_some()
                     && self.transactions[index].is_written[partition]
             }
         };
         transaction.read_partition == Some(partition)
-            && (rules.has(Rule::CheckAppliedWrites)
+            && (rules.has(CheckAppliedWrites)
                 && Some(state.last_write) > transaction.read_timestamp
                 || state.proposed.iter().any(is_overwriting))
     }
@@ -137,11 +138,11 @@ impl Conditional {
             && undecided().any(|other| other.is_written[partition]);
         let is_blind = transaction.read_partition.is_none();
         self.transactions[index].shares[partition] =
-            if is_blind && is_guarded && rules.has(Rule::BlockBlindWrite) {
+            if is_blind && is_guarded && rules.has(BlockBlindWrite) {
                 Share::Unsent
             } else if has_conflict
-                || !is_blind && is_guarded && rules.has(Rule::RefuseGuardedWrite)
-                || is_being_written && rules.has(Rule::CheckUndecidedWrites)
+                || !is_blind && is_guarded && rules.has(RefuseGuardedWrite)
+                || is_being_written && rules.has(CheckUndecidedWrites)
             {
                 Share::No
             } else {
@@ -159,8 +160,7 @@ impl Conditional {
         let Share::Yes(proposal) = transaction.shares[partition] else { return };
         transaction.shares[partition] = Share::Decided(proposal);
         if let Some(timestamp) = transaction.get_commit_timestamp() {
-            state.closed =
-                state.closed.max(timestamp * u8::from(rules.has(Rule::CloseCommitTimestamp)));
+            state.closed = state.closed.max(timestamp * u8::from(rules.has(CloseCommitTimestamp)));
             state.last_write =
                 state.last_write.max(timestamp * u8::from(transaction.is_written[partition]));
         }
@@ -186,13 +186,27 @@ impl Conditional {
     }
 }
 
-impl Protocol for Conditional {
+/// For each transaction, the partition that it reads and those that it writes.
+#[derive(Clone, Copy, Debug)]
+struct Scenario([(Option<usize>, [bool; 2]); 3]);
+
+impl Model for Scenario {
+    type State = Conditional;
     type Rule = Rule;
 
-    fn add_steps(&self, rules: Rules<Rule>, steps: &mut Steps<'_, Self>) {
-        for (partition, Partition { proposed, .. }) in self.partitions.iter().enumerate() {
+    fn create_initial_state(&self) -> Conditional {
+        Conditional::new(&self.0)
+    }
+
+    fn add_steps(
+        &self,
+        rules: Rules<Rule>,
+        state: &Conditional,
+        steps: &mut Steps<'_, Conditional>,
+    ) {
+        for (partition, Partition { proposed, .. }) in state.partitions.iter().enumerate() {
             if !proposed.is_empty() {
-                steps.add("apply", partition, |next| {
+                steps.add(("apply", partition), |next| {
                     match next.partitions[partition].proposed.remove(0) {
                         Command::Vote { index, has_conflict } => {
                             next.apply_vote(index, partition, has_conflict, rules);
@@ -201,19 +215,19 @@ impl Protocol for Conditional {
                     }
                 });
             }
-            for (index, transaction) in self.transactions.iter().enumerate() {
+            for (index, transaction) in state.transactions.iter().enumerate() {
                 if transaction.read_partition.is_some() && transaction.read_timestamp.is_none() {
                     if transaction.read_partition == Some(partition) {
-                        steps.add("read", index, |next| {
+                        steps.add(("read", index), |next| {
                             next.transactions[index].read_timestamp =
-                                Some(self.get_upper(partition) - 1);
+                                Some(state.get_upper(partition) - 1);
                         });
                     }
-                } else if let Some(command) = self.find_next_command(index, partition, rules)
+                } else if let Some(command) = state.find_next_command(index, partition, rules)
                     && proposed.len() < MAX_IN_FLIGHT_COMMANDS
                     && !proposed.contains(&command)
                 {
-                    steps.add("propose", index, |next| {
+                    steps.add(("propose", index), |next| {
                         next.partitions[partition].proposed.push(command);
                         if let Command::Vote { .. } = command {
                             next.transactions[index].shares[partition] = Share::Proposed;
@@ -224,40 +238,49 @@ impl Protocol for Conditional {
         }
     }
 
-    fn find_violation(&self) -> Option<&'static str> {
-        self.transactions.iter().enumerate().find_map(|(index, reader)| {
+    fn find_violation(&self, state: &Conditional) -> Option<Property> {
+        state.transactions.iter().enumerate().find_map(|(index, reader)| {
             let unchanged = reader.read_timestamp? + 1..=reader.get_commit_timestamp()?;
             let partition = reader.read_partition?;
             let mut others =
-                self.transactions.iter().enumerate().filter(|(other, _)| *other != index);
+                state.transactions.iter().enumerate().filter(|(other, _)| *other != index);
             let is_changed = others.any(|(_, writer)| {
                 writer.is_written[partition]
                     && writer.get_commit_timestamp().is_some_and(|at| unchanged.contains(&at))
             });
-            is_changed.then_some("a transaction commits although its key changed")
+            is_changed.then_some(Property::Serializability)
         })
     }
 
-    fn is_goal_reached(&self) -> bool {
-        self.transactions.iter().all(|transaction| transaction.get_commit_timestamp().is_some())
+    fn is_goal(&self, state: &Conditional) -> bool {
+        state.transactions.iter().all(|transaction| transaction.get_commit_timestamp().is_some())
     }
 }
 
-fn list_scenarios() -> [Conditional; 3] {
-    let (first, second, both) = ([true, false], [false, true], [true, true]);
-    [
-        Conditional::new(&[(Some(0), second), (Some(1), first), (None, both)]),
-        Conditional::new(&[(Some(0), both), (Some(0), first), (None, first)]),
-        Conditional::new(&[(Some(0), both), (Some(1), both), (None, both)]),
-    ]
-}
+const FIRST: [bool; 2] = [true, false];
+const SECOND: [bool; 2] = [false, true];
+const BOTH: [bool; 2] = [true, true];
+const WRITE_SKEW: Scenario = Scenario([(Some(0), SECOND), (Some(1), FIRST), (None, BOTH)]);
+const SAME_KEY: Scenario = Scenario([(Some(0), BOTH), (Some(0), FIRST), (None, FIRST)]);
+const BOTH_KEYS: Scenario = Scenario([(Some(0), BOTH), (Some(1), BOTH), (None, BOTH)]);
 
 #[test]
 fn commit_only_if_unchanged() {
-    assert_safe(&list_scenarios());
+    [WRITE_SKEW, SAME_KEY, BOTH_KEYS].into_iter().for_each(assert_safe);
 }
 
 #[test]
 fn fail_without_each_rule() {
-    assert_each_rule_needed(&list_scenarios());
+    assert_each_rule_needed(&[
+        (
+            SAME_KEY,
+            Property::Serializability,
+            &[CheckAppliedWrites, CheckProposedWrites, BlockBlindWrite, CloseCommitTimestamp],
+        ),
+        (
+            WRITE_SKEW,
+            Property::Serializability,
+            &[CheckProposedDecisions, CheckUndecidedWrites, RefuseGuardedWrite],
+        ),
+    ]);
 }

@@ -4,9 +4,9 @@
 //! if only one voter loses writes, or if all that do know it. A message and its response are one
 //! step, but a candidate or leader may act on the response arbitrarily late.
 
-use crate::explore::{
-    Protocol, Rules, Steps, assert_each_rule_needed, assert_rules_needed, assert_safe, explore,
-};
+use self::Rule::*;
+use crate::explore::{Model, Rules, Steps, assert_each_rule_needed, assert_safe, assert_violated};
+use crate::property::Property;
 
 /// Only the first nodes campaign. The others are interchangeable.
 const CANDIDATE_COUNT: usize = 2;
@@ -91,7 +91,7 @@ struct Group {
     committed: Vec<u8>,
     /// A bit for each term that has had a leader.
     led_terms: u8,
-    violation: Option<&'static str>,
+    violation: Option<Property>,
 }
 
 impl Group {
@@ -111,9 +111,8 @@ impl Group {
         let trusts: Vec<_> =
             others.filter_map(|it| it.trust).chain([self.nodes[candidate].trust]).collect();
         let count = |trust| trusts.iter().filter(|it| **it == trust).count();
-        let stale_count =
-            count(Trust::Stale) * usize::from(rules.has(Rule::OutvoteEveryStaleVoter));
-        let discount = stale_count.max(usize::from(rules.has(Rule::OutvoteRecoveringVoter)));
+        let stale_count = count(Trust::Stale) * usize::from(rules.has(OutvoteEveryStaleVoter));
+        let discount = stale_count.max(usize::from(rules.has(OutvoteRecoveringVoter)));
         let majority = self.nodes.len() / 2 + 1;
         count(Trust::Trusted) >= majority || trusts.len() >= majority + discount
     }
@@ -152,9 +151,9 @@ impl Group {
         self.set_role(index, Role::Leader { commit: 0 });
         let Node { term, log, .. } = &mut self.nodes[index];
         if self.led_terms & 1 << *term != 0 {
-            self.violation = Some("a term has two leaders");
+            self.violation = Some(Property::SingleLeader);
         } else if self.committed.last() < Some(term) && !log.starts_with(&self.committed) {
-            self.violation = Some("a leader lacks a committed entry");
+            self.violation = Some(Property::NoAcknowledgedLoss);
         }
         self.led_terms |= 1 << *term;
         log.push(*term);
@@ -165,14 +164,13 @@ impl Group {
         self.follow_term(index, self.nodes[leader].term);
         let mut progress = self.nodes[index].progress[leader];
         let is_rejoined = progress.rejoin_index.is_some_and(|rejoin_index| {
-            (rejoin_index <= commit || !rules.has(Rule::CommitRejoinEntry))
+            (rejoin_index <= commit || !rules.has(CommitRejoinEntry))
                 && rejoin_index <= progress.matched
         });
-        if is_rejoined && !(progress.is_earlier_incarnation && rules.has(Rule::AddressIncarnation))
-        {
+        if is_rejoined && !(progress.is_earlier_incarnation && rules.has(AddressIncarnation)) {
             self.nodes[index].trust = Trust::Trusted;
         }
-        if std::mem::take(&mut progress.is_earlier_incarnation) && rules.has(Rule::ResetProgress) {
+        if std::mem::take(&mut progress.is_earlier_incarnation) && rules.has(ResetProgress) {
             progress = Progress::default();
         }
         progress.trust = Some(self.nodes[index].trust);
@@ -192,7 +190,7 @@ impl Group {
         if entries.starts_with(&self.committed) {
             self.committed = entries.to_vec();
         } else if !self.committed.starts_with(entries) {
-            self.violation = Some("a committed entry is replaced");
+            self.violation = Some(Property::NoAcknowledgedLoss);
         }
     }
 
@@ -204,16 +202,16 @@ impl Group {
     ) {
         let own = &self.nodes[candidate];
         if self.has_quorum(candidate, rules, |_| true) {
-            steps.add("become leader", candidate, |next| next.become_leader(candidate));
+            steps.add(("become leader", candidate), |next| next.become_leader(candidate));
         }
         for (index, voter) in self.nodes.iter().enumerate().filter(|(index, _)| *index != candidate)
         {
-            let is_repeated = voter.vote == Some(candidate) && !rules.has(Rule::VoteOncePerTerm);
+            let is_repeated = voter.vote == Some(candidate) && !rules.has(VoteOncePerTerm);
             let is_free = voter.term == own.term && (voter.vote.is_none() || is_repeated);
             if (voter.term < own.term || is_free)
                 && voter.get_last_position() <= own.get_last_position()
             {
-                steps.add("vote", index, |next| {
+                steps.add(("vote", index), |next| {
                     next.follow_term(index, own.term);
                     next.nodes[index].vote = Some(candidate);
                     next.nodes[index].progress[candidate].trust = Some(voter.trust);
@@ -231,13 +229,15 @@ impl Group {
         let own = &self.nodes[leader];
         for index in (commit + 1..=own.log.len()).filter(|index| own.log[index - 1] == own.term) {
             if self.has_quorum(leader, rules, |progress| progress.matched >= index) {
-                steps.add("commit", leader, |next| next.commit_through(leader, index));
+                steps.add(("commit", leader), |next| next.commit_through(leader, index));
             }
         }
         let is_follower = |index: &usize| *index != leader && self.nodes[*index].term <= own.term;
         for index in (0..self.nodes.len()).filter(is_follower) {
-            steps.add("heartbeat", index, |next| next.send_heartbeat(leader, commit, index, rules));
-            steps.add("append", index, |next| {
+            steps.add(("heartbeat", index), |next| {
+                next.send_heartbeat(leader, commit, index, rules)
+            });
+            steps.add(("append", index), |next| {
                 next.send_heartbeat(leader, commit, index, rules);
                 next.nodes[index].log = own.log.clone();
                 next.nodes[index].progress[leader].matched = own.log.len();
@@ -247,20 +247,20 @@ impl Group {
 
     fn add_fault_steps(&self, steps: &mut Steps<'_, Self>) {
         if self.budget.power_losses > 0 {
-            steps.add("lose power", 0, |next| {
+            steps.add(("lose power", 0), |next| {
                 next.budget.power_losses -= 1;
                 (0..self.nodes.len()).for_each(|index| next.restart_node(index, Trust::Unverified));
             });
         }
         for (index, node) in self.nodes.iter().enumerate() {
             if self.budget.wipes > 0 {
-                steps.add("wipe", index, |next| {
+                steps.add(("wipe", index), |next| {
                     next.budget.wipes -= 1;
                     next.lose_writes(index, 0, Trust::Stale);
                 });
             }
             for entry_count in (0..=node.log.len()).filter(|_| self.budget.rollbacks > 0) {
-                steps.add("roll back", index, |next| {
+                steps.add(("roll back", index), |next| {
                     next.budget.rollbacks -= 1;
                     next.lose_writes(index, entry_count, Trust::Unverified);
                 });
@@ -269,77 +269,91 @@ impl Group {
     }
 }
 
-impl Protocol for Group {
+#[derive(Clone, Copy, Debug)]
+struct Scenario {
+    voter_count: usize,
+    budget: Budget,
+}
+
+impl Model for Scenario {
+    type State = Group;
     type Rule = Rule;
 
-    fn add_steps(&self, rules: Rules<Rule>, steps: &mut Steps<'_, Self>) {
-        self.add_fault_steps(steps);
-        for (index, node) in self.nodes.iter().enumerate().take(CANDIDATE_COUNT) {
-            if node.term < self.budget.max_term {
-                steps.add("campaign", index, |next| {
+    fn create_initial_state(&self) -> Group {
+        Group::new(self.voter_count, self.budget)
+    }
+
+    fn add_steps(&self, rules: Rules<Rule>, state: &Group, steps: &mut Steps<'_, Group>) {
+        state.add_fault_steps(steps);
+        for (index, node) in state.nodes.iter().enumerate().take(CANDIDATE_COUNT) {
+            if node.term < state.budget.max_term {
+                steps.add(("campaign", index), |next| {
                     next.set_role(index, Role::Candidate);
                     (next.nodes[index].term, next.nodes[index].vote) = (node.term + 1, Some(index));
                 });
             }
             match node.role {
                 Role::Follower => {}
-                Role::Candidate => self.add_candidate_steps(index, rules, steps),
-                Role::Leader { commit } => self.add_leader_steps((index, commit), rules, steps),
+                Role::Candidate => state.add_candidate_steps(index, rules, steps),
+                Role::Leader { commit } => state.add_leader_steps((index, commit), rules, steps),
             }
         }
     }
 
-    fn find_violation(&self) -> Option<&'static str> {
-        self.violation
+    fn find_violation(&self, state: &Group) -> Option<Property> {
+        state.violation
     }
 
-    fn is_goal_reached(&self) -> bool {
-        let Budget { power_losses, wipes, rollbacks, max_term } = self.budget;
+    fn is_goal(&self, state: &Group) -> bool {
+        let Budget { power_losses, wipes, rollbacks, max_term } = state.budget;
         power_losses + wipes + rollbacks == 0
-            && self.committed.last() == Some(&max_term)
-            && self.nodes.iter().all(|node| node.trust == Trust::Trusted)
+            && state.committed.last() == Some(&max_term)
+            && state.nodes.iter().all(|node| node.trust == Trust::Trusted)
     }
 
-    fn normalize(&mut self) {
-        self.nodes[CANDIDATE_COUNT..].sort_unstable();
+    fn normalize_state(&self, _: Rules<Rule>, state: &mut Group) {
+        state.nodes[CANDIDATE_COUNT..].sort_unstable();
     }
 }
 
 const NO_FAULT: Budget = Budget { max_term: 2, power_losses: 0, wipes: 0, rollbacks: 0 };
-
-fn list_three_voter_scenarios() -> [Group; 3] {
-    [
-        Group::new(3, Budget { max_term: 3, rollbacks: 1, ..NO_FAULT }),
-        Group::new(3, Budget { power_losses: 1, rollbacks: 1, ..NO_FAULT }),
-        Group::new(3, Budget { wipes: 2, ..NO_FAULT }),
-    ]
-}
+const ROLLBACK: Scenario =
+    Scenario { voter_count: 3, budget: Budget { max_term: 3, rollbacks: 1, ..NO_FAULT } };
+const POWER_LOSS: Scenario =
+    Scenario { voter_count: 3, budget: Budget { power_losses: 1, rollbacks: 1, ..NO_FAULT } };
+const TWO_WIPES: Scenario = Scenario { voter_count: 3, budget: Budget { wipes: 2, ..NO_FAULT } };
+const FIVE_VOTERS: Scenario =
+    Scenario { voter_count: 5, budget: Budget { rollbacks: 1, ..NO_FAULT } };
 
 #[test]
 fn keep_committed_entries_with_three_voters() {
-    assert_safe(&list_three_voter_scenarios());
+    [ROLLBACK, POWER_LOSS, TWO_WIPES].into_iter().for_each(assert_safe);
 }
 
 #[test]
 fn keep_committed_entries_with_five_voters() {
-    assert_safe(&[Group::new(5, Budget { rollbacks: 1, ..NO_FAULT })]);
+    assert_safe(FIVE_VOTERS);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn keep_committed_entries_with_five_voters_and_two_wipes() {
-    assert_safe(&[Group::new(5, Budget { wipes: 2, ..NO_FAULT })]);
+    assert_safe(Scenario { voter_count: 5, ..TWO_WIPES });
 }
 
 #[test]
 fn fail_with_a_wipe_and_an_unnoticed_rollback_together() {
-    let group = Group::new(3, Budget { wipes: 1, rollbacks: 1, ..NO_FAULT });
-    println!("{}", explore(&[group], None).expect_err("this is beyond the tolerated faults"));
+    let budget = Budget { wipes: 1, rollbacks: 1, ..NO_FAULT };
+    assert_violated(Scenario { voter_count: 3, budget }, Property::NoAcknowledgedLoss);
 }
 
 #[test]
 fn fail_without_each_rule() {
-    assert_each_rule_needed(&list_three_voter_scenarios());
-    let five_voters = Group::new(5, Budget { rollbacks: 1, ..NO_FAULT });
-    assert_rules_needed(&[five_voters], &[Rule::OutvoteRecoveringVoter, Rule::CommitRejoinEntry]);
+    assert_each_rule_needed(&[
+        (ROLLBACK, Property::NoAcknowledgedLoss, &[OutvoteRecoveringVoter, CommitRejoinEntry]),
+        (ROLLBACK, Property::SingleLeader, &[VoteOncePerTerm]),
+        (TWO_WIPES, Property::NoAcknowledgedLoss, &[OutvoteEveryStaleVoter]),
+        (TWO_WIPES, Property::SingleLeader, &[ResetProgress, AddressIncarnation]),
+        (FIVE_VOTERS, Property::NoAcknowledgedLoss, &[OutvoteRecoveringVoter, CommitRejoinEntry]),
+    ]);
 }

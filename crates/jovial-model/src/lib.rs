@@ -1,18 +1,32 @@
-//! Small models of the store's protocols, which `stateright` checks exhaustively.
+//! Small models of the store's protocols, which the tests check exhaustively.
 //!
 //! Each model lists the rules that its safety rests on. Its tests show that no reachable state is
 //! unsafe, that the protocol can finish, and that removing any one rule yields a counterexample.
-//! `cargo test -p jovial-model -- --nocapture` prints the state counts and the counterexamples.
-//!
-//! A Raft group is one atomic state machine in all models but `disk_recovery`, and the timeline is
-//! one register in all but `timeline`.
+//! `docs/models.md` says what each model covers, and what none does.
 #![cfg(test)]
 
-mod closing;
+mod attempts;
 mod commit;
 mod conditional;
+mod coordinator;
 mod disk_recovery;
+mod eviction;
 mod explore;
 mod fencing;
-mod ordering;
+mod gateways;
+mod holds;
+mod mirrors;
+mod moves;
+mod origins;
+mod partition_log;
+mod property;
+mod reads;
+mod replication;
+mod streams;
 mod timeline;
+mod votes;
+
+/// Returns whether the set `mask` has the element `index`.
+fn contains_bit(mask: u8, index: usize) -> bool {
+    mask >> index & 1 == 1
+}

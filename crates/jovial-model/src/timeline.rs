@@ -1,234 +1,456 @@
-//! The timeline's replicas, with the ceiling, restarts and a change of generation.
+//! Witnessed requests and publication by reports, with restarts and a change of generation.
 //!
-//! Property: a floor read that begins after a value was published returns at least that value.
-//! Generation 0 runs on nodes 0 to 2, and generation 1 on nodes 1 to 3. Any node may restart at any
-//! time, any number of times.
+//! A floor must reach every timestamp that any node took for published before its request was
+//! issued. The leader counts a replica whose report covers either the gateway's batch, or its own
+//! batch of the request's arrival. The model checks the lower of the two floors, which is that of a
+//! read.
+//!
+//! A report is a copy of a replica's state that its recipient may use at any later time or never,
+//! which covers delay, loss, duplication and forwarding. The same holds for the notice of a batch.
+//! Wherever the protocol reads a clock, the model takes every value.
 
-use crate::explore::{Protocol, Rules, Steps, assert_each_rule_needed, assert_safe};
+use self::Rule::*;
+use crate::contains_bit;
+use crate::explore::{Model, Rules, Steps, assert_each_rule_needed, assert_safe};
+use crate::property::Property;
 
-const MAX_NODES: usize = 4;
+/// The partition leader's node, whose replica is the local one.
+const LOCAL_NODE: usize = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, strum::VariantArray)]
 enum Rule {
-    PublishToMajority,
-    ReadFromMajority,
-    /// A replica accepts only values below a committed ceiling.
-    AcceptBelowCeiling,
-    /// A restarted replica answers with the ceiling.
-    EstimateAfterRestart,
+    /// A request joins a batch whose number the gateway has not announced yet.
+    CloseBatchBeforeNotice,
+    UseUniqueIncarnation,
+    /// Only an origin announces its batch numbers.
+    BindOriginToConnection,
+    TakeReportAtomically,
+    /// The leader's own batch, which also counts the local replica, closes after the arrival.
+    JoinLeaderBatchOnArrival,
+    /// A read's floor covers the local replica's value at the arrival.
+    IncludeLocalValue,
+    /// If that replica has an estimate at the arrival, the read takes the whole floor.
+    TakeOnlyExactLocalValue,
+    /// The remote floor covers the initial value of the generation.
+    RaiseFloorToInitialValue,
+    ReadFloorFromMajority,
+    PublishOnMajority,
+    NeverLowerValue,
+    KeepValueBelowCeiling,
+    /// A restarted replica counts only with its estimate.
+    CoverEstimate,
     ReadConfigLinearizably,
     /// The authority logs the seal before any replica gets it, so a restart does not undo it.
     CommitSealFirst,
-    RefuseWhenSealed,
+    FreezeValueWhenSealed,
+    SendNoReportWhenSealed,
     SealMajority,
     /// A generation starts with the final value of the previous one.
     CarryValueOver,
-    /// A replica answers requests of its own generation only.
-    MatchGeneration,
+    CountOneGeneration,
 }
 
-#[derive(Clone, Copy, Debug, Hash, PartialEq, Eq)]
-struct Config {
-    generation: u8,
-    is_sealing: bool,
-    initial: u8,
-    ceiling: u8,
+#[derive(Clone, Copy, Debug)]
+struct Scenario {
+    /// The replicas of each generation, as bit masks. The second is 0 if there is no change.
+    generations: [u8; 2],
+    max_batch: u8,
+    max_restart_count: u8,
+    /// The first ceiling. Only this value needs a higher one.
+    max_value: u8,
 }
 
-const FIRST_CONFIG: Config = Config { generation: 0, is_sealing: false, initial: 0, ceiling: 2 };
-
-#[derive(Clone, Copy, Debug, Hash, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, Hash)]
 struct Replica {
     generation: u8,
     is_sealed: bool,
     value: u8,
     estimate: u8,
-    ceiling: u8,
+    heard_batch: u8,
 }
 
-impl Replica {
-    fn new(config: Config, estimate: u8) -> Self {
-        let Config { generation, is_sealing: is_sealed, initial: value, ceiling } = config;
-        Self { generation, is_sealed, value, estimate, ceiling }
-    }
-}
-
-/// A publish, a floor read or a seal.
-#[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq)]
-struct Exchange {
+/// The reports that a node has selected for one majority.
+#[derive(Clone, Copy, Default, Hash)]
+struct Tally {
+    nodes: u8,
     generation: u8,
-    /// The value to publish, or the highest answer.
     value: u8,
-    /// A bit for each node that has answered.
-    answered: u8,
+    /// Like `value`, without the local replica's value.
+    remote_value: u8,
+    /// The lowest of the gateway's batches in the reports that do not cover the leader's own.
+    lowest_batch: u8,
 }
 
-impl Exchange {
-    fn has_quorum(&self, needs_majority: bool) -> bool {
-        self.answered.count_ones() > u32::from(needs_majority)
-    }
-
-    fn add_answer(&mut self, node: usize, replica: Replica) {
-        self.value = self.value.max(replica.value).max(replica.estimate);
-        self.answered |= 1 << node;
-    }
+#[derive(Clone, Copy, Default, Hash)]
+struct State {
+    replicas: [Replica; 5],
+    ceiling: u8,
+    restart_count: u8,
+    generation: u8,
+    sealed_nodes: u8,
+    initial_value: u8,
+    origin_batch: u8,
+    /// The highest batch number in any notice that names the origin's incarnation.
+    noticed_batch: u8,
+    /// The batch of the request, or 0 before it is issued.
+    request_batch: u8,
+    /// The highest timestamp that any node took for published before the request was issued.
+    revealed: u8,
+    /// From the request's arrival at the leader on, the result of `get_local_floor`.
+    local_floor: Option<u8>,
+    publication: Tally,
+    floor: Tally,
 }
 
-#[derive(Clone, Debug, Hash, PartialEq, Eq)]
-struct Timeline {
-    /// Only a value of 2 is above the first ceiling.
-    max_value: u8,
-    last_generation: u8,
-    config: Config,
-    replicas: [Replica; MAX_NODES],
-    publish: Exchange,
-    seal: Exchange,
-    published: u8,
-    /// The read, and what was published when it began.
-    read: Option<(Exchange, u8)>,
-    is_read_complete: bool,
+#[derive(Clone, Copy, Debug)]
+#[expect(dead_code, reason = "only a counterexample prints the fields")]
+enum Action {
+    FollowClock { node: u8, clock: u8 },
+    RaiseCeiling,
+    RestartReplica(u8),
+    Seal(u8),
+    StartGeneration(u8),
+    SendEarlierBatch,
+    RestartOrigin,
+    ForgeNotice,
+    IssueRequest { batch: u8 },
+    HearBatch { node: u8, batch: u8 },
+    ReportToPublisher(u8),
+    Arrive,
+    ReportGatewayBatch(u8),
+    ReportLeaderBatch(u8),
+    TakeFloor(u8),
 }
 
-impl Timeline {
-    fn new(max_value: u8, last_generation: u8) -> Self {
-        Self {
-            max_value,
-            last_generation,
-            config: FIRST_CONFIG,
-            replicas: [Replica::new(FIRST_CONFIG, 0); MAX_NODES],
-            publish: Exchange::default(),
-            seal: Exchange::default(),
-            published: 0,
-            read: None,
-            is_read_complete: false,
-        }
+impl Scenario {
+    fn has_majority(&self, nodes: u8, generation: u8) -> bool {
+        let members = self.generations[generation as usize];
+        (nodes & members).count_ones() > members.count_ones() / 2
     }
 
-    fn add_authority_steps(&self, rules: Rules<Rule>, steps: &mut Steps<'_, Self>) {
-        steps.add("raise ceiling", 0, |next| next.config.ceiling = self.max_value + 1);
-        if self.config.generation == self.last_generation {
+    fn add_report_steps(
+        &self,
+        rules: Rules<Rule>,
+        state: &State,
+        node: usize,
+        steps: &mut Steps<'_, State>,
+    ) {
+        let replica = state.replicas[node];
+        let is_member = contains_bit(self.generations[replica.generation as usize], node);
+        if !is_member
+            || (replica.is_sealed
+                && rules.has(SendNoReportWhenSealed)
+                && rules.has(FreezeValueWhenSealed))
+        {
             return;
         }
-        steps.add("commit seal", 0, |next| next.config.is_sealing = true);
-        if self.seal.has_quorum(rules.has(Rule::SealMajority)) {
-            steps.add("start generation", 1, |next| {
-                let initial = if rules.has(Rule::CarryValueOver) { self.seal.value } else { 0 };
-                next.config = Config { generation: 1, is_sealing: false, initial, ..self.config };
-                next.seal = Exchange::default();
-            });
-        }
-    }
-
-    fn add_client_steps(&self, rules: Rules<Rule>, steps: &mut Steps<'_, Self>) {
-        if self.read.is_some_and(|(read, _)| read.has_quorum(rules.has(Rule::ReadFromMajority))) {
-            steps.add("complete read", 0, |next| next.is_read_complete = true);
-        }
-        // Only what is published before the read begins matters.
-        if self.read.is_some() {
-            return;
-        }
-        if self.publish.has_quorum(rules.has(Rule::PublishToMajority)) {
-            steps.add("complete publish", 0, |next| {
-                next.published = self.published.max(self.publish.value);
-                next.publish = Exchange::default();
-            });
-        }
-        for generation in 0..=self.config.generation {
-            let exchange = Exchange { generation, ..Exchange::default() };
-            steps.add("begin read", generation.into(), |next| {
-                (next.read, next.publish) = (Some((exchange, self.published)), Exchange::default());
-            });
-            for value in self.published + 1..=self.max_value {
-                steps.add("begin publish", value.into(), |next| {
-                    next.publish = Exchange { value, ..exchange };
-                });
+        let can_join = |tally: Tally| {
+            !contains_bit(tally.nodes, node)
+                && (tally.nodes == 0
+                    || tally.generation == replica.generation
+                    || !rules.has(CountOneGeneration))
+        };
+        if state.request_batch == 0 && can_join(state.publication) {
+            let (mut next, tally) = (*state, state.publication);
+            let value =
+                if tally.nodes == 0 { replica.value } else { tally.value.min(replica.value) };
+            next.publication = Tally {
+                nodes: tally.nodes | 1 << node,
+                generation: replica.generation,
+                value,
+                ..tally
+            };
+            if self.has_majority(next.publication.nodes, replica.generation)
+                || !rules.has(PublishOnMajority)
+            {
+                (next.revealed, next.publication) = (state.revealed.max(value), Tally::default());
+            }
+            // A tally at or below `revealed` can reveal nothing.
+            if value > state.revealed {
+                steps.push(Action::ReportToPublisher(node as u8), next, None);
             }
         }
+        // The variant without `FreezeValueWhenSealed` publishes, but witnesses nothing.
+        let is_witnessed = self.has_majority(state.floor.nodes, state.floor.generation);
+        if is_witnessed
+            || !can_join(state.floor)
+            || (replica.is_sealed && rules.has(SendNoReportWhenSealed))
+        {
+            return;
+        }
+        let mut add_report = |action, value: u8, batch: u8| {
+            let (mut next, tally) = (*state, state.floor);
+            let is_estimate = replica.estimate > value && rules.has(CoverEstimate);
+            let estimate = replica.estimate * u8::from(is_estimate);
+            let initial_value = state.initial_value
+                * u8::from(replica.generation == 1 && rules.has(RaiseFloorToInitialValue));
+            let remote_value =
+                estimate.max(initial_value).max(value * u8::from(node != LOCAL_NODE));
+            next.floor = Tally {
+                nodes: tally.nodes | 1 << node,
+                generation: replica.generation,
+                value: tally.value.max(remote_value).max(value),
+                remote_value: tally.remote_value.max(remote_value),
+                lowest_batch: if tally.nodes == 0 { batch } else { tally.lowest_batch.min(batch) },
+            };
+            steps.push(action, next, None);
+        };
+        // A report that is not atomic pairs the batch with the value of the earliest report.
+        let value = if rules.has(TakeReportAtomically) { replica.value } else { 0 };
+        if replica.heard_batch > 0 {
+            add_report(Action::ReportGatewayBatch(node as u8), value, replica.heard_batch);
+        }
+        if state.local_floor.is_some() || !rules.has(JoinLeaderBatchOnArrival) {
+            add_report(Action::ReportLeaderBatch(node as u8), value, self.max_batch);
+        }
     }
 
-    fn add_replica_steps(&self, node: usize, rules: Rules<Rule>, steps: &mut Steps<'_, Self>) {
-        let (replica, config) = (self.replicas[node], self.config);
-        steps.add("restart", node, |next| {
-            let config =
-                if rules.has(Rule::ReadConfigLinearizably) { config } else { FIRST_CONFIG };
-            let estimate = (config.ceiling - 1) * u8::from(rules.has(Rule::EstimateAfterRestart));
-            next.replicas[node] = Replica::new(config, estimate);
-        });
-        steps.add("learn ceiling", node, |next| next.replicas[node].ceiling = config.ceiling);
-        if config.generation > replica.generation {
-            steps.add("learn generation", node, |next| {
-                next.replicas[node] = Replica::new(config, 0)
-            });
-        }
-        let is_member = |generation: u8| (0..3).contains(&node.wrapping_sub(generation.into()));
-        let may_seal = config.is_sealing || !rules.has(Rule::CommitSealFirst);
-        if may_seal && config.generation == 0 && replica.generation == 0 && is_member(0) {
-            steps.add("seal", node, |next| {
-                next.replicas[node].is_sealed = true;
-                next.seal.add_answer(node, replica);
-            });
-        }
-        let is_served = |exchange: Exchange| {
-            is_member(exchange.generation)
-                && (exchange.generation == replica.generation || !rules.has(Rule::MatchGeneration))
-                && !(replica.is_sealed && rules.has(Rule::RefuseWhenSealed))
+    fn add_leader_steps(&self, rules: Rules<Rule>, state: &State, steps: &mut Steps<'_, State>) {
+        let Some(local_floor) = state.local_floor else {
+            let local = state.replicas[LOCAL_NODE];
+            let has_estimate = local.estimate > local.value && rules.has(TakeOnlyExactLocalValue);
+            let local_floor = if local.is_sealed || has_estimate { u8::MAX } else { local.value };
+            let local_floor = local_floor * u8::from(rules.has(IncludeLocalValue));
+            return steps.add(Action::Arrive, |next| next.local_floor = Some(local_floor));
         };
-        let is_accepted =
-            self.publish.value < replica.ceiling || !rules.has(Rule::AcceptBelowCeiling);
-        if self.publish.value > 0 && is_served(self.publish) && is_accepted {
-            steps.add("accept", node, |next| {
-                next.replicas[node].value = replica.value.max(self.publish.value);
-                next.publish.answered |= 1 << node;
-            });
+        let floor = state.floor;
+        let has_quorum = self.has_majority(floor.nodes, floor.generation)
+            || (floor.nodes != 0 && !rules.has(ReadFloorFromMajority));
+        if has_quorum && floor.lowest_batch >= state.request_batch {
+            // This is `get_lowest_floor`, which a read takes. A stamp is above `floor.value`.
+            let lowest_floor = floor.remote_value.max(local_floor).min(floor.value);
+            let violation = (lowest_floor < state.revealed).then_some(Property::RealTimeOrder);
+            steps.push(Action::TakeFloor(lowest_floor), *state, violation);
         }
-        if let Some((mut read, required)) = self.read.filter(|(read, _)| is_served(*read)) {
-            read.add_answer(node, replica);
-            steps.add("answer read", node, |next| next.read = Some((read, required)));
+    }
+
+    fn add_restart_step(
+        &self,
+        rules: Rules<Rule>,
+        state: &State,
+        node: usize,
+        steps: &mut Steps<'_, State>,
+    ) {
+        let config =
+            if rules.has(ReadConfigLinearizably) { *state } else { self.create_initial_state() };
+        steps.add(Action::RestartReplica(node as u8), |next| {
+            next.restart_count += 1;
+            next.replicas[node] = Replica {
+                generation: config.generation,
+                is_sealed: config.generation == 0
+                    && config.sealed_nodes != 0
+                    && rules.has(CommitSealFirst),
+                value: config.initial_value * config.generation,
+                estimate: config.ceiling - 1,
+                heard_batch: 0,
+            };
+            if node == LOCAL_NODE {
+                (next.local_floor, next.floor) = (None, Tally::default());
+            }
+        });
+    }
+
+    fn add_generation_steps(
+        &self,
+        rules: Rules<Rule>,
+        state: &State,
+        node: usize,
+        steps: &mut Steps<'_, State>,
+    ) {
+        let replica = state.replicas[node];
+        if self.generations[1] != 0
+            && state.generation == 0
+            && contains_bit(self.generations[0] & !state.sealed_nodes, node)
+        {
+            let mut next = *state;
+            next.replicas[node].is_sealed = true;
+            next.sealed_nodes |= 1 << node;
+            let final_value =
+                replica.value.max(replica.estimate) * u8::from(rules.has(CarryValueOver));
+            next.initial_value = state.initial_value.max(final_value);
+            next.generation =
+                u8::from(self.has_majority(next.sealed_nodes, 0) || !rules.has(SealMajority));
+            steps.push(Action::Seal(node as u8), next, None);
         }
+        if replica.generation < state.generation && contains_bit(self.generations[1], node) {
+            let mut next = *state;
+            next.replicas[node] = Replica {
+                generation: 1,
+                value: state.initial_value,
+                heard_batch: replica.heard_batch,
+                ..Replica::default()
+            };
+            steps.push(Action::StartGeneration(node as u8), next, None);
+        }
+    }
+
+    fn add_origin_steps(&self, rules: Rules<Rule>, state: &State, steps: &mut Steps<'_, State>) {
+        let send_batch = |batch: u8| State {
+            origin_batch: batch,
+            noticed_batch: state.noticed_batch.max(batch),
+            ..*state
+        };
+        if state.origin_batch + 1 < self.max_batch {
+            steps.push(Action::SendEarlierBatch, send_batch(state.origin_batch + 1), None);
+        }
+        if state.origin_batch > 0 {
+            let mut next = State { origin_batch: 0, ..*state };
+            if rules.has(UseUniqueIncarnation) {
+                (next.noticed_batch, next.floor) = (0, Tally::default());
+                next.replicas.iter_mut().for_each(|replica| replica.heard_batch = 0);
+            }
+            steps.push(Action::RestartOrigin, next, None);
+        }
+        if !rules.has(BindOriginToConnection) {
+            steps.push(
+                Action::ForgeNotice,
+                State { noticed_batch: self.max_batch, ..*state },
+                None,
+            );
+        }
+        let batch = if rules.has(CloseBatchBeforeNotice) {
+            state.origin_batch + 1
+        } else {
+            state.origin_batch.max(1)
+        };
+        let next =
+            State { request_batch: batch, publication: Tally::default(), ..send_batch(batch) };
+        steps.push(Action::IssueRequest { batch }, next, None);
     }
 }
 
-impl Protocol for Timeline {
+impl Model for Scenario {
+    type State = State;
     type Rule = Rule;
 
-    fn add_steps(&self, rules: Rules<Rule>, steps: &mut Steps<'_, Self>) {
-        if !self.is_read_complete {
-            self.add_authority_steps(rules, steps);
-            self.add_client_steps(rules, steps);
-            (0..3 + usize::from(self.last_generation))
-                .for_each(|node| self.add_replica_steps(node, rules, steps));
+    fn create_initial_state(&self) -> State {
+        State { ceiling: self.max_value, ..State::default() }
+    }
+
+    fn add_steps(&self, rules: Rules<Rule>, state: &State, steps: &mut Steps<'_, State>) {
+        if state.request_batch == 0 {
+            self.add_origin_steps(rules, state, steps);
+        } else {
+            self.add_leader_steps(rules, state, steps);
+        }
+        if state.ceiling <= self.max_value {
+            steps.push(Action::RaiseCeiling, State { ceiling: state.ceiling + 1, ..*state }, None);
+        }
+        for node in
+            (0..5).filter(|node| contains_bit(self.generations[0] | self.generations[1], *node))
+        {
+            let replica = state.replicas[node];
+            self.add_generation_steps(rules, state, node, steps);
+            if state.restart_count < self.max_restart_count {
+                self.add_restart_step(rules, state, node, steps);
+            }
+            if !contains_bit(self.generations[replica.generation as usize], node) {
+                continue;
+            }
+            for clock in (0..=self.max_value)
+                .filter(|_| !replica.is_sealed || !rules.has(FreezeValueWhenSealed))
+            {
+                if (clock > replica.value || !rules.has(NeverLowerValue))
+                    && (clock < state.ceiling || !rules.has(KeepValueBelowCeiling))
+                {
+                    let mut next = *state;
+                    next.replicas[node].value = clock;
+                    steps.push(Action::FollowClock { node: node as u8, clock }, next, None);
+                }
+            }
+            // The local replica's reports cover only the leader's own batches.
+            for batch in
+                (replica.heard_batch + 1..=state.noticed_batch).filter(|_| node != LOCAL_NODE)
+            {
+                let mut next = *state;
+                next.replicas[node].heard_batch = batch;
+                steps.push(Action::HearBatch { node: node as u8, batch }, next, None);
+            }
+            self.add_report_steps(rules, state, node, steps);
         }
     }
 
-    fn find_violation(&self) -> Option<&'static str> {
-        let (read, required) = self.read.filter(|_| self.is_read_complete)?;
-        (read.value < required).then_some("a floor is below a published value")
-    }
-
-    fn is_goal_reached(&self) -> bool {
-        self.is_read_complete
-            && self.config.generation == self.last_generation
-            && self.published == self.max_value
+    /// The last generation has witnessed a request that followed the highest value and all
+    /// restarts.
+    fn is_goal(&self, state: &State) -> bool {
+        let (floor, last_generation) = (state.floor, u8::from(self.generations[1] != 0));
+        state.local_floor.is_some()
+            && floor.generation == last_generation
+            && self.has_majority(floor.nodes, last_generation)
+            && floor.lowest_batch >= state.request_batch
+            && (state.revealed, state.restart_count) == (self.max_value, self.max_restart_count)
     }
 }
 
-/// A rising ceiling, and a change of generation.
-fn list_scenarios() -> [Timeline; 2] {
-    [Timeline::new(2, 0), Timeline::new(1, 1)]
+const THREE_REPLICAS: Scenario =
+    Scenario { generations: [0b111, 0], max_batch: 2, max_restart_count: 1, max_value: 1 };
+const LOCAL_REPLICA_STAYS: Scenario =
+    Scenario { generations: [0b0111, 0b1101], max_batch: 1, ..THREE_REPLICAS };
+const LOCAL_REPLICA_JOINS: Scenario =
+    Scenario { generations: [0b1110, 0b0111], ..LOCAL_REPLICA_STAYS };
+const LOCAL_REPLICA_LEAVES: Scenario =
+    Scenario { generations: [0b0111, 0b1110], ..LOCAL_REPLICA_STAYS };
+const LOCAL_REPLICA_REMAINS_ALONE: Scenario =
+    Scenario { generations: [0b111, 0b001], ..LOCAL_REPLICA_STAYS };
+const FIVE_REPLICAS: Scenario = Scenario { generations: [0b11111, 0], ..LOCAL_REPLICA_STAYS };
+const GENERATION_CHANGES: [Scenario; 4] =
+    [LOCAL_REPLICA_STAYS, LOCAL_REPLICA_JOINS, LOCAL_REPLICA_LEAVES, LOCAL_REPLICA_REMAINS_ALONE];
+
+#[test]
+fn reach_published_values() {
+    assert_safe(Scenario { max_restart_count: 2, ..THREE_REPLICAS });
+    assert_safe(FIVE_REPLICAS);
 }
 
 #[test]
-fn keep_published_values() {
-    assert_safe(&list_scenarios());
+fn reach_published_values_across_generations() {
+    GENERATION_CHANGES.into_iter().for_each(assert_safe);
 }
 
 #[test]
-#[ignore = "26 million states: takes minutes"]
-fn keep_published_values_while_ceiling_and_generation_change() {
-    assert_safe(&[Timeline::new(2, 1)]);
+#[ignore = "takes minutes"]
+fn reach_published_values_at_larger_bounds() {
+    assert_safe(Scenario { max_restart_count: 2, max_value: 2, ..THREE_REPLICAS });
+    for scenario in GENERATION_CHANGES.into_iter().chain([FIVE_REPLICAS]) {
+        assert_safe(Scenario { max_value: 2, ..scenario });
+    }
 }
 
 #[test]
 fn fail_without_each_rule() {
-    assert_each_rule_needed(&list_scenarios());
+    let property = Property::RealTimeOrder;
+    assert_each_rule_needed(&[
+        (
+            THREE_REPLICAS,
+            property,
+            &[
+                CloseBatchBeforeNotice,
+                UseUniqueIncarnation,
+                BindOriginToConnection,
+                TakeReportAtomically,
+                JoinLeaderBatchOnArrival,
+                IncludeLocalValue,
+                TakeOnlyExactLocalValue,
+                ReadFloorFromMajority,
+                PublishOnMajority,
+                NeverLowerValue,
+                KeepValueBelowCeiling,
+                CoverEstimate,
+                ReadConfigLinearizably,
+            ],
+        ),
+        (
+            LOCAL_REPLICA_LEAVES,
+            property,
+            &[
+                CommitSealFirst,
+                FreezeValueWhenSealed,
+                SendNoReportWhenSealed,
+                SealMajority,
+                CarryValueOver,
+                CountOneGeneration,
+            ],
+        ),
+        (LOCAL_REPLICA_REMAINS_ALONE, property, &[RaiseFloorToInitialValue]),
+    ]);
 }
