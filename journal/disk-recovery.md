@@ -60,6 +60,11 @@ three old voters. With one of those wiped and the other unreachable, the remaini
 without it. Stopping the commit index at the membership entry does not work: a new leader that inherits the entry can only
 commit one of its own term, which follows it. So such an entry needs a quorum of both memberships.
 
+The model of membership changes then found that an election does too. A voter that has a promotion but not its commit
+could win with two of the three old voters. Once it was wiped, the old leader still had a recovery quorum of the four new
+ones, and acknowledged an entry that the other of the two later replaced. The stricter election costs no availability,
+since the winner's first entry needs the same quorum.
+
 ## Repairing a corrupt replica in place
 
 A corrupt replica used to be destroyed on its leader's word, and rebuilt as a stale one. That threw away an intact log

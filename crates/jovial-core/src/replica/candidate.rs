@@ -29,7 +29,7 @@ impl Candidate {
         }
         let (candidate, last, commit) =
             (core.identity.incarnation, core.log.last(), core.log.commit());
-        for voter in core.membership.voters.clone() {
+        for voter in core.get_quorum().list_electors() {
             if voter != core.node {
                 core.send_in_term(
                     voter,
@@ -53,9 +53,8 @@ impl Candidate {
 
     /// A grant carries the term that it is for, and a rejection the voter's own.
     pub fn record_response(&mut self, core: &RaftCore, origin: Origin, response: VoteResponse) {
-        if response.is_pre_vote != self.is_pre_vote()
-            || !core.membership.voters.contains(&origin.node)
-        {
+        let is_elector = core.get_quorum().list_electors().contains(&origin.node);
+        if response.is_pre_vote != self.is_pre_vote() || !is_elector {
             return;
         }
         if response.is_granted && origin.term == self.term {
@@ -68,14 +67,12 @@ impl Candidate {
     pub fn has_won(&self, core: &RaftCore) -> bool {
         let supporters = self.grants.iter().map(|(node, trust)| (*node, *trust));
         let supporters = supporters.chain([(core.node, core.identity.trust)]);
-        !self.is_deferring
-            && match core.log.last().index {
-                1 => core.get_quorum().can_elect_first_leader(supporters),
-                _ => core.get_quorum().is_reached(supporters),
-            }
+        !self.is_deferring && core.get_quorum().can_elect(core.log.last().index, supporters)
     }
 
     pub fn has_lost(&self, core: &RaftCore) -> bool {
-        self.rejections.len() >= core.membership.voters.len().div_ceil(2)
+        let voters = &core.membership.voters;
+        voters.iter().filter(|voter| self.rejections.contains(voter)).count()
+            >= voters.len().div_ceil(2)
     }
 }

@@ -1,5 +1,7 @@
 //! The quorum rule, extended to voters that may have lost writes.
 
+use std::collections::BTreeSet;
+
 use jovial_types::NodeId;
 
 use super::durable::Trust;
@@ -14,7 +16,7 @@ pub struct Quorum<'a> {
 }
 
 impl Quorum<'_> {
-    /// Returns whether `supporters` may elect a leader or confirm one.
+    /// Returns whether `supporters` may confirm a leader.
     ///
     /// Other replicas may have applied a pending membership already. Its majorities are only known
     /// to share one voter with ours, and that one may be stale, so a recovery quorum must hold in both.
@@ -27,14 +29,28 @@ impl Quorum<'_> {
                     .is_none_or(|next| has_recovery_quorum(&next.membership.voters, supporters)))
     }
 
-    /// Returns whether `supporters` may elect the group's first leader. Unless an operator has
-    /// vouched for them, that takes every voter, so one that cannot remember an election has lost its disk.
-    pub fn can_elect_first_leader(
+    /// Returns whether `supporters` may elect a candidate whose log ends at `last_index`.
+    ///
+    /// It needs a quorum of a pending membership too. A leader may have applied that one, and with
+    /// one wiped disk its quorum need not meet a majority of the earlier voters.
+    ///
+    /// Unless an operator has vouched, the first election takes every voter, so one that cannot
+    /// remember an election has lost its disk.
+    pub fn can_elect(
         &self,
+        last_index: u64,
         supporters: impl Iterator<Item = (NodeId, Trust)> + Clone,
     ) -> bool {
-        has_trusted_majority(self.voters, supporters.clone())
-            || (supporters.clone().count() == self.voters.len() && self.is_reached(supporters))
+        self.can_commit(last_index + 1, supporters.clone())
+            && (last_index > 1
+                || supporters.clone().count() == self.voters.len()
+                || has_trusted_majority(self.voters, supporters))
+    }
+
+    /// Returns the voters of the applied membership and of the pending ones.
+    pub fn list_electors(&self) -> BTreeSet<NodeId> {
+        let pending = self.pending.iter().flat_map(|pending| &pending.membership.voters);
+        self.voters.iter().chain(pending).copied().collect()
     }
 
     /// Returns whether entry `index` is safe once `supporters` have synced it.

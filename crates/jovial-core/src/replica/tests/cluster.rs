@@ -36,6 +36,8 @@ pub struct Cluster {
     pub nodes: BTreeMap<u32, Node>,
     /// The sender and recipient of each message in transit.
     pub network: Vec<(u32, u32, ReplicaMessage)>,
+    /// The nodes that are not polled.
+    pub paused: Vec<u32>,
     transfers: Vec<(u32, u32, SnapshotId)>,
     snapshots: Vec<Checkpoint>,
     target: GroupTarget,
@@ -56,6 +58,7 @@ impl Cluster {
             now: Monotonic::ZERO,
             nodes: BTreeMap::new(),
             network: Vec::new(),
+            paused: Vec::new(),
             transfers: Vec::new(),
             snapshots: Vec::new(),
             target: GroupTarget::default(),
@@ -170,7 +173,7 @@ impl Cluster {
     }
 
     pub fn poll_node(&mut self, id: u32) {
-        loop {
+        while !self.paused.contains(&id) {
             let (mut outputs, mut events) = (Vec::new(), Vec::new());
             let node = self.nodes.get_mut(&id).unwrap();
             node.host.poll(self.now, &mut outputs, &mut events);

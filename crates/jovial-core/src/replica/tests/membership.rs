@@ -67,3 +67,31 @@ fn wait_for_operator_if_two_wiped_voters_take_group_for_new() {
     cluster.run_for(5000);
     assert_eq!(cluster.find_leader(), None);
 }
+
+/// 1. Node 1 commits and applies the promotion of node 4. Node 2 has the entry, but not its commit.
+/// 2. If nodes 2 and 3, a majority of the old voters, elected node 2, its first entry would reach node 3.
+/// 3. Node 2 is wiped, and node 1 commits with nodes 4 and 2.
+/// 4. Node 3 would have the latest term, win the next election, and replace that entry.
+#[test]
+fn elect_only_with_quorum_of_pending_membership() {
+    let mut cluster = start_promotion();
+    cluster.set_target(&[1, 2, 3, 4], false);
+    cluster.run_filtered(2, |_, to, _| to != 3);
+    let count_voters = |cluster: &Cluster, id| {
+        cluster.get_status(id).members.iter().filter(|it| it.is_voter).count()
+    };
+    assert_eq!((count_voters(&cluster, 1), count_voters(&cluster, 2)), (4, 3));
+
+    // The other nodes are paused, so node 1 keeps its leadership.
+    cluster.paused = vec![1, 4];
+    cluster.run_filtered(2000, |from, to, _| [from, to].iter().all(|id| [2, 3].contains(id)));
+    cluster.paused.clear();
+    cluster.network.clear();
+    cluster.start_node(2, GroupLog::default(), None);
+    cluster.propose("first");
+    cluster.run_without(400, 3);
+    assert_eq!(cluster.nodes[&1].commands, ["first"]);
+
+    cluster.run_for(5000);
+    assert_eq!(cluster.nodes[&3].commands, ["first"]);
+}
