@@ -10,7 +10,8 @@ use jovial_types::{GroupId, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::control::{ControlMessage, ControlOutput};
-use crate::data::{DataMessage, FrontierUpdate, PartitionRequest};
+use crate::data::{DataMessage, PartitionRequest};
+use crate::frontier::FrontierUpdate;
 use crate::replica::{LogCommand, LogEvent, ReplicaMessage};
 use crate::storage::{StorageCommand, StorageEvent};
 use crate::timeline::TimelineMessage;
@@ -40,7 +41,7 @@ impl PlaneKind {
 }
 
 /// A client connection. Never reused within a process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ConnectionId(pub u64);
 
 impl ConnectionId {
@@ -51,11 +52,20 @@ impl ConnectionId {
 /// Where the response to a request goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Caller {
+    /// The node that forwarded the request and has `connection`, or `None` for this one. The driver
+    /// answers an `Output::Read` for such a caller with `Input::Page`.
+    pub gateway: Option<NodeId>,
     pub connection: ConnectionId,
     pub request_id: u64,
 }
 
-/// A message between planes. It may be lost, late, reordered or duplicated.
+impl Caller {
+    pub const fn new(connection: ConnectionId, request_id: u64) -> Self {
+        Self { gateway: None, connection, request_id }
+    }
+}
+
+/// A message between planes. It may be lost, late or reordered, and most may be duplicated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerMessage {
     Replica(ReplicaMessage),
@@ -65,11 +75,24 @@ pub enum PeerMessage {
 }
 
 impl PeerMessage {
-    /// Returns whether the message may wait up to a second for another one to the same node.
+    /// Returns whether the message may wait up to 50 ms for another one to the same node.
     pub fn is_deferrable(&self) -> bool {
+        match self {
+            Self::Timeline(message) => message.is_deferrable(),
+            Self::Data(message) => message.is_deferrable(),
+            _ => false,
+        }
+    }
+
+    /// Returns whether the message must arrive at most once. The answer to a forwarded request can
+    /// say that it had no effect, which would be false if another copy had one.
+    pub fn is_at_most_once(&self) -> bool {
         matches!(
             self,
-            Self::Data(DataMessage::Request { request: PartitionRequest::Settle(_), .. })
+            Self::Data(
+                DataMessage::Forward(_)
+                    | DataMessage::Request { request: PartitionRequest::Prepare { .. }, .. }
+            )
         )
     }
 }
@@ -99,9 +122,9 @@ pub enum Input {
         principal: Arc<str>,
         request: ControlRequest,
     },
-    /// The result of an `Output::Read` for `ConnectionId::INTERNAL`.
+    /// The result of an `Output::Read` for `ConnectionId::INTERNAL`, or for another gateway.
     Page {
-        request_id: u64,
+        caller: Caller,
         result: jovial_types::Result<ReadPage>,
     },
     Log(LogEvent),
@@ -135,7 +158,7 @@ pub enum Output {
         group: GroupId,
         command: StorageCommand,
     },
-    /// For `data::Publisher::apply_update`.
+    /// For `frontier::Publisher::apply_update`.
     Frontier(FrontierUpdate),
     Control(ControlOutput),
 }

@@ -8,6 +8,7 @@ pub mod authority;
 pub mod catalog;
 pub mod control;
 pub mod data;
+pub mod frontier;
 pub mod gateway;
 mod io;
 mod partition;
@@ -18,5 +19,5 @@ pub mod timeline;
 mod transaction;
 
 pub use io::{Caller, ConnectionId, Input, Output, PeerMessage, Plane, PlaneKind};
-pub use partition::list_decided_timestamps;
+pub use partition::{TransactionId, TransactionStep, list_transaction_steps};
 pub use time::{Monotonic, Now};

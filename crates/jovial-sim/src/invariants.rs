@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use jovial_core::list_decided_timestamps;
-use jovial_core::replica::{EntryKind, GroupLog, GroupWrite, Position};
+use jovial_core::replica::{Entry, EntryKind, GroupLog, GroupWrite, Position};
+use jovial_core::{TransactionId, TransactionStep, list_transaction_steps};
 use jovial_proto::data::DataRequest;
 use jovial_proto::read::{ReadRequest, ReadTime};
 use jovial_types::{CollectionId, GroupId, LeaseId, NodeId, Rows, Timestamp};
@@ -16,11 +16,19 @@ use crate::counter::Ledger;
 
 #[derive(Default)]
 pub struct Invariants {
+    /// Whether the data planes host partitions, as opposed to the counters of `Profile::Replica`.
+    has_partitions: bool,
     entries: FxHashMap<(GroupId, u64, u64), Bytes>,
     committed_terms: FxHashMap<(GroupId, u64), u64>,
     /// The highest upper of each collection that a client has seen.
     revealed_uppers: FxHashMap<CollectionId, Timestamp>,
-    /// `revealed_uppers` when a partition first proposed a commit decision with this timestamp.
+    /// The nodes that have synced each prepare, by its partition and position.
+    synced_prepares: FxHashMap<(GroupId, u64, u64, TransactionId), FxHashSet<NodeId>>,
+    /// The participants whose prepare two nodes have synced, which is the least that commits it.
+    prepared: FxHashSet<(GroupId, TransactionId)>,
+    /// `revealed_uppers` when the last participant of a transaction became `prepared`.
+    uppers_at_last_vote: FxHashMap<TransactionId, FxHashMap<CollectionId, Timestamp>>,
+    /// Those uppers, by the partition and the timestamp of each commit decision.
     uppers_at_decision: FxHashMap<(GroupId, Timestamp), FxHashMap<CollectionId, Timestamp>>,
     /// The highest timestamp at which a client has read each collection.
     read_timestamps: FxHashMap<CollectionId, Timestamp>,
@@ -49,6 +57,7 @@ impl Invariants {
         previous_commit: u64,
         log: &GroupLog,
     ) {
+        self.record_synced_prepares(node, write);
         if self.ledger.borrow().is_loss_accepted {
             return;
         }
@@ -114,16 +123,46 @@ impl Invariants {
 
     /// Must see each write to a partition's log when it is issued, before it is synced.
     pub fn record_decisions(&mut self, write: &GroupWrite) {
+        self.has_partitions = true;
         let commands = write.entries.iter().filter(|entry| entry.kind == EntryKind::Command);
-        for timestamp in commands.flat_map(|entry| list_decided_timestamps(&entry.data)) {
-            let uppers = self.uppers_at_decision.entry((write.group, timestamp));
-            uppers.or_insert_with(|| self.revealed_uppers.clone());
+        for (id, step) in commands.flat_map(|entry| list_transaction_steps(&entry.data)) {
+            if let TransactionStep::Commit(timestamp) = step {
+                let uppers = self.uppers_at_last_vote.get(&id).unwrap_or(&self.revealed_uppers);
+                self.uppers_at_decision
+                    .entry((write.group, timestamp))
+                    .or_insert_with(|| uppers.clone());
+            }
+        }
+    }
+
+    fn record_synced_prepares(&mut self, node: NodeId, write: &GroupWrite) {
+        let is_command =
+            |entry: &&Entry| write.group.is_partition() && entry.kind == EntryKind::Command;
+        for entry in write.entries.iter().filter(|entry| self.has_partitions && is_command(entry)) {
+            for (id, step) in list_transaction_steps(&entry.data) {
+                let TransactionStep::Prepare { participants } = step else { continue };
+                let nodes = self
+                    .synced_prepares
+                    .entry((write.group, entry.term, entry.index, id))
+                    .or_default();
+                if nodes.insert(node) && nodes.len() == 2 {
+                    self.prepared.insert((write.group, id));
+                }
+                if participants
+                    .iter()
+                    .all(|participant| self.prepared.contains(&(*participant, id)))
+                {
+                    self.uppers_at_last_vote
+                        .entry(id)
+                        .or_insert_with(|| self.revealed_uppers.clone());
+                }
+            }
         }
     }
 
     /// Checks that no update is added below an upper that was revealed. An update of a transaction
-    /// with several participants is added when its decision is first proposed, since the votes are
-    /// durable by then, and any other when it is first applied. Every update must be applied
+    /// with several participants is added when its last vote is durable, which fixes its outcome,
+    /// and any other when it is first applied. Every update must be applied
     /// before a read at or above its timestamp returns.
     pub fn check_write(
         &mut self,

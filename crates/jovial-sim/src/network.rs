@@ -70,7 +70,7 @@ impl Environment {
             Some(_) => return,
             None => Duration::ZERO,
         };
-        if self.draw_fault() {
+        if self.draw_fault() && !message.is_at_most_once() {
             let encoded = postcard::to_stdvec(&message).expect("a message encodes");
             let message = postcard::from_bytes(&encoded).expect("a message decodes");
             let delay = buffered + self.draw_delay(LATE_DELAY);

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use jovial_core::control::{ControlOutput, ControlPlane};
-use jovial_core::data::{DataPlane, Publisher};
+use jovial_core::data::DataPlane;
+use jovial_core::frontier::Publisher;
 use jovial_core::replica::{
     GroupLog, GroupStatus, GroupWrite, LogCommand, NodeConfig, ReplicaHost, RestoredState, Trust,
 };
@@ -210,8 +211,7 @@ impl Node {
             ControlPlane::new(&config, now, restored_control, topology.clone(), bootstrap);
         control.set_max_catalog_outcomes(environment.scenario.max_catalog_outcomes);
         control.set_rebuild_delay(environment.scenario.rebuild_delay);
-        let mut data = DataPlane::new(&config, now, restored, topology);
-        data.set_sharing_pushes(true);
+        let data = DataPlane::new(&config, now, restored, topology);
         vec![(PlaneKind::Control, Box::new(control)), (PlaneKind::Data, Box::new(data))]
     }
 
@@ -362,7 +362,7 @@ impl Node {
         let process = self.process.as_mut().expect("the node is running");
         let mut frames = Vec::new();
         let deadline = process.publisher.poll(now.monotonic, &mut frames);
-        for (Caller { connection, request_id: id }, frame) in frames {
+        for (Caller { connection, request_id: id, .. }, frame) in frames {
             let result = Ok(Response::Frontier(frame));
             environment.send_response(connection, ResponseFrame { id, result });
         }
@@ -388,12 +388,8 @@ impl Node {
                     &query,
                     environment.scenario.page_row_count,
                 );
-                if caller.connection == ConnectionId::INTERNAL {
-                    self.push_input(
-                        environment,
-                        PlaneKind::Data,
-                        Input::Page { request_id: caller.request_id, result },
-                    );
+                if caller.gateway.is_some() || caller.connection == ConnectionId::INTERNAL {
+                    self.push_input(environment, PlaneKind::Data, Input::Page { caller, result });
                 } else {
                     let reply = result.map(|page| Response::Data(DataResponse::Page(page)));
                     process.requests.respond(environment, caller, reply.map_err(Rejection::Failed));

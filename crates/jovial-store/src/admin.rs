@@ -164,8 +164,9 @@ fn summarize_data(plane: &DataPlane, now: Now) -> DataStatus {
         data.hold_count += partition.hold_count as u64;
         data.undecided_count += partition.undecided_count as u64;
         if partition.collection_count > 0 {
-            data.closed_lag =
-                data.closed_lag.max(timeline.present(now).duration_since(partition.closed));
+            data.closed_lag = data
+                .closed_lag
+                .max(timeline.current_timestamp(now).duration_since(partition.closed));
         }
     }
     data

@@ -275,7 +275,7 @@ impl ClientConnection {
                 }
             }
         }
-        let caller = Caller { connection: self.client.requester.connection, request_id: id };
+        let caller = Caller::new(self.client.requester.connection, id);
         member.frontier_events.push(FrontierEvent::Request {
             caller,
             sender: self.client.sender.clone(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use jovial_core::data::{DataPlane, FrontierUpdate, Publisher};
+use jovial_core::frontier::{FrontierUpdate, Publisher};
 use jovial_core::{Caller, ConnectionId, Monotonic};
 use jovial_net::FrameSender;
 use jovial_proto::frontier::FrontierRequest;
@@ -20,9 +20,6 @@ use crate::member::Member;
 const MAX_QUEUED_BYTES: usize = 64 << 10;
 const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
-/// With fewer subscribers, the frames that followers save cost less than the announcements to them.
-const MIN_SUBSCRIBERS_TO_SHARE_PUSHES: usize = 16;
-
 pub enum FrontierEvent {
     Update(FrontierUpdate),
     Request { caller: Caller, sender: FrameSender, is_relayed: bool, request: FrontierRequest },
@@ -35,7 +32,6 @@ pub struct FrontierDriver {
     limits: Arc<ClientLimits>,
     senders: FxHashMap<ConnectionId, FrameSender>,
     congested: Vec<ConnectionId>,
-    is_sharing_pushes: bool,
 }
 
 impl FrontierDriver {
@@ -45,14 +41,7 @@ impl FrontierDriver {
         limits: Arc<ClientLimits>,
     ) -> Self {
         let publisher = Publisher::new(max_frames_per_sec);
-        Self {
-            publisher,
-            counters,
-            limits,
-            senders: FxHashMap::default(),
-            congested: Vec::new(),
-            is_sharing_pushes: false,
-        }
+        Self { publisher, counters, limits, senders: FxHashMap::default(), congested: Vec::new() }
     }
 
     /// Parks the thread between rounds, because a runtime's timers round up to a millisecond.
@@ -80,13 +69,6 @@ impl FrontierDriver {
         let (mut events, mut frames) = (Vec::new(), Vec::new());
         member.frontier_events.take_all(&mut events);
         events.into_iter().for_each(|event| self.handle_event(event));
-        let should_share =
-            self.publisher.direct_subscriber_count() >= MIN_SUBSCRIBERS_TO_SHARE_PUSHES;
-        if std::mem::replace(&mut self.is_sharing_pushes, should_share) != should_share {
-            member
-                .planes
-                .update(move |plane: &mut DataPlane| plane.set_sharing_pushes(should_share));
-        }
         self.resume_drained_connections();
         let now = member.clock.read_monotonic();
         let deadline = self.publisher.poll(now, &mut frames);

@@ -199,7 +199,7 @@ impl PlaneDriver {
         self.last_request_id += 1;
         let connection = responder.client.requester.connection;
         self.responders.insert(self.last_request_id, responder);
-        Caller { connection, request_id: self.last_request_id }
+        Caller::new(connection, self.last_request_id)
     }
 
     fn execute_output(&mut self, output: Output) {
@@ -256,8 +256,8 @@ impl PlaneDriver {
     }
 
     fn start_read(&mut self, caller: Caller, group: GroupId, timestamp: Timestamp, query: Query) {
-        let reader = if caller.connection == ConnectionId::INTERNAL {
-            Reader::Plane { request_id: caller.request_id, mailboxes: self.member.planes.clone() }
+        let reader = if caller.gateway.is_some() || caller.connection == ConnectionId::INTERNAL {
+            Reader::Plane { caller, mailboxes: self.member.planes.clone() }
         } else {
             let Some(responder) = self.responders.remove(&caller.request_id) else { return };
             Reader::Client(responder)

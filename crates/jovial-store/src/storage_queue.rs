@@ -10,6 +10,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use jovial_core::Caller;
 use jovial_core::storage::StorageCommand;
 use jovial_proto::read::Query;
 use jovial_types::{GroupId, Timestamp};
@@ -55,6 +56,12 @@ impl ReadTask {
             Reader::Client(responder) if read.is_cheap() => {
                 let page = reads::check_congestion(&responder).and_then(|()| read.read_page());
                 Some(responder.respond(reads::convert_page(page)))
+            }
+            reader @ Reader::Plane { caller: Caller { gateway: Some(_), .. }, .. }
+                if read.is_cheap() =>
+            {
+                reader.deliver_page(read.read_page());
+                None
             }
             reader => {
                 member.reads.submit(read, is_scan, reader);

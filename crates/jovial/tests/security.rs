@@ -144,7 +144,7 @@ fn list_collection_requests(lease_token: LeaseToken, entry: &CollectionEntry) ->
     let precondition =
         Precondition { collection, range: KeyRange::all(), read_timestamp: Timestamp::MIN };
     let subscription =
-        PartitionSubscription { partition, version: 0, collections: vec![collection], seed: None };
+        PartitionSubscription { partition, version: 0, collections: vec![collection] };
     let new = NewCollection {
         name: format!("{}2", entry.name),
         kind: CollectionKind::Table,

@@ -192,17 +192,11 @@ impl FrontierCache {
         &self,
         group: GroupId,
         generation: u64,
-        seed: Option<u64>,
     ) -> Option<PartitionSubscription> {
         let partition =
             self.partitions.get(&group).filter(|partition| partition.generation == generation)?;
         let collections = partition.members.iter().copied().collect();
-        Some(PartitionSubscription {
-            partition: group,
-            version: partition.version,
-            collections,
-            seed,
-        })
+        Some(PartitionSubscription { partition: group, version: partition.version, collections })
     }
 
     /// Applies a frame of the subscription that was built for `generation`.
@@ -218,9 +212,9 @@ impl FrontierCache {
             }
         }
         let Some(partition) = self.partitions.get_mut(&group) else { return };
-        let Some(version) = frontier.advance_version(partition.version) else { return };
-        (partition.version, partition.received_at) = (version, Some(now));
-        // A frame with a lower shared upper is from a deposed leader.
+        (partition.version, partition.received_at) =
+            (partition.version.max(frontier.version), Some(now));
+        // A frame with a lower shared upper is from a replica that lags.
         if frontier.table_upper >= partition.table_upper {
             partition.apply_table_uppers(frontier, &mut self.entries);
         }
@@ -385,26 +379,6 @@ mod tests {
         cache.resolve_departure(moved.id(), true);
         let arrival = PartitionFrontier { partition: GroupId(3), ..build_frontier(25, &[]) };
         assert_eq!(apply(&mut cache, &arrival), [30, 25]);
-    }
-
-    #[test]
-    fn ignore_follower_until_leader_has_reported_departures() {
-        let (mut cache, moved) = build_cache();
-        let from_follower =
-            PartitionFrontier { version: 9, required_version: Some(7), ..build_frontier(30, &[]) };
-        assert_eq!(apply(&mut cache, &from_follower), [0, 0]);
-        apply(&mut cache, &PartitionFrontier { version: 6, ..build_frontier(10, &[]) });
-        assert_eq!(apply(&mut cache, &from_follower), [10, 10]);
-        apply(
-            &mut cache,
-            &PartitionFrontier {
-                version: 7,
-                departed: vec![moved.id()],
-                ..build_frontier(20, &[])
-            },
-        );
-        assert_eq!(apply(&mut cache, &from_follower), [30, 10]);
-        assert_eq!(cache.partitions[&GROUP].version, 7);
     }
 
     /// Takes every change, and returns the uppers that they report for `id`.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use jovial_proto::frontier::{FrontierRequest, REPLICA_REFRESH_INTERVAL};
+use jovial_proto::frontier::FrontierRequest;
 use jovial_proto::{Rejection, Response};
 use jovial_types::{GroupId, NodeId};
 use tokio::time::Instant;
@@ -23,6 +23,7 @@ use crate::transport::{Link, Reply, Subscription};
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// A partition that is silent for this long may have replicas that the client does not know.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
+const REPLICA_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 const MIN_LOOKUP_DELAY: Duration = Duration::from_millis(10);
 
 /// The partitions of one subscription, sorted, each with its generation.
@@ -33,7 +34,6 @@ pub(super) async fn run(client: Client, shared: Arc<Shared>, options: FrontierOp
         client: &client,
         shared: &shared,
         options,
-        seed: crate::random::draw(),
         subscriptions: BTreeMap::new(),
         probe_demands: Vec::new(),
     };
@@ -58,7 +58,6 @@ struct Subscriber<'a> {
     client: &'a Client,
     shared: &'a Arc<Shared>,
     options: FrontierOptions,
-    seed: u64,
     subscriptions: BTreeMap<NodeId, (Generations, Subscription)>,
     /// For the silent partitions whose leader may need a tunnel, which a probe finds out.
     probe_demands: Vec<Arc<()>>,
@@ -101,21 +100,16 @@ impl Subscriber<'_> {
     fn subscribe(&self, link: &Link, generations: Generations) -> Option<Subscription> {
         let partitions = {
             let cache = self.shared.cache.lock();
-            let partitions = generations.iter().map(|(group, generation)| {
-                cache.build_subscription(*group, *generation, Some(self.seed))
-            });
+            let partitions = generations
+                .iter()
+                .map(|(group, generation)| cache.build_subscription(*group, *generation));
             partitions.collect::<Option<_>>()?
         };
         let request =
             FrontierRequest::Subscribe { partitions, include_sinces: self.options.include_sinces };
         let (shared, counters) = (self.shared.clone(), self.client.shared.counters.clone());
-        let router = self.client.router().clone();
         link.subscribe(request, move |reply, frame_bytes| {
             count_frame(&counters, frame_bytes);
-            // The next leader may be a replica that the client does not know.
-            if matches!(&reply, Ok(Response::Frontier(frame)) if !frame.not_led.is_empty()) {
-                router.schedule_refresh();
-            }
             handle_reply(&shared, &generations, reply);
         })
     }

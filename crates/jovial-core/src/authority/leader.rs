@@ -15,7 +15,7 @@ use rand::Rng;
 use super::AuthorityState;
 use super::state::{Batch, CEILING_MARGIN, Command, JUMP_THRESHOLD};
 use crate::control::{AuthorityReport, Context, ControlMessage, FairShare, GroupReport, Queries};
-use crate::timeline::{ExchangeReply, TimelineClient};
+use crate::timeline::{TimelineClient, TimelineMessage};
 use crate::{Caller, Monotonic, Now, PlaneKind};
 
 /// The longest time between two batches.
@@ -170,9 +170,9 @@ impl AuthorityLeader {
         }
     }
 
-    pub fn handle_timeline_reply(&mut self, now: Now, from: NodeId, reply: ExchangeReply) {
+    pub fn handle_timeline_message(&mut self, now: Now, from: NodeId, message: &TimelineMessage) {
         for client in [&mut self.timeline].into_iter().chain(&mut self.sealer) {
-            client.handle_reply(now, from, reply, None);
+            client.handle_message(now, from, message, &mut Vec::new());
         }
     }
 
@@ -215,7 +215,7 @@ impl AuthorityLeader {
         deadline = deadline.min(self.change_generation(context, state));
         deadline = deadline.min(self.publish_next_fence(now));
         deadline = deadline.min(self.propose_batch(context, state));
-        deadline.min(self.timeline.poll(now, None, context.outputs))
+        deadline.min(self.timeline.poll_and_send(now, context.outputs))
     }
 
     fn propose(&mut self, context: &mut Context, command: &Command, callers: Vec<PendingRequest>) {
@@ -320,7 +320,7 @@ impl AuthorityLeader {
         let sealer = self.sealer.get_or_insert_with(|| {
             TimelineClient::new_sealer(context.node, context.random.random(), &state.timeline)
         });
-        let deadline = sealer.poll(context.now, None, context.outputs);
+        let deadline = sealer.poll_and_send(context.now, context.outputs);
         if sealer.is_synchronized() && self.proposed.is_empty() {
             let command = Command::StartTimeline {
                 sealed_generation: generation,

@@ -15,8 +15,8 @@ use super::{
 };
 use crate::authority::ReleaseSet;
 use crate::catalog::{CatalogDelta, CatalogView};
-use crate::timeline::{TimelineClient, TimelineMessage, TimelineReplica};
-use crate::{Monotonic, Now, Output, PeerMessage, PlaneKind};
+use crate::timeline::TimelineClient;
+use crate::{Monotonic, Now, Output, PlaneKind};
 
 /// How often the link asks the authority and reports to the catalog. `set_report` should be called
 /// about as often.
@@ -49,7 +49,6 @@ pub struct ControlLink {
     /// Identifies this process's linearizable read of the timeline's configuration.
     read_token: u64,
     timeline: TimelineClient,
-    timeline_replica: TimelineReplica,
     releases: ReleaseSet,
     /// At least as new as the topology of `catalog`.
     topology: Topology,
@@ -70,7 +69,6 @@ impl ControlLink {
             node: config.node,
             read_token: random.random(),
             timeline: TimelineClient::new(config.node, PlaneKind::Data, random.random()),
-            timeline_replica: TimelineReplica::default(),
             releases: ReleaseSet::default(),
             topology: config.topology,
             catalog: CatalogView::default(),
@@ -96,8 +94,7 @@ impl ControlLink {
     /// Returns whether the node is one of the timeline's replicas, or may be, and cannot give exact
     /// answers yet.
     pub fn has_timeline_estimate(&self) -> bool {
-        let replica = &self.timeline_replica;
-        replica.has_estimate() && (!replica.is_started() || self.timeline.is_local_node_a_replica())
+        self.timeline.has_estimate()
     }
 
     /// Returns the catalog, which is at version 0 after each start until its leader answers, and
@@ -141,26 +138,6 @@ impl ControlLink {
         self.usage = usage;
     }
 
-    pub fn handle_timeline_message(
-        &mut self,
-        now: Now,
-        from: NodeId,
-        message: TimelineMessage,
-        outputs: &mut Vec<Output>,
-    ) {
-        match message {
-            TimelineMessage::Request(request) => {
-                if let Some(reply) = self.timeline_replica.handle_request(now, request) {
-                    let message = PeerMessage::Timeline(TimelineMessage::Reply(reply));
-                    outputs.push(Output::Send { to: from, plane: request.plane, message });
-                }
-            }
-            TimelineMessage::Reply(reply) => {
-                self.timeline.handle_reply(now, from, reply, Some(&mut self.timeline_replica));
-            }
-        }
-    }
-
     pub fn handle_control_message(
         &mut self,
         now: Now,
@@ -172,15 +149,14 @@ impl ControlLink {
             ControlMessage::AuthorityUpdate { timeline, releases, read_token } => {
                 self.authority_upstream.record_answer(from);
                 if read_token == Some(self.read_token) {
-                    self.timeline_replica.start(&timeline);
+                    self.timeline.start_replica(&timeline);
                 }
-                self.timeline_replica.apply_config(&timeline);
                 self.timeline.apply_config(&timeline);
                 if let Some(releases) = releases {
                     self.releases.apply_update(releases);
                     self.timeline.observe_published(now, self.releases.max_expiry());
                 }
-                if !self.timeline_replica.is_started() {
+                if !self.timeline.is_replica_started() {
                     self.authority_upstream.request_soon();
                 }
             }
@@ -212,19 +188,12 @@ impl ControlLink {
         }
     }
 
-    /// Starts the requested exchanges and runs timers. Returns the latest time for the next call,
-    /// which is `now` if this call advanced `completed_floor` or `published`.
-    pub fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {
-        let get_progress =
-            |timeline: &TimelineClient| (timeline.completed_floor(), timeline.published());
-        let progress = get_progress(&self.timeline);
-        self.timeline.set_node_count(self.topology.nodes.len());
-        let deadline = self.timeline.poll(now, Some(&mut self.timeline_replica), outputs);
+    /// Sends what is due. Call it after the timeline's `poll`, and after all other messages are in
+    /// `outputs`. Returns the latest time for the next call.
+    pub fn send_messages(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {
+        let deadline = self.timeline.send_messages(now, outputs);
         self.follow_authority(now, outputs);
         self.follow_catalog(now, outputs);
-        if get_progress(&self.timeline) != progress {
-            return now.monotonic;
-        }
         deadline
             .min(self.authority_upstream.get_deadline())
             .min(self.catalog_upstream.get_deadline())
@@ -235,7 +204,7 @@ impl ControlLink {
             let message = ControlMessage::FollowAuthority {
                 topology_version: self.topology.version,
                 release_version: self.releases.version(),
-                read_token: (!self.timeline_replica.is_started()).then_some(self.read_token),
+                read_token: (!self.timeline.is_replica_started()).then_some(self.read_token),
             };
             message.send(node, PlaneKind::Control, outputs);
         }

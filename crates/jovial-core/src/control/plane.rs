@@ -17,7 +17,6 @@ use crate::catalog::{CatalogLeader, CatalogState, DEFAULT_REBUILD_DELAY};
 use crate::replica::{
     GroupStatus, NodeConfig, PayloadValidator, ReplicaEvent, ReplicaHost, RestoredState,
 };
-use crate::timeline::TimelineMessage;
 use crate::{Caller, Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind};
 
 /// Keeps out of the logs what the authority or the catalog could not apply.
@@ -154,9 +153,9 @@ impl ControlPlane {
     ) {
         match message {
             PeerMessage::Replica(message) => self.shared.host.handle_message(from, message),
-            PeerMessage::Timeline(TimelineMessage::Reply(reply)) => {
+            PeerMessage::Timeline(message) => {
                 if let Some(leader) = &mut self.groups.authority_leader {
-                    leader.handle_timeline_reply(now, from, reply);
+                    leader.handle_timeline_message(now, from, &message);
                 }
             }
             PeerMessage::Control(ControlMessage::Topology(topology)) => {
@@ -172,7 +171,7 @@ impl ControlPlane {
                     message,
                 );
             }
-            PeerMessage::Timeline(_) | PeerMessage::Data(_) => {}
+            PeerMessage::Data(_) => {}
         }
     }
 }

@@ -1,25 +1,79 @@
 //! Messages between data planes.
 
+use jovial_proto::Rejection;
+use jovial_proto::data::{DataRequest, DataResponse};
 use jovial_types::{CollectionId, GroupId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::Announcement;
+use crate::ConnectionId;
+use crate::frontier::MirrorMessage;
 use crate::partition::{Decision, ImportPage, ImportProgress, Transaction, TransactionId, Vote};
+use crate::timeline::Batch;
 
-/// A message to or from the leader of `partition`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DataMessage {
-    Request { partition: GroupId, request: PartitionRequest },
-    Response { partition: GroupId, response: PartitionResponse },
-    Announce(Announcement),
+    /// To the leader of `partition`.
+    Request {
+        partition: GroupId,
+        request: PartitionRequest,
+    },
+    /// From the leader of `partition`.
+    Response {
+        partition: GroupId,
+        response: PartitionResponse,
+    },
+    /// A client's request, from its gateway to its leader.
+    Forward(Box<Forward>),
+    /// The answer to the `Forward` with this `request_id`.
+    Reply {
+        request_id: u64,
+        result: Result<DataResponse, Rejection>,
+    },
+    /// Asks a follower to pass on the result of an attempt when it applies that: as a `Reply` to
+    /// `request_id`, or as a `Vote`.
+    Watch {
+        partition: GroupId,
+        id: TransactionId,
+        request_id: u64,
+    },
+    /// A vote that a replica of `partition` has applied, and whose proposal is published.
+    Vote {
+        partition: GroupId,
+        id: TransactionId,
+        vote: Vote,
+    },
+    /// A connection whose reservations the sender has forwarded was closed.
+    ClientDisconnected(ConnectionId),
+    Mirror(MirrorMessage),
+}
+
+impl DataMessage {
+    pub fn is_deferrable(&self) -> bool {
+        match self {
+            Self::Request { request: PartitionRequest::Settle(_), .. }
+            | Self::Response { response: PartitionResponse::DecisionLogged(_), .. } => true,
+            Self::Mirror(message) => message.is_deferrable(),
+            _ => false,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forward {
+    pub connection: ConnectionId,
+    /// Unique among the requests that the gateway ever forwards.
+    pub request_id: u64,
+    /// Set if the request needs a floor.
+    pub batch: Option<Batch>,
+    pub request: DataRequest,
 }
 
 /// Every request is idempotent, and its sender repeats it until it is answered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PartitionRequest {
-    /// Asks for a vote with a proposal of at least `stamp`.
+    /// Asks for a vote. If the share needs a floor, `batch` is set as the message leaves.
     Prepare {
-        stamp: Timestamp,
+        batch: Option<Batch>,
         transaction: Box<Transaction>,
     },
     ForceVote {

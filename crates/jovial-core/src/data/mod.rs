@@ -1,60 +1,57 @@
 //! The data plane: the partitions that a node hosts, and its replica of the timeline.
 //!
-//! A commit on one partition takes these steps on the partition's leader:
+//! A request enters at a *gateway*, which is any node. A commit on one partition takes these steps:
 //!
-//! 1. It waits in the `FloorQueue` for a floor read that began after it arrived.
-//! 2. It joins the partition's next log entry, which is stamped above that floor. The stamp is
-//!    published on the timeline while the entry replicates.
-//! 3. The entry is applied. The answer waits in the `Outbox` until the stamp is published, and the
-//!    new uppers go to the [`Publisher`] under the same condition.
+//! 1. The gateway forwards it to the leader, with its batch number and its own report.
+//! 2. It waits in the leader's `FloorQueue` until a majority's reports cover that batch.
+//! 3. It joins the partition's next log entry, which is stamped above their floor.
+//! 4. Each replica applies the entry. Once the stamp is published, the one nearest to the gateway
+//!    answers it, and all announce the new uppers.
 //!
-//! All requests that arrive together share the floor read, the entry and the log's sync.
+//! All requests that arrive together share the reports, the entry and the log's sync.
 
+mod applying;
 mod floor_queue;
+mod forwarding;
 mod leader;
 mod message;
+mod mirroring;
 mod outbox;
 mod peers;
-mod publisher;
 mod requests;
-mod rounds;
 mod router;
 mod validation;
+mod watches;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use jovial_proto::Rejection;
 use jovial_proto::control::Topology;
+use jovial_proto::data::DataResponse;
 use jovial_types::{GroupId, NodeId, TenantId, Timestamp};
 
-use self::floor_queue::FloorQueue;
-pub use self::leader::Announcement;
+use self::applying::PartitionReplica;
+use self::floor_queue::{FloorQueue, Waiter};
+use self::forwarding::ForwardedRequests;
 use self::leader::{Context, Exports, Leader};
-pub use self::message::{DataMessage, PartitionRequest, PartitionResponse, Pull};
-use self::outbox::Outbox;
-pub use self::publisher::{FrontierChange, FrontierUpdate, Publisher};
-use self::rounds::Rounds;
+pub use self::message::{DataMessage, Forward, PartitionRequest, PartitionResponse, Pull};
+use self::outbox::{Outbox, Outgoing};
 use self::router::Router;
 pub use self::validation::validate_request;
+use self::watches::Watches;
 use crate::control::{
     ControlLink, GroupReport, LinkConfig, NodeReport, NodeUsage, PartitionReport, REPORT_INTERVAL,
 };
-use crate::partition::{Effect, Entry, PAYLOAD_VALIDATOR, Partition};
+use crate::frontier::Mirror;
+use crate::partition::{PAYLOAD_VALIDATOR, Partition};
 use crate::replica::{NodeConfig, ReplicaEvent, ReplicaHost, RestoredState};
-use crate::transaction::{Coordinator, CoordinatorAction};
-use crate::{Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind};
+use crate::transaction::{Coordinator, CoordinatorAction, VoteTable};
+use crate::{ConnectionId, Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind};
 
-/// How often timeouts are checked while a transaction is undecided, and otherwise.
+/// How often timeouts are checked while another node owes an answer, and otherwise.
 const BUSY_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-
-struct PartitionReplica {
-    state: Partition,
-    applied_index: u64,
-    leader: Option<Leader>,
-}
 
 /// A summary of one local replica of a partition.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -76,14 +73,17 @@ pub struct DataPlane {
     partitions: BTreeMap<GroupId, PartitionReplica>,
     floor_queue: FloorQueue,
     outbox: Outbox,
-    rounds: Rounds,
+    forwarded: ForwardedRequests,
+    watches: Watches,
+    votes: VoteTable,
+    mirror: Mirror,
     router: Router,
     coordinator: Coordinator,
     coordinator_actions: Vec<CoordinatorAction>,
     exports: Exports,
     tenant_bytes: BTreeMap<GroupId, Vec<(TenantId, u64)>>,
     is_stopping: bool,
-    is_sharing_pushes: bool,
+    next_follow_at: Monotonic,
     next_check_at: Monotonic,
     next_report_at: Monotonic,
 }
@@ -97,8 +97,9 @@ fn create_context<'a>(
     let timeline = link.timeline();
     Context {
         now: now.monotonic,
-        present: timeline.present(now),
+        current_timestamp: timeline.current_timestamp(now),
         published: timeline.published(),
+        is_distant: timeline.is_distant(),
         outbox,
         outputs,
     }
@@ -118,14 +119,17 @@ impl DataPlane {
             partitions: BTreeMap::new(),
             floor_queue: FloorQueue::default(),
             outbox: Outbox::default(),
-            rounds: Rounds::default(),
+            forwarded: ForwardedRequests::new(config.seed),
+            watches: Watches::default(),
+            votes: VoteTable::default(),
+            mirror: Mirror::new(config.node, config.seed),
             router: Router::default(),
             coordinator: Coordinator::default(),
             coordinator_actions: Vec::new(),
             exports: Exports::default(),
             tenant_bytes: BTreeMap::new(),
             is_stopping: false,
-            is_sharing_pushes: false,
+            next_follow_at: now.monotonic,
             next_check_at: now.monotonic,
             next_report_at: now.monotonic,
         }
@@ -168,11 +172,6 @@ impl DataPlane {
         self.link.set_usage(usage);
     }
 
-    /// Sets whether followers push commits too, which pays once this node has many subscribers.
-    pub fn set_sharing_pushes(&mut self, is_sharing_pushes: bool) {
-        self.is_sharing_pushes = is_sharing_pushes;
-    }
-
     /// Sets the stored bytes of the tenants with a storage quota, for the reports to the catalog.
     pub fn set_tenant_bytes(&mut self, tenant_bytes: BTreeMap<GroupId, Vec<(TenantId, u64)>>) {
         self.tenant_bytes = tenant_bytes;
@@ -193,11 +192,11 @@ impl DataPlane {
                 self.resign_leader(now, group, outputs);
                 let state =
                     state.map_or_else(Partition::default, |state| Partition::decode(&state));
-                self.partitions
-                    .insert(group, PartitionReplica { state, applied_index: index, leader: None });
+                self.partitions.insert(group, PartitionReplica::new(state, index));
+                self.mirror.restart_subscriptions(group);
             }
             ReplicaEvent::Committed { group, index, data, .. } => {
-                self.apply_entry(now, group, index, &data, outputs)
+                self.apply_entry(now, (group, index), &data, outputs)
             }
             ReplicaEvent::LeaderReady { group, term } => {
                 let replica = self.partitions.get_mut(&group).expect("a replica is restored first");
@@ -237,42 +236,6 @@ impl DataPlane {
         }
     }
 
-    fn apply_entry(
-        &mut self,
-        now: Now,
-        group: GroupId,
-        index: u64,
-        data: &Bytes,
-        outputs: &mut Vec<Output>,
-    ) {
-        let replica = self.partitions.get_mut(&group).expect("a replica is restored first");
-        replica.applied_index = index;
-        let mut effects = Vec::new();
-        let Some(leader) = &mut replica.leader else {
-            replica.state.apply_entry(&Entry::decode(data), &mut effects, drop);
-            outputs.extend(effects.into_iter().filter_map(|effect| match effect {
-                Effect::Storage(command) => Some(Output::Storage { group, command }),
-                _ => None,
-            }));
-            return;
-        };
-        let (entry, responders) = leader.proposals.take_committed(index);
-        let mut results = Vec::with_capacity(entry.commands.len());
-        replica.state.apply_entry(&entry, &mut effects, |applied| results.push(applied));
-        let mut context = create_context(now, &self.link, &mut self.outbox, outputs);
-        leader.proposals.answer_entry(
-            &mut context,
-            group,
-            &mut replica.state,
-            entry,
-            responders,
-            results,
-        );
-        for effect in effects {
-            leader.handle_effect(&replica.state, effect, outputs);
-        }
-    }
-
     /// Runs each leader and proposes its commands. Returns the latest time for the next call.
     fn poll_leaders(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {
         let changes = self.link.take_catalog_changes();
@@ -281,15 +244,8 @@ impl DataPlane {
                 self.replicas.set_target(placement.group, placement.into());
             }
         }
-        let timeline = self.link.timeline();
-        let wait_deadline = self.rounds.get_wait_deadline(
-            now.monotonic,
-            timeline.completed_floor(),
-            timeline.get_congestion_interval(),
-        );
-        let (mut deadline, mut unpublished) =
-            (Monotonic::MAX, self.outbox.get_awaited_timestamp().unwrap_or_default());
-        for (id, PartitionReplica { state, applied_index, leader }) in &mut self.partitions {
+        let mut deadline = Monotonic::MAX;
+        for (id, PartitionReplica { state, applied_index, leader, .. }) in &mut self.partitions {
             let Some(leader) = leader else { continue };
             leader.catalog_sync.follow_catalog(
                 *id,
@@ -301,33 +257,48 @@ impl DataPlane {
             leader.proposals.follow_floor(self.link.timeline_mut());
             let mut context = create_context(now, &self.link, &mut self.outbox, outputs);
             deadline = deadline.min(leader.poll(&mut context, state, *applied_index, &self.link));
-            if let Some(wait_deadline) = wait_deadline {
-                deadline = deadline.min(wait_deadline);
-                continue;
-            }
             let propose = |entry| self.replicas.propose(*id, entry).ok();
-            unpublished = unpublished
-                .max(leader.proposals.propose_entries(&mut context, state, propose))
-                .max(state.closed());
+            let (stamp, awaited) = leader.proposals.propose_entries(&mut context, state, propose);
+            if let Some(stamp) = stamp {
+                let placement = self.link.catalog().topology().get_group(*id);
+                let replicas = placement.into_iter().flat_map(|placement| &placement.replicas);
+                let followers: Vec<_> =
+                    replicas.copied().filter(|node| *node != self.node).collect();
+                self.link.timeline_mut().publish_stamp(stamp, &followers);
+            }
+            self.link.timeline_mut().request_publish(awaited);
             deadline = deadline.min(leader.proposals.get_deadline().unwrap_or(Monotonic::MAX));
             if leader.has_finished_work {
                 self.next_report_at = now.monotonic;
             }
         }
-        self.link.timeline_mut().request_publish(unpublished);
         deadline
     }
 
     fn check_timeouts(&mut self, now: Now) {
-        while let Some(caller) = self.floor_queue.pop_expired(now.monotonic) {
-            let reason = "the node cannot reach a majority of the timeline's replicas".to_owned();
-            self.outbox.reject(caller, Rejection::NotReady { reason });
+        while let Some(waiter) = self.floor_queue.pop_expired(now.monotonic) {
+            // A coordinator asks again by itself.
+            if let Waiter::Request(caller, _) = waiter {
+                let reason =
+                    "the node cannot reach a majority of the timeline's replicas".to_owned();
+                self.outbox.reject(caller, Rejection::NotReady { reason });
+            }
         }
+        self.check_forwarded_requests(now.monotonic);
+        self.watches.expire(now.monotonic);
+        self.votes.expire(now.monotonic);
         self.outbox.expire_waiting(now.monotonic);
         self.recover_transactions(now);
         self.coordinator.check_timeouts(now.monotonic, &mut self.coordinator_actions);
-        self.next_check_at = now.monotonic
-            + if self.coordinator.is_idle() { IDLE_CHECK_INTERVAL } else { BUSY_CHECK_INTERVAL };
+        self.next_check_at = now.monotonic + IDLE_CHECK_INTERVAL;
+    }
+
+    fn cancel_reservations(&mut self, owner: (Option<NodeId>, ConnectionId)) {
+        for leader in self.partitions.values_mut().filter_map(|replica| replica.leader.as_mut()) {
+            for caller in leader.proposals.cancel_turns(owner) {
+                self.outbox.reject(caller, Rejection::Unknown);
+            }
+        }
     }
 
     fn update_report(&mut self, now: Monotonic) {
@@ -353,34 +324,36 @@ impl Plane for DataPlane {
             Input::Peer { from, message } => match message {
                 PeerMessage::Replica(message) => self.replicas.handle_message(from, message),
                 PeerMessage::Timeline(message) => {
-                    self.link.handle_timeline_message(now, from, message, outputs)
+                    self.link.timeline_mut().handle_message(now, from, &message, outputs)
                 }
                 PeerMessage::Control(message) => {
                     self.link.handle_control_message(now, from, message, outputs)
                 }
                 PeerMessage::Data(message) => self.handle_data_message(now, from, message, outputs),
             },
-            Input::PeerDisconnected { node } => self.replicas.handle_disconnect(node),
+            Input::PeerDisconnected { node } => {
+                self.replicas.handle_disconnect(node);
+                (self.next_check_at, self.next_follow_at) = (now.monotonic, now.monotonic);
+            }
             Input::ClientDisconnected { connection } => {
-                for leader in
-                    self.partitions.values_mut().filter_map(|replica| replica.leader.as_mut())
-                {
-                    for caller in leader.proposals.cancel_turns(connection) {
-                        self.outbox.reject(caller, Rejection::Unknown);
-                    }
-                }
+                self.cancel_reservations((None, connection));
+                self.forward_disconnection(connection);
             }
             Input::DataRequest { caller, request } => {
-                if let Err(rejection) = self.admit_request(now, caller, request) {
+                if let Err(rejection) = self.route_request(now, caller, request) {
                     self.outbox.reject(caller, rejection);
                 }
             }
             Input::ControlRequest { .. } => {
                 unreachable!("a control request goes to the control plane")
             }
-            Input::Page { request_id, result } => {
+            Input::Page { caller, result } if caller.gateway.is_some() => {
+                let result = result.map(DataResponse::Page).map_err(Rejection::Failed);
+                self.outbox.send(Outgoing::Reply(caller, result));
+            }
+            Input::Page { caller, result } => {
                 let mut context = create_context(now, &self.link, &mut self.outbox, outputs);
-                self.exports.handle_page(&mut context, request_id, result);
+                self.exports.handle_page(&mut context, caller.request_id, result);
             }
             Input::Log(event) => self.replicas.handle_log_event(event),
             Input::Storage(event) => self.replicas.handle_storage_event(event),
@@ -392,43 +365,53 @@ impl Plane for DataPlane {
     }
 
     fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {
+        let mut replica_deadline = self.poll_replicas(now, outputs);
         if now.monotonic >= self.next_check_at {
             self.check_timeouts(now);
         }
-
-        let mut replica_deadline = self.poll_replicas(now, outputs);
+        if now.monotonic >= self.next_follow_at {
+            self.follow_partitions(now.monotonic, outputs);
+            self.next_follow_at = now.monotonic + IDLE_CHECK_INTERVAL;
+        }
+        // Counts the local replica for the requests that have arrived.
+        self.link.timeline_mut().poll(now);
         // Each pass may produce work for an earlier step, such as a message to a local partition.
         loop {
-            while let Some(ready) =
-                self.floor_queue.pop_ready(self.link.timeline().completed_floor())
-            {
-                if let Err(rejection) = self.dispatch_request(now, ready.caller, ready.request) {
-                    self.outbox.reject(ready.caller, rejection);
-                }
+            while let Some((waiter, floor)) = self.floor_queue.pop_ready(self.link.timeline()) {
+                self.dispatch_waiter(now, waiter, floor);
             }
+            let hedge_at = self.floor_queue.hedge_reports(now.monotonic, self.link.timeline_mut());
             while self.flush_outbox(now, outputs) {}
-            let output_count = outputs.len();
             let leader_deadline = self.poll_leaders(now, outputs);
-            self.announce_commits(now, outputs, output_count);
+            let announcer_deadline = self.announce_frontiers(now.monotonic, outputs);
             let mut has_work = self.flush_outbox(now, outputs);
             if now.monotonic >= self.next_report_at {
                 self.update_report(now.monotonic);
             }
-            let link_deadline = self.link.poll(now, outputs);
+            let awaited = self.outbox.get_awaited_timestamp().unwrap_or_default();
+            self.link.timeline_mut().request_publish(awaited);
+            has_work |= self.link.timeline_mut().poll(now);
             if self.replicas.needs_poll() {
                 replica_deadline = self.poll_replicas(now, outputs);
                 has_work = true;
             }
-            if !has_work && link_deadline > now.monotonic {
-                let deadlines = [
-                    replica_deadline,
-                    leader_deadline,
-                    link_deadline,
-                    self.next_check_at,
-                    self.next_report_at,
-                ];
-                return deadlines.into_iter().fold(Monotonic::MAX, Monotonic::min);
+            if has_work {
+                continue;
             }
+            if !self.coordinator.is_idle() || !self.forwarded.is_idle() {
+                self.next_check_at = self.next_check_at.min(now.monotonic + BUSY_CHECK_INTERVAL);
+            }
+            let deadlines = [
+                replica_deadline,
+                leader_deadline,
+                announcer_deadline,
+                hedge_at.unwrap_or(Monotonic::MAX),
+                self.link.send_messages(now, outputs),
+                self.next_check_at,
+                self.next_follow_at,
+                self.next_report_at,
+            ];
+            return deadlines.into_iter().fold(Monotonic::MAX, Monotonic::min);
         }
     }
 }

@@ -1,17 +1,17 @@
 //! Exchanges messages with the leaders of other partitions, on this node or elsewhere.
 
+use std::time::Duration;
+
 use jovial_proto::Response;
 use jovial_proto::data::DataResponse;
 use jovial_types::{GroupId, NodeId};
 
 use super::leader::Responder;
 use super::outbox::Outgoing;
-use super::{
-    DataMessage, DataPlane, FrontierUpdate, PartitionRequest, PartitionResponse, create_context,
-};
+use super::{DataMessage, DataPlane, PartitionRequest, PartitionResponse, create_context};
 use crate::partition::{Command, Decision};
 use crate::transaction::CoordinatorAction;
-use crate::{Monotonic, Now, Output, PeerMessage, PlaneKind};
+use crate::{Caller, Monotonic, Now, Output, PeerMessage, PlaneKind};
 
 impl DataPlane {
     pub(super) fn handle_data_message(
@@ -28,8 +28,25 @@ impl DataPlane {
             DataMessage::Response { partition, response } => {
                 self.handle_partition_response(now.monotonic, from, partition, response)
             }
-            DataMessage::Announce(announcement) => outputs
-                .push(Output::Frontier(FrontierUpdate::Announce { node: self.node, announcement })),
+            DataMessage::Forward(forward) => self.handle_forward(now, from, *forward),
+            DataMessage::Reply { request_id, result } => {
+                self.handle_reply(now.monotonic, request_id, result)
+            }
+            DataMessage::Watch { partition, id, request_id } => {
+                self.watches.insert(now.monotonic, (partition, id), (from, request_id))
+            }
+            DataMessage::Vote { partition, id, vote } => self.handle_partition_response(
+                now.monotonic,
+                from,
+                partition,
+                PartitionResponse::Vote { id, vote },
+            ),
+            DataMessage::ClientDisconnected(connection) => {
+                self.cancel_reservations((Some(from), connection))
+            }
+            DataMessage::Mirror(message) => {
+                self.handle_mirror_message(now.monotonic, from, message, outputs)
+            }
         }
     }
 
@@ -52,20 +69,20 @@ impl DataPlane {
         };
         let proposals = &mut leader.proposals;
         match request {
-            PartitionRequest::Prepare { stamp, transaction } => {
-                let responder = Responder::Vote(from, transaction.id());
-                proposals.require_stamp(stamp);
-                proposals.submit_command(Command::Transaction(*transaction), responder);
+            PartitionRequest::Prepare { batch, transaction } => {
+                self.admit_prepare(now, from, batch, transaction)
             }
             PartitionRequest::ForceVote { id, expiry } => proposals
                 .submit_command(Command::ForceVote { id, expiry }, Responder::Vote(from, id)),
-            PartitionRequest::Decide { id, decision } => {
+            PartitionRequest::Decide { id: transaction, decision } => {
                 if let Decision::Commit(timestamp) = decision {
                     // A vote is sent only when its proposal is published.
                     self.link.timeline_mut().observe_published(now, timestamp);
                 }
-                proposals
-                    .submit_command(Command::Decide { id, decision }, Responder::Decision(from, id))
+                let command = Command::Decide { id: transaction, decision };
+                proposals.submit_command(command, Responder::Decision(from, transaction));
+                self.votes.record_decision(now.monotonic, transaction, decision);
+                self.release_tables(id, transaction, decision);
             }
             PartitionRequest::Settle(id) => proposals.submit_lazily(Command::Settle(id)),
             PartitionRequest::FindLeader => self.outbox.send(Outgoing::respond(
@@ -93,13 +110,16 @@ impl DataPlane {
         let actions = &mut self.coordinator_actions;
         match response {
             PartitionResponse::Vote { id, vote } => {
-                self.coordinator.handle_vote(now, partition, id, vote, actions)
+                self.coordinator.handle_vote(now, partition, id, vote.clone(), actions);
+                self.record_vote(now, (partition, id), &vote, &[]);
             }
             PartitionResponse::DecisionLogged(id) => {
                 self.coordinator.handle_decision_logged(partition, id, actions)
             }
             PartitionResponse::IsLeader { term } => {
-                if let Some(has_lost_requests) = self.router.handle_is_leader(partition, term, from)
+                let local_hint = self.replicas.get_leader(partition);
+                if let Some(has_lost_requests) =
+                    self.router.handle_is_leader(partition, (term, from), local_hint)
                 {
                     self.coordinator.handle_leader_found(
                         now,
@@ -110,7 +130,7 @@ impl DataPlane {
                 }
             }
             PartitionResponse::NotLeader => {
-                self.router.handle_not_leader(partition);
+                self.router.handle_not_leader(partition, None, self.replicas.get_leader(partition));
                 self.probe_partition(now, partition);
             }
         }
@@ -123,7 +143,7 @@ impl DataPlane {
         let local_hint = self.replicas.get_leader(partition);
         let candidates = [
             local_hint.filter(|node| *node == self.node),
-            self.router.get_leader(partition),
+            self.router.get_leader(partition, local_hint),
             local_hint,
             get_preferred(),
         ];
@@ -131,6 +151,24 @@ impl DataPlane {
             .into_iter()
             .flatten()
             .find(|node| *node == self.node || self.replicas.is_reachable(*node))
+    }
+
+    pub(super) fn get_target_replicas(&self, partition: GroupId) -> &[NodeId] {
+        let placement = self.link.catalog().topology().get_group(partition);
+        placement.map_or(&[], |placement| &placement.replicas)
+    }
+
+    /// Iterates over the other nodes that are reachable and should have a replica of `partition`, each
+    /// with its round-trip time. One that is not measured counts as the timeline's.
+    pub(super) fn list_remote_replicas(
+        &self,
+        partition: GroupId,
+    ) -> impl Iterator<Item = (NodeId, Duration)> {
+        let nodes = self.get_target_replicas(partition).iter().copied();
+        nodes.filter(|node| *node != self.node && self.replicas.is_reachable(*node)).map(|node| {
+            let round_trip = self.replicas.get_round_trip(node);
+            (node, round_trip.unwrap_or_else(|| self.link.timeline().get_round_trip()))
+        })
     }
 
     /// Asks the replicas of `partition` which of them leads it.
@@ -147,7 +185,7 @@ impl DataPlane {
         for node in nodes.filter(|node| {
             is_search_wide
                 || placement.replicas.contains(node)
-                || self.router.get_leader(partition) == Some(*node)
+                || self.router.get_leader(partition, None) == Some(*node)
         }) {
             self.outbox.send(Outgoing::Message(
                 node,
@@ -170,36 +208,6 @@ impl DataPlane {
         }
     }
 
-    /// Adds the announcements of the frontier updates in `outputs[start..]`.
-    pub(super) fn announce_commits(&mut self, now: Now, outputs: &mut Vec<Output>, start: usize) {
-        for index in start..outputs.len() {
-            let Output::Frontier(update @ FrontierUpdate::Advance { partition, .. }) =
-                &outputs[index]
-            else {
-                continue;
-            };
-            let leader =
-                self.partitions.get_mut(partition).and_then(|replica| replica.leader.as_mut());
-            let get_status =
-                || self.is_sharing_pushes.then(|| self.replicas.get_status(*partition))?;
-            let announcement = leader.and_then(|leader| {
-                leader.announcements.build_announcement(
-                    now.monotonic,
-                    self.node,
-                    update,
-                    get_status,
-                )
-            });
-            let Some(announcement) = announcement else { continue };
-            for to in announcement.announcers[1..].iter().copied() {
-                let message = PeerMessage::Data(DataMessage::Announce(announcement.clone()));
-                outputs.push(Output::Send { to, plane: PlaneKind::Data, message });
-            }
-            let (partition, announcers) = (announcement.partition, announcement.announcers);
-            outputs.push(Output::Frontier(FrontierUpdate::Announcers { partition, announcers }));
-        }
-    }
-
     /// Sends everything that may be sent. Returns whether any of it was for this node.
     pub(super) fn flush_outbox(&mut self, now: Now, outputs: &mut Vec<Output>) -> bool {
         for action in std::mem::take(&mut self.coordinator_actions) {
@@ -219,12 +227,15 @@ impl DataPlane {
         let mut has_local_work = false;
         for outgoing in self.outbox.take_ready(self.link.timeline().published()) {
             let (to, message) = match outgoing {
+                Outgoing::Reply(Caller { gateway: Some(gateway), request_id, .. }, result) => {
+                    (gateway, DataMessage::Reply { request_id, result })
+                }
                 Outgoing::Reply(caller, result) => {
                     outputs.push(Output::Reply { caller, result: result.map(Response::Data) });
                     continue;
                 }
                 Outgoing::Message(to, message) => (to, message),
-                Outgoing::Request(partition, request) => {
+                Outgoing::Request(partition, mut request) => {
                     // No coordinator times a pull, so only this notices that the origin's leader is gone.
                     if matches!(request, PartitionRequest::Pull(_)) {
                         self.probe_partition(now.monotonic, partition);
@@ -232,6 +243,15 @@ impl DataPlane {
                     }
                     // With no leader to send to, this node's own refusal starts a probe.
                     let to = self.find_leader_node(partition).unwrap_or(self.node);
+                    if let PartitionRequest::Prepare { batch, transaction } = &mut request
+                        && to != self.node
+                    {
+                        *batch = transaction
+                            .needs_floor()
+                            .then(|| self.link.timeline_mut().witness_request(to));
+                        self.watch_attempt(now.monotonic, (partition, to), transaction.id(), 0);
+                        has_local_work = true;
+                    }
                     (to, DataMessage::Request { partition, request })
                 }
             };

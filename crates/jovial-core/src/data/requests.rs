@@ -1,17 +1,19 @@
-//! Routes clients' requests to the leaders of this node.
+//! Routes clients' requests to their leaders, and admits those that this node leads.
 
 use std::time::Duration;
 
 use jovial_proto::Rejection;
 use jovial_proto::data::{Attempt, DataRequest, DataResponse, Mutation, TransactionPart};
 use jovial_proto::read::ReadTime;
-use jovial_types::{Error, GroupId};
+use jovial_types::{Error, GroupId, NodeId, Timestamp};
 
-use super::floor_queue::QueuedRequest;
+use super::floor_queue::Waiter;
 use super::leader::{Leader, Responder, StateLimits};
 use super::outbox::Outgoing;
-use super::{DataPlane, PartitionReplica};
-use crate::partition::{Command, Partition, Transaction};
+use super::validation::validate_share;
+use super::{DataPlane, Forward, PartitionReplica, PartitionResponse, validate_request};
+use crate::partition::{Command, Transaction, TransactionId};
+use crate::timeline::Batch;
 use crate::transaction::Reservation;
 use crate::{Caller, Now};
 
@@ -31,7 +33,7 @@ fn get_partition(request: &DataRequest) -> Option<GroupId> {
     }
 }
 
-fn needs_floor(request: &DataRequest) -> bool {
+pub(super) fn needs_floor(request: &DataRequest) -> bool {
     match request {
         DataRequest::Commit { .. } | DataRequest::Mutate { .. } | DataRequest::GetTimestamp => true,
         DataRequest::Read(read) => read.time == ReadTime::Latest,
@@ -43,82 +45,184 @@ fn needs_floor(request: &DataRequest) -> bool {
     }
 }
 
-fn adds_rows(request: &DataRequest) -> bool {
-    match request {
-        DataRequest::Commit { .. }
-        | DataRequest::Mutate { mutation: Mutation::Stage { .. }, .. } => true,
-        DataRequest::Mutate { mutation: mutation @ Mutation::Append(_), .. } => {
-            !mutation.is_deferrable()
-        }
-        _ => false,
-    }
+fn adds_rows(mutation: &Mutation) -> bool {
+    matches!(mutation, Mutation::Stage { .. } | Mutation::Append(_)) && !mutation.is_deferrable()
 }
 
 impl DataPlane {
     fn get_leader(&mut self, partition: GroupId) -> Result<&mut Leader, Rejection> {
-        Ok(self.get_led_partition(partition)?.1)
-    }
-
-    fn get_led_partition(
-        &mut self,
-        partition: GroupId,
-    ) -> Result<(&Partition, &mut Leader), Rejection> {
         let replica = self.partitions.get_mut(&partition);
-        replica.and_then(|replica| Some((&replica.state, replica.leader.as_mut()?))).ok_or_else(
-            || {
-                let leader =
-                    self.replicas.get_leader(partition).filter(|leader| *leader != self.node);
-                Rejection::NotLeader { group: partition, leader }
-            },
-        )
+        replica.and_then(|replica| replica.leader.as_mut()).ok_or_else(|| {
+            let leader = self.replicas.get_leader(partition).filter(|leader| *leader != self.node);
+            Rejection::NotLeader { group: partition, leader }
+        })
     }
 
-    fn check_state_limits(&mut self, id: GroupId, request: &DataRequest) -> Result<(), Error> {
+    /// Refuses, for the leader of `id`, what it cannot afford to log.
+    fn check_capacity(
+        &mut self,
+        id: GroupId,
+        attempt: &Attempt,
+        mutation: Option<&Mutation>,
+    ) -> Result<(), Error> {
+        if mutation.is_none_or(adds_rows) && self.replicas.is_backlogged(id) {
+            let message = format!("the log of partition {id} is growing faster than it is stored");
+            return Err(Error::overloaded(message, BACKLOG_RETRY_AFTER));
+        }
         let Some(PartitionReplica { state, leader: Some(leader), .. }) =
             self.partitions.get_mut(&id)
         else {
             return Ok(());
         };
-        match request {
-            DataRequest::Commit { attempt, .. } => StateLimits::check_attempt(state, attempt),
-            DataRequest::Mutate { attempt, mutation, .. } => {
-                leader.state_limits.admit_mutation(state, self.link.catalog(), attempt, mutation)
-            }
-            _ => Ok(()),
+        match mutation {
+            None => StateLimits::check_attempt(state, attempt),
+            Some(it) => leader.state_limits.admit_mutation(state, self.link.catalog(), attempt, it),
         }
     }
 
-    pub(super) fn admit_request(
+    /// Handles a request of one of this node's clients.
+    pub(super) fn route_request(
         &mut self,
         now: Now,
         caller: Caller,
+        request: DataRequest,
+    ) -> Result<(), Rejection> {
+        match request {
+            DataRequest::Commit { attempt, parts } if parts.len() > 1 => {
+                self.start_coordinator(now, caller, attempt, parts)
+            }
+            request => {
+                let Some(partition) = get_partition(&request) else {
+                    return self.admit_request(now, caller, None, request);
+                };
+                match self.find_leader_node(partition) {
+                    Some(leader) if leader == self.node => {
+                        self.admit_request(now, caller, None, request)
+                    }
+                    Some(leader) => {
+                        self.forward_request(now.monotonic, caller, (partition, leader), request);
+                        Ok(())
+                    }
+                    None => {
+                        self.probe_partition(now.monotonic, partition);
+                        Err(Rejection::NotLeader { group: partition, leader: None })
+                    }
+                }
+            }
+        }
+    }
+
+    /// Handles a request that `gateway` has authorized. It is never forwarded again.
+    pub(super) fn handle_forward(&mut self, now: Now, gateway: NodeId, forward: Forward) {
+        let Forward { connection, request_id, batch, request } = forward;
+        let caller = Caller { gateway: Some(gateway), connection, request_id };
+        let result = match &request {
+            DataRequest::Commit { parts, .. } if parts.len() > 1 => {
+                Err(Error::invalid("a forwarded commit has several parts"))
+            }
+            request => validate_request(request),
+        };
+        let result = result.map_err(Rejection::Failed);
+        if let Err(rejection) =
+            result.and_then(|()| self.admit_request(now, caller, batch, request))
+        {
+            self.outbox.reject(caller, rejection);
+        }
+    }
+
+    fn admit_request(
+        &mut self,
+        now: Now,
+        caller: Caller,
+        batch: Option<Batch>,
         request: DataRequest,
     ) -> Result<(), Rejection> {
         if let Some(partition) = get_partition(&request) {
-            self.get_leader(partition)?;
-            self.check_state_limits(partition, &request).map_err(Rejection::Failed)?;
-            if adds_rows(&request) && self.replicas.is_backlogged(partition) {
-                let message =
-                    format!("the log of partition {partition} is growing faster than it is stored");
-                return Err(Rejection::Failed(Error::overloaded(message, BACKLOG_RETRY_AFTER)));
+            if let Err(rejection) = self.get_leader(partition) {
+                // This node may be the preferred leader, or the previous one.
+                self.probe_partition(now.monotonic, partition);
+                return Err(rejection);
             }
+            let capacity = match &request {
+                DataRequest::Commit { attempt, .. } => {
+                    self.check_capacity(partition, attempt, None)
+                }
+                DataRequest::Mutate { attempt, mutation, .. } => {
+                    self.check_capacity(partition, attempt, Some(mutation))
+                }
+                _ => Ok(()),
+            };
+            capacity.map_err(Rejection::Failed)?;
         }
         if !needs_floor(&request) {
-            return self.dispatch_request(now, caller, request);
+            return self.dispatch_request(now, caller, request, Timestamp::MIN);
         }
-        let ticket = self.link.timeline_mut().request_floor();
-        self.floor_queue.push(QueuedRequest { caller, request, ticket, arrived_at: now.monotonic });
+        let (origin, waiter) =
+            (caller.gateway.unwrap_or(self.node), Waiter::Request(caller, request));
+        self.floor_queue.push(now.monotonic, self.link.timeline_mut(), (origin, batch), waiter);
         Ok(())
     }
 
-    /// Starts a request whose floor read, if it needs one, has completed.
-    pub(super) fn dispatch_request(
+    /// Handles the share of a transaction whose partition this node leads.
+    pub(super) fn admit_prepare(
+        &mut self,
+        now: Now,
+        from: NodeId,
+        batch: Option<Batch>,
+        transaction: Box<Transaction>,
+    ) {
+        let (partition, id) = (transaction.part.partition, transaction.id());
+        let capacity = validate_share(&transaction)
+            .and_then(|()| self.check_capacity(partition, &transaction.attempt, None));
+        if let Err(error) = capacity {
+            // The others may have voted yes, and only a logged no lets them abort.
+            let (expiry, error) = (transaction.attempt.lease_token.expiry, Box::new(error));
+            self.submit_vote(from, partition, id, Command::RefuseVote { id, expiry, error });
+        } else if transaction.needs_floor() {
+            let waiter = Waiter::Prepare(from, transaction);
+            self.floor_queue.push(now.monotonic, self.link.timeline_mut(), (from, batch), waiter);
+        } else {
+            self.submit_vote(from, partition, id, Command::Transaction(*transaction));
+        }
+    }
+
+    fn submit_vote(
+        &mut self,
+        from: NodeId,
+        partition: GroupId,
+        id: TransactionId,
+        command: Command,
+    ) {
+        match self.get_leader(partition) {
+            Ok(leader) => leader.proposals.submit_command(command, Responder::Vote(from, id)),
+            Err(_) => {
+                self.outbox.send(Outgoing::respond(from, partition, PartitionResponse::NotLeader))
+            }
+        }
+    }
+
+    /// Starts a request that is witnessed.
+    pub(super) fn dispatch_waiter(&mut self, now: Now, waiter: Waiter, floor: Timestamp) {
+        match waiter {
+            Waiter::Request(caller, request) => {
+                if let Err(rejection) = self.dispatch_request(now, caller, request, floor) {
+                    self.outbox.reject(caller, rejection);
+                }
+            }
+            Waiter::Prepare(from, transaction) => {
+                let (partition, id) = (transaction.part.partition, transaction.id());
+                self.submit_vote(from, partition, id, Command::Transaction(*transaction));
+            }
+        }
+    }
+
+    fn dispatch_request(
         &mut self,
         now: Now,
         caller: Caller,
         request: DataRequest,
+        floor: Timestamp,
     ) -> Result<(), Rejection> {
-        let floor = self.link.timeline().floor();
         match request {
             DataRequest::GetTimestamp => {
                 let reply = Outgoing::Reply(caller, Ok(DataResponse::Timestamp(floor)));
@@ -130,8 +234,20 @@ impl DataPlane {
                 self.outbox
                     .send(Outgoing::Reply(caller, Ok(DataResponse::Entries(entries.collect()))));
             }
-            DataRequest::Commit { attempt, parts } => {
-                self.start_commit(now, caller, attempt, parts)?
+            DataRequest::Commit { attempt, mut parts } => {
+                let part = parts.swap_remove(0);
+                let (leader, is_conditional) =
+                    (self.get_leader(part.partition)?, !part.preconditions.is_empty());
+                let transaction = Transaction {
+                    attempt,
+                    part,
+                    participants: Vec::new(),
+                    is_conditional,
+                    conflict: None,
+                };
+                leader
+                    .proposals
+                    .submit_command(Command::Transaction(transaction), Responder::Outcome(caller));
             }
             DataRequest::Mutate {
                 partition,
@@ -160,14 +276,12 @@ impl DataPlane {
                 reads.add_writer(now.monotonic, caller, source, above, max_wait);
             }
             DataRequest::Describe { partition, collections, catalog_version, metadata_at } => {
-                let (state, leader) = self.get_led_partition(partition)?;
-                leader.catalog_sync.describe_at(
-                    state,
+                self.get_leader(partition)?.catalog_sync.describe_at(
                     catalog_version,
                     caller,
                     collections,
                     metadata_at,
-                )?;
+                );
             }
             DataRequest::ListHolds { partition, collections, after } => {
                 let responder = Responder::Holds(caller, collections, after);
@@ -176,7 +290,7 @@ impl DataPlane {
             DataRequest::Reserve { partition, lease_token, reservation, ranges } => {
                 let reservation = Reservation {
                     id: (lease_token.lease, reservation),
-                    connection: caller.connection,
+                    owner: (caller.gateway, caller.connection),
                     ranges: ranges.into_iter().collect(),
                 };
                 self.get_leader(partition)?.proposals.request_turn(reservation, caller);
@@ -185,29 +299,14 @@ impl DataPlane {
         Ok(())
     }
 
-    fn start_commit(
+    fn start_coordinator(
         &mut self,
         now: Now,
         caller: Caller,
         attempt: Attempt,
-        mut parts: Vec<TransactionPart>,
+        parts: Vec<TransactionPart>,
     ) -> Result<(), Rejection> {
         let is_conditional = parts.iter().any(|part| !part.preconditions.is_empty());
-        if parts.len() == 1 {
-            let part = parts.swap_remove(0);
-            let leader = self.get_leader(part.partition)?;
-            let transaction = Transaction {
-                attempt,
-                part,
-                participants: Vec::new(),
-                is_conditional,
-                conflict: None,
-            };
-            leader
-                .proposals
-                .submit_command(Command::Transaction(transaction), Responder::Outcome(caller));
-            return Ok(());
-        }
         let participants: Vec<_> = parts.iter().map(|part| part.partition).collect();
         for partition in participants.iter().copied() {
             // A vote would hold back tables of healthy partitions until this one answered.
@@ -227,15 +326,8 @@ impl DataPlane {
             is_conditional,
             conflict: None,
         };
-        let (stamp, shares) =
-            (self.link.timeline().present(now), parts.into_iter().map(create_share).collect());
-        self.coordinator.start_commit(
-            now.monotonic,
-            caller,
-            stamp,
-            shares,
-            &mut self.coordinator_actions,
-        );
+        let shares = parts.into_iter().map(create_share).collect();
+        self.coordinator.start_commit(now.monotonic, caller, shares, &mut self.coordinator_actions);
         Ok(())
     }
 }

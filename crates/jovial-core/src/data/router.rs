@@ -16,6 +16,8 @@ const UNAVAILABLE_AFTER: Duration = Duration::from_millis(80);
 struct Route {
     /// The term and the node of the newest leader that answered a probe.
     leader: Option<(u64, NodeId)>,
+    /// The leader that the local replica followed when `leader` was set.
+    local_hint: Option<NodeId>,
     /// A node has said that it does not lead, so it dropped the requests that it was sent.
     has_lost_requests: bool,
     last_probe_at: Option<Monotonic>,
@@ -29,8 +31,10 @@ pub struct Router {
 }
 
 impl Router {
-    pub fn get_leader(&self, partition: GroupId) -> Option<NodeId> {
-        Some(self.routes.get(&partition)?.leader?.1)
+    /// Returns `None` if the local replica has since begun to follow another leader, `local_hint`.
+    pub fn get_leader(&self, partition: GroupId, local_hint: Option<NodeId>) -> Option<NodeId> {
+        let route = self.routes.get(&partition)?;
+        Some(route.leader.filter(|_| local_hint.is_none() || local_hint == route.local_hint)?.1)
     }
 
     pub fn is_unavailable(&self, now: Monotonic, partition: GroupId) -> bool {
@@ -60,23 +64,33 @@ impl Router {
         is_due
     }
 
-    pub fn handle_not_leader(&mut self, partition: GroupId) {
-        self.routes.entry(partition).or_default().has_lost_requests = true;
+    /// `hint` is the leader that the refusing node names.
+    pub fn handle_not_leader(
+        &mut self,
+        partition: GroupId,
+        hint: Option<NodeId>,
+        local_hint: Option<NodeId>,
+    ) {
+        let route = self.routes.entry(partition).or_default();
+        route.has_lost_requests = true;
+        if let Some(node) = hint {
+            (route.leader, route.local_hint) = (Some((0, node)), local_hint);
+        }
     }
 
     /// Returns `None` for a deposed leader, or else whether outstanding requests are lost.
     pub fn handle_is_leader(
         &mut self,
         partition: GroupId,
-        term: u64,
-        node: NodeId,
+        (term, node): (u64, NodeId),
+        local_hint: Option<NodeId>,
     ) -> Option<bool> {
         let route = self.routes.entry(partition).or_default();
         // A forced recovery can lower the term, so any answer to an unanswered probe counts.
         if route.leader > Some((term, node)) && route.unanswered_since.is_none() {
             return None;
         }
-        route.unanswered_since = None;
+        (route.unanswered_since, route.local_hint) = (None, local_hint);
         let is_new_leader = route.leader.replace((term, node)) != Some((term, node));
         Some(std::mem::take(&mut route.has_lost_requests) || is_new_leader)
     }

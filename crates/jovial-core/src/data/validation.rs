@@ -10,6 +10,8 @@ use jovial_types::limits::{
 };
 use jovial_types::{Error, GroupId, KeyRange, Result, Rows};
 
+use crate::partition::Transaction;
+
 /// Returns `invalid` if `request` is malformed or over a limit.
 pub fn validate_request(request: &DataRequest) -> Result<()> {
     match request {
@@ -28,6 +30,17 @@ pub fn validate_request(request: &DataRequest) -> Result<()> {
         }
         DataRequest::GetTimestamp | DataRequest::AwaitReader { .. } => Ok(()),
     }
+}
+
+/// Checks a participant's share of a transaction, as another node sent it.
+pub fn validate_share(share: &Transaction) -> Result<()> {
+    if share.participants.len() < 2
+        || !share.participants.contains(&share.part.partition)
+        || !share.participants.iter().all(|participant| participant.is_partition())
+    {
+        return Err(Error::invalid(format!("invalid participants: {:?}", share.participants)));
+    }
+    validate_transaction(std::slice::from_ref(&share.part))
 }
 
 fn check_limit(name: &str, value: usize, limit: usize) -> Result<()> {

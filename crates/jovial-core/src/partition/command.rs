@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use jovial_proto::data::{Attempt, Mutation, Outcome, TransactionPart};
 use jovial_proto::{CollectionTimes, Refusal, Rejection};
-use jovial_types::{CollectionId, GroupId, LeaseId, Rows, Timestamp};
+use jovial_types::{CollectionId, Error, GroupId, LeaseId, Rows, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{ImportPage, Placement, Rules};
@@ -26,13 +26,23 @@ impl Entry {
     }
 }
 
-/// Returns the timestamps of the commit decisions in an encoded entry, for checkers of the log.
-pub fn list_decided_timestamps(encoded_entry: &Bytes) -> Vec<Timestamp> {
-    let find_timestamp = |command| match command {
-        Command::Decide { decision: Decision::Commit(timestamp), .. } => Some(timestamp),
+/// A step of a transaction with several participants, for checkers of the log.
+pub enum TransactionStep {
+    Prepare { participants: Vec<GroupId> },
+    Commit(Timestamp),
+}
+
+pub fn list_transaction_steps(encoded_entry: &Bytes) -> Vec<(TransactionId, TransactionStep)> {
+    let find_step = |command| match command {
+        Command::Transaction(it) if !it.participants.is_empty() => {
+            Some((it.id(), TransactionStep::Prepare { participants: it.participants }))
+        }
+        Command::Decide { id, decision: Decision::Commit(timestamp) } => {
+            Some((id, TransactionStep::Commit(timestamp)))
+        }
         _ => None,
     };
-    Entry::decode(encoded_entry).commands.into_iter().filter_map(find_timestamp).collect()
+    Entry::decode(encoded_entry).commands.into_iter().filter_map(find_step).collect()
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -89,12 +99,24 @@ pub enum Command {
         move_id: u32,
         reason: String,
     },
+    /// Like `ForceVote`, with the error that the client gets for the no.
+    RefuseVote {
+        id: TransactionId,
+        expiry: Timestamp,
+        error: Box<Error>,
+    },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TransactionId {
     pub lease: LeaseId,
     pub sequence: u64,
+}
+
+impl From<&Attempt> for TransactionId {
+    fn from(attempt: &Attempt) -> Self {
+        Self { lease: attempt.lease_token.lease, sequence: attempt.sequence }
+    }
 }
 
 /// One participant's share of a transaction.
@@ -113,7 +135,15 @@ pub struct Transaction {
 
 impl Transaction {
     pub fn id(&self) -> TransactionId {
-        TransactionId { lease: self.attempt.lease_token.lease, sequence: self.attempt.sequence }
+        (&self.attempt).into()
+    }
+
+    /// Returns whether this share's stamp must be above a floor. The commit is at the highest
+    /// proposal, so one participant suffices, which is the same in every copy of the attempt. A
+    /// precondition needs one too, since the stamp must be above its read timestamp.
+    pub fn needs_floor(&self) -> bool {
+        self.participants.iter().all(|other| self.part.partition <= *other)
+            || !self.part.preconditions.is_empty()
     }
 }
 

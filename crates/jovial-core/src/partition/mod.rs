@@ -36,8 +36,8 @@ use self::attempts::AttemptTable;
 pub use self::collection::{Collection, Export};
 pub use self::collection_table::CollectionTable;
 pub use self::command::{
-    Applied, Command, Decision, Effect, Entry, Transaction, TransactionId, Vote,
-    list_decided_timestamps,
+    Applied, Command, Decision, Effect, Entry, Transaction, TransactionId, TransactionStep, Vote,
+    list_transaction_steps,
 };
 pub use self::holds::HoldSetId;
 use self::holds::{Durability, HoldTable};
@@ -129,7 +129,14 @@ impl Partition {
                 return self.apply_mutation(attempt, mutation, effects);
             }
             Command::ForceVote { id, expiry } => {
-                return Applied::Vote(self.force_vote(*id, *expiry));
+                return Applied::Vote(self.force_vote(*id, *expiry, Refusal::Aborted));
+            }
+            Command::RefuseVote { id, expiry, error } => {
+                return Applied::Vote(self.force_vote(
+                    *id,
+                    *expiry,
+                    Refusal::Error(Error::clone(error)),
+                ));
             }
             Command::Decide { id, decision } => self.decide_transaction(*id, *decision, effects),
             Command::Settle(id) => drop(self.unsettled.remove(id)),

@@ -152,12 +152,15 @@ impl Partition {
         }
     }
 
-    pub(super) fn force_vote(&mut self, id: TransactionId, expiry: Timestamp) -> Vote {
+    pub(super) fn force_vote(
+        &mut self,
+        id: TransactionId,
+        expiry: Timestamp,
+        refusal: Refusal,
+    ) -> Vote {
         self.find_vote(id).unwrap_or_else(|| {
             let result = self.attempts.find_result(id, expiry);
-            convert_to_vote(
-                result.unwrap_or_else(|| self.attempts.record_result(id, Err(Refusal::Aborted))),
-            )
+            convert_to_vote(result.unwrap_or_else(|| self.attempts.record_result(id, Err(refusal))))
         })
     }
 
@@ -196,6 +199,14 @@ impl Partition {
 
     pub fn unsettled(&self) -> &BTreeMap<TransactionId, Unsettled> {
         &self.unsettled
+    }
+
+    /// Iterates over the undecided transactions that write `table`.
+    pub fn iter_undecided_writers(
+        &self,
+        table: CollectionId,
+    ) -> impl Iterator<Item = TransactionId> {
+        self.undecided.iter_writers(table).map(|undecided| undecided.transaction.id())
     }
 
     pub(super) fn find_lowest_undecided(&self, table: CollectionId) -> Option<&Undecided> {

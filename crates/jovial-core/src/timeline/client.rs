@@ -1,193 +1,208 @@
-//! Reads the floor and publishes, in exchanges that all of a plane's operations share.
+//! A plane's part in the timeline: numbers its batches, and decides who is asked for a report.
+//!
+//! Reports ride on the messages that nodes exchange anyway, and with three replicas these suffice.
+//! Otherwise a node asks just enough replicas for a majority, and all of them once that is overdue.
+//! Where replicas are *distant*, a lost round trip costs more than packets do. There a node asks
+//! all at once, and they go on reporting their clocks, so that a stamp is published as it arrives.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jovial_types::{NodeId, Timestamp};
 
 use super::clock::Clock;
-use super::{ExchangeReply, ExchangeRequest, TimelineConfig, TimelineMessage, TimelineReplica};
+use super::replica::TimelineReplica;
+use super::view::TimelineView;
+use super::{Batch, Report, ReportRequest, TimelineConfig, TimelineMessage};
 use crate::{Monotonic, Now, Output, PeerMessage, PlaneKind};
 
-/// The most replicas in a generation.
-const MAX_REPLICAS: usize = 7;
-/// The most incomplete exchanges. Further requests share the next one.
-const MAX_IN_FLIGHT: usize = 64;
-/// The least time that an exchange waits for the quickest majority before it asks every replica.
-const MIN_HEDGE_TIMEOUT: Duration = Duration::from_millis(1);
-/// How often an incomplete exchange is sent again.
+/// The round trip of a majority from which replicas are distant.
+const DISTANT_ROUND_TRIP: Duration = Duration::from_millis(5);
+/// Distant replicas report this many times per round trip, for two round trips after a request.
+const REPORTS_PER_ROUND_TRIP: u32 = 10;
+/// The least time to wait for the quickest majority before every replica is asked.
+const MIN_HEDGE_TIMEOUT: Duration = Duration::from_millis(2);
+/// The least interval at which an overdue request is repeated.
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
-/// How long an exchange waits for exact answers before it accepts estimates.
+/// How long a batch waits for exact reports before it accepts estimates.
 const ESTIMATE_TIMEOUT: Duration = Duration::from_millis(300);
 /// How often every replica is asked, to sample its clock and its round-trip time.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Each node beyond the replicas adds this to the least time between two exchanges, which bounds
-/// the requests that a replica gets at about 3,000 a second, which two cores can serve.
-/// See journal/small-machines.md.
-const PACING_PER_NODE: Duration = Duration::from_micros(200);
-
-/// From the client, for the floor, and for replication.
-const ROUND_TRIPS_PER_COMMIT: u32 = 3;
-/// A shorter interval saves less than the timer that ends it may be late.
-const MIN_CONGESTION_INTERVAL: Duration = Duration::from_millis(2);
-const MAX_CONGESTION_INTERVAL: Duration = Duration::from_millis(10);
-/// The packets of a round cost little beside this many requests, so they wait for no more.
-const LARGE_ROUND_REQUEST_COUNT: usize = 96;
-/// The lowest round-trip time rises by this part with each sample, so that it follows a slower route.
-const MIN_ROUND_TRIP_DRIFT_DIVISOR: u32 = 4096;
-
-/// Names an exchange. Later exchanges have higher tickets.
+/// Names one of this origin's batches. Later ones have higher tickets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FloorTicket(pub u64);
 
-/// What the client knows about one replica of the current generation.
+/// What the next message to one data plane must have.
 #[derive(Debug, Default)]
-struct ReplicaProgress {
-    node: NodeId,
-    /// The latest exchange answered with a value that `floor` covers. The answer also counts for
-    /// every earlier exchange, because it was given after they began.
-    answered: u64,
-    /// The latest exchange answered with an estimate above `floor`, and that estimate.
-    estimated: (u64, Timestamp),
-    /// The highest value that the replica accepted.
+struct Peer {
+    /// Its latest batch.
+    batch: Option<Batch>,
+    /// Other origins' batches that it has to be told of.
+    owed_batches: Vec<Batch>,
+    request: Option<ReportRequest>,
+    is_report_due: bool,
+    /// It gets reports at intervals until then.
+    reported_until: Monotonic,
+    /// The own batch, the value and its batch in the latest message, and when that was sent.
+    sent: ((u64, Timestamp, Option<Batch>), Monotonic),
+}
+
+/// The oldest request that is not satisfied, or a later one.
+#[derive(Clone, Copy, Debug)]
+struct Wait {
+    number: u64,
     value: Timestamp,
-    /// The oldest unanswered exchange that is being timed, and when it was sent.
-    unanswered: Option<(u64, Monotonic)>,
-    latest_sent: (u64, Monotonic),
-    round_trip: Duration,
-    min_round_trip: Option<Duration>,
+    started_at: Monotonic,
 }
 
-impl ReplicaProgress {
-    /// Returns how long an exact answer is expected to take.
-    fn get_expected_delay(&self, now: Monotonic) -> Duration {
-        if self.estimated.0 > self.answered {
-            return ESTIMATE_TIMEOUT;
-        }
-        let waited = self.unanswered.map(|(_, sent_at)| now.saturating_sub(sent_at));
-        self.round_trip.max(waited.unwrap_or_default())
-    }
-
-    fn record_send(&mut self, now: Monotonic, exchange: u64) {
-        self.latest_sent = (exchange, now);
-        self.unanswered.get_or_insert(self.latest_sent);
-    }
-
-    fn record_round_trip(&mut self, now: Monotonic, exchange: u64) {
-        if let Some((_, sent_at)) = self.unanswered.filter(|(timed, _)| *timed <= exchange) {
-            let sample = now.saturating_sub(sent_at).min(RETRY_INTERVAL);
-            let previous = if self.round_trip.is_zero() { sample } else { self.round_trip };
-            self.round_trip = (previous * 3 + sample) / 4;
-            let drifted = self.min_round_trip.map(|it| it + it / MIN_ROUND_TRIP_DRIFT_DIVISOR);
-            self.min_round_trip = Some(drifted.unwrap_or(sample).min(sample));
-            self.unanswered = Some(self.latest_sent).filter(|(latest, _)| *latest > exchange);
-        }
-    }
-}
-
-/// Requests only set flags. `poll` starts one exchange for all of them, without waiting for earlier
-/// exchanges, and sends it to the majority that is expected to answer first.
+/// Requests only set flags. `poll` closes one batch for all of them, and `send_messages` sends it.
 #[derive(Debug)]
 pub struct TimelineClient {
-    node: NodeId,
     plane: PlaneKind,
-    exchange_offset: u64,
     is_sealer: bool,
-    generation: u64,
-    replicas: Vec<ReplicaProgress>,
+    /// This node's replica, which only the data plane starts.
+    replica: TimelineReplica,
+    view: TimelineView,
     ceiling: Timestamp,
     clock: Clock,
-    floor: Timestamp,
-    published: Timestamp,
-    /// The calls of `request_floor` since the latest exchange began.
-    floor_request_count: usize,
-    /// The highest value passed to `request_publish`.
-    publish_target: Timestamp,
-    /// The value that the latest exchange started with.
-    publish_started: Timestamp,
-    completed: u64,
-    /// When each exchange after `completed` began.
-    start_times: VecDeque<Monotonic>,
-    /// The latest exchange that was sent to every replica, and when.
-    broadcast: (u64, Monotonic),
-    /// The number of nodes that share the replicas.
-    node_count: usize,
-    /// When the latest exchange began.
-    started_at: Monotonic,
-    /// A moving average of the time that an exchange spends in queues.
-    queueing_delay: Duration,
+    /// The latest closed batch.
+    batch: Batch,
+    has_open_batch: bool,
+    /// The latest batch that a caller waits for.
+    awaited_number: u64,
+    /// The highest value that a caller waits to see published.
+    awaited_value: Timestamp,
+    /// The highest value to pass to the replicas. At or above `awaited_value`.
+    proposed_value: Timestamp,
+    /// The leaders that requests of the open batch were forwarded to.
+    forwarded_to: Vec<NodeId>,
+    /// Other nodes that wait for `awaited_value`.
+    also_waiting: Vec<NodeId>,
+    wait: Option<Wait>,
+    /// When every replica was last asked.
+    broadcast_at: Option<Monotonic>,
+    peers: BTreeMap<NodeId, Peer>,
+    /// The highest `Peer::reported_until`.
+    reporting_until: Monotonic,
+}
+
+fn add_distinct(nodes: &mut Vec<NodeId>, node: NodeId) {
+    if !nodes.contains(&node) {
+        nodes.push(node);
+    }
 }
 
 impl TimelineClient {
-    /// `seed` must differ between the clients that a node ever creates on `plane`.
-    pub(crate) fn new(node: NodeId, plane: PlaneKind, seed: u64) -> Self {
+    /// `incarnation` must differ between the clients that a node ever creates.
+    pub(crate) fn new(node: NodeId, plane: PlaneKind, incarnation: u64) -> Self {
         Self {
-            node,
             plane,
-            exchange_offset: seed,
             is_sealer: false,
-            generation: 0,
-            replicas: Vec::new(),
+            replica: TimelineReplica::default(),
+            view: TimelineView::default(),
             ceiling: Timestamp::MIN,
             clock: Clock::default(),
-            floor: Timestamp::MIN,
-            published: Timestamp::MIN,
-            floor_request_count: 0,
-            publish_target: Timestamp::MIN,
-            publish_started: Timestamp::MIN,
-            completed: 0,
-            start_times: VecDeque::new(),
-            broadcast: (0, Monotonic::ZERO),
-            node_count: 0,
-            started_at: Monotonic::ZERO,
-            queueing_delay: Duration::ZERO,
+            batch: Batch { node, incarnation, number: 0 },
+            has_open_batch: false,
+            awaited_number: 0,
+            awaited_value: Timestamp::MIN,
+            proposed_value: Timestamp::MIN,
+            forwarded_to: Vec::new(),
+            also_waiting: Vec::new(),
+            wait: None,
+            broadcast_at: None,
+            peers: BTreeMap::new(),
+            reporting_until: Monotonic::ZERO,
         }
     }
 
-    /// Returns a client whose exchanges seal the generation of `config`, which must be committed as
-    /// sealing. After one of them, its floor bounds everything that the generation published.
-    pub(crate) fn new_sealer(node: NodeId, seed: u64, config: &TimelineConfig) -> Self {
+    /// Returns a client whose requests seal the generation of `config`, which must be committed as
+    /// sealing. Once it is synchronized, its floor bounds everything that the generation published.
+    pub(crate) fn new_sealer(node: NodeId, incarnation: u64, config: &TimelineConfig) -> Self {
         assert!(config.is_sealing, "generation is not sealing: generation={}", config.generation);
-        let mut client = Self { is_sealer: true, ..Self::new(node, PlaneKind::Control, seed) };
+        let mut client =
+            Self { is_sealer: true, ..Self::new(node, PlaneKind::Control, incarnation) };
         client.apply_config(config);
         client.request_floor();
         client
     }
 
-    /// Returns the ticket of an exchange that begins after this call. Once `completed_floor` has
-    /// reached it, `floor` is at or above everything that was published before this call.
+    /// Returns the ticket of a batch that closes after this call, and asks for no report.
+    pub(crate) fn join_batch(&mut self) -> FloorTicket {
+        self.has_open_batch = true;
+        FloorTicket(self.batch.number + 1)
+    }
+
+    /// Returns the ticket of a batch that closes after this call. Once `completed_floor` has reached
+    /// it, `floor` is at or above everything that was published before this call.
     pub fn request_floor(&mut self) -> FloorTicket {
-        self.floor_request_count += 1;
-        FloorTicket(self.get_latest_exchange() + 1)
+        let ticket = self.join_batch();
+        self.awaited_number = ticket.0;
+        ticket
+    }
+
+    /// Returns the batch of a request that is forwarded to `leader`, and has a majority report to that
+    /// node. The request must leave after the next `poll`, which closes the batch.
+    pub(crate) fn witness_request(&mut self, leader: NodeId) -> Batch {
+        add_distinct(&mut self.forwarded_to, leader);
+        Batch { number: self.join_batch().0, ..self.batch }
+    }
+
+    /// Returns whether `floor` is valid for a request of `batch` that got `ticket` on its arrival.
+    pub(crate) fn is_witnessed(&self, batch: Option<&Batch>, ticket: FloorTicket) -> bool {
+        batch.map_or(self.completed_floor() >= ticket, |it| self.view.is_witnessed(it, ticket.0))
     }
 
     pub fn completed_floor(&self) -> FloorTicket {
-        FloorTicket(self.completed)
+        FloorTicket(self.view.witnessed_number)
     }
 
     /// Returns the highest value read so far. It may be above `published`.
     pub fn floor(&self) -> Timestamp {
-        self.floor
+        self.view.floor
+    }
+
+    /// Returns the local replica's share of the floor of a request that arrives now.
+    pub(crate) fn get_local_floor(&self) -> Timestamp {
+        self.replica.get_exact_value(self.view.generation).unwrap_or(Timestamp::MAX)
+    }
+
+    /// Returns the floor of a witnessed request, without the stamps that this node has taken since
+    /// `get_local_floor` returned `local_floor`. A read at it need not wait for their entries.
+    pub(crate) fn get_lowest_floor(&self, local_floor: Timestamp) -> Timestamp {
+        self.view.remote_floor.max(local_floor).min(self.view.floor)
     }
 
     /// Raises `published` to `timestamp`, as soon as the ceiling and a majority allow.
     pub fn request_publish(&mut self, timestamp: Timestamp) {
-        self.publish_target = self.publish_target.max(timestamp);
+        self.awaited_value = self.awaited_value.max(timestamp);
+        self.proposed_value = self.proposed_value.max(timestamp);
+    }
+
+    /// Publishes the stamp of an entry that `followers` get. If they make up a majority with this
+    /// node, the entry and its acknowledgements carry all the reports.
+    pub(crate) fn publish_stamp(&mut self, stamp: Timestamp, followers: &[NodeId]) {
+        self.proposed_value = self.proposed_value.max(stamp);
+        let nodes = followers.iter().chain([&self.batch.node]);
+        if nodes.filter(|node| self.view.is_replica(**node)).count() < self.view.get_majority() {
+            self.request_publish(stamp);
+            followers.iter().for_each(|follower| add_distinct(&mut self.also_waiting, *follower));
+        }
     }
 
     /// Returns a value that every later floor read, on any node, reaches.
     pub fn published(&self) -> Timestamp {
-        self.published
+        self.view.published
     }
 
     /// Returns the stamp to use: above `floor`, and otherwise the clock, held below the ceiling.
     /// It never decreases.
-    pub fn present(&self, now: Now) -> Timestamp {
-        self.get_clock(now).min(self.ceiling.previous()).max(self.floor.next())
+    pub fn current_timestamp(&self, now: Now) -> Timestamp {
+        self.get_clock(now).min(self.ceiling.previous()).max(self.view.floor.next())
     }
 
-    /// Returns the estimate of the present, whatever the ceiling is.
+    /// Returns the estimate of the current time, whatever the ceiling is.
     pub fn get_clock(&self, now: Now) -> Timestamp {
         self.clock.get_time(now.monotonic)
     }
@@ -198,41 +213,35 @@ impl TimelineClient {
 
     /// Returns the smoothed time that the fastest majority of the replicas takes to answer.
     pub fn get_round_trip(&self) -> Duration {
-        let round_trips = self.replicas.iter().map(|it| std::cmp::Reverse(it.round_trip));
-        get_majority_value(round_trips, self.get_majority()).unwrap_or_default().0
+        self.view.get_round_trip()
     }
 
-    /// Returns how long to collect work before sending it, which is zero unless messages queue.
-    ///
-    /// Where each packet costs much CPU, more rounds make every round slower. Waiting as long as a
-    /// commit queues anyway costs little, and the wait shrinks with the queues. A long round trip
-    /// without queues does not count. The wait is at most a round trip, since an entry's stamp is
-    /// published by the exchange after its floor read. See `journal/small-machines.md`.
-    pub fn get_congestion_interval(&self) -> Duration {
-        let interval = (self.queueing_delay * ROUND_TRIPS_PER_COMMIT).min(self.get_round_trip());
-        if interval < MIN_CONGESTION_INTERVAL
-            || self.floor_request_count >= LARGE_ROUND_REQUEST_COUNT
-        {
-            return Duration::ZERO;
-        }
-        interval.min(MAX_CONGESTION_INTERVAL)
+    /// Returns how long reports may take before every replica is asked.
+    pub(crate) fn get_hedge_timeout(&self) -> Duration {
+        (self.get_round_trip() * 2).max(MIN_HEDGE_TIMEOUT)
     }
 
-    /// Returns whether an exchange has completed. Before that, `present` is far in the past.
+    pub(crate) fn is_distant(&self) -> bool {
+        self.view.get_min_round_trip() >= DISTANT_ROUND_TRIP
+    }
+
+    /// Returns whether a batch is witnessed. Before that, `current_timestamp` is far in the past.
     pub fn is_synchronized(&self) -> bool {
-        self.completed > 0
+        self.view.witnessed_number > 0
     }
 
-    pub(crate) fn is_local_node_a_replica(&self) -> bool {
-        self.replicas.iter().any(|replica| replica.node == self.node)
+    pub(crate) fn is_replica_started(&self) -> bool {
+        self.replica.is_started()
+    }
+
+    /// Returns whether the node is one of the replicas, or may be, and its reports are not exact yet.
+    pub(crate) fn has_estimate(&self) -> bool {
+        self.replica.has_estimate()
+            && (!self.replica.is_started() || self.view.is_replica(self.batch.node))
     }
 
     pub(crate) fn has_heard_every_replica(&self) -> bool {
-        self.clock.sample_count() == self.replicas.len()
-    }
-
-    pub(crate) fn set_node_count(&mut self, node_count: usize) {
-        self.node_count = node_count;
+        self.clock.sample_count() == self.view.replicas.len()
     }
 
     pub(crate) fn advance_clock(&mut self, now: Now, timestamp: Timestamp) {
@@ -241,240 +250,303 @@ impl TimelineClient {
 
     /// Records that another node has published `timestamp`.
     pub(crate) fn observe_published(&mut self, now: Now, timestamp: Timestamp) {
-        self.published = self.published.max(timestamp);
-        self.raise_floor(now, timestamp);
+        self.view.published = self.view.published.max(timestamp);
+        self.view.raise_floor(timestamp);
+        self.advance_clock(now, timestamp);
+    }
+
+    /// Starts the local replica. `config` must come from a linearizable read that this process began.
+    pub(crate) fn start_replica(&mut self, config: &TimelineConfig) {
+        self.replica.start(config);
     }
 
     /// Applies a committed configuration, which may be out of date.
     pub(crate) fn apply_config(&mut self, config: &TimelineConfig) {
+        self.replica.apply_config(config);
         self.ceiling = self.ceiling.max(config.ceiling);
-        if config.generation > self.generation {
-            assert!(config.replicas.len() <= MAX_REPLICAS, "too many replicas: {config:?}");
-            self.generation = config.generation;
-            let create_progress = |&node| ReplicaProgress { node, ..ReplicaProgress::default() };
-            self.replicas = config.replicas.iter().map(create_progress).collect();
+        if config.generation > self.view.generation {
+            self.view.start_generation(config);
             self.clock.retain_replicas(&config.replicas);
-            self.broadcast = (0, Monotonic::ZERO);
+            self.broadcast_at = None;
         }
     }
 
-    /// `local` is this node's replica, if this plane hosts it.
-    pub(crate) fn handle_reply(
+    pub(crate) fn handle_message(
         &mut self,
         now: Now,
         from: NodeId,
-        reply: ExchangeReply,
-        local: Option<&mut TimelineReplica>,
-    ) {
-        self.record_reply(now, from, reply);
-        // Writing the floor back to the local replica costs nothing, and with three replicas it
-        // publishes the floor, which saves a latest read its second round trip.
-        if let Some(local) = local {
-            self.exchange_locally(now, local);
-        }
-    }
-
-    /// Starts and repeats exchanges. Returns the latest time for the next call.
-    pub(crate) fn poll(
-        &mut self,
-        now: Now,
-        mut local: Option<&mut TimelineReplica>,
+        message: &TimelineMessage,
         outputs: &mut Vec<Output>,
-    ) -> Monotonic {
-        if self.replicas.is_empty() {
-            return now.monotonic + PROBE_INTERVAL;
+    ) {
+        self.ceiling = self.ceiling.max(message.ceiling);
+        if let Some(report) = &message.report {
+            self.record_report(now, (from, false), report);
         }
-        self.accept_estimates(now);
-        let is_broadcast_due = now.monotonic >= self.get_broadcast_deadline();
-        let is_publish_requested = self.publish_target.min(self.ceiling.previous())
-            > self.publish_started.max(self.published);
-        let is_requested = (self.floor_request_count > 0 || is_publish_requested)
-            && self.start_times.len() < MAX_IN_FLIGHT;
-        let is_starting = is_requested && now.monotonic >= self.get_next_start_time()
-            || is_broadcast_due && self.start_times.is_empty();
-        if is_starting {
-            self.floor_request_count = 0;
-            self.start_times.push_back(now.monotonic);
-            self.publish_started = self.create_request().value;
-            self.update_queueing_delay();
-            self.started_at = now.monotonic;
+        if self.plane == PlaneKind::Control {
+            return;
         }
-        if is_starting || is_broadcast_due {
-            if let Some(local) = &mut local {
-                self.exchange_locally(now, local);
+        let is_seal = message.request.as_ref().is_some_and(|request| request.is_seal);
+        if !is_seal {
+            self.replica.accept_value(message.generation, message.value, self.ceiling);
+        }
+        if message.plane == PlaneKind::Control {
+            let report = if is_seal {
+                self.replica.seal(now, message.generation)
+            } else {
+                self.replica.build_report(now)
+            };
+            if let Some(report) = report {
+                let answer =
+                    self.build_message(Some(Report { batches: vec![message.batch], ..report }));
+                let message = PeerMessage::Timeline(answer);
+                outputs.push(Output::Send { to: from, plane: PlaneKind::Control, message });
             }
-            self.send_latest_exchange(now, is_broadcast_due, local.is_some(), outputs);
+            return;
         }
-        let start_deadline =
-            if is_requested && !is_starting { self.get_next_start_time() } else { Monotonic::MAX };
-        self.get_broadcast_deadline().min(start_deadline)
+        let peer = self.peers.entry(from).or_default();
+        if !peer.batch.is_some_and(|known| known.covers(&message.batch)) {
+            peer.batch = Some(message.batch);
+        }
+        if let Some(request) = &message.request {
+            self.schedule_reports(now.monotonic, message.batch, request);
+        }
     }
 
-    fn get_next_start_time(&self) -> Monotonic {
-        let other_count = self.node_count.saturating_sub(self.replicas.len());
-        self.started_at + (PACING_PER_NODE * other_count as u32).max(self.get_congestion_interval())
+    fn schedule_reports(&mut self, now: Monotonic, batch: Batch, request: &ReportRequest) {
+        for recipient in request.recipients.iter().filter(|node| **node != self.batch.node) {
+            let peer = self.peers.entry(*recipient).or_default();
+            peer.is_report_due = true;
+            if *recipient != batch.node {
+                peer.owed_batches.retain(|owed| owed.node != batch.node);
+                peer.owed_batches.push(batch);
+            }
+        }
+        // With three replicas, a follower's value and its leader's are a majority.
+        if request.precedes_stamp && self.view.get_majority() > 2 && self.is_distant() {
+            self.reporting_until = now + self.view.get_min_round_trip() * 2;
+            let replicas = self.view.replicas.iter().map(|replica| replica.node);
+            for node in replicas.chain([batch.node]).filter(|node| *node != self.batch.node) {
+                self.peers.entry(node).or_default().reported_until = self.reporting_until;
+            }
+        }
     }
 
-    fn update_queueing_delay(&mut self) {
-        let get_delay = |it: &ReplicaProgress| {
-            std::cmp::Reverse(it.round_trip.saturating_sub(it.min_round_trip.unwrap_or_default()))
+    fn record_report(&mut self, now: Now, source @ (from, _): (NodeId, bool), report: &Report) {
+        if let Some(round_trip) = self.view.record_report(now.monotonic, source, self.batch, report)
+        {
+            let wall = report.wall + round_trip / 2;
+            self.clock.add_sample(now.monotonic, from, wall, self.view.get_majority());
+        }
+        self.advance_clock(now, self.view.floor);
+    }
+
+    /// Returns the value to pass to the replicas.
+    fn get_value(&self) -> Timestamp {
+        self.proposed_value.max(self.view.floor).min(self.ceiling.previous())
+    }
+
+    /// Closes the open batch, counts the local replica, and decides whom to ask. Returns whether that
+    /// may have completed a request.
+    pub(crate) fn poll(&mut self, now: Now) -> bool {
+        let get_progress =
+            |it: &Self| (it.batch.number, it.view.witnessed_number, it.view.published);
+        let progress = get_progress(self);
+        let is_broadcast_due = now.monotonic >= self.get_broadcast_deadline();
+        if self.wait.is_some_and(|wait| {
+            wait.number > self.view.witnessed_number
+                && now.monotonic >= wait.started_at + ESTIMATE_TIMEOUT
+        }) && let Some(bound) = self.view.accept_estimates()
+        {
+            // Publishing the estimate makes it exact, so other readers need not wait for their timeouts.
+            self.request_publish(bound);
+            self.advance_clock(now, bound);
+        }
+        if is_broadcast_due && !self.view.replicas.is_empty() {
+            self.broadcast_at = Some(now.monotonic);
+            self.has_open_batch = true;
+            if !self.is_synchronized() {
+                self.request_floor();
+            }
+        }
+        if now.monotonic < self.reporting_until {
+            self.proposed_value = self.proposed_value.max(self.get_clock(now));
+        }
+        let awaited_value = self.awaited_value.min(self.ceiling.previous());
+        self.batch.number += u64::from(std::mem::take(&mut self.has_open_batch));
+        self.count_local_replica(now, is_broadcast_due);
+        self.request_reports(now.monotonic, awaited_value, is_broadcast_due);
+        for leader in std::mem::take(&mut self.forwarded_to) {
+            self.request_witnesses(now.monotonic, leader);
+        }
+        let is_pending = |wait: &Wait| {
+            wait.number > self.view.witnessed_number || wait.value > self.view.published
         };
-        let delay = get_majority_value(self.replicas.iter().map(get_delay), self.get_majority());
-        self.queueing_delay = (self.queueing_delay * 15 + delay.unwrap_or_default().0) / 16;
+        let latest =
+            Wait { number: self.awaited_number, value: awaited_value, started_at: now.monotonic };
+        self.wait = self.wait.into_iter().chain([latest]).find(is_pending);
+        get_progress(self) != progress
     }
 
-    fn get_majority(&self) -> usize {
-        self.replicas.len() / 2 + 1
+    pub(crate) fn poll_and_send(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {
+        self.poll(now);
+        self.send_messages(now, outputs)
     }
 
-    fn get_latest_exchange(&self) -> u64 {
-        self.completed + self.start_times.len() as u64
+    fn count_local_replica(&mut self, now: Now, should_sample_clock: bool) {
+        self.replica.accept_value(self.view.generation, self.get_value(), self.ceiling);
+        let (node, majority) = (self.batch.node, self.view.get_majority());
+        let Some(local) = self.view.replicas.iter().find(|replica| replica.node == node) else {
+            return;
+        };
+        let Some(report) = self.replica.build_report(now) else { return };
+        if should_sample_clock || self.clock.sample_count() < majority {
+            self.clock.add_sample(now.monotonic, node, now.wall, majority);
+        }
+        if (local.covered_number, local.value) != (self.batch.number, report.value) {
+            self.record_report(now, (node, true), &Report { batches: vec![self.batch], ..report });
+        }
+    }
+
+    fn is_local(&self, node: NodeId) -> bool {
+        self.plane == PlaneKind::Data && node == self.batch.node
+    }
+
+    /// Returns the indexes of the replicas to ask, given those whose reports are expected anyway.
+    fn select_replicas(&self, now: Monotonic, is_expected: impl Fn(usize) -> bool) -> Vec<usize> {
+        let replicas = &self.view.replicas;
+        let counts = |index: &usize| is_expected(*index) && !replicas[*index].has_estimate();
+        let expected_count = (0..replicas.len()).filter(counts).count();
+        let missing_count = self.view.get_majority().saturating_sub(expected_count);
+        if missing_count == 0 {
+            return Vec::new();
+        }
+        let is_candidate =
+            |index: &usize| !is_expected(*index) && !self.is_local(replicas[*index].node);
+        let mut candidates: Vec<_> = (0..replicas.len()).filter(is_candidate).collect();
+        if !self.is_distant() {
+            candidates.sort_unstable_by_key(|index| replicas[*index].get_rank(now));
+            candidates.truncate(missing_count);
+        }
+        candidates
+    }
+
+    /// Asks for the reports that this node's own callers lack.
+    fn request_reports(&mut self, now: Monotonic, awaited_value: Timestamp, is_broadcast: bool) {
+        let needs_floor = self.awaited_number > self.view.witnessed_number;
+        let also_waiting = std::mem::take(&mut self.also_waiting);
+        if !is_broadcast && !needs_floor && awaited_value <= self.view.published {
+            return;
+        }
+        let replicas = &self.view.replicas;
+        let selected = if is_broadcast {
+            (0..replicas.len()).filter(|index| !self.is_local(replicas[*index].node)).collect()
+        } else {
+            self.select_replicas(now, |index| {
+                let replica = &replicas[index];
+                let (number, value, _) = replica.requested;
+                (!needs_floor || number.max(replica.covered_number) >= self.awaited_number)
+                    && value.max(replica.value) >= awaited_value
+            })
+        };
+        // A request is timed by its batch, so each has a new one.
+        if selected.iter().any(|index| {
+            let replica = &replicas[*index];
+            replica.requested.0.max(replica.covered_number) >= self.batch.number
+        }) {
+            self.batch.number += 1;
+        }
+        let value = self.get_value();
+        for index in selected {
+            let replica = &mut self.view.replicas[index];
+            replica.record_request(now, self.batch.number, value);
+            let request =
+                self.peers.entry(replica.node).or_default().request.get_or_insert_default();
+            for recipient in also_waiting.iter().chain([&self.batch.node]) {
+                add_distinct(&mut request.recipients, *recipient);
+            }
+            request.precedes_stamp |= needs_floor;
+            request.is_seal = self.is_sealer;
+        }
+    }
+
+    /// Asks for the reports that `leader` lacks. It has its own, and this node's goes with the request.
+    fn request_witnesses(&mut self, now: Monotonic, leader: NodeId) {
+        let is_expected =
+            |index: usize| [leader, self.batch.node].contains(&self.view.replicas[index].node);
+        for index in self.select_replicas(now, is_expected) {
+            let peer = self.peers.entry(self.view.replicas[index].node).or_default();
+            let request = peer.request.get_or_insert_default();
+            add_distinct(&mut request.recipients, leader);
+            request.precedes_stamp = true;
+        }
     }
 
     /// Returns when every replica is asked next: to probe, to hedge or to retry.
     fn get_broadcast_deadline(&self) -> Monotonic {
-        let (exchange, sent_at) = self.broadcast;
-        if exchange == 0 {
-            return Monotonic::ZERO;
-        }
-        match self.start_times.front() {
-            None => sent_at + PROBE_INTERVAL,
-            Some(_) if exchange > self.completed => sent_at + RETRY_INTERVAL,
-            Some(&started_at) => {
-                let timeout = self.get_round_trip() * 3 + self.get_congestion_interval();
-                let hedge_at = started_at + timeout.clamp(MIN_HEDGE_TIMEOUT, RETRY_INTERVAL);
-                hedge_at.min(sent_at + PROBE_INTERVAL)
-            }
-        }
+        let Some(broadcast_at) = self.broadcast_at else { return Monotonic::ZERO };
+        let overdue_at = self.wait.map(|wait| match wait.started_at <= broadcast_at {
+            true => broadcast_at + self.get_hedge_timeout().max(RETRY_INTERVAL),
+            false => wait.started_at + self.get_hedge_timeout(),
+        });
+        overdue_at.unwrap_or(Monotonic::MAX).min(broadcast_at + PROBE_INTERVAL)
     }
 
-    fn create_request(&self) -> ExchangeRequest {
-        ExchangeRequest {
+    fn build_message(&self, report: Option<Report>) -> TimelineMessage {
+        TimelineMessage {
             plane: self.plane,
-            generation: self.generation,
-            exchange: self.get_latest_exchange().wrapping_add(self.exchange_offset),
-            is_seal: self.is_sealer,
-            value: self.publish_target.max(self.floor).min(self.ceiling.previous()),
+            generation: self.view.generation,
+            batch: self.batch,
+            value: self.get_value(),
             ceiling: self.ceiling,
+            request: None,
+            report,
+            is_deferrable: false,
         }
     }
 
-    fn exchange_locally(&mut self, now: Now, local: &mut TimelineReplica) {
-        if self.is_local_node_a_replica()
-            && let Some(reply) = local.handle_request(now, self.create_request())
-        {
-            self.record_reply(now, self.node, reply);
+    /// Adds a message for each data plane that needs one, or that `outputs` has another message for.
+    /// Call it after `poll`. Returns the latest time for the next `poll`.
+    pub(crate) fn send_messages(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {
+        if self.view.replicas.is_empty() {
+            return now.monotonic + PROBE_INTERVAL;
         }
-    }
-
-    /// Sends the latest exchange to all replicas that have not answered it, or to just enough of
-    /// them for a majority.
-    fn send_latest_exchange(
-        &mut self,
-        now: Now,
-        is_broadcast: bool,
-        has_local_replica: bool,
-        outputs: &mut Vec<Output>,
-    ) {
-        let (exchange, request) = (self.get_latest_exchange(), self.create_request());
-        let is_local = |node| has_local_replica && node == self.node;
-        self.replicas.sort_by_key(|replica| {
-            let is_unanswered = replica.answered < exchange;
-            let is_useless = is_unanswered && is_local(replica.node);
-            (is_useless, is_unanswered, replica.get_expected_delay(now.monotonic), replica.node)
-        });
-        let mut target_count = self.get_majority();
-        if is_broadcast {
-            self.broadcast = (exchange, now.monotonic);
-            target_count = self.replicas.len();
-        }
-        for replica in &mut self.replicas[..target_count] {
-            if replica.answered < exchange && !is_local(replica.node) {
-                replica.record_send(now.monotonic, exchange);
-                let message = PeerMessage::Timeline(TimelineMessage::Request(request));
-                outputs.push(Output::Send { to: replica.node, plane: PlaneKind::Data, message });
+        let mut addressed = Vec::new();
+        for output in outputs.iter().filter(|_| self.plane == PlaneKind::Data) {
+            if let Output::Send { to, plane: PlaneKind::Data, .. } = output
+                && *to != self.batch.node
+                && !addressed.contains(to)
+            {
+                addressed.push(*to);
+                self.peers.entry(*to).or_default();
             }
         }
+        let report =
+            self.replica.build_report(now).filter(|_| self.view.is_replica(self.batch.node));
+        let (template, mut deadline) = (self.build_message(None), self.get_broadcast_deadline());
+        let interval = self.view.get_min_round_trip() / REPORTS_PER_ROUND_TRIP;
+        for (node, peer) in &mut self.peers {
+            let is_reporting = now.monotonic < peer.reported_until;
+            let is_urgent = peer.request.is_some()
+                || std::mem::take(&mut peer.is_report_due)
+                || is_reporting && now.monotonic >= peer.sent.1 + interval;
+            let state = (self.batch.number, template.value, peer.batch);
+            if is_urgent || state != peer.sent.0 && addressed.contains(node) {
+                let owed_batches = std::mem::take(&mut peer.owed_batches);
+                let report = report.clone().map(|report| {
+                    let batches = owed_batches.into_iter().chain(peer.batch).chain([self.batch]);
+                    Report { batches: batches.collect(), ..report }
+                });
+                let (request, is_deferrable) = (peer.request.take(), !is_urgent);
+                let message =
+                    TimelineMessage { request, report, is_deferrable, ..template.clone() };
+                let message = PeerMessage::Timeline(message);
+                outputs.push(Output::Send { to: *node, plane: PlaneKind::Data, message });
+                (peer.sent, peer.is_report_due) = ((state, now.monotonic), false);
+            }
+            if is_reporting {
+                deadline = deadline.min(peer.sent.1 + interval);
+            }
+        }
+        deadline
     }
-
-    fn record_reply(&mut self, now: Now, from: NodeId, reply: ExchangeReply) {
-        let exchange = reply.exchange.wrapping_sub(self.exchange_offset);
-        if reply.generation != self.generation || exchange > self.get_latest_exchange() {
-            return;
-        }
-        let Some(index) = self.replicas.iter().position(|replica| replica.node == from) else {
-            return;
-        };
-        self.ceiling = self.ceiling.max(reply.ceiling);
-        self.clock.add_sample(now.monotonic, from, reply.wall, self.get_majority());
-        self.raise_floor(now, reply.value);
-        let replica = &mut self.replicas[index];
-        replica.record_round_trip(now.monotonic, exchange);
-        replica.value = replica.value.max(reply.value);
-        match reply.estimate.filter(|&estimate| estimate > self.floor) {
-            Some(estimate) => replica.estimated = replica.estimated.max((exchange, estimate)),
-            None => replica.answered = replica.answered.max(exchange),
-        }
-        self.complete_exchanges();
-    }
-
-    fn raise_floor(&mut self, now: Now, timestamp: Timestamp) {
-        if timestamp > self.floor {
-            self.floor = timestamp;
-            self.clock.advance_to(now.monotonic, timestamp);
-        }
-    }
-
-    fn complete_exchanges(&mut self) {
-        let majority = self.get_majority();
-        let values = self.replicas.iter().map(|replica| replica.value);
-        self.published =
-            self.published.max(get_majority_value(values, majority).unwrap_or_default());
-        let answers = self.replicas.iter().map(|replica| replica.answered);
-        let completed = get_majority_value(answers, majority).unwrap_or_default();
-        if completed > self.completed {
-            self.start_times.drain(..(completed - self.completed) as usize);
-            self.completed = completed;
-        }
-    }
-
-    /// Completes an overdue exchange with the lowest estimates that make up a majority.
-    fn accept_estimates(&mut self, now: Now) {
-        let Some(&started_at) = self.start_times.front() else { return };
-        if now.monotonic < started_at + ESTIMATE_TIMEOUT {
-            return;
-        }
-        let bounds = self.replicas.iter().filter_map(|replica| {
-            let bound = match replica.estimated {
-                _ if replica.answered > self.completed => Timestamp::MIN,
-                (exchange, estimate) if exchange > self.completed => estimate,
-                _ => return None,
-            };
-            Some(std::cmp::Reverse(bound))
-        });
-        let Some(std::cmp::Reverse(bound)) = get_majority_value(bounds, self.get_majority()) else {
-            return;
-        };
-        if bound > self.floor {
-            tracing::warn!(floor = %self.floor, estimate = %bound, "the timeline jumps to an estimate");
-        }
-        self.raise_floor(now, bound);
-        // Publishing the estimate makes it exact, so other readers need not wait for their timeouts.
-        self.request_publish(bound);
-        for replica in self.replicas.iter_mut().filter(|replica| replica.estimated.1 <= bound) {
-            replica.answered = replica.answered.max(replica.estimated.0);
-        }
-        self.complete_exchanges();
-    }
-}
-
-/// Returns the highest value that at least `majority` of `values` reach.
-pub(super) fn get_majority_value<T: Copy + Default + Ord>(
-    values: impl Iterator<Item = T>,
-    majority: usize,
-) -> Option<T> {
-    let mut sorted = [T::default(); MAX_REPLICAS];
-    let count = sorted.iter_mut().zip(values).map(|(slot, value)| *slot = value).count();
-    sorted[..count].sort_unstable();
-    count.checked_sub(majority).map(|index| sorted[index])
 }

@@ -39,7 +39,7 @@ impl Clock {
     /// Records that the wall clock of `node` read `wall` shortly before `now`.
     pub fn add_sample(&mut self, now: Monotonic, node: NodeId, wall: Timestamp, majority: usize) {
         self.origins.insert(node, wall - now);
-        let median = super::client::get_majority_value(self.origins.values().copied(), majority);
+        let median = super::view::get_majority_value(self.origins.values().copied(), majority);
         // Anchoring truncates to a microsecond, so it is done only where it matters: before the
         // median, which the clock is following, goes back.
         if let Some(previous) = self.median_origin.filter(|&previous| median < Some(previous))

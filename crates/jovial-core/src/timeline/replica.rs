@@ -2,12 +2,12 @@
 
 use jovial_types::Timestamp;
 
-use super::{ExchangeReply, ExchangeRequest, TimelineConfig};
+use super::{Report, TimelineConfig};
 use crate::Now;
 
-/// It answers nothing until it has a configuration that was read after this process started.
+/// It reports nothing until it has a configuration that was read after this process started.
 #[derive(Debug, Default)]
-pub(crate) struct TimelineReplica {
+pub(super) struct TimelineReplica {
     is_started: bool,
     generation: u64,
     is_sealed: bool,
@@ -52,26 +52,43 @@ impl TimelineReplica {
         self.ceiling = self.ceiling.max(config.ceiling);
     }
 
-    /// Returns `None` if the replica does not serve the request's generation.
-    pub fn handle_request(&mut self, now: Now, request: ExchangeRequest) -> Option<ExchangeReply> {
-        if !self.is_started || request.generation != self.generation {
-            return None;
+    /// Raises the value toward `value`, unless the replica is sealed or serves another generation.
+    pub fn accept_value(&mut self, generation: u64, value: Timestamp, ceiling: Timestamp) {
+        if self.is_serving(generation) {
+            self.ceiling = self.ceiling.max(ceiling);
+            self.value = self.value.max(value.min(self.ceiling.previous()));
         }
-        self.ceiling = self.ceiling.max(request.ceiling);
-        if request.is_seal {
+    }
+
+    /// Returns the value, if it is at or above everything that this node has accepted in `generation`.
+    pub fn get_exact_value(&self, generation: u64) -> Option<Timestamp> {
+        (self.is_serving(generation) && !self.has_estimate()).then_some(self.value)
+    }
+
+    fn is_serving(&self, generation: u64) -> bool {
+        self.is_started && generation == self.generation && !self.is_sealed
+    }
+
+    /// Returns a report with no batches, unless the replica is sealed.
+    pub fn build_report(&self, now: Now) -> Option<Report> {
+        self.is_serving(self.generation).then(|| self.describe_state(now))
+    }
+
+    /// Freezes the value of `generation`, and returns it.
+    pub fn seal(&mut self, now: Now, generation: u64) -> Option<Report> {
+        (self.is_started && generation == self.generation).then(|| {
             self.is_sealed = true;
-        } else if self.is_sealed {
-            return None;
-        } else {
-            self.value = self.value.max(request.value.min(self.ceiling.previous()));
-        }
-        Some(ExchangeReply {
+            self.describe_state(now)
+        })
+    }
+
+    fn describe_state(&self, now: Now) -> Report {
+        Report {
             generation: self.generation,
-            exchange: request.exchange,
             value: self.value,
             estimate: (self.estimate > self.value).then_some(self.estimate),
-            ceiling: self.ceiling,
             wall: now.wall,
-        })
+            batches: Vec::new(),
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! Clients and replicas on a seeded network.
+//! Origins and replicas on a seeded network.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -8,16 +8,19 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{FloorTicket, TimelineClient, TimelineConfig, TimelineMessage, TimelineReplica};
+use super::{Batch, FloorTicket, TimelineClient, TimelineConfig, TimelineMessage};
 use crate::{Monotonic, Now, Output, PeerMessage, PlaneKind};
 
 const STEP: Duration = Duration::from_micros(100);
 const START: Timestamp = Timestamp(1_000_000_000_000);
 const HOUR: Duration = Duration::from_secs(3600);
 
+fn build_other_message() -> PeerMessage {
+    PeerMessage::Data(crate::data::DataMessage::ClientDisconnected(crate::ConnectionId(1)))
+}
+
 struct Node {
     client: TimelineClient,
-    replica: TimelineReplica,
     wall_origin: Timestamp,
 }
 
@@ -61,10 +64,9 @@ impl Network {
     fn start_node(&mut self, node: usize) -> Node {
         let mut client =
             TimelineClient::new(NodeId(node as u32), PlaneKind::Data, self.random.random());
-        let mut replica = TimelineReplica::default();
+        client.start_replica(&self.config);
         client.apply_config(&self.config);
-        replica.start(&self.config);
-        Node { client, replica, wall_origin: START }
+        Node { client, wall_origin: START }
     }
 
     fn restart_node(&mut self, node: usize) {
@@ -73,15 +75,14 @@ impl Network {
 
     fn deliver_config(&mut self, node: usize) {
         self.nodes[node].client.apply_config(&self.config);
-        self.nodes[node].replica.apply_config(&self.config);
     }
 
     fn get_now(&self, node: usize) -> Now {
         Now { monotonic: self.now, wall: self.nodes[node].wall_origin + self.now }
     }
 
-    fn get_present(&self, node: usize) -> Timestamp {
-        self.nodes[node].client.present(self.get_now(node))
+    fn get_timestamp(&self, node: usize) -> Timestamp {
+        self.nodes[node].client.current_timestamp(self.get_now(node))
     }
 
     fn deliver_message(
@@ -92,20 +93,36 @@ impl Network {
         message: TimelineMessage,
     ) {
         let now = self.get_now(to.0 as usize);
-        let Node { client, replica, .. } = &mut self.nodes[to.0 as usize];
-        match (message, plane, &mut self.sealer) {
-            (TimelineMessage::Request(request), _, _) => {
-                let reply = replica.handle_request(now, request).map(TimelineMessage::Reply);
-                self.messages.extend(reply.map(|reply| (to, from, request.plane, reply)));
-            }
-            (TimelineMessage::Reply(reply), PlaneKind::Data, _) => {
-                client.handle_reply(now, from, reply, Some(replica))
-            }
-            (TimelineMessage::Reply(reply), _, Some(sealer)) => {
-                sealer.handle_reply(now, from, reply, None)
-            }
-            _ => {}
+        let client = match (plane, &mut self.sealer) {
+            (PlaneKind::Data, _) => &mut self.nodes[to.0 as usize].client,
+            (PlaneKind::Control, Some(sealer)) => sealer,
+            (PlaneKind::Control, None) => return,
+        };
+        let mut outputs = Vec::new();
+        client.handle_message(now, from, &message, &mut outputs);
+        self.send_outputs(to, outputs);
+    }
+
+    fn send_outputs(&mut self, from: NodeId, outputs: Vec<Output>) {
+        for output in outputs {
+            let Output::Send { to, plane, message: PeerMessage::Timeline(message) } = output else {
+                panic!("unexpected output: {output:?}");
+            };
+            self.messages.push((from, to, plane, message));
+            self.sent_count += 1;
         }
+    }
+
+    /// Returns the batch of a request that `gateway` forwards, whose report rides on it.
+    fn forward_request(&mut self, gateway: usize, leader: usize) -> Batch {
+        let (now, to) = (self.get_now(gateway), NodeId(leader as u32));
+        let client = &mut self.nodes[gateway].client;
+        let batch = client.witness_request(to);
+        let mut outputs =
+            vec![Output::Send { to, plane: PlaneKind::Data, message: build_other_message() }];
+        client.poll_and_send(now, &mut outputs);
+        self.send_outputs(NodeId(gateway as u32), outputs.split_off(1));
+        batch
     }
 
     fn step(&mut self, duration: Duration) {
@@ -118,21 +135,16 @@ impl Network {
                 self.deliver_message(from, to, plane, message);
             }
         }
-        for node in (0..self.nodes.len()).filter(|node| !self.paused.contains(node)) {
+        for node in 0..self.nodes.len() {
+            if self.paused.contains(&node) {
+                continue;
+            }
             let (now, mut outputs) = (self.get_now(node), Vec::new());
-            let Node { client, replica, .. } = &mut self.nodes[node];
-            client.poll(now, Some(replica), &mut outputs);
+            self.nodes[node].client.poll_and_send(now, &mut outputs);
             if let (0, Some(sealer)) = (node, &mut self.sealer) {
-                sealer.poll(now, None, &mut outputs);
+                sealer.poll_and_send(now, &mut outputs);
             }
-            for output in outputs {
-                let Output::Send { to, plane, message: PeerMessage::Timeline(message) } = output
-                else {
-                    panic!("unexpected output: {output:?}");
-                };
-                self.messages.push((NodeId(node as u32), to, plane, message));
-                self.sent_count += 1;
-            }
+            self.send_outputs(NodeId(node as u32), outputs);
         }
     }
 
@@ -176,7 +188,8 @@ fn read_every_published_value_under_faults() {
     for seed in 0..60 {
         let mut network = Network::new(seed, 6, if seed % 2 == 0 { 3 } else { 5 });
         (network.loss, network.delay) = (0.15, 0.6);
-        let mut reads: Vec<(usize, FloorTicket, Timestamp)> = Vec::new();
+        // Each has its node, its gateway's batch, its ticket, its local floor and the least floor.
+        let mut reads: Vec<(usize, Option<Batch>, FloorTicket, Timestamp, Timestamp)> = Vec::new();
         let mut published = Timestamp::MIN;
         for _ in 0..4000 {
             let node = network.random.random_range(0..6);
@@ -194,17 +207,28 @@ fn read_every_published_value_under_faults() {
                 }
                 6..30 => network.deliver_config(node),
                 30..65 => {
-                    let present = network.get_present(node);
-                    network.nodes[node].client.request_publish(present);
+                    let timestamp = network.get_timestamp(node);
+                    network.nodes[node].client.request_publish(timestamp);
                 }
-                _ => reads.push((node, network.nodes[node].client.request_floor(), published)),
+                action => {
+                    let gateway = network.random.random_range(0..6);
+                    let is_forwarded = action % 2 == 0 && gateway != node;
+                    let batch = is_forwarded.then(|| network.forward_request(gateway, node));
+                    let client = &mut network.nodes[node].client;
+                    let ticket =
+                        if is_forwarded { client.join_batch() } else { client.request_floor() };
+                    reads.push((node, batch, ticket, client.get_local_floor(), published));
+                }
             }
             network.change_generation(0.002);
             network.step(Duration::from_millis(10));
-            for (node, _, expected) in reads
-                .extract_if(.., |read| network.nodes[read.0].client.completed_floor() >= read.1)
-            {
-                assert!(network.nodes[node].client.floor() >= expected, "seed={seed}");
+            for (node, _, _, local_floor, expected) in reads.extract_if(.., |read| {
+                network.nodes[read.0].client.is_witnessed(read.1.as_ref(), read.2)
+            }) {
+                assert!(
+                    network.nodes[node].client.get_lowest_floor(local_floor) >= expected,
+                    "seed={seed}"
+                );
                 read_count += 1;
             }
             published =
@@ -218,46 +242,33 @@ fn read_every_published_value_under_faults() {
 
 #[test]
 fn ask_only_a_majority_and_publish_the_floor_with_it() {
-    for (replica_count, expected) in [(1, 0), (3, 1), (5, 2)] {
+    for (replica_count, expected) in [(1, 0), (3, 2), (5, 4)] {
         let mut network = Network::new(1, replica_count, replica_count);
-        let present = network.get_present(0);
-        network.nodes[0].client.request_publish(present);
+        let timestamp = network.get_timestamp(0);
+        network.nodes[0].client.request_publish(timestamp);
         network.sent_count = 0;
-        assert_eq!(network.read_floor(0).0, present);
-        assert_eq!((network.sent_count, network.nodes[0].client.published()), (expected, present));
+        assert_eq!(network.read_floor(0).0, timestamp);
+        assert_eq!(
+            (network.sent_count, network.nodes[0].client.published()),
+            (expected, timestamp)
+        );
     }
 }
 
 #[test]
-fn pace_exchanges_in_a_large_cluster() {
-    let mut network = Network::new(1, 6, 5);
-    network.nodes[5].client.set_node_count(48);
-    network.sent_count = 0;
-    for _ in 0..1000 {
-        network.nodes[5].client.request_floor();
-        network.step(STEP);
-    }
-    // The 100 ms stand for a tenth of a second of each of 48 nodes, on 5 replicas.
-    assert!((2500..4000).contains(&(network.sent_count * 10 * 48 / 5)), "{}", network.sent_count);
-    assert!(network.read_floor(5).1 < Duration::from_millis(9));
-}
-
-#[test]
-fn pace_exchanges_only_while_messages_queue() {
-    let mut network = Network::new(1, 6, 5);
-    let mut get_interval = |delay: f64| {
-        network.delay = delay;
-        for _ in 0..20_000 {
-            network.nodes[5].client.request_floor();
+fn witness_a_forwarded_request_with_no_round_trip_of_the_leader() {
+    for (replica_count, step_count, message_count) in [(3, 1, 1), (5, 2, 3)] {
+        let mut network = Network::new(1, replica_count, replica_count);
+        network.sent_count = 0;
+        let batch = network.forward_request(0, 1);
+        let ticket = network.nodes[1].client.join_batch();
+        for _ in 0..step_count {
+            assert!(!network.nodes[1].client.is_witnessed(Some(&batch), ticket));
             network.step(STEP);
         }
-        let client = &network.nodes[5].client;
-        assert!(client.get_congestion_interval() <= client.get_round_trip());
-        client.get_congestion_interval()
-    };
-    assert_eq!(get_interval(0.0), Duration::ZERO);
-    assert!(get_interval(0.99) >= Duration::from_millis(2));
-    assert_eq!(get_interval(0.0), Duration::ZERO);
+        assert!(network.nodes[1].client.is_witnessed(Some(&batch), ticket));
+        assert_eq!(network.sent_count, message_count);
+    }
 }
 
 #[test]
@@ -265,7 +276,7 @@ fn avoid_a_paused_replica_after_one_hedge() {
     for paused in [1, 2] {
         let mut network = Network::new(1, 3, 3);
         network.paused.insert(paused);
-        assert!(network.read_floor(0).1 < Duration::from_millis(2));
+        assert!(network.read_floor(0).1 < Duration::from_millis(3));
         assert!((0..100).all(|_| network.read_floor(0).1 == 3 * STEP));
     }
 }
@@ -290,14 +301,14 @@ fn follow_the_median_clock_and_never_go_back() {
     network.nodes[1].wall_origin = START - HOUR;
     network.run_for(Duration::from_secs(1));
     for node in 0..3 {
-        assert!(network.get_present(node).0.abs_diff((START + network.now).0) < 1000);
+        assert!(network.get_timestamp(node).0.abs_diff((START + network.now).0) < 1000);
     }
 
     network.nodes[2].wall_origin = START - HOUR;
     network.run_for(Duration::from_secs(1));
-    let before = network.get_present(0);
+    let before = network.get_timestamp(0);
     network.run_for(Duration::from_secs(2));
-    assert!(network.get_present(0).0.abs_diff(before.0 + 1_800_000) < 10);
+    assert!(network.get_timestamp(0).0.abs_diff(before.0 + 1_800_000) < 10);
 }
 
 #[test]

@@ -166,13 +166,11 @@ impl Coordinator {
         })
     }
 
-    /// Starts a client's attempt, or joins the task that runs it. `stamp` is above a floor whose
-    /// read began after the attempt arrived, which spares each participant its own read.
+    /// Starts a client's attempt, or joins the task that runs it.
     pub fn start_commit(
         &mut self,
         now: Monotonic,
         caller: Caller,
-        stamp: Timestamp,
         shares: Vec<Transaction>,
         actions: &mut Vec<CoordinatorAction>,
     ) {
@@ -180,7 +178,10 @@ impl Coordinator {
         let progress = shares.into_iter().map(|share| {
             (
                 share.part.partition,
-                Progress::Voting(PartitionRequest::Prepare { stamp, transaction: Box::new(share) }),
+                Progress::Voting(PartitionRequest::Prepare {
+                    batch: None,
+                    transaction: Box::new(share),
+                }),
             )
         });
         let task = self.start_task(now, id, progress, None, actions);
@@ -370,9 +371,9 @@ mod tests {
             conflict: None,
         });
         let (id, now, actions) = (shares[0].id(), Monotonic::ZERO, &mut Vec::new());
-        let caller = Caller { connection: ConnectionId(1), request_id: 1 };
+        let caller = Caller::new(ConnectionId(1), 1);
         let mut coordinator = Coordinator::default();
-        coordinator.start_commit(now, caller, Timestamp::MIN, shares.into(), actions);
+        coordinator.start_commit(now, caller, shares.into(), actions);
         let no = Vote::No(Rejection::Refused(Refusal::Aborted));
         coordinator.handle_vote(now, refusing, id, no, actions);
         actions.clear();

@@ -1,12 +1,14 @@
-//! The volatile parts of the commit protocol, which run on a partition's leader. The durable
+//! The volatile parts of the commit protocol, which run on gateways and leaders. The durable
 //! parts are in [`crate::partition`].
 
 mod coordinator;
 mod recent_writes;
 mod recovery;
 mod reservations;
+mod votes;
 
 pub use coordinator::{Coordinator, CoordinatorAction};
 pub use recent_writes::RecentWrites;
 pub use recovery::RecoveryTimer;
 pub use reservations::{Reservation, ReservationQueue};
+pub use votes::VoteTable;

@@ -56,7 +56,7 @@ impl Requests {
         self.last_request_id += 1;
         let responder = Responder { requester: requester.clone(), frame_id, _permit: permit };
         self.responders.insert(self.last_request_id, responder);
-        Caller { connection: requester.connection, request_id: self.last_request_id }
+        Caller::new(requester.connection, self.last_request_id)
     }
 
     pub fn respond(
@@ -129,15 +129,12 @@ impl Node {
             }
             Request::Frontier(FrontierRequest::Subscribe { partitions, include_sinces }) => {
                 requests.filter.check_subscription(&requester, &partitions)?;
-                let caller = Caller { connection: requester.connection, request_id: id };
+                let caller = Caller::new(requester.connection, id);
                 publisher.subscribe(caller, false, partitions, include_sinces);
                 self.schedule_poll(environment, Lane::Publisher, Duration::ZERO);
             }
             Request::Frontier(FrontierRequest::Unsubscribe { subscription }) => {
-                publisher.unsubscribe(Caller {
-                    connection: requester.connection,
-                    request_id: subscription,
-                });
+                publisher.unsubscribe(Caller::new(requester.connection, subscription));
             }
             Request::Admin(request) => {
                 authorize_admin(&requester.principal, &request)?;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_core::gateway::{Flow, is_unbounded};
-use jovial_core::{Input, PlaneKind};
+use jovial_core::{Caller, Input, PlaneKind};
 use jovial_proto::data::DataResponse;
 use jovial_proto::read::{Query, ReadPage};
 use jovial_proto::{Rejection, Response};
@@ -32,9 +32,9 @@ const RETRY_AFTER: Duration = Duration::from_millis(20);
 /// Where a page goes.
 pub enum Reader {
     Client(Responder),
-    /// The data plane, which reads a collection that moves.
+    /// The data plane, which reads a collection that moves, or for another gateway.
     Plane {
-        request_id: u64,
+        caller: Caller,
         mailboxes: PlaneMailboxes,
     },
 }
@@ -55,11 +55,11 @@ impl Reader {
         self.deliver_page(page);
     }
 
-    fn deliver_page(self, result: Result<ReadPage>) {
+    pub fn deliver_page(self, result: Result<ReadPage>) {
         match self {
             Self::Client(responder) => drop(responder.respond(convert_page(result)).sender.flush()),
-            Self::Plane { request_id, mailboxes } => {
-                mailboxes.send_input(PlaneKind::Data, Input::Page { request_id, result });
+            Self::Plane { caller, mailboxes } => {
+                mailboxes.send_input(PlaneKind::Data, Input::Page { caller, result });
             }
         }
     }

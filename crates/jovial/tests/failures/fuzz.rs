@@ -144,8 +144,7 @@ fn list_requests(
         },
         AuthorityRequest::ListEvents { after: 1, limit: 1 },
     ];
-    let partitions =
-        vec![PartitionSubscription { partition, version: 1, collections, seed: Some(1) }];
+    let partitions = vec![PartitionSubscription { partition, version: 1, collections }];
     let subscribe =
         Request::Frontier(FrontierRequest::Subscribe { partitions, include_sinces: true });
     let control = authority.map(|request| Request::Control(ControlRequest::Authority(request)));

@@ -115,7 +115,7 @@ impl Cluster {
     pub fn send(&mut self, request: ControlRequest) -> u64 {
         self.last_id += 1;
         if let Some(leader) = self.find_leader(request.group().unwrap()) {
-            let caller = Caller { connection: ConnectionId(0), request_id: self.last_id };
+            let caller = Caller::new(ConnectionId(0), self.last_id);
             let input = Input::ControlRequest { caller, principal: "test".into(), request };
             self.inputs.push((leader, PlaneKind::Control, input));
         }
@@ -262,7 +262,7 @@ impl Process {
     ) {
         match (plane, input) {
             (PlaneKind::Data, Input::Peer { from, message: PeerMessage::Timeline(message) }) => {
-                self.link.handle_timeline_message(now, from, message, outputs);
+                self.link.timeline_mut().handle_message(now, from, &message, outputs);
             }
             (PlaneKind::Data, Input::Peer { from, message: PeerMessage::Control(message) }) => {
                 self.link.handle_control_message(now, from, message, outputs);
@@ -303,6 +303,9 @@ impl Process {
                 ..NodeReport::default()
             });
         }
-        self.link.poll(now, outputs);
+        {
+            self.link.timeline_mut().poll(now);
+            self.link.send_messages(now, outputs)
+        };
     }
 }

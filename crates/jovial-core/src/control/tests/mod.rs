@@ -74,7 +74,7 @@ impl Cluster {
         self.run_until(|it| it.get_process(node).link.timeline().completed_floor() >= ticket);
         let now = self.get_now(node);
         let timeline = self.get_process(node).link.timeline_mut();
-        let stamp = timeline.present(now);
+        let stamp = timeline.current_timestamp(now);
         timeline.request_publish(stamp);
         self.run_until(|it| it.get_process(node).link.timeline().published() >= stamp);
         stamp

@@ -2,11 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use jovial_proto::Rejection;
 use jovial_proto::control::CollectionEntry;
 use jovial_types::{CollectionId, GroupId, Timestamp};
 
-use super::closing::InheritedVotes;
 use super::proposals::{Proposals, Responder};
 use crate::Caller;
 use crate::catalog::CatalogView;
@@ -35,7 +33,7 @@ fn find_placement(partition: GroupId, entry: &CollectionEntry) -> Option<Placeme
     })
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct CatalogSync {
     /// The catalog version through which changes are submitted. `None` before the first full pass.
     version: Option<u64>,
@@ -43,35 +41,20 @@ pub struct CatalogSync {
     assigned: BTreeSet<CollectionId>,
     /// `Describe` requests, each with the catalog version that it waits for.
     waiting: Vec<(u64, Caller, Vec<CollectionId>, Timestamp)>,
-    inherited_votes: InheritedVotes,
     pub removed: BTreeSet<CollectionId>,
     /// The version of the latest `FenceCatalog` that was submitted.
     fenced_version: u64,
 }
 
 impl CatalogSync {
-    pub fn new(partition: &Partition) -> Self {
-        Self {
-            version: None,
-            assigned: BTreeSet::new(),
-            waiting: Vec::new(),
-            inherited_votes: InheritedVotes::new(partition),
-            removed: BTreeSet::new(),
-            fenced_version: 0,
-        }
-    }
-
     pub fn describe_at(
         &mut self,
-        partition: &Partition,
         version: u64,
         caller: Caller,
         collections: Vec<CollectionId>,
         metadata_at: Timestamp,
-    ) -> Result<(), Rejection> {
-        self.inherited_votes.check_uppers(partition, &collections)?;
+    ) {
         self.waiting.push((version, caller, collections, metadata_at));
-        Ok(())
     }
 
     pub fn follow_catalog(

@@ -1,9 +1,8 @@
 //! The volatile state of a partition's leader. It is dropped with the leadership.
 
-mod announcements;
 mod catalog_sync;
 mod closing;
-mod frontiers;
+mod descriptions;
 mod moves;
 mod proposals;
 mod reads;
@@ -16,17 +15,13 @@ use jovial_proto::Rejection;
 use jovial_types::{CollectionId, GroupId, NodeId, Timestamp};
 use rustc_hash::FxHashMap;
 
-pub use self::announcements::Announcement;
-use self::announcements::Announcements;
 use self::catalog_sync::CatalogSync;
-use self::frontiers::Frontiers;
 pub use self::moves::Exports;
 use self::moves::Imports;
 use self::proposals::Proposals;
 pub use self::proposals::Responder;
 use self::reads::Reads;
 pub use self::state_limits::StateLimits;
-use super::FrontierUpdate;
 use super::outbox::Outbox;
 use crate::catalog::CatalogView;
 use crate::control::{ControlLink, PartitionReport};
@@ -46,8 +41,10 @@ const REPORTED_COLLECTION_COUNT: usize = 64;
 pub struct Context<'a> {
     pub now: Monotonic,
     /// The stamp for new entries, which is above every floor that has been read.
-    pub present: Timestamp,
+    pub current_timestamp: Timestamp,
     pub published: Timestamp,
+    /// Whether a round trip between nodes costs more than packets do.
+    pub is_distant: bool,
     pub outbox: &'a mut Outbox,
     pub outputs: &'a mut Vec<Output>,
 }
@@ -61,8 +58,6 @@ pub struct Leader {
     pub catalog_sync: CatalogSync,
     pub imports: Imports,
     pub state_limits: StateLimits,
-    frontiers: Frontiers,
-    pub announcements: Announcements,
     pub recovery: RecoveryTimer,
     next_maintenance_at: Monotonic,
     /// The operations on each collection since `load_counted_from`.
@@ -80,11 +75,9 @@ impl Leader {
             term,
             proposals: Proposals::new(partition.closed(), term),
             reads: Reads::default(),
-            catalog_sync: CatalogSync::new(partition),
+            catalog_sync: CatalogSync::default(),
             imports: Imports::default(),
             state_limits: StateLimits::default(),
-            frontiers: Frontiers::new(partition),
-            announcements: Announcements::default(),
             recovery: RecoveryTimer::new(now, partition),
             // Spreads the partitions' maintenance over the interval.
             next_maintenance_at: now + MAINTENANCE_INTERVAL * (id.0 * 7 % 16) / 16,
@@ -104,12 +97,7 @@ impl Leader {
     }
 
     /// Handles an effect of the entry that `partition` has just applied.
-    pub fn handle_effect(
-        &mut self,
-        partition: &Partition,
-        effect: Effect,
-        outputs: &mut Vec<Output>,
-    ) {
+    pub fn handle_effect(&mut self, partition: &Partition, effect: Effect) {
         match effect {
             Effect::TableWritten { collection, timestamp, rows } => {
                 self.proposals.recent_writes.record_write(
@@ -118,18 +106,14 @@ impl Leader {
                     collection,
                     rows,
                 );
-                self.frontiers.record_commit(collection, timestamp);
                 self.reads.wake_readers(collection);
                 self.count_operation(collection);
             }
             Effect::Appended(collection) => {
-                self.frontiers.record_change(partition, collection);
                 self.reads.wake_readers(collection);
                 self.count_operation(collection);
             }
             Effect::PlacementChanged(collection) => {
-                self.frontiers.record_change(partition, collection);
-                self.frontiers.skip_pacing();
                 self.reads.wake_readers(collection);
             }
             Effect::Removed(collection) => {
@@ -137,18 +121,12 @@ impl Leader {
             }
             Effect::Arrived => self.proposals.recent_writes.forget_through(partition.closed()),
             Effect::ReportChanged => self.has_finished_work = true,
-            Effect::SincesAdvanced => {
-                let served =
-                    partition.collections().iter().filter(|(id, _)| !partition.is_frozen(**id));
-                let sinces = served.map(|(id, state)| (*id, state.since)).collect();
-                self.frontiers.record_sinces(sinces);
-            }
             Effect::Decided => self.proposals.retry_blocked(),
-            Effect::Storage(command) => outputs.push(Output::Storage { group: self.id, command }),
+            Effect::SincesAdvanced | Effect::Storage(_) => {}
         }
     }
 
-    /// Serves reads, announces frontiers and submits periodic commands. `version` is the applied
+    /// Serves reads and queries, and submits periodic commands. `version` is the applied
     /// log index. Returns the latest time for the next call.
     pub fn poll(
         &mut self,
@@ -160,14 +138,7 @@ impl Leader {
         let closed = self.proposals.get_revealed_closed(partition, context.published);
         let required_closed = self.reads.serve_reads(context, self.id, partition, version, closed);
         self.proposals.close_timestamp(required_closed);
-        let decisions = &mut self.proposals.decisions;
-        self.frontiers.announce_frontiers(
-            context,
-            self.id,
-            partition,
-            (version, closed.next()),
-            decisions,
-        );
+        let description_deadline = self.proposals.descriptions.answer_queries(context, partition);
         if context.now >= self.next_maintenance_at {
             self.next_maintenance_at = context.now + MAINTENANCE_INTERVAL;
             self.submit_maintenance(context, partition, link);
@@ -176,11 +147,11 @@ impl Leader {
             if self.reads.has_parked() { LISTEN_TICK_INTERVAL } else { IDLE_TICK_INTERVAL };
         let mut tick_at = self.proposals.last_proposed_at + tick_interval;
         if context.now >= tick_at {
-            self.proposals.require_stamp(context.present);
+            self.proposals.require_stamp(context.current_timestamp);
             tick_at = context.now + tick_interval;
         }
         let pull_at = self.imports.pull_pages(context, partition);
-        let deadlines = [pull_at, self.reads.get_deadline(), self.frontiers.get_deadline()];
+        let deadlines = [pull_at, self.reads.get_deadline(), description_deadline];
         deadlines.into_iter().flatten().fold(tick_at.min(self.next_maintenance_at), Monotonic::min)
     }
 
@@ -240,6 +211,5 @@ impl Leader {
                 .reject(caller, Rejection::NotLeader { group: self.id, leader: successor });
         }
         self.proposals.abandon(self.id, successor, context.outbox);
-        context.outputs.push(Output::Frontier(FrontierUpdate::Resign { partition: self.id }));
     }
 }

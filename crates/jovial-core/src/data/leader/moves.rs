@@ -176,8 +176,7 @@ impl Exports {
         }
         self.next_request_id += 1;
         self.pending.insert(self.next_request_id, (from, destination, answer));
-        let caller =
-            Caller { connection: ConnectionId::INTERNAL, request_id: self.next_request_id };
+        let caller = Caller::new(ConnectionId::INTERNAL, self.next_request_id);
         let targets = vec![ReadTarget { collection, ..ReadTarget::default() }];
         let options = QueryOptions { can_split_counts: true, ..QueryOptions::default() };
         let query = Query { targets, updates_after: progress.through, cursor, options };

@@ -1,6 +1,7 @@
 //! Batches commands into log entries, and answers them when they are applied.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use jovial_proto::data::DataResponse;
@@ -8,7 +9,8 @@ use jovial_proto::{CollectionTimes, Refusal, Rejection};
 use jovial_types::{CollectionId, Error, ErrorKind, GroupId, NodeId, Timestamp};
 
 use super::Context;
-use super::closing::{CLOSING_MARGIN, ProposedDecisions, StartBarrier, get_revealed_closed};
+use super::closing::{CLOSING_MARGIN, StartBarrier, get_revealed_closed};
+use super::descriptions::WaitingDescriptions;
 use crate::data::PartitionResponse;
 use crate::data::outbox::{Outbox, Outgoing};
 use crate::partition::{
@@ -20,8 +22,11 @@ use crate::{Caller, ConnectionId, Monotonic};
 
 const MAX_ENTRY_BYTES: usize = 512 << 10;
 const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
-/// Further commands wait and share an entry, which bounds the cost of replication per second.
-const MAX_IN_FLIGHT_ENTRIES: usize = 4;
+/// Only a stalled log reaches this, so no wait grows with the round trip.
+const MAX_IN_FLIGHT_ENTRIES: usize = 256;
+/// A follower announces a commit on several partitions once it has applied a stamp above every
+/// participant's proposal. So this long after a vote, an entry follows it if none has.
+const VOTE_FOLLOW_UP_DELAY: Duration = Duration::from_millis(1);
 
 /// Who waits for a command's result.
 #[derive(Debug)]
@@ -58,12 +63,6 @@ impl Responder {
             (Self::Decision(node, transaction), _) => {
                 Outgoing::respond(node, id, PartitionResponse::DecisionLogged(transaction))
             }
-            (Self::Descriptions(caller, collections, metadata_at), _) => Outgoing::Reply(
-                caller,
-                Ok(DataResponse::Descriptions(
-                    partition.describe_collections(&collections, metadata_at),
-                )),
-            ),
             (Self::Holds(caller, collections, after), _) => Outgoing::Reply(
                 caller,
                 partition.list_holds(&collections, after).map(DataResponse::Holds),
@@ -147,7 +146,10 @@ pub struct Proposals {
     in_flight: VecDeque<InFlight>,
     reservations: ReservationQueue<Responder>,
     pub recent_writes: RecentWrites,
-    pub decisions: ProposedDecisions,
+    pub descriptions: WaitingDescriptions,
+    /// When an entry must follow the latest one, which has a vote.
+    follow_up_at: Option<Monotonic>,
+    in_flight_bytes: usize,
     start_barrier: StartBarrier,
     /// When `start_barrier` opens, until it has.
     starts_at: Option<Monotonic>,
@@ -156,6 +158,8 @@ pub struct Proposals {
     proposed_stamp: Timestamp,
     /// At or above the closed timestamp after the proposed entries, but for rare commands.
     predicted_closed: Timestamp,
+    /// The highest timestamp that a read needs closed and published.
+    read_timestamp: Timestamp,
     pub last_proposed_at: Monotonic,
 }
 
@@ -173,12 +177,15 @@ impl Proposals {
             in_flight: VecDeque::new(),
             reservations: ReservationQueue::default(),
             recent_writes: RecentWrites::new(closed),
-            decisions: ProposedDecisions::default(),
+            descriptions: WaitingDescriptions::default(),
+            follow_up_at: None,
+            in_flight_bytes: 0,
             required_stamp: start_barrier.first_stamp(),
             start_barrier,
             starts_at: None,
             proposed_stamp: closed,
             predicted_closed: closed,
+            read_timestamp: Timestamp::MIN,
             last_proposed_at: Monotonic::ZERO,
         }
     }
@@ -233,9 +240,8 @@ impl Proposals {
 
     /// Raises `get_revealed_closed` to at least `timestamp`, without an entry if it can.
     pub fn close_timestamp(&mut self, timestamp: Timestamp) {
-        if timestamp <= self.proposed_stamp + CLOSING_MARGIN {
-            self.predicted_closed = self.predicted_closed.max(timestamp);
-        } else {
+        self.read_timestamp = self.read_timestamp.max(timestamp);
+        if timestamp > self.proposed_stamp + CLOSING_MARGIN {
             self.require_stamp(timestamp);
         }
     }
@@ -259,12 +265,17 @@ impl Proposals {
 
     /// Ends the turns of a closed connection, so that others do not wait for their timeouts.
     /// Returns its callers that were still waiting.
-    pub fn cancel_turns(&mut self, connection: ConnectionId) -> Vec<Caller> {
-        self.reservations.cancel_turns(connection)
+    pub fn cancel_turns(&mut self, owner: (Option<NodeId>, ConnectionId)) -> Vec<Caller> {
+        self.reservations.cancel_turns(owner)
     }
 
     pub fn get_deadline(&self) -> Option<Monotonic> {
-        self.starts_at.or(self.reservations.get_deadline())
+        self.starts_at.or(self
+            .reservations
+            .get_deadline()
+            .into_iter()
+            .chain(self.follow_up_at)
+            .min())
     }
 
     pub fn retry_blocked(&mut self) {
@@ -376,20 +387,25 @@ impl Proposals {
     }
 
     /// Proposes what is queued. `propose` appends an entry to the log and returns its index.
-    /// Returns the timestamp to publish, so that publishing overlaps with replication.
+    /// Returns the highest stamp of the new entries, if there are any, and the timestamp that reads
+    /// need published.
     pub fn propose_entries(
         &mut self,
         context: &mut Context<'_>,
         partition: &Partition,
         mut propose: impl FnMut(Bytes) -> Option<u64>,
-    ) -> Timestamp {
+    ) -> (Option<Timestamp>, Timestamp) {
         self.release_writes(context.now);
-        self.starts_at = self.start_barrier.get_opening_time(context.now, context.present);
+        if self.follow_up_at.take_if(|follow_up_at| context.now >= *follow_up_at).is_some() {
+            self.require_stamp(context.current_timestamp);
+        }
+        let mut has_proposed = false;
+        self.starts_at =
+            self.start_barrier.get_opening_time(context.now, context.current_timestamp);
         while self.starts_at.is_none()
             && self.is_begin_queued
             && self.in_flight.len() < MAX_IN_FLIGHT_ENTRIES
-            && self.in_flight.iter().map(|in_flight| in_flight.byte_count).sum::<usize>()
-                < MAX_IN_FLIGHT_BYTES
+            && self.in_flight_bytes < MAX_IN_FLIGHT_BYTES
         {
             let (mut commands, mut responders, byte_count) =
                 self.take_batch(context.now, partition);
@@ -402,7 +418,7 @@ impl Proposals {
                 commands.push(partition.build_since_command(preceding));
             }
             responders.resize_with(commands.len(), || Responder::Nobody);
-            let entry = Entry::new(context.present.max(self.required_stamp), commands);
+            let entry = Entry::new(context.current_timestamp.max(self.required_stamp), commands);
             let encoded = entry.encode();
             let Some(index) = propose(encoded.clone()) else {
                 // The leadership is ending, and `abandon` will answer these.
@@ -421,10 +437,13 @@ impl Proposals {
                 predict_closed(self.predicted_closed.max(partition.closed()), &entry);
             (self.proposed_stamp, self.last_proposed_at) =
                 (self.proposed_stamp.max(entry.stamp), context.now);
-            self.decisions.record_proposed(partition, &entry);
+            let is_vote = |it: &Command| matches!(it, Command::Transaction(it) if !it.participants.is_empty());
+            let needs_follow_up = context.is_distant && entry.commands.iter().any(is_vote);
+            self.follow_up_at = needs_follow_up.then_some(context.now + VOTE_FOLLOW_UP_DELAY);
+            (has_proposed, self.in_flight_bytes) = (true, self.in_flight_bytes + byte_count);
             self.in_flight.push_back(InFlight { index, entry, responders, byte_count });
         }
-        self.predicted_closed
+        (has_proposed.then_some(self.predicted_closed), self.read_timestamp)
     }
 
     /// Returns the entry at `index` with its responders.
@@ -432,7 +451,7 @@ impl Proposals {
         let oldest = self.in_flight.pop_front().expect("a leader applies only its own proposals");
         assert_eq!(oldest.index, index, "a leader's entries commit in order");
         self.has_begun = true;
-        self.decisions.record_committed(&oldest.entry);
+        self.in_flight_bytes -= oldest.byte_count;
         (oldest.entry, oldest.responders)
     }
 
@@ -454,6 +473,14 @@ impl Proposals {
                     responder,
                     ignores_reservations: true,
                 });
+            } else if let Responder::Descriptions(caller, collections, metadata_at) = responder {
+                self.descriptions.add_query(
+                    context.now,
+                    partition,
+                    caller,
+                    collections,
+                    metadata_at,
+                );
             } else if let Some(answer) = responder.build_answer(id, partition, applied) {
                 context.outbox.send_when_published(context.now, partition.closed(), answer);
             }
@@ -464,7 +491,12 @@ impl Proposals {
         let waiting = self.queue.into_iter().chain(self.awaiting_decision);
         let (callers, writers) = self.reservations.into_waiters();
         let turns = writers.chain(callers.map(Responder::Reserved));
-        let barriers = self.awaiting_floor.into_iter().map(|(.., responder)| responder);
+        let queries = self
+            .descriptions
+            .into_callers()
+            .map(|it| Responder::Descriptions(it, Vec::new(), Timestamp::MAX));
+        let barriers =
+            self.awaiting_floor.into_iter().map(|(.., responder)| responder).chain(queries);
         for responder in waiting.map(|proposal| proposal.responder).chain(turns).chain(barriers) {
             responder.abandon(partition, leader, false, outbox);
         }

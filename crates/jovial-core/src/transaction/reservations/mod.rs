@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use jovial_proto::data::TransactionPart;
-use jovial_types::LeaseId;
+use jovial_types::{LeaseId, NodeId};
 
 use crate::partition::{Command, RangeSet, Transaction};
 use crate::{Caller, ConnectionId, Monotonic};
@@ -27,7 +27,8 @@ const COOLDOWN: Duration = Duration::from_millis(750);
 #[derive(Debug)]
 pub struct Reservation {
     pub id: (LeaseId, u64),
-    pub connection: ConnectionId,
+    /// The gateway, unless it is this node, and the connection that requested it.
+    pub owner: (Option<NodeId>, ConnectionId),
     pub ranges: RangeSet,
 }
 
@@ -104,15 +105,14 @@ impl<R> ReservationQueue<R> {
         self.may_grant = true;
     }
 
-    /// Ends the turns of `connection`, removes its requests, and returns their callers.
-    pub fn cancel_turns(&mut self, connection: ConnectionId) -> Vec<Caller> {
-        while let Some(index) =
-            self.active.iter().position(|turn| turn.reservation.connection == connection)
+    /// Ends the turns of `owner`, removes its requests, and returns their callers.
+    pub fn cancel_turns(&mut self, owner: (Option<NodeId>, ConnectionId)) -> Vec<Caller> {
+        while let Some(index) = self.active.iter().position(|turn| turn.reservation.owner == owner)
         {
             self.remove_turn(index);
         }
         let (removed, remaining): (VecDeque<_>, _) =
-            self.requests.drain(..).partition(|request| request.caller.connection == connection);
+            self.requests.drain(..).partition(|request| request.reservation.owner == owner);
         self.requests = remaining;
         self.may_grant |= !removed.is_empty();
         removed.into_iter().map(|request| request.caller).collect()

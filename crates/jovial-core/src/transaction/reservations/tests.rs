@@ -15,8 +15,8 @@ type Queue = ReservationQueue<&'static str>;
 fn request_turn(queue: &mut Queue, owner: u64, key: &'static str) {
     let (connection, ranges) =
         (ConnectionId(owner), RangeSet::from_iter([(TABLE, KeyRange::single(key))]));
-    let reservation = Reservation { id: (LeaseId(owner), 1), connection, ranges };
-    queue.request_turn(reservation, Caller { connection, request_id: 1 });
+    let reservation = Reservation { id: (LeaseId(owner), 1), owner: (None, connection), ranges };
+    queue.request_turn(reservation, Caller::new(connection, 1));
 }
 
 fn grant_turns(queue: &mut Queue, now: Monotonic) -> Vec<u64> {
@@ -60,8 +60,8 @@ fn build_write(owner: u64, keys: &[&str]) -> Transaction {
 #[test]
 fn skip_waiting_turn_of_closed_connection() {
     let mut queue = start_turns(&["a", "a", "a"]);
-    assert_eq!(queue.cancel_turns(ConnectionId(2)).len(), 1);
-    assert!(queue.cancel_turns(ConnectionId(1)).is_empty());
+    assert_eq!(queue.cancel_turns((None, ConnectionId(2))).len(), 1);
+    assert!(queue.cancel_turns((None, ConnectionId(1))).is_empty());
     assert_eq!(grant_turns(&mut queue, START), [3]);
 }
 

@@ -145,8 +145,10 @@ impl WaitingRead {
         window.check_reachable(if is_current { Timestamp::MAX } else { timestamp })?;
         window.check_history(&self.query, timestamp)?;
         // The latest time orders later operations, so it is published even if no target is a table.
+        // Its floor is closed too, or a deposed leader could serve a source that has been dropped.
         let is_readable = timestamp < window.source_upper.min(window.revealed_upper)
-            && (self.time != ReadTime::Latest || timestamp <= published);
+            && (self.time != ReadTime::Latest
+                || (timestamp <= published && self.floor <= revealed_closed));
         let long_poll_after = after.filter(|_| self.time == ReadTime::Freshest);
         Ok(match (long_poll_after, is_readable) {
             (Some(after), false) if is_expired => Step::ReportProgress(after),
@@ -291,7 +293,7 @@ impl Reads {
             let is_expired = context.now >= read.deadline;
             let step = read.choose_step(partition, context.published, revealed_closed, is_expired);
             if let Ok(Step::AwaitClosed(timestamp)) = step
-                && timestamp <= context.present
+                && timestamp <= context.current_timestamp
             {
                 required_closed = required_closed.max(timestamp);
             }
@@ -316,11 +318,11 @@ impl Reads {
                 }
                 Ok(Step::AwaitClosed(timestamp)) => {
                     let mut check_at = read.deadline;
-                    if timestamp > context.present {
+                    if timestamp > context.current_timestamp {
                         check_at = check_at.min(
                             context.now
                                 + timestamp
-                                    .duration_since(context.present)
+                                    .duration_since(context.current_timestamp)
                                     .min(FUTURE_CHECK_INTERVAL),
                         );
                     }
@@ -341,7 +343,8 @@ impl Reads {
         mut read: WaitingRead,
         timestamp: Timestamp,
     ) {
-        read.awaited = (timestamp <= context.present + MAX_REPORTED_LEAD).then_some(timestamp);
+        read.awaited =
+            (timestamp <= context.current_timestamp + MAX_REPORTED_LEAD).then_some(timestamp);
         for target in read.query.targets.iter().filter(|_| read.awaited.is_some()) {
             let state = partition.get_served(target.collection);
             if state.is_ok_and(|state| state.source_upper <= timestamp) {

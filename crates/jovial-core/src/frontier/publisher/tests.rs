@@ -1,21 +1,24 @@
 use jovial_proto::frontier::PartitionFrontier;
 
+use jovial_types::Timestamp;
+
 use super::*;
+use crate::frontier::FrontierChange;
 
 const PARTITION: GroupId = GroupId(2);
 const TABLE: CollectionId = CollectionId(1);
 const OTHER_TABLE: CollectionId = CollectionId(2);
 const SOURCE: CollectionId = CollectionId(3);
-const CALLER: Caller = Caller { connection: ConnectionId(1), request_id: 1 };
+const CALLER: Caller = Caller::new(ConnectionId(1), 1);
 
 fn advance(publisher: &mut Publisher, version: u64, changes: &[(CollectionId, FrontierChange)]) {
-    let (table_upper, lagging_tables, changes) = (Timestamp(version), Vec::new(), changes.to_vec());
-    publisher.apply_update(FrontierUpdate::Advance {
+    publisher.apply_update(FrontierUpdate {
         partition: PARTITION,
+        is_snapshot: version == 10,
         version,
-        table_upper,
-        lagging_tables,
-        changes,
+        table_upper: Timestamp(version),
+        changes: changes.to_vec(),
+        ..FrontierUpdate::default()
     });
 }
 
@@ -27,12 +30,8 @@ fn poll_frame(publisher: &mut Publisher, now_ms: u64) -> Option<FrontierFrame> {
 }
 
 fn subscribe_caller(publisher: &mut Publisher, caller: Caller, is_relayed: bool, version: u64) {
-    let subscription = PartitionSubscription {
-        partition: PARTITION,
-        version,
-        collections: vec![SOURCE, TABLE],
-        seed: None,
-    };
+    let subscription =
+        PartitionSubscription { partition: PARTITION, version, collections: vec![SOURCE, TABLE] };
     publisher.subscribe(caller, is_relayed, vec![subscription], false);
 }
 
@@ -97,63 +96,10 @@ fn congested_subscriber_gets_the_newest_state_once() {
 }
 
 #[test]
-fn lost_leadership_is_reported_at_once() {
+fn snapshot_of_another_replica_replaces_the_collections() {
     let (mut publisher, _) = create_publisher(0);
-    publisher.apply_update(FrontierUpdate::Resign { partition: PARTITION });
-    assert_eq!(poll_frame(&mut publisher, 1).unwrap().not_led, [PARTITION]);
-}
-
-#[test]
-fn exactly_one_announcer_pushes_to_each_subscriber() {
-    let announcers = vec![NodeId(1), NodeId(2), NodeId(3)];
-    let announcement = Announcement {
-        partition: PARTITION,
-        version: 11,
-        departure_version: 10,
-        table_upper: Timestamp(11),
-        lagging_tables: Vec::new(),
-        committed_tables: vec![TABLE],
-        announcers: announcers.clone(),
-    };
-    let list_recipients = |node: NodeId| {
-        let (mut publisher, mut frames) = (Publisher::new(1_000_000), Vec::new());
-        for seed in 0..30 {
-            let subscription = PartitionSubscription {
-                partition: PARTITION,
-                version: 0,
-                collections: vec![TABLE],
-                seed: Some(seed),
-            };
-            publisher.subscribe(
-                Caller { request_id: seed, ..CALLER },
-                false,
-                vec![subscription],
-                false,
-            );
-        }
-        let is_leader = node == announcers[0];
-        if is_leader {
-            advance(&mut publisher, 10, &[(TABLE, FrontierChange::TableAdded)]);
-        }
-        publisher.poll(Duration::ZERO, &mut Vec::new());
-        let update = if is_leader {
-            advance(&mut publisher, 11, &[(TABLE, FrontierChange::TableCommitted)]);
-            FrontierUpdate::Announcers { partition: PARTITION, announcers: announcers.clone() }
-        } else {
-            FrontierUpdate::Announce { node, announcement: announcement.clone() }
-        };
-        publisher.apply_update(update);
-        publisher.poll(Duration::from_millis(1), &mut frames);
-        assert!(frames.len() >= 5, "the subscribers are shared unevenly");
-        for (_, frame) in &frames {
-            assert_eq!(frame.partitions[0].table_upper, Timestamp(11));
-            assert_eq!(frame.partitions[0].required_version, (!is_leader).then_some(10));
-        }
-        frames.into_iter().map(|(caller, _)| caller.request_id)
-    };
-    let mut recipients: Vec<_> = announcers.iter().copied().flat_map(list_recipients).collect();
-    recipients.sort_unstable();
-    assert_eq!(recipients, Vec::from_iter(0..30));
+    advance(&mut publisher, 10, &[(SOURCE, FrontierChange::SourceUpper(Timestamp(5)))]);
+    assert_eq!(poll_frame(&mut publisher, 1).unwrap().partitions[0].departed, [TABLE]);
 }
 
 #[test]

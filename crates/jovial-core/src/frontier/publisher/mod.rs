@@ -1,10 +1,8 @@
-//! Turns the frontiers of the partitions that a node leads into frames for its subscribers.
+//! Turns the frontiers that a node mirrors into frames for its subscribers.
 //!
 //! A subscriber has a cursor into each partition's recent changes and no queue, so a congested one
 //! costs nothing and gets the newest state when it drains. A commit on a subscribed table is pushed
 //! at once, within a node-wide budget of frames per second. Everything else is paced.
-//!
-//! The node also pushes the commits that other leaders announce to it, to its share of the subscribers.
 
 mod partition;
 mod subscriber;
@@ -14,13 +12,12 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jovial_proto::CollectionTimes;
 use jovial_proto::frontier::{FrontierFrame, PartitionSubscription};
-use jovial_types::{CollectionId, GroupId, NodeId, Timestamp};
+use jovial_types::{CollectionId, GroupId};
 
 use self::partition::{Partitions, PublishedPartition};
 use self::subscriber::{PartitionCursor, Subscriber};
-use super::Announcement;
+use super::FrontierUpdate;
 use crate::{Caller, ConnectionId, Monotonic};
 
 /// The shortest interval between frames that announce no commit.
@@ -31,49 +28,6 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
 const RELAYED_COST_DIVISOR: u32 = 4;
 /// Paced frames use at most this fraction of the budget.
 const PACED_BUDGET_DIVISOR: u32 = 8;
-
-/// What happened to one collection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FrontierChange {
-    /// The partition now serves this table.
-    TableAdded,
-    /// The table's upper passed a commit.
-    TableCommitted,
-    /// The partition serves this source, with this upper.
-    SourceUpper(Timestamp),
-    Departed,
-}
-
-/// A change in what the node may announce.
-#[derive(Clone, Debug)]
-pub enum FrontierUpdate {
-    /// The first one after `Resign` lists every collection of the partition.
-    Advance {
-        partition: GroupId,
-        version: u64,
-        table_upper: Timestamp,
-        lagging_tables: Vec<(CollectionId, Timestamp)>,
-        changes: Vec<(CollectionId, FrontierChange)>,
-    },
-    Sinces {
-        partition: GroupId,
-        sinces: CollectionTimes,
-    },
-    /// The replicas that push the commits of the latest `Advance`, starting with this node.
-    Announcers {
-        partition: GroupId,
-        announcers: Vec<NodeId>,
-    },
-    /// The commits of a partition that this `node` follows.
-    Announce {
-        node: NodeId,
-        announcement: Announcement,
-    },
-    /// The node no longer leads `partition`.
-    Resign {
-        partition: GroupId,
-    },
-}
 
 /// The frontier publisher of one node.
 #[derive(Debug)]
@@ -118,52 +72,12 @@ impl Publisher {
 
     pub fn apply_update(&mut self, update: FrontierUpdate) {
         self.revision += 1;
-        let revision = self.revision;
-        match update {
-            FrontierUpdate::Advance {
-                partition,
-                version,
-                table_upper,
-                lagging_tables,
-                changes,
-            } => {
-                let is_commit = |(_, change): &(_, _)| *change == FrontierChange::TableCommitted;
-                self.has_urgent_change |=
-                    !self.partitions.led.contains_key(&partition) || changes.iter().any(is_commit);
-                self.partitions.followed.remove(&partition);
-                let partition = self
-                    .partitions
-                    .led
-                    .entry(partition)
-                    .or_insert_with(|| PublishedPartition::new(revision));
-                partition.set_table_uppers(revision, version, table_upper, lagging_tables);
-                changes
-                    .into_iter()
-                    .for_each(|(collection, change)| partition.record_change(collection, change));
-            }
-            FrontierUpdate::Announcers { partition, announcers } => {
-                self.has_urgent_change = true;
-                if let Some(partition) = self.partitions.led.get_mut(&partition) {
-                    (partition.node, partition.announcers) = (announcers[0], announcers);
-                }
-            }
-            FrontierUpdate::Announce { node, announcement } => {
-                self.has_urgent_change = true;
-                self.partitions.apply_announcement(revision, node, announcement);
-            }
-            FrontierUpdate::Sinces { partition, sinces } => {
-                if let Some(partition) = self.partitions.led.get_mut(&partition) {
-                    (partition.revision, partition.sinces_revision) = (revision, revision);
-                    partition.sinces = sinces;
-                }
-            }
-            FrontierUpdate::Resign { partition } => {
-                self.partitions.led.remove(&partition);
-                self.has_urgent_change = true;
-                for subscriber in self.subscribers.values_mut() {
-                    subscriber.last_frame_at = None;
-                }
-            }
+        self.has_urgent_change |= update.is_urgent();
+        if update.is_snapshot {
+            self.partitions.insert(update.partition, PublishedPartition::new(self.revision));
+        }
+        if let Some(partition) = self.partitions.get_mut(&update.partition) {
+            partition.apply_update(self.revision, update);
         }
     }
 
@@ -176,14 +90,10 @@ impl Publisher {
         include_sinces: bool,
     ) {
         let cursors = partitions.into_iter().map(
-            |PartitionSubscription { partition, version, collections, seed }| {
+            |PartitionSubscription { partition, version, collections }| {
                 (
                     partition,
-                    PartitionCursor::new(
-                        self.share_collections(partition, collections),
-                        version,
-                        seed,
-                    ),
+                    PartitionCursor::new(self.share_collections(partition, collections), version),
                 )
             },
         );
@@ -276,7 +186,7 @@ impl Publisher {
 }
 
 fn get_caller_range(connection: ConnectionId) -> RangeInclusive<Caller> {
-    Caller { connection, request_id: 0 }..=Caller { connection, request_id: u64::MAX }
+    Caller::new(connection, 0)..=Caller::new(connection, u64::MAX)
 }
 
 #[cfg(test)]

@@ -18,17 +18,14 @@ pub struct PartitionCursor {
     /// Sorted. A collection leaves it when it is reported as departed.
     collections: Arc<[CollectionId]>,
     version: u64,
-    seed: Option<u64>,
     sent_revision: u64,
     /// No commit at or below this revision is still to be announced.
     checked_revision: u64,
-    is_reported_not_led: bool,
 }
 
 impl PartitionCursor {
-    pub fn new(collections: Arc<[CollectionId]>, version: u64, seed: Option<u64>) -> Self {
-        let (sent_revision, checked_revision, is_reported_not_led) = (0, 0, false);
-        Self { collections, version, seed, sent_revision, checked_revision, is_reported_not_led }
+    pub fn new(collections: Arc<[CollectionId]>, version: u64) -> Self {
+        Self { collections, version, sent_revision: 0, checked_revision: 0 }
     }
 
     fn contains(&self, collection: CollectionId) -> bool {
@@ -41,7 +38,7 @@ impl PartitionCursor {
 
     /// Returns whether this node has a commit to push.
     fn has_new_commit(&mut self, partition: &PublishedPartition) -> bool {
-        if self.checked_revision >= partition.revision || !partition.is_announcer(self.seed) {
+        if self.checked_revision >= partition.revision {
             return false;
         }
         let commits = partition.commits.iter_after(self.checked_revision);
@@ -50,22 +47,6 @@ impl PartitionCursor {
             self.checked_revision = partition.revision;
         }
         has_commit
-    }
-
-    fn take_table_uppers(
-        &mut self,
-        id: GroupId,
-        partition: &PublishedPartition,
-    ) -> PartitionFrontier {
-        self.checked_revision = partition.revision;
-        PartitionFrontier {
-            partition: id,
-            version: partition.version,
-            required_version: partition.required_version,
-            table_upper: partition.table_upper,
-            lagging_tables: self.select_times(&partition.lagging_tables),
-            ..PartitionFrontier::default()
-        }
     }
 
     fn take_frontier(
@@ -97,12 +78,15 @@ impl PartitionCursor {
         let has_new_sinces = include_sinces && partition.sinces_revision > self.sent_revision;
         let sinces = if has_new_sinces { self.select_times(&partition.sinces) } else { Vec::new() };
         self.version = self.version.max(partition.version);
-        (self.sent_revision, self.is_reported_not_led) = (partition.revision, false);
+        (self.sent_revision, self.checked_revision) = (partition.revision, partition.revision);
         PartitionFrontier {
+            partition: id,
+            version: partition.version,
+            table_upper: partition.table_upper,
+            lagging_tables: self.select_times(&partition.lagging_tables),
             source_uppers: CollectionTimes::new(source_uppers),
             departed,
             sinces: CollectionTimes::new(sinces),
-            ..self.take_table_uppers(id, partition)
         }
     }
 }
@@ -114,8 +98,8 @@ pub struct Subscriber {
     pub is_congested: bool,
     /// Its frames share packets with other subscribers'.
     pub is_relayed: bool,
-    /// `None` until the first frame, and after a change of leadership.
-    pub last_frame_at: Option<Monotonic>,
+    /// `None` until the first frame.
+    last_frame_at: Option<Monotonic>,
 }
 
 impl Subscriber {
@@ -140,45 +124,27 @@ impl Subscriber {
         let silence =
             self.last_frame_at.map_or(Duration::MAX, |sent_at| now.saturating_sub(sent_at));
         silence >= KEEPALIVE_INTERVAL
-            || partitions.led.iter().any(|(id, partition)| {
+            || partitions.iter().any(|(id, partition)| {
                 self.cursors.get_mut(id).is_some_and(|cursor| {
-                    let is_new_leader = cursor.sent_revision < partition.first_revision;
+                    let has_new_snapshot = cursor.sent_revision < partition.first_revision;
                     cursor.sent_revision < partition.revision
-                        && (is_new_leader
+                        && (has_new_snapshot
                             || silence >= paced_interval
                             || cursor.has_new_commit(partition))
                 })
-            })
-            || partitions.followed.iter().any(|(id, partition)| {
-                self.cursors.get_mut(id).is_some_and(|cursor| cursor.has_new_commit(partition))
             })
     }
 
     pub fn build_frame(&mut self, now: Monotonic, partitions: &Partitions) -> FrontierFrame {
         let mut frame = FrontierFrame::default();
-        for (id, partition) in &partitions.led {
+        for (id, partition) in partitions {
             if let Some(cursor) = self.cursors.get_mut(id)
                 && cursor.sent_revision < partition.revision
             {
                 frame.partitions.push(cursor.take_frontier(*id, partition, self.include_sinces));
             }
         }
-        for (id, partition) in &partitions.followed {
-            if let Some(cursor) = self.cursors.get_mut(id)
-                && cursor.has_new_commit(partition)
-            {
-                frame.partitions.push(cursor.take_table_uppers(*id, partition));
-            }
-        }
-        if self.last_frame_at.replace(now).is_none() {
-            for (id, cursor) in &mut self.cursors {
-                if !partitions.led.contains_key(id)
-                    && !std::mem::replace(&mut cursor.is_reported_not_led, true)
-                {
-                    frame.not_led.push(*id);
-                }
-            }
-        }
+        self.last_frame_at = Some(now);
         frame
     }
 }

@@ -1,0 +1,166 @@
+//! The gateway's side of a request that another node's leader serves.
+//!
+//! A request is forwarded once, and answered with its partition's reply or with `Unknown`. The client
+//! sends it again, so every answer keeps its meaning.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use jovial_proto::Rejection;
+use jovial_proto::data::{DataRequest, DataResponse, Mutation};
+use jovial_types::{GroupId, NodeId};
+use rustc_hash::FxHashMap;
+
+use super::outbox::Outgoing;
+use super::requests::needs_floor;
+use super::{DataMessage, DataPlane, Forward};
+use crate::partition::TransactionId;
+use crate::{Caller, ConnectionId, Monotonic};
+
+/// After this long without a reply, a gateway with no replica of the partition looks for its leader.
+const MIN_PROBE_DELAY: Duration = Duration::from_millis(60);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(400);
+/// After this long, beyond the wait of a long poll, the request or its reply counts as lost.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_POLL_WAIT: Duration = Duration::from_secs(5);
+
+#[derive(Debug)]
+struct Forwarded {
+    caller: Caller,
+    partition: GroupId,
+    leader: NodeId,
+    sent_at: Monotonic,
+    probe_at: Monotonic,
+    deadline: Monotonic,
+}
+
+#[derive(Debug)]
+pub struct ForwardedRequests {
+    last_request_id: u64,
+    pending: FxHashMap<u64, Forwarded>,
+    /// The leaders that each connection has asked for a reservation.
+    reserving: BTreeMap<ConnectionId, BTreeSet<NodeId>>,
+}
+
+impl ForwardedRequests {
+    /// `seed` must differ at every start of the process, so that no reply matches a later request.
+    pub fn new(seed: u64) -> Self {
+        Self { last_request_id: seed, pending: FxHashMap::default(), reserving: BTreeMap::new() }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.pending.is_empty()
+    }
+}
+
+/// Returns the attempt of `request`, if every replica learns its result from the log.
+fn get_logged_attempt(request: &DataRequest) -> Option<TransactionId> {
+    match request {
+        DataRequest::Mutate { mutation: Mutation::DowngradeHoldsUnlogged { .. }, .. } => None,
+        DataRequest::Commit { attempt, .. } | DataRequest::Mutate { attempt, .. } => {
+            Some(attempt.into())
+        }
+        _ => None,
+    }
+}
+
+impl DataPlane {
+    pub(super) fn forward_request(
+        &mut self,
+        now: Monotonic,
+        caller: Caller,
+        (partition, leader): (GroupId, NodeId),
+        request: DataRequest,
+    ) {
+        let max_wait = match &request {
+            DataRequest::Read(read) => read.max_wait,
+            DataRequest::AwaitReader { max_wait, .. } => *max_wait,
+            DataRequest::Reserve { .. } => {
+                self.forwarded.reserving.entry(caller.connection).or_default().insert(leader);
+                MAX_POLL_WAIT
+            }
+            _ => Duration::ZERO,
+        };
+        let probe_at = now + MIN_PROBE_DELAY + self.link.timeline().get_round_trip() * 2;
+        let deadline = now + max_wait.min(MAX_POLL_WAIT) + REPLY_TIMEOUT;
+        let request_id = self.forwarded.last_request_id.wrapping_add(1);
+        self.forwarded.last_request_id = request_id;
+        let forwarded = Forwarded { caller, partition, leader, sent_at: now, probe_at, deadline };
+        self.forwarded.pending.insert(request_id, forwarded);
+        if let Some(id) = get_logged_attempt(&request) {
+            self.watch_attempt(now, (partition, leader), id, request_id);
+        }
+        let batch = needs_floor(&request).then(|| self.link.timeline_mut().witness_request(leader));
+        let forward = Forward { connection: caller.connection, request_id, batch, request };
+        self.outbox.send(Outgoing::Message(leader, DataMessage::Forward(Box::new(forward))));
+    }
+
+    /// Has a follower pass on the result of `id`, which it learns one message sooner than `leader`.
+    pub(super) fn watch_attempt(
+        &mut self,
+        now: Monotonic,
+        (partition, leader): (GroupId, NodeId),
+        id: TransactionId,
+        request_id: u64,
+    ) {
+        if self.partitions.contains_key(&partition) {
+            self.watches.insert(now, (partition, id), (self.node, request_id));
+        } else if self.link.timeline().is_distant() {
+            let followers =
+                self.list_remote_replicas(partition).filter(|(node, _)| *node != leader);
+            if let Some((follower, _)) = followers.min_by_key(|(_, round_trip)| *round_trip) {
+                let watch = DataMessage::Watch { partition, id, request_id };
+                self.outbox.send(Outgoing::Message(follower, watch));
+            }
+        }
+    }
+
+    pub(super) fn handle_reply(
+        &mut self,
+        now: Monotonic,
+        request_id: u64,
+        result: Result<DataResponse, Rejection>,
+    ) {
+        let Some(Forwarded { caller, partition, .. }) = self.forwarded.pending.remove(&request_id)
+        else {
+            return;
+        };
+        if let Err(Rejection::NotLeader { leader, .. }) = result {
+            self.router.handle_not_leader(partition, leader, self.replicas.get_leader(partition));
+            self.probe_partition(now, partition);
+        }
+        self.outbox.send(Outgoing::Reply(caller, result));
+    }
+
+    pub(super) fn forward_disconnection(&mut self, connection: ConnectionId) {
+        for leader in self.forwarded.reserving.remove(&connection).unwrap_or_default() {
+            self.outbox
+                .send(Outgoing::Message(leader, DataMessage::ClientDisconnected(connection)));
+        }
+    }
+
+    /// Answers the requests whose leader is replaced or unreachable, or whose reply is overdue.
+    pub(super) fn check_forwarded_requests(&mut self, now: Monotonic) {
+        let (mut leaders, mut probed) = (FxHashMap::default(), BTreeSet::new());
+        let mut pending = std::mem::take(&mut self.forwarded.pending);
+        pending.retain(|_, request| {
+            let Forwarded { caller, partition, sent_at, .. } = *request;
+            let leader =
+                *leaders.entry(partition).or_insert_with(|| self.find_leader_node(partition));
+            // A leader that hands over still answers, and its answers are definite.
+            let is_abandoned = leader != Some(request.leader)
+                && (now >= request.probe_at || !self.replicas.is_reachable(request.leader));
+            if is_abandoned || now >= request.deadline {
+                self.outbox.reject(caller, Rejection::Unknown);
+                return false;
+            }
+            if now >= request.probe_at && self.replicas.get_leader(partition).is_none() {
+                request.probe_at = now + (now - sent_at).min(MAX_PROBE_INTERVAL);
+                probed.insert(partition);
+            }
+            true
+        });
+        self.forwarded.pending = pending;
+        probed.into_iter().for_each(|partition| self.probe_partition(now, partition));
+    }
+}

@@ -1,0 +1,86 @@
+//! Queries for uppers that wait for a decision.
+//!
+//! Any node may have released a transaction that is still undecided here, and announced an upper
+//! above its proposal. So a query waits for those that were undecided when its barrier was applied.
+
+use std::time::Duration;
+
+use jovial_proto::Rejection;
+use jovial_proto::data::DataResponse;
+use jovial_types::{CollectionId, Timestamp};
+
+use super::Context;
+use crate::data::outbox::Outgoing;
+use crate::partition::{Partition, TransactionId};
+use crate::{Caller, Monotonic};
+
+/// Longer than the recovery of a transaction whose participants are available.
+const DECISION_TIMEOUT: Duration = Duration::from_millis(800);
+
+#[derive(Debug)]
+struct WaitingQuery {
+    caller: Caller,
+    collections: Vec<CollectionId>,
+    metadata_at: Timestamp,
+    undecided: Vec<(TransactionId, CollectionId)>,
+    deadline: Monotonic,
+}
+
+/// In order of deadline.
+#[derive(Debug, Default)]
+pub struct WaitingDescriptions(Vec<WaitingQuery>);
+
+impl WaitingDescriptions {
+    pub fn add_query(
+        &mut self,
+        now: Monotonic,
+        partition: &Partition,
+        caller: Caller,
+        collections: Vec<CollectionId>,
+        metadata_at: Timestamp,
+    ) {
+        let list_writers = |&table: &CollectionId| {
+            partition.iter_undecided_writers(table).map(move |id| (id, table))
+        };
+        let undecided = collections.iter().flat_map(list_writers).collect();
+        self.0.push(WaitingQuery {
+            caller,
+            collections,
+            metadata_at,
+            undecided,
+            deadline: now + DECISION_TIMEOUT,
+        });
+    }
+
+    /// Returns the latest time for the next call.
+    pub fn answer_queries(
+        &mut self,
+        context: &mut Context<'_>,
+        partition: &Partition,
+    ) -> Option<Monotonic> {
+        self.0.retain_mut(|query| {
+            while query.undecided.pop_if(|(id, _)| !partition.undecided().contains_key(id)).is_some() {}
+            let Some((id, table)) = query.undecided.last() else {
+                let response = DataResponse::Descriptions(partition.describe_collections(&query.collections, query.metadata_at));
+                let reply = Outgoing::Reply(query.caller, Ok(response));
+                context.outbox.send_when_published(context.now, partition.closed(), reply);
+                return false;
+            };
+            if context.now >= query.deadline {
+                let participants = &partition.undecided()[id].transaction.participants;
+                let participants: Vec<_> = participants.iter().map(|group| group.0).collect();
+                let reason = format!(
+                    "the leader is recovering the outcome of a transaction on table {table}: lease={}, participants={participants:?}",
+                    id.lease
+                );
+                context.outbox.reject(query.caller, Rejection::NotReady { reason });
+            }
+            context.now < query.deadline
+        });
+        self.0.first().map(|query| query.deadline)
+    }
+
+    pub fn into_callers(self) -> impl Iterator<Item = Caller> {
+        self.0.into_iter().map(|query| query.caller)
+    }
+}
