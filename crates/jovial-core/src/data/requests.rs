@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use jovial_proto::Rejection;
+use jovial_proto::control::NodeState;
 use jovial_proto::data::{Attempt, DataRequest, DataResponse, Mutation, TransactionPart};
 use jovial_proto::read::ReadTime;
 use jovial_types::{Error, GroupId, NodeId, Timestamp};
@@ -80,6 +81,11 @@ impl DataPlane {
         }
     }
 
+    fn is_leaving(&self) -> bool {
+        let entry = self.link.catalog().topology().get_node(self.node);
+        self.is_stopping || entry.is_some_and(|entry| entry.state != NodeState::Active)
+    }
+
     /// Handles a request of one of this node's clients.
     pub(super) fn route_request(
         &mut self,
@@ -98,6 +104,10 @@ impl DataPlane {
                 match self.find_leader_node(partition) {
                     Some(leader) if leader == self.node => {
                         self.admit_request(now, caller, None, request)
+                    }
+                    // The node is leaving, and its clients must learn of the others in time.
+                    leader @ Some(_) if self.is_leaving() => {
+                        Err(Rejection::NotLeader { group: partition, leader })
                     }
                     Some(leader) => {
                         self.forward_request(now.monotonic, caller, (partition, leader), request);
