@@ -193,6 +193,17 @@ impl Client {
         after: Timestamp,
         time: ReadTime,
     ) -> Result<Scan> {
+        self.scan_updates_with(targets, after, time, QueryOptions::default()).await
+    }
+
+    /// Like [`Self::scan_updates`], with `options`.
+    pub async fn scan_updates_with(
+        &self,
+        targets: &[ReadTarget],
+        after: Timestamp,
+        time: ReadTime,
+        options: QueryOptions,
+    ) -> Result<Scan> {
         if let ReadTime::At(timestamp) = time
             && timestamp < after
         {
@@ -200,16 +211,8 @@ impl Client {
                 "the updates end before they start: after={after}, timestamp={timestamp}"
             )));
         }
-        let scan = self
-            .start_scan(
-                targets,
-                Some(after),
-                time,
-                QueryOptions::default(),
-                false,
-                self.get_deadline(),
-            )
-            .await;
+        let scan =
+            self.start_scan(targets, Some(after), time, options, false, self.get_deadline()).await;
         scan.map_err(|error| self.interpret_read_error(error, targets))
     }
 
