@@ -9,13 +9,12 @@ use jovial_proto::control::{ControlRequest, ControlResponse};
 use jovial_proto::data::{DataRequest, DataResponse};
 use jovial_proto::{Request, Response};
 use jovial_types::{Error, GroupId, Result, Timestamp};
-use rand::seq::IndexedRandom;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
 use crate::ClientConfig;
-use crate::backoff::{Backoff, get_backlog_delay, is_transient, retry_transient};
+use crate::backoff::{Backoff, is_transient, retry_transient};
 use crate::clock::TimelineClock;
 use crate::collection::NameCache;
 use crate::lease::LeaseRegistry;
@@ -32,7 +31,7 @@ const MIN_SEED_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// A connection to the store. Clones share connections and caches, so a process needs one.
 ///
-/// It finds leaders, retries and reconnects by itself, within the timeout of each call. Its tasks
+/// It finds the nearest nodes, retries and reconnects by itself, within the timeout of each call. Its tasks
 /// run on the runtime that called [`Client::connect`], which may be single-threaded.
 #[derive(Clone)]
 pub struct Client {
@@ -92,6 +91,7 @@ impl Client {
             }
             backoff.wait_within(deadline, &error.message).await?;
         }
+        router.wait_for_survey().await;
         let cleanups = TaskTracker::new();
         cleanups.close();
         let shared = Shared {
@@ -129,7 +129,7 @@ impl Client {
 
     /// Returns a timestamp at or above every commit that was acknowledged before this call.
     pub async fn get_timestamp(&self) -> Result<Timestamp> {
-        self.get_timestamp_near(self.choose_reachable_group(), self.get_deadline()).await
+        self.get_timestamp_within(self.get_deadline()).await
     }
 
     /// Returns the present on the timeline, without a request. Writers of sources use it instead
@@ -159,47 +159,10 @@ impl Client {
         self.shared.cleanups.spawn_on(cleanup, self.router().runtime());
     }
 
-    /// Any node serves the request. The leader of `group` is one that the caller needs anyway.
-    pub(crate) async fn get_timestamp_near(
-        &self,
-        group: GroupId,
-        deadline: Instant,
-    ) -> Result<Timestamp> {
-        let call = Call::new(group, Effect::Query, deadline);
+    pub(crate) async fn get_timestamp_within(&self, deadline: Instant) -> Result<Timestamp> {
+        let call = Call::new(GroupId::CATALOG, Effect::Query, deadline);
         let response = self.call_data(call, DataRequest::GetTimestamp).await?;
         extract_response!(response, DataResponse::Timestamp(timestamp) => timestamp)
-    }
-
-    /// Waits until no leader of `partitions` is known to be unreachable. After a long outage it
-    /// waits a little more, so that the backlog does not reach the store all at once.
-    pub(crate) async fn wait_for_partitions(
-        &self,
-        partitions: impl IntoIterator<Item = GroupId>,
-        deadline: Instant,
-    ) -> Result<()> {
-        let started_at = Instant::now();
-        for partition in partitions {
-            self.router().wait_until_available(partition, deadline).await?;
-        }
-        let now = Instant::now();
-        let delay = get_backlog_delay(now - started_at).min((deadline - now) / 2);
-        if !delay.is_zero() {
-            tokio::time::sleep(delay).await;
-        }
-        Ok(())
-    }
-
-    fn choose_reachable_group(&self) -> GroupId {
-        let topology = self.router().get_topology();
-        let is_reachable = |group: &GroupId| {
-            let leader = self.router().get_leader(*group);
-            leader.is_some_and(|(_, link)| link.is_connected() && !link.has_failed())
-        };
-        let groups: Vec<_> =
-            topology.groups.iter().map(|group| group.group).filter(is_reachable).collect();
-        crate::random::with_generator(|generator| groups.choose(generator))
-            .copied()
-            .unwrap_or(GroupId::CATALOG)
     }
 
     pub(crate) async fn call_data(

@@ -60,6 +60,8 @@ struct Partition {
     changed_sinces: FxHashMap<CollectionId, Timestamp>,
     is_changed: bool,
     received_at: Option<Instant>,
+    /// When a frame last raised `version` or `table_upper`.
+    advanced_at: Option<Instant>,
 }
 
 impl Entry {
@@ -179,11 +181,11 @@ impl FrontierCache {
         }
     }
 
-    /// Returns each partition with its generation and the time of its latest frame.
+    /// Returns each partition with its generation and the time at which it last advanced.
     pub fn list_partitions(&self) -> Vec<(GroupId, u64, Option<Instant>)> {
         self.partitions
             .iter()
-            .map(|(group, partition)| (*group, partition.generation, partition.received_at))
+            .map(|(group, partition)| (*group, partition.generation, partition.advanced_at))
             .collect()
     }
 
@@ -212,6 +214,9 @@ impl FrontierCache {
             }
         }
         let Some(partition) = self.partitions.get_mut(&group) else { return };
+        if frontier.version > partition.version || frontier.table_upper > partition.table_upper {
+            partition.advanced_at = Some(now);
+        }
         (partition.version, partition.received_at) =
             (partition.version.max(frontier.version), Some(now));
         // A frame with a lower shared upper is from a replica that lags.

@@ -1,9 +1,8 @@
 //! The task that keeps a watch subscribed.
 //!
-//! It subscribes to a partition on every replica, so a new leader's first frame needs no request, and
-//! no failure has to be detected first. The leader sends the state, and any replica may push commits.
+//! A watch has one subscription, on the best gateway. It moves when that node is no longer a near
+//! gateway, and when a partition stops advancing there, since the node may be cut off from its leader.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -17,13 +16,16 @@ use super::{FrontierOptions, Shared};
 use crate::Client;
 use crate::backoff::{Backoff, add_jitter, is_transient};
 use crate::client::Counters;
-use crate::transport::{Link, Reply, Subscription};
+use crate::transport::{Gateway, Link, Reply, Subscription};
 
 /// How often rejected subscriptions are repeated, and silent partitions looked for.
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
-/// A partition that is silent for this long may have replicas that the client does not know.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
-const REPLICA_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+/// A partition that does not advance for this long is tried on another node. The timeout doubles
+/// with each move that does not help, because the partition itself is then probably unavailable.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long a node is avoided after a stall, once another one has shown progress.
+const AVOIDANCE_PERIOD: Duration = Duration::from_secs(5);
 const MIN_LOOKUP_DELAY: Duration = Duration::from_millis(10);
 
 /// The partitions of one subscription, sorted, each with its generation.
@@ -34,8 +36,9 @@ pub(super) async fn run(client: Client, shared: Arc<Shared>, options: FrontierOp
         client: &client,
         shared: &shared,
         options,
-        subscriptions: BTreeMap::new(),
-        probe_demands: Vec::new(),
+        current: None,
+        stalls: Vec::new(),
+        stall_timeout: MIN_STALL_TIMEOUT,
     };
     let subscribe = async {
         loop {
@@ -58,42 +61,65 @@ struct Subscriber<'a> {
     client: &'a Client,
     shared: &'a Arc<Shared>,
     options: FrontierOptions,
-    subscriptions: BTreeMap<NodeId, (Generations, Subscription)>,
-    /// For the silent partitions whose leader may need a tunnel, which a probe finds out.
-    probe_demands: Vec<Arc<()>>,
+    current: Option<Stream>,
+    /// The nodes on which a partition has stalled, each with the time, oldest first.
+    stalls: Vec<(NodeId, Instant)>,
+    stall_timeout: Duration,
+}
+
+struct Stream {
+    node: NodeId,
+    generations: Generations,
+    subscription: Subscription,
+    /// When the watch moved to `node`.
+    started_at: Instant,
 }
 
 impl Subscriber<'_> {
     fn reconcile(&mut self) {
-        let router = self.client.router();
-        router.schedule_refresh_after(REPLICA_REFRESH_INTERVAL);
-        let partitions = self.shared.cache.lock().list_partitions();
-        let mut desired = BTreeMap::<NodeId, (Arc<Link>, Generations)>::new();
-        self.probe_demands.clear();
-        for (group, generation, received_at) in partitions {
-            if received_at.is_none_or(|received_at| {
-                Instant::from_std(received_at).elapsed() > SILENCE_TIMEOUT
-            }) {
-                router.schedule_refresh();
-                if router.list_replicas(group).iter().any(|(_, link)| link.has_failed()) {
-                    self.probe_demands.push(router.demand_probes(group));
-                }
-            }
-            for (node, link) in router.list_replicas(group) {
-                desired.entry(node).or_insert((link, Vec::new())).1.push((group, generation));
-            }
-        }
-        self.subscriptions.retain(|node, (generations, subscription)| {
-            subscription.is_open()
-                && desired.get(node).is_some_and(|(_, desired)| desired == generations)
-        });
-        for (node, (link, generations)) in desired {
-            if !self.subscriptions.contains_key(&node)
-                && link.ensure_ready()
-                && let Some(subscription) = self.subscribe(&link, generations.clone())
-            {
-                self.subscriptions.insert(node, (generations, subscription));
-            }
+        let (partitions, now) = (self.shared.cache.lock().list_partitions(), Instant::now());
+        let generations: Generations =
+            partitions.iter().map(|(group, generation, _)| (*group, *generation)).collect();
+        let Some(advanced_at) = partitions.iter().map(|(.., advanced_at)| *advanced_at).min()
+        else {
+            self.current = None;
+            return;
+        };
+        let gateways = self.client.router().list_gateways();
+        self.detect_stall(now, advanced_at.map(Instant::from_std), &gateways);
+        let current_node = self.current.as_ref().map(|stream| stream.node);
+        let get_cost = |gateway: &&Gateway| {
+            let stall_index = self.stalls.iter().position(|(node, _)| *node == gateway.node);
+            (stall_index, gateway.tier, Some(gateway.node) != current_node)
+        };
+        // A suspect node may resume, so its subscription stays until there is another gateway.
+        let Some(Gateway { node, link, .. }) = gateways.iter().min_by_key(get_cost) else { return };
+        let previous = self.current.take().filter(|stream| stream.node == *node);
+        let started_at = previous.as_ref().map_or(now, |stream| stream.started_at);
+        self.current = previous
+            .filter(|stream| stream.subscription.is_open() && stream.generations == generations)
+            .or_else(|| {
+                let subscription = self.subscribe(link, generations.clone())?;
+                Some(Stream { node: *node, generations, subscription, started_at })
+            });
+    }
+
+    /// `advanced_at` is the time since which one of the partitions has not advanced.
+    fn detect_stall(&mut self, now: Instant, advanced_at: Option<Instant>, gateways: &[Gateway]) {
+        let Some(stream) = &mut self.current else { return };
+        if advanced_at > Some(stream.started_at)
+            && advanced_at > now.checked_sub(MIN_STALL_TIMEOUT / 2)
+        {
+            self.stall_timeout = MIN_STALL_TIMEOUT;
+            self.stalls.retain(|(_, stalled_at)| now < *stalled_at + AVOIDANCE_PERIOD);
+        } else if now
+            >= stream.started_at.max(advanced_at.unwrap_or(stream.started_at)) + self.stall_timeout
+        {
+            self.stall_timeout = (self.stall_timeout * 2).min(MAX_STALL_TIMEOUT);
+            self.stalls.retain(|(node, _)| *node != stream.node);
+            self.stalls.push((stream.node, now));
+            stream.started_at = now;
+            gateways.iter().for_each(|gateway| gateway.link.check_service());
         }
     }
 

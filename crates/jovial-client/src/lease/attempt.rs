@@ -57,12 +57,6 @@ impl Lease {
         let mut request = Request::Data(build_request(placeholder));
         let (router, backoff) = (self.client.router(), Backoff::default());
         loop {
-            // A transaction that an unavailable participant leaves undecided would keep back the
-            // uppers of its tables on the healthy partitions.
-            if let Request::Data(DataRequest::Commit { parts, .. }) = &request {
-                let partitions: Vec<_> = parts.iter().map(|part| part.partition).collect();
-                self.client.wait_for_partitions(partitions, call.deadline).await?;
-            }
             let lease_token = self.get_lease_token()?;
             let attempt = OpenAttempt::begin(self.record());
             let result =

@@ -260,7 +260,7 @@ impl Client {
         }
         let timestamp = match time {
             ReadTime::At(timestamp) => timestamp,
-            ReadTime::Latest => self.get_latest_timestamp(collections().next(), deadline).await?,
+            ReadTime::Latest => self.get_timestamp_within(deadline).await?,
             ReadTime::Freshest => {
                 self.choose_timestamp(&list_collections(targets), time, deadline).await?
             }

@@ -139,7 +139,6 @@ impl Pager {
         let is_poll = time == ReadTime::Freshest && self.after.is_some();
         let max_wait = if is_poll { Duration::ZERO } else { MAX_UPPER_WAIT };
         let send = || async {
-            client.wait_for_partitions([self.partition], deadline).await?;
             let (call, request) = self.build_request(time, max_wait, deadline);
             Ok(request_page(client, call.without_overload_retries(), request).await?)
         };

@@ -34,22 +34,10 @@ impl Client {
                 Ok(find_freshest_timestamp(&self.describe_live_collections(collections).await?))
             }
             ReadTime::Latest | ReadTime::Freshest => {
-                let timestamp = self.get_latest_timestamp(collections.first(), deadline);
+                let timestamp = self.get_timestamp_within(deadline);
                 let sources = list_sources(collections);
                 Ok(tokio::try_join!(timestamp, self.describe_live_collections(&sources))?.0)
             }
-        }
-    }
-
-    /// Asks the leader of the partition of `nearby`, which the caller needs anyway.
-    pub(super) async fn get_latest_timestamp(
-        &self,
-        nearby: Option<&Collection>,
-        deadline: Instant,
-    ) -> Result<Timestamp> {
-        match nearby {
-            Some(collection) => self.get_timestamp_near(collection.partition(), deadline).await,
-            None => self.get_timestamp().await,
         }
     }
 

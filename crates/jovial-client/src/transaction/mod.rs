@@ -195,7 +195,7 @@ impl Transaction {
                 .collect();
             check_count("collection", placement.len(), MAX_TRANSACTION_COLLECTIONS)?;
             let parts = self.build_parts(writes, |collection| placement[&collection.id()].1)?;
-            let Some(partition) = parts.first().map(|coordinator| coordinator.partition) else {
+            let Some(partition) = parts.first().map(|part| part.partition) else {
                 return Err(Error::invalid("the transaction has no write and no precondition"));
             };
             let first_collection = self
@@ -243,7 +243,6 @@ impl Transaction {
         written.chain(read).chain(self.metadata_versions.iter().map(|(collection, _)| collection))
     }
 
-    /// Puts the part with the most rows first, so that the coordinator forwards the fewest bytes.
     fn build_parts(
         &self,
         writes: &[Write],
@@ -278,10 +277,6 @@ impl Transaction {
                 .filter(|reservation| reservation.partitions.contains(&part.partition))
                 .map(|reservation| reservation.id);
         }
-        let count_bytes = |part: &TransactionPart| {
-            part.writes.iter().map(|(_, rows)| rows.byte_count()).sum::<usize>()
-        };
-        parts.sort_by_cached_key(|part| std::cmp::Reverse(count_bytes(part)));
         Ok(parts)
     }
 

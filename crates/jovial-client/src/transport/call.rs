@@ -10,6 +10,8 @@ use jovial_types::{Error, ErrorKind, GroupId, NodeId, Result};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::monitor::Expectation;
+use super::policy::Destination;
 use super::response_check::check_response;
 use super::{Reply, Router};
 use crate::backoff::Backoff;
@@ -46,6 +48,10 @@ impl Call {
 
     pub fn with_max_wait(self, max_wait: Duration) -> Self {
         Self { max_wait, ..self }
+    }
+
+    pub(super) fn get_expectation(&self) -> Expectation {
+        if self.max_wait.is_zero() { Expectation::Prompt } else { Expectation::LongPoll }
     }
 }
 
@@ -96,7 +102,11 @@ impl Router {
         request: &mut Request,
         mut update_request: impl FnMut(&mut Request),
     ) -> Result<Response, Failure> {
-        check_request_size(request)?;
+        let request_bytes = check_request_size(request)?;
+        if let Request::Data(_) = request {
+            let destination = Destination::new(call.group, request, request_bytes);
+            return self.call_gateways(call, &destination, request, update_request).await;
+        }
         let mut attempt = AttemptState::new(call.effect, call.overload_budget);
         let send_until_decided = async {
             let backoff = Backoff::default();
@@ -108,7 +118,8 @@ impl Router {
                     std::future::pending::<()>().await;
                 }
                 update_request(request);
-                let Some(receiver) = link.send_request(request, call.deadline).await else {
+                let Some(receiver) = link.send_request(request, call.get_expectation()).await
+                else {
                     backoff.wait().await;
                     continue;
                 };
@@ -170,29 +181,10 @@ impl Router {
         let response = self.call(call, &mut Request::Control(request), |_| {}).await?;
         extract_response!(response, Response::Control(response) => response)
     }
-
-    /// Waits until the leader of `group` is not known to be unreachable. Connects to no node if it
-    /// is not.
-    pub async fn wait_until_available(
-        self: &Arc<Self>,
-        group: GroupId,
-        deadline: Instant,
-    ) -> Result<()> {
-        if self.get_leader(group).is_none_or(|(_, link)| link.has_failed()) {
-            let leader = self.wait_for_leader(group, None, Duration::ZERO);
-            tokio::time::timeout_at(deadline, leader).await.map_err(|_| {
-                Error::new(
-                    ErrorKind::Unavailable,
-                    format!("timed out: {}", self.describe_route(group)),
-                )
-            })?;
-        }
-        Ok(())
-    }
 }
 
 /// A node closes the connection on an oversized frame, which would disturb other calls.
-fn check_request_size(request: &Request) -> Result<()> {
+fn check_request_size(request: &Request) -> Result<usize> {
     let request_bytes =
         postcard::serialize_with_flavor(request, postcard::ser_flavors::Size::default())
             .expect("requests are serializable");
@@ -203,5 +195,5 @@ fn check_request_size(request: &Request) -> Result<()> {
             "request is too large: request_bytes={request_bytes}, limit={limit}"
         )));
     }
-    Ok(())
+    Ok(request_bytes)
 }

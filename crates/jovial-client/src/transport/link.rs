@@ -1,10 +1,11 @@
-//! The connection to one node. It is opened on demand, and reopened when it is lost.
+//! The connection to one node. It is opened on demand, and watches the node's health.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use jovial_net::{Connection, FrameReader, FrameSender, Hello, Purpose, Welcome};
 use jovial_proto::admin::AdminRequest;
+use jovial_proto::data::DataRequest;
 use jovial_proto::frontier::FrontierRequest;
 use jovial_proto::{Rejection, Request, Response, ResponseFrame};
 use jovial_types::{Error, ErrorKind, NodeId, Result};
@@ -12,29 +13,32 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot, watch};
-use tokio::time::{Instant, MissedTickBehavior};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::batch::SendBatch;
-use super::coalescing::{Coalescer, is_answered_promptly};
+use super::monitor::{Action, Expectation, Monitor, PROMPT_PING_DELAY, RoundTrips};
 use super::relay::RelaySelector;
-use super::silence::{SilenceMonitor, TICK_INTERVAL, Verdict};
+use super::selection::Phase;
 use super::tunnel::{self, TunnelHint};
 use crate::ClientConfig;
-use crate::backoff::{Backoff, add_jitter, align_instant};
+use crate::backoff::Backoff;
 
 /// A node is suspect once a connection has taken this long.
 const SLOW_CONNECT_DURATION: Duration = Duration::from_secs(2);
 /// A busy node is given time to finish a handshake, because a new one would add to its load.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(30);
-/// How often a lost connection that no call needs is tried. A node that returns leads again after
-/// two seconds, and its clients' handshakes would delay their calls if they all came only then.
-const IDLE_RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
-/// After this long without success, only a call makes it try.
-const IDLE_RECONNECT_DURATION: Duration = Duration::from_secs(600);
+/// How long a connection that is no gateway's stays open after its latest use.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A node that takes longer to read the timeline counts as cut off from the cluster.
+const SERVICE_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// Checks of the service are at least this far apart, and a multiple of their own latency.
+const MIN_SERVICE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_SERVICE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const SERVICE_CHECK_INTERVAL_PER_LATENCY: u32 = 4;
 /// How long a connection waits for its answers before it moves to a better relay.
-const DRAIN_TICKS: u32 = 8;
+const DRAIN_CHECK_COUNT: u32 = 8;
+const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(125);
 /// Above this, callers wait for the socket before they queue a request.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
@@ -53,11 +57,40 @@ pub(crate) struct Dialer {
     pub cluster_id: OnceLock<u64>,
     /// Signals a change in the health of a link or in a route.
     pub changed: Notify,
+    /// Wakes the task that selects the gateways.
+    pub link_changed: Notify,
 }
 
 impl Dialer {
     pub fn build_hello(&self) -> Hello {
         Hello { purpose: self.purpose, cluster_id: self.cluster_id.get().copied() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fault {
+    /// No connection opens, or the node is silent.
+    Unreachable,
+    /// The node responds, but cannot reach the cluster.
+    Isolated,
+}
+
+pub(crate) struct LinkStatus {
+    pub phase: Phase,
+    /// With the time at which it was found.
+    pub fault: Option<(Fault, Instant)>,
+    pub round_trip: Option<Duration>,
+    /// When the latest handshake began.
+    pub attempted_at: Option<Instant>,
+}
+
+impl LinkStatus {
+    pub fn is_healthy(&self) -> bool {
+        self.phase == Phase::Open && self.fault.is_none()
+    }
+
+    pub fn is_responsive(&self) -> bool {
+        self.phase == Phase::Open && !matches!(self.fault, Some((Fault::Unreachable, _)))
     }
 }
 
@@ -70,11 +103,13 @@ struct Shared {
     address: String,
     dialer: Arc<Dialer>,
     state: Mutex<State>,
-    batch: SendBatch,
     /// Asks the task to connect.
     demand: Notify,
-    /// Tells the task that a response is expected.
-    expectation: Notify,
+    /// Asks the task to poll the monitor.
+    monitor_changed: Notify,
+    service_check_demand: Notify,
+    /// Set while the calls that wait for this node should be sent to another.
+    is_abandoned: watch::Sender<bool>,
     tunnel_hints: watch::Sender<Option<TunnelHint>>,
 }
 
@@ -88,43 +123,63 @@ pub(crate) struct ExpectedNode {
 
 #[derive(Default)]
 struct State {
-    sender: Option<FrameSender>,
-    /// The identity of the node that `sender` leads to.
-    welcome: Welcome,
+    session: Option<Session>,
     expected_node: Option<ExpectedNode>,
     /// Why the latest connection or attempt to connect failed, or why the node is suspect.
     failure: Option<Error>,
     /// Since when there has been a `failure` without interruption.
     failed_at: Option<Instant>,
+    /// Since when the checks of the node's service have failed.
+    isolated_at: Option<Instant>,
+    /// When the latest such check succeeded.
+    served_at: Option<Instant>,
+    /// Set from the demand for a connection until the attempt ends.
+    connecting_since: Option<Instant>,
+    attempted_at: Option<Instant>,
+    /// The latest use that needs this node in particular.
+    used_at: Option<Instant>,
+    round_trips: RoundTrips,
+    /// Ids continue across connections, so that a [`Subscription`] never matches a later one.
     last_id: u64,
-    /// An entry stays until its response arrives or the connection closes, even if cancelled.
-    /// It has the time of the send if the latency of the reply shows the load.
-    requests: FxHashMap<u64, (oneshot::Sender<Reply>, Option<Instant>)>,
-    coalescer: Coalescer,
-    subscriptions: FxHashMap<u64, FrameHandler>,
-    is_ticking: bool,
 }
 
-impl State {
-    /// Returns the id of the queued request, or `None` if none of it was sent.
-    fn send_request(&mut self, request: &Request) -> Option<u64> {
-        self.last_id += 1;
-        // A tuple has the encoding of `RequestFrame`, and borrows the request.
-        self.sender.as_ref()?.send(&(self.last_id, request)).ok()?;
-        Some(self.last_id)
+/// An open connection.
+struct Session {
+    sender: FrameSender,
+    welcome: Welcome,
+    /// An entry stays until its response arrives or the connection closes, even if cancelled.
+    requests: FxHashMap<u64, (oneshot::Sender<Reply>, Expectation)>,
+    /// How many of `requests` expect a prompt answer.
+    prompt_count: usize,
+    subscriptions: FxHashMap<u64, FrameHandler>,
+    ping_id: Option<u64>,
+    monitor: Monitor,
+    /// When the task polls `monitor` next.
+    poll_at: Instant,
+}
+
+impl Session {
+    fn get_expectation(&self) -> Expectation {
+        if self.prompt_count > 0 || !self.subscriptions.is_empty() {
+            Expectation::Prompt
+        } else if self.requests.is_empty() {
+            Expectation::Nothing
+        } else {
+            Expectation::LongPoll
+        }
     }
 }
 
 impl Link {
     pub fn new(address: String, dialer: Arc<Dialer>) -> Self {
-        let (demand, expectation) = (Notify::new(), Notify::new());
         let shared = Arc::new(Shared {
             address,
             dialer,
             state: Mutex::default(),
-            batch: SendBatch::default(),
-            demand,
-            expectation,
+            demand: Notify::new(),
+            monitor_changed: Notify::new(),
+            service_check_demand: Notify::new(),
+            is_abandoned: watch::Sender::new(false),
             tunnel_hints: watch::Sender::default(),
         });
         let task = shared.dialer.runtime.spawn(shared.clone().maintain_connection());
@@ -139,25 +194,111 @@ impl Link {
     pub fn set_expected_node(&self, expected: Option<ExpectedNode>) {
         let mut state = self.shared.state.lock();
         state.expected_node = expected;
-        if let Err(error) = self.shared.check_identity(&state, state.welcome)
-            && let Some(sender) = state.sender.take()
-        {
-            sender.close();
-            state.failure = Some(error);
+        let Some(session) = &state.session else { return };
+        if let Err(error) = self.shared.check_identity(&state, session.welcome) {
+            self.shared.close_connection(&mut state);
+            drop(state);
+            self.shared.set_failure(Some(error));
         }
     }
 
-    /// Returns whether the node is connected and responsive. Starts to connect if it is not.
+    /// Starts to connect, unless the link is connected or connecting.
+    pub fn connect(&self) {
+        self.shared.demand_connection(&mut self.shared.state.lock());
+    }
+
+    /// Returns whether the node is connected and responsive. Starts to connect if it is not, and
+    /// keeps the connection open for a while.
     pub fn ensure_ready(&self) -> bool {
-        let state = self.shared.state.lock();
-        if state.sender.is_none() {
-            self.shared.demand.notify_one();
+        let mut state = self.shared.state.lock();
+        state.used_at = Some(Instant::now());
+        self.shared.demand_connection(&mut state);
+        state.session.is_some() && state.failure.is_none()
+    }
+
+    /// Undoes the effect of [`Self::ensure_ready`] on [`Self::close_if_idle`].
+    pub fn release(&self) {
+        self.shared.state.lock().used_at = None;
+        self.shared.dialer.link_changed.notify_one();
+    }
+
+    /// Closes the connection once it is measured and unused. Returns whether it is closed.
+    pub fn close_if_idle(&self) -> bool {
+        let mut state = self.shared.state.lock();
+        let Some(session) = &state.session else { return state.connecting_since.is_none() };
+        let is_idle = session.monitor.is_measured()
+            && session.subscriptions.is_empty()
+            && session.requests.values().all(|(responder, _)| responder.is_closed())
+            && state.used_at.is_none_or(|used_at| used_at.elapsed() >= IDLE_TIMEOUT);
+        if is_idle {
+            self.shared.close_connection(&mut state);
+            self.shared.dialer.link_changed.notify_one();
         }
-        state.sender.is_some() && state.failure.is_none()
+        is_idle
+    }
+
+    pub fn get_status(&self) -> LinkStatus {
+        let state = self.shared.state.lock();
+        let phase = match (&state.session, state.connecting_since) {
+            (Some(_), _) => Phase::Open,
+            (None, Some(since)) => Phase::Connecting { since },
+            (None, None) => Phase::Closed,
+        };
+        let isolation = state.isolated_at.map(|since| (Fault::Isolated, since));
+        let fault = state.failed_at.map(|since| (Fault::Unreachable, since)).or(isolation);
+        LinkStatus {
+            phase,
+            fault,
+            round_trip: state.round_trips.get_minimum(),
+            attempted_at: state.attempted_at,
+        }
+    }
+
+    /// Starts from the distance that `other`, a link to the same node, has measured.
+    pub fn inherit_round_trips(&self, other: &Self) {
+        let round_trips = other.shared.state.lock().round_trips.clone();
+        self.shared.state.lock().round_trips = round_trips;
+    }
+
+    /// Returns whether the node has sent anything since `instant`. Pings it otherwise.
+    pub fn confirm_response_since(&self, instant: Instant) -> bool {
+        let mut state = self.shared.state.lock();
+        let Some(session) = &mut state.session else { return false };
+        let has_responded = session.monitor.last_input_at() >= instant;
+        if !has_responded {
+            session.monitor.request_ping(Instant::now());
+            self.shared.monitor_changed.notify_one();
+        }
+        has_responded
+    }
+
+    /// Returns whether the node has reached the cluster since `instant`. Checks that otherwise.
+    pub fn confirm_service_since(&self, instant: Instant) -> bool {
+        let has_served = self.shared.state.lock().served_at >= Some(instant);
+        if !has_served {
+            self.check_service();
+        }
+        has_served
+    }
+
+    /// Finds out in the background whether the node reaches the cluster.
+    pub fn check_service(&self) {
+        self.shared.service_check_demand.notify_one();
+    }
+
+    pub fn set_abandoned(&self, is_abandoned: bool) {
+        self.shared
+            .is_abandoned
+            .send_if_modified(|it| std::mem::replace(it, is_abandoned) != is_abandoned);
+    }
+
+    /// Completes when the node has a fault and a standby works.
+    pub async fn wait_until_abandoned(&self) {
+        let _ = self.shared.is_abandoned.subscribe().wait_for(|is_abandoned| *is_abandoned).await;
     }
 
     pub fn is_connected(&self) -> bool {
-        self.shared.state.lock().sender.is_some()
+        self.shared.state.lock().session.is_some()
     }
 
     /// Returns why the node is unreachable or suspect, if it is.
@@ -186,41 +327,28 @@ impl Link {
     pub async fn send_request(
         &self,
         request: &Request,
-        deadline: Instant,
+        expectation: Expectation,
     ) -> Option<oneshot::Receiver<Reply>> {
-        let now = Instant::now();
-        let window = self.shared.state.lock().coalescer.get_window(request);
-        let send_at = align_instant(now, window.min(deadline.saturating_duration_since(now) / 2));
-        if send_at > now {
-            self.shared.batch.wait_for_release(send_at).await;
-        }
-        let sender = self.shared.state.lock().sender.clone()?;
-        sender.wait_for_capacity(MAX_QUEUED_BYTES).await;
-        let mut state = self.shared.state.lock();
-        let id = state.send_request(request)?;
-        let (responder, receiver) = oneshot::channel();
-        state.requests.insert(id, (responder, is_answered_promptly(request).then(Instant::now)));
-        self.shared.start_ticking(&mut state);
-        Some(receiver)
+        self.shared.send_request(request, expectation).await
     }
 
-    /// Sends `request` once, connecting first if necessary. Fails at once if the node is known to
-    /// be unreachable.
+    /// Sends `request` once, connecting first if necessary.
     pub async fn exchange_once(&self, request: &Request, timeout: Duration) -> Result<Reply> {
-        let deadline = Instant::now() + timeout;
         let exchange = async {
+            self.connect();
             loop {
                 let changed = self.shared.dialer.changed.notified();
-                if self.ensure_ready() || self.has_failed() && self.is_connected() {
-                    return self.send_request(request, deadline).await?.await.ok();
+                if let Some(receiver) = self.send_request(request, Expectation::Prompt).await {
+                    return receiver.await.ok();
                 }
-                if self.has_failed() {
+                if self.get_status().phase == Phase::Closed && self.has_failed() {
                     return None;
                 }
+                self.connect();
                 changed.await;
             }
         };
-        let reply = tokio::time::timeout_at(deadline, exchange).await.ok().flatten();
+        let reply = tokio::time::timeout(timeout, exchange).await.ok().flatten();
         reply.ok_or_else(|| self.get_failure().unwrap_or_else(|| self.shared.describe_silence()))
     }
 
@@ -231,9 +359,12 @@ impl Link {
         handle_frame: impl Fn(Reply, usize) + Send + Sync + 'static,
     ) -> Option<Subscription> {
         let mut state = self.shared.state.lock();
-        let id = state.send_request(&Request::Frontier(request))?;
-        state.subscriptions.insert(id, Arc::new(handle_frame));
-        self.shared.start_ticking(&mut state);
+        let id = self.shared.enqueue_request(
+            &mut state,
+            &Request::Frontier(request),
+            Expectation::Prompt,
+        )?;
+        state.session.as_mut()?.subscriptions.insert(id, Arc::new(handle_frame));
         Some(Subscription { shared: self.shared.clone(), id })
     }
 }
@@ -247,25 +378,70 @@ pub(crate) struct Subscription {
 impl Subscription {
     /// Returns `false` once the node has rejected the subscription or its connection has closed.
     pub fn is_open(&self) -> bool {
-        self.shared.state.lock().subscriptions.contains_key(&self.id)
+        let state = self.shared.state.lock();
+        state.session.as_ref().is_some_and(|session| session.subscriptions.contains_key(&self.id))
     }
 }
 
 impl Drop for Subscription {
     fn drop(&mut self) {
         let mut state = self.shared.state.lock();
-        if state.subscriptions.remove(&self.id).is_some() {
+        if state
+            .session
+            .as_mut()
+            .and_then(|session| session.subscriptions.remove(&self.id))
+            .is_some()
+        {
             let request = FrontierRequest::Unsubscribe { subscription: self.id };
-            state.send_request(&Request::Frontier(request));
+            self.shared.enqueue_request(
+                &mut state,
+                &Request::Frontier(request),
+                Expectation::Nothing,
+            );
         }
     }
 }
 
 impl Shared {
-    fn start_ticking(&self, state: &mut State) {
-        if !std::mem::replace(&mut state.is_ticking, true) {
-            self.expectation.notify_one();
+    fn demand_connection(&self, state: &mut State) {
+        if state.session.is_none() && state.connecting_since.is_none() {
+            state.connecting_since = Some(Instant::now());
+            self.demand.notify_one();
         }
+    }
+
+    async fn send_request(
+        &self,
+        request: &Request,
+        expectation: Expectation,
+    ) -> Option<oneshot::Receiver<Reply>> {
+        let sender = self.state.lock().session.as_ref()?.sender.clone();
+        sender.wait_for_capacity(MAX_QUEUED_BYTES).await;
+        let mut state = self.state.lock();
+        let id = self.enqueue_request(&mut state, request, expectation)?;
+        let (session, (responder, receiver)) = (state.session.as_mut()?, oneshot::channel());
+        session.requests.insert(id, (responder, expectation));
+        session.prompt_count += usize::from(expectation == Expectation::Prompt);
+        Some(receiver)
+    }
+
+    /// Returns the id of the queued request, or `None` if none of it was sent.
+    fn enqueue_request(
+        &self,
+        state: &mut State,
+        request: &Request,
+        expectation: Expectation,
+    ) -> Option<u64> {
+        let (session, now) = (state.session.as_mut()?, Instant::now());
+        state.last_id += 1;
+        // A tuple has the encoding of `RequestFrame`, and borrows the request.
+        let byte_count = session.sender.send(&(state.last_id, request)).ok()?;
+        let raises_expectation = expectation > session.get_expectation();
+        session.monitor.record_request(now, byte_count, raises_expectation);
+        if raises_expectation && session.poll_at > now + PROMPT_PING_DELAY {
+            self.monitor_changed.notify_one();
+        }
+        Some(state.last_id)
     }
 
     fn check_identity(&self, state: &State, actual: Welcome) -> Result<()> {
@@ -285,6 +461,7 @@ impl Shared {
         state.failure = failure;
         drop(state);
         self.dialer.changed.notify_waiters();
+        self.dialer.link_changed.notify_one();
     }
 
     /// A tunnel replaces a failed connection, also one in a tunnel whose follower has failed.
@@ -302,7 +479,7 @@ impl Shared {
                 replacement = self.replace_failed_connection() => Some(replacement),
             };
             tracing::warn!(node = self.address, "reaching a leader through another node");
-            self.close_connection(None);
+            self.close_connection(&mut self.state.lock());
         }
     }
 
@@ -332,24 +509,32 @@ impl Shared {
     }
 
     async fn reconnect_on_demand(&self) -> std::convert::Infallible {
-        let (mut backoff, mut lost_at) = (None, None);
+        let mut backoff = None;
         loop {
-            self.wait_for_demand(lost_at).await;
+            while self.state.lock().connecting_since.is_none() {
+                self.demand.notified().await;
+            }
             let started_at = Instant::now();
+            self.state.lock().attempted_at = Some(started_at);
             let better_relay = self.dialer.relays.watch_for_better_relay().await;
             let relay = self.dialer.relays.get_relay();
             let failure = match self.open_connection().await {
                 Ok(connection) => {
-                    let failure = self.serve_connection(connection, better_relay).await;
-                    (backoff, lost_at) = (None, Some(Instant::now()));
-                    failure
+                    backoff = None;
+                    self.serve_connection(connection, better_relay).await
                 }
-                Err(error) => Some(error),
+                Err(error) => {
+                    let mut state = self.state.lock();
+                    (state.connecting_since, state.failure) = (None, Some(error.clone()));
+                    state.failed_at.get_or_insert_with(Instant::now);
+                    Some(error)
+                }
             };
             // A lost relay says nothing about the node, so it starts no search for other leaders.
             let Some(failure) = failure.filter(|_| !relay.is_some_and(|relay| relay.is_closed()))
             else {
-                self.set_failure(None);
+                self.dialer.changed.notify_waiters();
+                self.dialer.link_changed.notify_one();
                 continue;
             };
             tracing::debug!(%failure, "link failed");
@@ -359,19 +544,8 @@ impl Shared {
         }
     }
 
-    /// Waits for a reason to connect. `lost_at` is when the previous connection ended.
-    async fn wait_for_demand(&self, lost_at: Option<Instant>) {
-        // A lease has seconds of slack, so its renewal can wait for a handshake.
-        let is_eager = self.dialer.purpose == Purpose::Client
-            && lost_at.is_some_and(|lost_at| lost_at.elapsed() < IDLE_RECONNECT_DURATION);
-        tokio::select! {
-            () = self.demand.notified() => {}
-            () = tokio::time::sleep(add_jitter(IDLE_RECONNECT_INTERVAL)), if is_eager => {}
-        }
-    }
-
     async fn open_connection(&self) -> Result<Connection> {
-        let hello = self.dialer.build_hello();
+        let (hello, started_at) = (self.dialer.build_hello(), Instant::now());
         let connect = self.dialer.relays.connect(&self.address, &self.dialer.config, &hello);
         let mut connect = std::pin::pin!(tokio::time::timeout(CONNECT_TIMEOUT, connect));
         let result = match tokio::time::timeout(SLOW_CONNECT_DURATION, &mut connect).await {
@@ -382,133 +556,199 @@ impl Shared {
             }
         };
         let connection = result.map_err(|_| self.describe_silence())??;
-        self.check_identity(&self.state.lock(), connection.welcome())?;
+        let mut state = self.state.lock();
+        self.check_identity(&state, connection.welcome())?;
+        // An upper bound, until the first ping is answered.
+        if state.round_trips.get_minimum().is_none() {
+            state.round_trips.record_sample(Instant::now(), started_at.elapsed());
+        }
         Ok(connection)
     }
 
     /// Returns why the connection ended, after failing its requests and subscriptions, or `None` if
-    /// it was closed because `better_path` completed.
+    /// this side closed it, as it does when `better_path` completes.
     async fn serve_connection(
         &self,
         connection: Connection,
         better_path: impl Future<Output = ()>,
     ) -> Option<Error> {
-        let (coalescer, welcome) = (Coalescer::new(connection.is_relayed()), connection.welcome());
+        let (welcome, now) = (connection.welcome(), Instant::now());
         let (mut reader, sender) = connection.split(MAX_RESPONSE_BYTES);
         {
             let mut state = self.state.lock();
+            state.connecting_since = None;
             if let Err(error) = self.check_identity(&state, welcome) {
                 return Some(error);
             }
-            (state.sender, state.welcome, state.coalescer) =
-                (Some(sender.clone()), welcome, coalescer);
+            state.session = Some(Session {
+                sender,
+                welcome,
+                requests: FxHashMap::default(),
+                prompt_count: 0,
+                subscriptions: FxHashMap::default(),
+                ping_id: None,
+                monitor: Monitor::new(now),
+                poll_at: now,
+            });
         }
         self.set_failure(None);
-        let failure = tokio::select! {
-            Err(error) = self.receive_frames(&mut reader, &sender) => {
-                let message = format!("lost the connection to {}: {error}", self.address);
-                Some(Error::new(ErrorKind::Unavailable, message))
-            }
+        let error = tokio::select! {
+            biased;
+            result = self.receive_frames(&mut reader) => result.err(),
+            never = self.check_service_on_demand() => match never {},
             () = async { better_path.await; self.drain_requests().await } => None,
         };
-        self.close_connection(failure.clone());
-        failure
+        let mut state = self.state.lock();
+        let error = error.filter(|_| state.session.is_some());
+        self.close_connection(&mut state);
+        let message = format!("lost the connection to {}: {}", self.address, error?);
+        Some(Error::new(ErrorKind::Unavailable, message))
     }
 
     /// Fails the requests and the subscriptions of the connection, if there is one.
-    fn close_connection(&self, failure: Option<Error>) {
-        let mut state = self.state.lock();
-        state.sender.as_ref().inspect(|sender| sender.close());
-        let State { last_id, failed_at, expected_node, .. } = *state;
-        *state = State { last_id, failure, failed_at, expected_node, ..State::default() };
+    fn close_connection(&self, state: &mut State) {
+        if let Some(session) = state.session.take() {
+            session.sender.close();
+            self.monitor_changed.notify_one();
+        }
     }
 
     /// Waits briefly for a moment at which no request would have to be sent again.
     async fn drain_requests(&self) {
-        for _ in 0..DRAIN_TICKS {
-            if self.state.lock().requests.is_empty() {
+        for _ in 0..DRAIN_CHECK_COUNT {
+            if self.state.lock().session.as_ref().is_none_or(|it| it.requests.is_empty()) {
                 return;
             }
-            tokio::time::sleep(TICK_INTERVAL).await;
+            tokio::time::sleep(DRAIN_CHECK_INTERVAL).await;
         }
     }
 
-    async fn receive_frames(
-        &self,
-        reader: &mut FrameReader,
-        sender: &FrameSender,
-    ) -> std::io::Result<std::convert::Infallible> {
-        let mut ticks = tokio::time::interval(TICK_INTERVAL);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut monitor = SilenceMonitor::default();
-        let mut is_ticking = false;
+    /// Reads the timeline through the node, on demand, and repeatedly while that fails.
+    async fn check_service_on_demand(&self) -> std::convert::Infallible {
         loop {
+            if self.state.lock().isolated_at.is_none() {
+                self.service_check_demand.notified().await;
+            }
+            let (request, started_at) = (Request::Data(DataRequest::GetTimestamp), Instant::now());
+            let mut reply = std::pin::pin!(async {
+                self.send_request(&request, Expectation::LongPoll).await?.await.ok()
+            });
+            let reply = match tokio::time::timeout(SERVICE_CHECK_TIMEOUT, &mut reply).await {
+                Ok(reply) => reply,
+                Err(_) => {
+                    self.record_service(false);
+                    reply.await
+                }
+            };
+            match reply {
+                Some(Ok(_)) => self.record_service(true),
+                Some(Err(Rejection::Failed(error))) => {
+                    self.record_service(error.kind != ErrorKind::Unavailable)
+                }
+                Some(Err(_)) => self.record_service(false),
+                None => {}
+            }
+            let interval = started_at.elapsed() * SERVICE_CHECK_INTERVAL_PER_LATENCY;
+            let interval = interval.clamp(MIN_SERVICE_CHECK_INTERVAL, MAX_SERVICE_CHECK_INTERVAL);
+            tokio::time::sleep_until(started_at + interval).await;
+        }
+    }
+
+    fn record_service(&self, is_served: bool) {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        if is_served {
+            (state.served_at, state.isolated_at) = (Some(now), None);
+        } else {
+            state.isolated_at.get_or_insert(now);
+        }
+        self.dialer.link_changed.notify_one();
+    }
+
+    /// Returns `Ok` once this side has closed the connection.
+    async fn receive_frames(&self, reader: &mut FrameReader) -> std::io::Result<()> {
+        let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        loop {
+            // Input comes first, so that a pause of this process is not held against the node.
             tokio::select! {
                 biased;
                 result = reader.fill_buffer() => {
                     result?;
-                    if monitor.record_input() {
-                        self.set_failure(None);
-                    }
+                    self.record_input();
                     while let Some(frame) = reader.take_buffered()? {
                         self.dispatch_frame(frame, reader.last_frame_bytes())?;
                     }
+                    continue;
                 }
-                () = self.expectation.notified(), if !is_ticking => {
-                    ticks.reset();
-                    (monitor.has_input, is_ticking) = (false, true);
-                }
-                _ = ticks.tick(), if is_ticking => {
-                    is_ticking = self.handle_tick(&mut monitor, sender)?;
-                }
+                () = self.monitor_changed.notified() => {}
+                () = &mut timer => {}
             }
+            let Some(poll_at) = self.poll_monitor()? else { return Ok(()) };
+            timer.as_mut().reset(poll_at);
+        }
+    }
+
+    fn record_input(&self) {
+        let record = |session: &mut Session| session.monitor.record_input(Instant::now());
+        let was_suspect = self.state.lock().session.as_mut().is_some_and(record);
+        if was_suspect {
+            self.set_failure(None);
+            self.monitor_changed.notify_one();
         }
     }
 
     fn dispatch_frame(&self, frame: ResponseFrame, frame_bytes: usize) -> std::io::Result<()> {
-        let ResponseFrame { id, result } = frame;
-        let mut state = self.state.lock();
-        if let Some((responder, sent_at)) = state.requests.remove(&id) {
-            sent_at.inspect(|sent_at| state.coalescer.record_latency(sent_at.elapsed()));
+        let (ResponseFrame { id, result }, mut state) = (frame, self.state.lock());
+        let State { session: Some(session), round_trips, .. } = &mut *state else { return Ok(()) };
+        if let Some((responder, expectation)) = session.requests.remove(&id) {
+            session.prompt_count -= usize::from(expectation == Expectation::Prompt);
             drop(state);
             let _ = responder.send(result);
-        } else if let Some(handle_frame) = state.subscriptions.get(&id).cloned() {
+        } else if let Some(handle_frame) = session.subscriptions.get(&id).cloned() {
             if result.is_err() {
-                state.subscriptions.remove(&id);
+                session.subscriptions.remove(&id);
             }
             drop(state);
             handle_frame(result, frame_bytes);
+        } else if session.ping_id == Some(id) {
+            if session.monitor.record_pong(Instant::now(), round_trips) {
+                self.dialer.link_changed.notify_one();
+            }
+            self.monitor_changed.notify_one();
         } else if let (0, Err(Rejection::Failed(error))) = (id, result) {
             return Err(std::io::Error::other(error));
         }
         Ok(())
     }
 
-    /// Pings, suspects or gives up on a silent node. Returns whether a response is still expected.
-    fn handle_tick(
-        &self,
-        monitor: &mut SilenceMonitor,
-        sender: &FrameSender,
-    ) -> std::io::Result<bool> {
-        let mut state = self.state.lock();
-        let has_requests = !state.requests.is_empty();
-        if !has_requests && state.subscriptions.is_empty() {
-            state.is_ticking = false;
-            return Ok(false);
-        }
-        if !monitor.has_input {
-            self.dialer.relays.report_silence();
-        }
-        match monitor.handle_tick(has_requests, sender.queued_bytes()) {
-            Verdict::Wait => {}
-            Verdict::Ping => drop(state.send_request(&Request::Admin(AdminRequest::Ping))),
-            Verdict::Suspect => {
-                drop(state);
-                self.set_failure(Some(self.describe_silence()));
+    /// Pings, suspects or gives up on the node. Returns the time of the next call, or `None` if the
+    /// connection is closed.
+    fn poll_monitor(&self) -> std::io::Result<Option<Instant>> {
+        loop {
+            let (mut state, now) = (self.state.lock(), Instant::now());
+            let State { session: Some(session), round_trips, last_id, .. } = &mut *state else {
+                return Ok(None);
+            };
+            let (expectation, queued_bytes) =
+                (session.get_expectation(), session.sender.queued_bytes());
+            match session.monitor.poll(now, expectation, queued_bytes, round_trips) {
+                Action::WaitUntil(poll_at) => {
+                    session.poll_at = poll_at;
+                    return Ok(Some(poll_at));
+                }
+                Action::Ping => {
+                    *last_id += 1;
+                    session.ping_id = Some(*last_id);
+                    session.sender.enqueue(&(*last_id, Request::Admin(AdminRequest::Ping)))?;
+                    session.sender.flush();
+                }
+                Action::Suspect => {
+                    drop(state);
+                    self.dialer.relays.report_silence();
+                    self.set_failure(Some(self.describe_silence()));
+                }
+                Action::Close => return Err(std::io::ErrorKind::TimedOut.into()),
             }
-            Verdict::Close => return Err(std::io::ErrorKind::TimedOut.into()),
         }
-        Ok(true)
     }
 }
 

@@ -1,24 +1,29 @@
-//! Delivery of requests to the leaders of groups.
+//! Delivery of requests through gateways.
 //!
-//! A slow answer is never abandoned because it is slow. Silence only starts a search for the
-//! group's leader among its other replicas, and the request is sent again only if that finds
-//! another leader or the connection closes.
+//! Any node serves any request, so a client connects to a few near ones (`selection`, `gateways`),
+//! and picks one of them for each send (`policy`). A slow answer is never abandoned because it is
+//! slow. A request is sent to another gateway only if its own rejects it, closes the connection, or
+//! is silent or cut off while a standby is not (`monitor`, `attempt`).
 
-mod batch;
+mod attempt;
 mod call;
-mod coalescing;
 mod connector;
+mod gateways;
 mod leader_wait;
 mod link;
+mod monitor;
+mod outage;
+mod policy;
 mod probe;
 mod relay;
 mod response_check;
 mod router;
-mod silence;
+mod selection;
 mod tunnel;
 
 pub(crate) use call::{Call, Failure, extract_response};
 pub use connector::Connector;
 pub(crate) use connector::TcpConnector;
+pub(crate) use gateways::Gateway;
 pub(crate) use link::{Dialer, Link, Reply, Subscription};
 pub(crate) use router::Router;

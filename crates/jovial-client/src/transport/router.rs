@@ -1,9 +1,10 @@
-//! The best known leader of each group, and the links to the nodes.
+//! The topology, the links to the nodes, and which of them are the gateways.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::StreamExt;
 use jovial_net::{Purpose, SeedAnswers};
 use jovial_proto::control::{ControlRequest, ControlResponse, Topology};
 use jovial_proto::{Rejection, Request, Response};
@@ -12,16 +13,27 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
+use super::gateways::{Gateway, GatewaySelector};
 use super::leader_wait::LeaderWaits;
 use super::link::ExpectedNode;
+use super::outage::Outages;
+use super::policy::{self, Affinity, Destination};
 use super::relay::RelaySelector;
+use super::selection::Phase;
 use super::{Dialer, Link, probe};
 use crate::ClientConfig;
+use crate::backoff::add_jitter;
 
+const GATEWAY_COUNT: usize = 3;
+/// The leader hints are refreshed once they are this old, while calls use them.
+const MAX_HINT_AGE: Duration = Duration::from_secs(4);
+/// The direct link may change its node once it has been unused for this long.
+const DIRECT_LINK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Background refreshes of the topology are at least this far apart.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -32,6 +44,10 @@ pub(crate) struct Router {
     dialer: Arc<Dialer>,
     state: Mutex<State>,
     pub(super) leader_waits: LeaderWaits,
+    pub(super) outages: Outages,
+    has_gateway: watch::Sender<bool>,
+    seed: u64,
+    _selector: AbortOnDropHandle<()>,
 }
 
 #[derive(Default)]
@@ -40,7 +56,15 @@ struct State {
     /// By address: the configured seeds and the nodes of `topology`.
     links: BTreeMap<String, Arc<Link>>,
     nodes: FxHashMap<NodeId, Arc<Link>>,
+    /// Best first.
+    gateways: Vec<Gateway>,
+    /// A leader that bulk requests reach directly although it is no gateway, and its latest use.
+    direct: Option<(NodeId, Instant)>,
+    /// The nodes whose calls are being sent elsewhere.
+    abandoned: Vec<NodeId>,
     leaders: FxHashMap<GroupId, NodeId>,
+    /// When the leader hints of `topology` are too old.
+    hints_expire_at: Option<Instant>,
     /// The groups that have a probe task. Each caller that waits for the task has a clone.
     probes: FxHashMap<GroupId, Arc<()>>,
     /// When the latest background refresh started, and whether it is running.
@@ -50,25 +74,87 @@ struct State {
 /// A node and the link to it.
 pub(crate) type Route = (NodeId, Arc<Link>);
 
+impl State {
+    /// Returns the direct link if it leads to the leader of `destination`. A bulk request opens it
+    /// for its successors, and passes through a gateway meanwhile.
+    fn use_direct_link(&mut self, destination: &Destination, now: Instant) -> Option<Route> {
+        let (Affinity::Bulk, [group]) = (destination.affinity, &destination.groups[..]) else {
+            return None;
+        };
+        let leader = policy::get_leader(self.topology.get_group(*group)?);
+        let is_taken = |(node, used_at)| node != leader && now < used_at + DIRECT_LINK_TIMEOUT;
+        if self.gateways.iter().any(|it| it.node == leader) || self.direct.is_some_and(is_taken) {
+            return None;
+        }
+        let link = self.nodes.get(&leader)?;
+        if let Some((previous, _)) = self.direct.replace((leader, now)).filter(|it| it.0 != leader)
+        {
+            self.nodes.get(&previous).inspect(|link| link.release());
+        }
+        let is_usable = link.ensure_ready()
+            && link.get_status().is_healthy()
+            && !self.abandoned.contains(&leader);
+        is_usable.then(|| (leader, link.clone()))
+    }
+}
+
 impl Router {
     /// Returns a router whose connections are served by `runtime`.
     pub fn new(config: ClientConfig, purpose: Purpose, runtime: Handle) -> Arc<Self> {
-        let (cluster_id, changed) =
-            (config.cluster_id.map_or_else(OnceLock::new, OnceLock::from), Notify::new());
+        Self::with_seed(config, purpose, runtime, crate::random::draw())
+    }
+
+    fn with_seed(config: ClientConfig, purpose: Purpose, runtime: Handle, seed: u64) -> Arc<Self> {
+        let cluster_id = config.cluster_id.map_or_else(OnceLock::new, OnceLock::from);
         let relays = RelaySelector::start(&config, purpose, &runtime);
-        let dialer = Arc::new(Dialer { config, purpose, runtime, relays, cluster_id, changed });
+        let (changed, link_changed) = (Notify::new(), Notify::new());
+        let dialer = Arc::new(Dialer {
+            config,
+            purpose,
+            runtime,
+            relays,
+            cluster_id,
+            changed,
+            link_changed,
+        });
         let open_link = |address: &String| Arc::new(Link::new(address.clone(), dialer.clone()));
         let links =
             dialer.config.store.iter().map(|seed| (seed.clone(), open_link(seed))).collect();
         let state = Mutex::new(State { links, ..State::default() });
-        Arc::new(Self { dialer, state, leader_waits: LeaderWaits::default() })
+        let selector = match purpose {
+            Purpose::Client => GatewaySelector::new(GATEWAY_COUNT, seed, true),
+            _ => GatewaySelector::new(0, seed, false),
+        };
+        Arc::new_cyclic(|router| {
+            let task = dialer.runtime.spawn(selector.run(router.clone(), dialer.clone()));
+            Self {
+                dialer,
+                state,
+                leader_waits: LeaderWaits::default(),
+                outages: Outages::default(),
+                has_gateway: watch::Sender::new(false),
+                seed,
+                _selector: AbortOnDropHandle::new(task),
+            }
+        })
     }
 
     /// Returns a router with the same routes and its own connections.
     pub fn fork(&self, purpose: Purpose, runtime: Handle) -> Arc<Self> {
-        let router = Self::new(self.dialer.config.clone(), purpose, runtime);
+        let router = Self::with_seed(self.dialer.config.clone(), purpose, runtime, self.seed);
         let state = self.state.lock();
-        router.state.lock().leaders.clone_from(&state.leaders);
+        {
+            let mut forked = router.state.lock();
+            forked.leaders.clone_from(&state.leaders);
+            for (address, original) in &state.links {
+                let open_link = || Arc::new(Link::new(address.clone(), router.dialer.clone()));
+                forked
+                    .links
+                    .entry(address.clone())
+                    .or_insert_with(open_link)
+                    .inherit_round_trips(original);
+            }
+        }
         router.apply_topology(Topology::clone(&state.topology));
         router
     }
@@ -92,6 +178,109 @@ impl Router {
 
     pub fn get_link(&self, node: NodeId) -> Option<Arc<Link>> {
         self.state.lock().nodes.get(&node).cloned()
+    }
+
+    /// Returns the topology, and the links to its nodes in the same order.
+    pub(super) fn list_nodes(&self) -> (Arc<Topology>, Vec<Route>) {
+        let state = self.state.lock();
+        let nodes =
+            state.topology.nodes.iter().map(|node| (node.id, state.nodes[&node.id].clone()));
+        (state.topology.clone(), nodes.collect())
+    }
+
+    /// Closes the idle links to seeds that are no node's address. Returns whether all are closed.
+    pub(super) fn close_idle_seeds(&self) -> bool {
+        let state = self.state.lock();
+        let seeds =
+            self.dialer.config.store.iter().filter(|seed| state.topology.find_node(seed).is_none());
+        seeds.filter(|seed| !state.links[*seed].close_if_idle()).count() == 0
+    }
+
+    /// Returns the gateways, best first.
+    pub fn list_gateways(&self) -> Vec<Gateway> {
+        self.state.lock().gateways.clone()
+    }
+
+    /// Sets the gateways, and then tells the calls that wait for `abandoned` to choose again.
+    pub(super) fn publish_gateways(&self, gateways: Vec<Gateway>, abandoned: &[NodeId]) {
+        let state = &mut *self.state.lock();
+        let identify = |gateway: &Gateway| (gateway.node, gateway.tier);
+        let has_changed = !gateways.iter().map(identify).eq(state.gateways.iter().map(identify));
+        state.gateways = gateways;
+        for node in state.abandoned.iter().chain(abandoned) {
+            state.nodes.get(node).inspect(|link| link.set_abandoned(abandoned.contains(node)));
+        }
+        state.abandoned = abandoned.to_vec();
+        if has_changed {
+            let gateways: Vec<_> = state.gateways.iter().map(identify).collect();
+            tracing::debug!(?gateways, "selected gateways, each with its tier of distance");
+            self.has_gateway.send_replace(!state.gateways.is_empty());
+            self.dialer.changed.notify_waiters();
+        }
+    }
+
+    /// Returns the best gateway for `destination`, among those that occur least in `rejecters`.
+    pub(super) fn choose_gateway(
+        self: &Arc<Self>,
+        destination: &Destination,
+        rejecters: &[NodeId],
+    ) -> Option<Route> {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        let direct =
+            rejecters.is_empty().then(|| state.use_direct_link(destination, now)).flatten();
+        // Equally good gateways share the groups.
+        let offset = destination.groups.first().map_or(0, |group| group.0 as usize);
+        let count = state.gateways.len();
+        let gateways = (0..count).map(|index| &state.gateways[(index + offset) % count]);
+        let best = gateways.min_by_key(|gateway| {
+            let rejection_count = rejecters.iter().filter(|node| **node == gateway.node).count();
+            (rejection_count, destination.get_cost(&state.topology, gateway.node, gateway.tier))
+        });
+        let route = direct.or_else(|| best.map(|gateway| (gateway.node, gateway.link.clone())));
+        let has_old_hints = state.hints_expire_at < Some(now);
+        drop(state);
+        if has_old_hints {
+            self.schedule_refresh();
+        }
+        route
+    }
+
+    pub(super) async fn wait_for_any_gateway(&self) {
+        let _ = self.has_gateway.subscribe().wait_for(|has_gateway| *has_gateway).await;
+    }
+
+    /// Waits for nodes that are nearer than those connected so far, which takes one of their round trips.
+    pub async fn wait_for_survey(&self) {
+        let list_statuses = || self.list_nodes().1.into_iter().map(|(_, link)| link.get_status());
+        let started_at = Instant::now();
+        loop {
+            let changed = self.wait_for_change();
+            let is_complete = !self.list_gateways().is_empty()
+                && !list_statuses().any(|status| matches!(status.phase, Phase::Connecting { .. }));
+            let nearest = list_statuses().filter_map(|status| status.round_trip).min();
+            let deadline = started_at + nearest.unwrap_or_default().min(REFRESH_TIMEOUT);
+            if is_complete || tokio::time::timeout_at(deadline, changed).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Records that a node has named `leader` as the leader of `group`.
+    pub(super) fn set_leader_hint(&self, group: GroupId, leader: NodeId) {
+        let topology = &mut self.state.lock().topology;
+        if topology.get_group(group).is_some_and(|it| policy::get_leader(it) != leader) {
+            Arc::make_mut(topology).groups[group.0 as usize].leader_hint = Some(leader);
+        }
+    }
+
+    /// Says why no gateway is available.
+    pub(super) fn describe_outage(&self) -> String {
+        let failures = self.list_nodes().1.into_iter().filter_map(|(_, link)| link.get_failure());
+        let causes: Vec<_> = failures.take(GATEWAY_COUNT).map(|error| error.message).collect();
+        if causes.is_empty() {
+            return "no store node has answered".into();
+        }
+        format!("no store node is reachable: {}", causes.join("; "))
     }
 
     pub fn get_leader(&self, group: GroupId) -> Option<Route> {
@@ -163,13 +352,11 @@ impl Router {
 
     /// Refreshes the topology in the background, unless that was done a moment ago.
     pub fn schedule_refresh(self: &Arc<Self>) {
-        self.schedule_refresh_after(MIN_REFRESH_INTERVAL);
-    }
-
-    /// Refreshes the topology in the background, unless that was done within `interval`.
-    pub fn schedule_refresh_after(self: &Arc<Self>, interval: Duration) {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        if state.refresh.is_some_and(|(at, is_running)| is_running || now < at + interval) {
+        if state
+            .refresh
+            .is_some_and(|(at, is_running)| is_running || now < at + MIN_REFRESH_INTERVAL)
+        {
             return;
         }
         state.refresh = Some((now, true));
@@ -182,17 +369,30 @@ impl Router {
         });
     }
 
-    /// Asks one node after another, connected ones first, and gives each `timeout`. The error is
+    /// Asks one node after another, gateways first, and gives each `timeout`. A new client asks
+    /// several seeds at once, so that the nearest answers. The error is
     /// `Unavailable` unless every node refuses this client for a permanent reason.
     pub async fn refresh_topology(&self, timeout: Duration) -> Result<()> {
         let mut links: Vec<_> = self.state.lock().links.values().cloned().collect();
         crate::random::with_generator(|generator| links.shuffle(generator));
-        links.sort_by_cached_key(|link| (link.has_failed(), !link.is_connected()));
+        let gateways = self.list_gateways();
+        links.sort_by_cached_key(|link| {
+            let rank = gateways.iter().position(|gateway| Arc::ptr_eq(&gateway.link, link));
+            (link.has_failed(), !link.is_connected(), rank.unwrap_or(usize::MAX))
+        });
+        let concurrency = if self.get_topology().nodes.is_empty() { GATEWAY_COUNT } else { 1 };
+        let ask_node = |link: Arc<Link>| async move {
+            (
+                link.exchange_once(&Request::Control(ControlRequest::GetTopology), timeout).await,
+                link,
+            )
+        };
+        let exchanges: Vec<_> = links.into_iter().map(ask_node).collect();
+        let mut replies = futures::stream::iter(exchanges).buffer_unordered(concurrency);
         let mut errors = Vec::new();
-        for link in links {
-            let request = Request::Control(ControlRequest::GetTopology);
+        while let Some((reply, link)) = replies.next().await {
             let describe = |kind, cause| Error::new(kind, format!("{}: {cause}", link.address()));
-            errors.push(match link.exchange_once(&request, timeout).await {
+            errors.push(match reply {
                 Ok(Ok(Response::Control(ControlResponse::Topology(topology)))) => {
                     let topology = self.confirm_cluster(link.address(), topology).await?;
                     if self.apply_topology(topology) {
@@ -272,6 +472,8 @@ impl Router {
             }
         }
         state.topology = Arc::new(topology);
+        state.hints_expire_at = Some(Instant::now() + add_jitter(MAX_HINT_AGE));
+        self.dialer.link_changed.notify_one();
         self.dialer.changed.notify_waiters();
         true
     }

@@ -1,0 +1,246 @@
+//! The sends of one attempt, from gateway to gateway.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures::FutureExt;
+use jovial_proto::{Rejection, Request, Response};
+use jovial_types::NodeId;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::outage::RetryPermit;
+use super::policy::Destination;
+use super::response_check::check_response;
+use super::router::Route;
+use super::{Call, Failure, Link, Reply, Router};
+use crate::backoff::{Backoff, get_backlog_delay};
+use crate::operator::name_group;
+use crate::retry::{AttemptState, Effect, Step};
+
+/// A gateway's service is checked each time that a reply is late by this much more.
+const SERVICE_CHECK_DELAY: Duration = Duration::from_millis(500);
+/// How long a retry that may be a long poll keeps the calls of its groups waiting.
+const MAX_PERMIT_DURATION: Duration = Duration::from_millis(150);
+
+struct Sends<'a> {
+    router: &'a Arc<Router>,
+    call: Call,
+    destination: &'a Destination,
+    state: AttemptState,
+    backoff: Backoff,
+    /// The gateways that could not reach the groups, once for each such answer.
+    rejecters: Vec<NodeId>,
+    /// The unanswered sends to gateways that were left. A gateway never has two at a time.
+    abandoned: Vec<(NodeId, oneshot::Receiver<Reply>)>,
+    permit: Option<RetryPermit<'a>>,
+    /// The gateway whose reply is awaited.
+    awaited: Option<Arc<Link>>,
+    is_redirected: bool,
+}
+
+impl Router {
+    pub(super) async fn call_gateways(
+        self: &Arc<Self>,
+        call: Call,
+        destination: &Destination,
+        request: &mut Request,
+        update_request: impl FnMut(&mut Request),
+    ) -> Result<Response, Failure> {
+        let mut sends = Sends {
+            router: self,
+            call,
+            destination,
+            state: AttemptState::new(call.effect, call.overload_budget),
+            backoff: Backoff::default(),
+            rejecters: Vec::new(),
+            abandoned: Vec::new(),
+            permit: None,
+            awaited: None,
+            is_redirected: false,
+        };
+        let result =
+            tokio::time::timeout_at(call.deadline, sends.run(request, update_request)).await;
+        result.unwrap_or_else(|_| Err(sends.state.get_timeout_error(&sends.describe_wait()).into()))
+    }
+}
+
+impl Sends<'_> {
+    async fn run(
+        &mut self,
+        request: &mut Request,
+        mut update_request: impl FnMut(&mut Request),
+    ) -> Result<Response, Failure> {
+        loop {
+            let (node, link) = match self.router.choose_gateway(self.destination, &self.rejecters) {
+                Some(route) => route,
+                None => Box::pin(self.wait_for_gateway()).await,
+            };
+            let receiver = match self.abandoned.iter().position(|(other, _)| *other == node) {
+                Some(index) => self.abandoned.swap_remove(index).1,
+                None => {
+                    // A timeout polls its future once more, and a send would leave the effect unknown.
+                    if Instant::now() >= self.call.deadline {
+                        std::future::pending::<()>().await;
+                    }
+                    update_request(request);
+                    let Some(receiver) =
+                        link.send_request(request, self.call.get_expectation()).await
+                    else {
+                        self.backoff.wait().await;
+                        continue;
+                    };
+                    tracing::trace!(%node, destination = ?self.destination, "sent a request");
+                    self.state.record_send();
+                    receiver
+                }
+            };
+            self.awaited = Some(link.clone());
+            let reply = self.receive_reply(node, &link, receiver).await;
+            self.awaited = None;
+            match reply {
+                Some(Ok(response)) => {
+                    check_response(request, &response)?;
+                    return Ok(response);
+                }
+                Some(Err(rejection)) => {
+                    Box::pin(self.handle_rejection(node, &link, rejection)).await?
+                }
+                None => self.state.record_lost_send(),
+            }
+        }
+    }
+
+    async fn wait_for_gateway(&self) -> Route {
+        loop {
+            let started_at = Instant::now();
+            self.router.wait_for_any_gateway().await;
+            self.delay_backlog(started_at).await;
+            if let Some(route) = self.router.choose_gateway(self.destination, &self.rejecters) {
+                return route;
+            }
+        }
+    }
+
+    /// After a long outage, waits a little more, so that the backlog is not sent all at once.
+    async fn delay_backlog(&self, started_at: Instant) {
+        let now = Instant::now();
+        let delay = get_backlog_delay(now - started_at).min((self.call.deadline - now) / 2);
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+    }
+
+    /// Returns the reply to this send, or an outcome from an abandoned one. Returns `None` if the
+    /// connection closes or the gateway is abandoned.
+    async fn receive_reply(
+        &mut self,
+        node: NodeId,
+        link: &Link,
+        mut receiver: oneshot::Receiver<Reply>,
+    ) -> Option<Reply> {
+        let (permit, max_wait) = (&mut self.permit, self.call.max_wait);
+        let watch_delay = async {
+            if permit.is_some() && self.call.effect == Effect::Query {
+                tokio::time::sleep(MAX_PERMIT_DURATION).await;
+                *permit = None;
+            }
+            tokio::time::sleep(max_wait + SERVICE_CHECK_DELAY).await;
+            loop {
+                link.check_service();
+                tokio::time::sleep(SERVICE_CHECK_DELAY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            reply = &mut receiver => return reply.ok(),
+            outcome = receive_outcome(&mut self.abandoned) => return Some(outcome),
+            () = link.wait_until_abandoned() => {}
+            () = watch_delay => {}
+        }
+        self.abandoned.push((node, receiver));
+        None
+    }
+
+    /// Returns once the request should be sent again.
+    async fn handle_rejection(
+        &mut self,
+        node: NodeId,
+        link: &Link,
+        rejection: Rejection,
+    ) -> Result<(), Failure> {
+        tracing::trace!(%node, ?rejection, "a send was rejected");
+        // Several parts are `NotReady` while one has no leader. Otherwise that may concern one request.
+        let is_outage = match rejection {
+            Rejection::NotLeader { .. } | Rejection::Unknown => true,
+            Rejection::NotReady { .. } => self.destination.groups.len() > 1,
+            _ => false,
+        };
+        let is_gateway_in_doubt = is_outage || matches!(rejection, Rejection::NotReady { .. });
+        let min_delay = match self.state.handle_rejection(rejection, self.backoff.elapsed()) {
+            Step::Refused(refusal) => return Err(Failure::Refused(refusal)),
+            Step::Fail(error) => return Err(Failure::Error(error)),
+            Step::Resend { min_delay } => min_delay,
+            Step::Redirect { leader: None, .. } => Duration::ZERO,
+            Step::Redirect { group, leader: Some(leader) } => {
+                self.router.set_leader_hint(group, leader);
+                // The gateway may be draining, or `leader` may be new.
+                self.router.schedule_refresh();
+                // Stale hints can form a cycle, so only the first is followed at once.
+                if !std::mem::replace(&mut self.is_redirected, true) {
+                    return Ok(());
+                }
+                Duration::ZERO
+            }
+        };
+        if is_gateway_in_doubt {
+            self.rejecters.push(node);
+            link.check_service();
+        }
+        if !is_outage {
+            self.permit = None;
+        } else if self.permit.is_none() {
+            let started_at = Instant::now();
+            self.permit = self.router.outages.acquire_or_wait(&self.destination.groups).await;
+            if self.permit.is_none() {
+                self.delay_backlog(started_at).await;
+                return Ok(());
+            }
+        }
+        self.backoff.wait_at_least(min_delay).await;
+        Ok(())
+    }
+
+    /// Says why the request has no answer.
+    fn describe_wait(&self) -> String {
+        let names: Vec<_> = self.destination.groups.iter().copied().map(name_group).collect();
+        let subject = if names.is_empty() { "the timeline".into() } else { names.join(" or ") };
+        match &self.awaited {
+            Some(link) => match link.get_failure() {
+                Some(failure) => failure.message,
+                None => format!("{subject} has not answered through {}", link.address()),
+            },
+            None if self.router.list_gateways().is_empty() => self.router.describe_outage(),
+            None => format!("{subject} has no reachable leader"),
+        }
+    }
+}
+
+/// Waits until one of `sends` has a reply that holds for the whole attempt, and removes the others
+/// as they end. They stay unresolved, which can only make an error indeterminate.
+async fn receive_outcome(sends: &mut Vec<(NodeId, oneshot::Receiver<Reply>)>) -> Reply {
+    poll_fn(|context| {
+        let mut outcome = Poll::Pending;
+        sends.retain_mut(|(_, receiver)| {
+            let Poll::Ready(reply) = receiver.poll_unpin(context) else { return true };
+            if let Ok(reply @ (Ok(_) | Err(Rejection::Refused(_)))) = reply {
+                outcome = Poll::Ready(reply);
+            }
+            false
+        });
+        outcome
+    })
+    .await
+}

@@ -1,0 +1,249 @@
+//! Decides when a connection pings its node, suspects it, and is given up. It has no I/O.
+//!
+//! A node answers pings ahead of its queues, so they tell a silent node from a slow one, and their
+//! minimum latency is the distance to it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use jovial_link::FailureDetector;
+use tokio::time::Instant;
+
+/// The silence after which a node is pinged, while a prompt answer or a frame is expected.
+pub const PROMPT_PING_DELAY: Duration = Duration::from_millis(60);
+const LONG_POLL_PING_DELAY: Duration = Duration::from_millis(250);
+/// A new connection sends this many pings in a row. Their interval then doubles up to the maximum.
+const INITIAL_PING_COUNT: u32 = 3;
+const MIN_PING_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_PING_INTERVAL: Duration = Duration::from_secs(4);
+const ROUND_TRIP_SAMPLE_COUNT: usize = 16;
+/// The bounds on how late a ping's answer may be, beyond the round trip.
+const MIN_PING_TIMEOUT: Duration = Duration::from_millis(50);
+const MAX_PING_TIMEOUT: Duration = Duration::from_secs(2);
+/// The detector starts with this much history of no delay. It needs no warm-up, because a false
+/// suspicion repeats nothing unless another node is quicker.
+const INITIAL_HISTORY: Duration = Duration::from_secs(60);
+/// How long a suspect connection stays open.
+const CLOSE_DELAY: Duration = Duration::from_secs(3);
+/// A ping waits behind earlier requests, which are assumed to leave at 10 MB/s.
+const TRANSMISSION_TIME_PER_BYTE: Duration = Duration::from_nanos(100);
+
+/// What the client waits for on a connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Expectation {
+    #[default]
+    Nothing,
+    LongPoll,
+    Prompt,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Action {
+    WaitUntil(Instant),
+    Ping,
+    Suspect,
+    Close,
+}
+
+/// The latencies of a node's pings. They outlast its connections.
+#[derive(Clone)]
+pub struct RoundTrips {
+    samples: VecDeque<Duration>,
+    /// Observes how much each sample exceeds the minimum.
+    detector: FailureDetector,
+    created_at: Instant,
+}
+
+impl Default for RoundTrips {
+    fn default() -> Self {
+        let mut detector = FailureDetector::new(MIN_PING_TIMEOUT, MAX_PING_TIMEOUT, Duration::ZERO);
+        detector.record_delay(Duration::ZERO, Duration::ZERO);
+        Self { samples: VecDeque::new(), detector, created_at: Instant::now() }
+    }
+}
+
+impl RoundTrips {
+    pub fn record_sample(&mut self, now: Instant, sample: Duration) {
+        if self.samples.len() == ROUND_TRIP_SAMPLE_COUNT {
+            self.samples.pop_front();
+        }
+        self.samples.push_back(sample);
+        let delay = sample - self.get_minimum().unwrap_or_default();
+        self.detector.record_delay(INITIAL_HISTORY + (now - self.created_at), delay);
+    }
+
+    pub fn get_minimum(&self) -> Option<Duration> {
+        self.samples.iter().min().copied()
+    }
+
+    fn get_timeout(&self) -> Duration {
+        self.get_minimum().unwrap_or_default() + self.detector.get_timeout()
+    }
+}
+
+/// The state of one connection.
+pub struct Monitor {
+    /// The latest input, progress of the send queue, or rise of the expectation.
+    silent_since: Instant,
+    last_input_at: Instant,
+    /// The bytes of the requests since `last_input_at`.
+    sent_bytes: usize,
+    queued_bytes: usize,
+    ping_sent_at: Option<Instant>,
+    next_ping_at: Instant,
+    pong_count: u32,
+    suspected_at: Option<Instant>,
+}
+
+impl Monitor {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            silent_since: now,
+            last_input_at: now,
+            sent_bytes: 0,
+            queued_bytes: 0,
+            ping_sent_at: None,
+            next_ping_at: now,
+            pong_count: 0,
+            suspected_at: None,
+        }
+    }
+
+    pub fn last_input_at(&self) -> Instant {
+        self.last_input_at
+    }
+
+    /// Returns whether the first pings have been answered.
+    pub fn is_measured(&self) -> bool {
+        self.pong_count >= INITIAL_PING_COUNT
+    }
+
+    /// `raises_expectation` says that the request needs an answer sooner than all earlier ones.
+    pub fn record_request(&mut self, now: Instant, byte_count: usize, raises_expectation: bool) {
+        self.sent_bytes += byte_count;
+        if raises_expectation && self.ping_sent_at.is_none() {
+            self.silent_since = now;
+        }
+    }
+
+    /// Returns whether the node was suspect.
+    pub fn record_input(&mut self, now: Instant) -> bool {
+        (self.silent_since, self.last_input_at, self.sent_bytes) = (now, now, 0);
+        self.suspected_at.take().is_some()
+    }
+
+    /// Returns whether the ping was a measurement or was requested, and not due to silence.
+    pub fn record_pong(&mut self, now: Instant, round_trips: &mut RoundTrips) -> bool {
+        let Some(sent_at) = self.ping_sent_at.take() else { return false };
+        round_trips.record_sample(now, now - sent_at);
+        if now < self.next_ping_at {
+            return false;
+        }
+        self.pong_count = self.pong_count.saturating_add(1);
+        let interval = match self.pong_count.checked_sub(INITIAL_PING_COUNT) {
+            None => Duration::ZERO,
+            Some(exponent) => MIN_PING_INTERVAL * (1 << exponent.min(8)),
+        };
+        self.next_ping_at = now + interval.min(MAX_PING_INTERVAL);
+        true
+    }
+
+    pub fn request_ping(&mut self, now: Instant) {
+        self.next_ping_at = self.next_ping_at.min(now);
+    }
+
+    /// Call it again after any action but `WaitUntil` and `Close`.
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        expectation: Expectation,
+        queued_bytes: usize,
+        round_trips: &RoundTrips,
+    ) -> Action {
+        if queued_bytes < std::mem::replace(&mut self.queued_bytes, queued_bytes) {
+            self.silent_since = now;
+        }
+        if let Some(suspected_at) = self.suspected_at {
+            let close_at = suspected_at.max(self.silent_since) + CLOSE_DELAY;
+            return if now < close_at { Action::WaitUntil(close_at) } else { Action::Close };
+        }
+        if let Some(sent_at) = self.ping_sent_at {
+            let byte_count = u32::try_from(self.sent_bytes).unwrap_or(u32::MAX);
+            let timeout = round_trips.get_timeout() + TRANSMISSION_TIME_PER_BYTE * byte_count;
+            let suspect_at = sent_at.max(self.silent_since) + timeout;
+            if now < suspect_at {
+                return Action::WaitUntil(suspect_at);
+            }
+            self.suspected_at = Some(now);
+            return Action::Suspect;
+        }
+        let ping_at = self.next_ping_at.min(match expectation {
+            Expectation::Nothing => self.next_ping_at,
+            Expectation::LongPoll => self.silent_since + LONG_POLL_PING_DELAY,
+            Expectation::Prompt => self.silent_since + PROMPT_PING_DELAY,
+        });
+        if now < ping_at {
+            return Action::WaitUntil(ping_at);
+        }
+        self.ping_sent_at = Some(now);
+        Action::Ping
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs a connection with a prompt request for 10 s. Its node answers the ping at `index` after
+    /// `get_latency_ms(index)`, if ever. Returns the other actions, each with its time in ms.
+    fn run_connection(get_latency_ms: impl Fn(u32) -> Option<u64>) -> Vec<(u128, Action)> {
+        let started_at = Instant::now();
+        let (mut monitor, mut round_trips) = (Monitor::new(started_at), RoundTrips::default());
+        let (mut now, mut pong_at, mut actions) = (started_at, None, Vec::new());
+        let mut indexes = 0..;
+        while now < started_at + Duration::from_secs(10) {
+            match monitor.poll(now, Expectation::Prompt, 0, &round_trips) {
+                Action::Ping => {
+                    let latency =
+                        get_latency_ms(indexes.next().unwrap()).map(Duration::from_millis);
+                    pong_at = latency.map(|latency| now + latency);
+                }
+                Action::WaitUntil(deadline) => match pong_at.take_if(|at| *at <= deadline) {
+                    Some(at) => {
+                        now = at;
+                        monitor.record_input(now);
+                        monitor.record_pong(now, &mut round_trips);
+                    }
+                    None => now = deadline,
+                },
+                action => {
+                    let is_closed = action == Action::Close;
+                    actions.push(((now - started_at).as_millis(), action));
+                    if is_closed {
+                        break;
+                    }
+                }
+            }
+        }
+        actions
+    }
+
+    #[test]
+    fn suspect_then_close_silent_node() {
+        let actions = run_connection(|index| (index < 3).then_some(20));
+        let suspect_ms = 3 * 20 + 60 + 50 + 20;
+        assert_eq!(actions, [(suspect_ms, Action::Suspect), (suspect_ms + 3000, Action::Close)]);
+    }
+
+    #[test]
+    fn never_suspect_node_that_answers_pings() {
+        assert_eq!(run_connection(|index| Some(1 + u64::from(index % 40))), []);
+    }
+
+    #[test]
+    fn adapt_timeout_to_slow_node() {
+        let actions = run_connection(|index| Some(if index < 3 { 1 } else { 300 }));
+        assert!(actions.len() <= 4, "actions={actions:?}");
+        assert!(actions.iter().all(|(time_ms, _)| *time_ms < 2000), "actions={actions:?}");
+    }
+}
