@@ -38,9 +38,9 @@ pub struct Collection {
     /// When the collection got its name. `MAX` while a restore loads it, and `MIN` in version 1.
     pub created_at: Timestamp,
     pub metadata_changed_at: Timestamp,
-    /// The source's writers have left no gap, and may leave none under a hold. One that is created
-    /// hidden, as a view is, starts without this, since its first append may skip any time.
-    pub is_contiguous: bool,
+    /// The source's writers may leave no gap under a hold. One that is created hidden, as a view is,
+    /// gets this only from a first append without a gap.
+    pub protects_holds: bool,
     /// The sequence number of the attempt that opened `writer`.
     pub writer_sequence: u64,
     /// From the catalog, which needs both after a forced recovery. Version 1 has no name.
@@ -76,7 +76,7 @@ impl Collection {
             version_floor: 0,
             created_at: Timestamp::MIN,
             metadata_changed_at: Timestamp::MIN,
-            is_contiguous: false,
+            protects_holds: false,
             writer_sequence: 0,
             name: Arc::default(),
             move_count: 0,

@@ -18,7 +18,7 @@ impl Partition {
         }
         let stamp = self.take_stamp();
         state.created_at = if placement.is_hidden { Timestamp::MAX } else { stamp };
-        state.is_contiguous = !placement.is_hidden;
+        state.protects_holds = !placement.is_hidden;
         let predecessor_end = match placement.predecessor {
             _ if placement.is_hidden => Some(stamp),
             Predecessor::Recent => Some(stamp),

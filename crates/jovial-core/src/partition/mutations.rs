@@ -231,7 +231,7 @@ impl Partition {
         }
         let state = self.get_checked_mut(source);
         let is_first = state.source_upper == Timestamp::MIN && append.new_upper > Timestamp::MIN;
-        state.is_contiguous = (state.is_contiguous || is_first) && gap_end.is_none() && is_current;
+        state.protects_holds |= is_first && gap_end.is_none() && is_current;
         state.source_upper = append.new_upper;
         if let Some(gap_end) = gap_end {
             match state.gaps.iter_mut().find(|(_, end)| *end == append.expected_upper) {
@@ -253,7 +253,7 @@ impl Partition {
     ) -> Result<(), Refusal> {
         let start = state.source_upper;
         // A hold at 0 on an unwritten source stands for whichever time becomes readable first.
-        if state.is_contiguous
+        if state.protects_holds
             && let Some(owner) = self.holds.find_owner_between(source, start.max(Timestamp(1)), end)
         {
             let message = format!(
@@ -307,7 +307,7 @@ impl Partition {
                 return Ok((collection, state.skip_gaps(timestamp)));
             }
             state.check_history(collection, timestamp, timestamp).map_err(Refusal::Error)?;
-            let may_be_skipped = state.kind == CollectionKind::Source && !state.is_contiguous;
+            let may_be_skipped = state.kind == CollectionKind::Source && !state.protects_holds;
             if may_be_skipped && timestamp >= state.source_upper {
                 return Err(Refusal::NotComputed { collection, timestamp });
             }

@@ -163,13 +163,18 @@ fn grant_no_exact_hold_that_a_gap_can_cover() {
 }
 
 #[test]
-fn refuse_first_gap_under_a_granted_hold() {
+fn refuse_every_gap_under_a_granted_hold() {
     let mut fixture = Fixture::new();
     fixture.mutate(100, Mutation::OpenWriters(vec![(SOURCE, None)]));
     fixture.mutate(101, create_hold(SOURCE, 25));
     fixture.append(102, 20, None);
     assert_error_kind(fixture.append(103, 40, Some(26)), ErrorKind::Conflict);
     assert_eq!(fixture.append(104, 40, Some(25)), succeeded_with(Outcome::Done));
+
+    fixture.mutate(105, Mutation::ReleaseHolds { hold: 1, collections: vec![SOURCE] });
+    fixture.mutate(106, create_hold(SOURCE, 55));
+    assert_eq!(fixture.append(107, 50, Some(45)), succeeded_with(Outcome::Done));
+    assert_error_kind(fixture.append(108, 70, Some(60)), ErrorKind::Conflict);
 }
 
 #[test]
