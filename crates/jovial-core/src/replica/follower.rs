@@ -2,19 +2,45 @@
 
 use jovial_types::NodeId;
 
-use super::message::{Append, AppendResponse, Body, Heartbeat, HeartbeatResponse};
+use super::durable::Position;
+use super::message::{Append, AppendResponse, Body, Heartbeat, HeartbeatResponse, Notice};
 use super::raft_core::RaftCore;
 
+/// Lasts for one term at most.
 #[derive(Default)]
 pub struct Follower {
     /// The leader of the current term, unless it is unknown or suspected.
     pub leader: Option<NodeId>,
+    /// The highest indexes in that leader's notices.
+    notice: Notice,
 }
 
 impl Follower {
+    pub fn record_notice(&mut self, notice: Notice) {
+        self.notice.commit = self.notice.commit.max(notice.commit);
+        self.notice.synced = self.notice.synced.max(notice.synced);
+    }
+
+    /// Commits what the leader has committed, and what it and this replica have both synced.
+    ///
+    /// Only entries of the current term count. They came from that leader, so the logs match up to
+    /// them, and a majority that has one cannot be overruled by a later term.
+    pub fn advance_commit(&self, core: &mut RaftCore) {
+        let (term, last_index) = (core.term, core.log.last().index);
+        core.log.commit_if_present(Position { term, index: self.notice.commit.min(last_index) });
+        let quorum = core.get_quorum();
+        if core.is_trusted()
+            && self.leader.is_some_and(|leader| quorum.can_commit_on_follower(leader, core.node))
+        {
+            let index = self.notice.synced.min(core.log.synced_index());
+            core.log.commit_if_present(Position { term, index });
+        }
+    }
+
     pub fn handle_append(&mut self, core: &mut RaftCore, from: NodeId, append: Append) {
-        let Append { previous, commit, entries } = append;
-        let result = core.log.accept_entries(previous, entries, commit);
+        let Append { previous, notice, entries } = append;
+        self.record_notice(notice);
+        let result = core.log.accept_entries(previous, entries, notice.commit);
         let (index, conflict) = (result.unwrap_or(previous.index), result.err());
         core.send(
             from,

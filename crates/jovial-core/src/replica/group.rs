@@ -127,7 +127,7 @@ impl Replica {
     }
 
     pub fn read_index(&mut self, token: u64) -> Result<(), NotLeader> {
-        self.get_ready_leader().map(|(leader, _)| leader.start_read(token))
+        self.get_ready_leader().map(|(leader, core)| leader.start_read(core, token))
     }
 
     pub fn yield_leadership(&mut self) {
@@ -161,6 +161,7 @@ impl Replica {
                     leader.handle_append_response(core, origin.node, response);
                 }
             }
+            Body::Notice(notice) => raft.handle_notice(origin, notice),
             Body::Heartbeat(heartbeat) => raft.handle_heartbeat(origin, heartbeat),
             Body::HeartbeatResponse(response) => {
                 if let Some((leader, core)) = raft.accept_response(origin) {
@@ -229,7 +230,7 @@ impl Replica {
     /// Returns whether the sender of `append` must commit more before its snapshot can repair this replica.
     pub fn is_repair_blocked(&self, append: &Append) -> bool {
         let core = &self.raft.core;
-        core.is_corrupt() && append.commit < get_required_index(core.log.truncated())
+        core.is_corrupt() && append.notice.commit < get_required_index(core.log.truncated())
     }
 
     pub fn handle_storage_event(&mut self, event: StorageEvent) {

@@ -58,7 +58,8 @@ pub enum ReplicaEvent {
     /// first event of a replica, and follows each installed snapshot. After the repair of a corrupt
     /// replica, `index` can be below entries that were delivered, which are then delivered again.
     Restored { group: GroupId, index: u64, state: Option<Bytes> },
-    /// Apply a proposal. Indexes increase, with gaps for the host's own entries.
+    /// Apply a proposal. Indexes increase, with gaps for the host's own entries. A follower can get
+    /// this event before the leader does.
     Committed { group: GroupId, index: u64, term: u64, data: Bytes },
     /// This node leads the group, and every entry in its log has been delivered. Until
     /// `LeaderLost`, each `Committed` is one of this node's proposals, in order.

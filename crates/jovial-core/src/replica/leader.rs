@@ -9,14 +9,13 @@ use super::catch_up::CatchUpBudget;
 use super::durable::{Entry, EntryKind, Position, Trust};
 use super::interface::ReplicaEvent;
 use super::log::count_memory;
-use super::message::{Append, AppendResponse, Body, Heartbeat, HeartbeatResponse, Identity};
+use super::message::{
+    Append, AppendResponse, Body, Heartbeat, HeartbeatResponse, Identity, Notice,
+};
 use super::node_state::NodeState;
-use super::progress::Progress;
+use super::progress::{MAX_APPEND_BYTES, Progress};
 use super::raft_core::RaftCore;
 use super::timing::{FAILURE_TICKS, STABLE_TICKS, TRANSFER_TICKS};
-
-/// The size at which the entries for one follower are split into several appends.
-const MAX_APPEND_BYTES: usize = 128 << 10;
 
 #[derive(Default)]
 pub struct Leader {
@@ -42,8 +41,17 @@ pub struct Leader {
     /// The sequence of the latest heartbeat.
     sequence: u64,
     needs_heartbeat: bool,
-    /// The token of each pending read, and the heartbeat that confirms it.
-    reads: VecDeque<(u64, u64)>,
+    /// The latest entry that may have changed the membership.
+    membership_index: u64,
+    reads: VecDeque<PendingRead>,
+}
+
+struct PendingRead {
+    token: u64,
+    /// The heartbeat that confirms the leadership.
+    sequence: u64,
+    /// The last entry that a follower can have committed by itself when the read began.
+    index: u64,
 }
 
 impl Leader {
@@ -62,7 +70,7 @@ impl Leader {
         for node in core.membership.nodes().filter(|node| *node != core.node) {
             self.followers.entry(node).or_insert_with(|| Progress::new(core.log.last().index));
         }
-        self.needs_heartbeat = true;
+        (self.membership_index, self.needs_heartbeat) = (core.log.applied().index, true);
     }
 
     pub fn is_ready(&self) -> bool {
@@ -150,19 +158,20 @@ impl Leader {
         }
     }
 
-    pub fn start_read(&mut self, token: u64) {
-        self.reads.push_back((token, self.sequence + 1));
+    pub fn start_read(&mut self, core: &RaftCore, token: u64) {
+        let (sequence, index) = (self.sequence + 1, core.log.synced_index());
+        self.reads.push_back(PendingRead { token, sequence, index });
         self.needs_heartbeat = true;
     }
 
     /// Emits the reads that a quorum has confirmed. Every committed entry must have been delivered.
     pub fn complete_reads(&mut self, core: &RaftCore, events: &mut Vec<ReplicaEvent>) {
-        while let Some(&(_, sequence)) = self.reads.front()
+        while let Some(&PendingRead { token, sequence, index }) = self.reads.front()
+            && index <= core.log.applied().index
             && self.has_quorum(core, |_, progress| progress.acknowledged_sequence >= sequence)
         {
-            while let Some((token, _)) = self.reads.pop_front_if(|read| read.1 == sequence) {
-                events.push(ReplicaEvent::ReadReady { group: core.group, token });
-            }
+            self.reads.pop_front();
+            events.push(ReplicaEvent::ReadReady { group: core.group, token });
         }
     }
 
@@ -178,11 +187,18 @@ impl Leader {
         is_due
     }
 
-    /// Sends the entries and heartbeats that accumulated since the last poll.
+    /// Sends the entries, notices and heartbeats that accumulated since the last poll.
     pub fn send_messages(&mut self, core: &mut RaftCore) {
         let last_index = core.log.last().index;
+        let synced = if core.is_trusted() { core.log.synced_index() } else { 0 };
+        let notice = Notice { commit: core.log.commit().index, synced };
         for (node, progress) in &mut self.followers {
-            send_entries(core, *node, progress, &mut self.catch_up);
+            send_entries(core, *node, progress, notice, &mut self.catch_up);
+            let can_commit =
+                progress.is_trusted() && core.get_quorum().can_commit_on_follower(core.node, *node);
+            if progress.take_notice(notice, can_commit.then_some(self.membership_index)) {
+                core.send(*node, Body::Notice(notice));
+            }
             if self.transferee == Some(*node)
                 && progress.matched() == last_index
                 && self.transferred_index < last_index
@@ -295,7 +311,7 @@ impl Leader {
         let recent_commit = self.recent_commits[0];
         self.age_ticks = self.age_ticks.saturating_add(1);
         self.transfer_ticks = self.transfer_ticks.saturating_add(1);
-        self.followers.values_mut().for_each(Progress::tick);
+        self.followers.values_mut().for_each(|progress| progress.tick(core.log.commit().index));
         if self.transferee.is_some() && self.transfer_ticks >= TRANSFER_TICKS {
             self.abort_transfer(core);
         }
@@ -348,20 +364,14 @@ fn send_entries(
     core: &mut RaftCore,
     node: NodeId,
     progress: &mut Progress,
+    notice: Notice,
     catch_up: &mut CatchUpBudget,
 ) {
     while let Some(index) =
         progress.get_due_index(core.log.last().index).filter(|it| catch_up.allows(*it))
     {
-        let (previous, entries) = if let Some(previous) = core.log.get_position(index - 1) {
-            (previous, select_entries(core.log.entries_after(previous.index)))
-        } else if let Some(previous) = core.archive.find_position(index - 1) {
-            let loaded = core.archive.read_entries(index, &mut core.storage_commands);
-            if loaded.is_empty() {
-                return;
-            }
-            (previous, select_entries(loaded.iter()))
-        } else {
+        let retained = core.log.get_position(index - 1);
+        let Some(previous) = retained.or_else(|| core.archive.find_position(index - 1)) else {
             // A follower that has not answered in this term may be down, or have the entries after all.
             if progress.identity.is_some() {
                 progress.start_snapshot(core.checkpoints.durable_index);
@@ -369,12 +379,23 @@ fn send_entries(
             }
             return;
         };
+        let entries = if progress.is_window_full() {
+            Vec::new()
+        } else if retained.is_some() {
+            select_entries(core.log.entries_after(previous.index))
+        } else {
+            match core.archive.read_entries(index, &mut core.storage_commands) {
+                [] => return,
+                loaded => select_entries(loaded.iter()),
+            }
+        };
         catch_up.record_append(index, entries.iter().map(|entry| entry.data.len()).sum());
-        progress.record_append(entries.len() as u64);
-        core.send(
-            node,
-            Body::Append(Append { previous, commit: core.log.commit().index, entries }),
+        progress.record_append(
+            entries.len() as u64,
+            entries.iter().map(count_memory).sum(),
+            notice,
         );
+        core.send(node, Body::Append(Append { previous, notice, entries }));
     }
 }
 

@@ -46,10 +46,18 @@ pub enum VoteKind {
     Transfer,
 }
 
+/// What lets a follower commit. It is true of the leader's log, whatever the recipient has of that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    pub commit: u64,
+    /// The leader is trusted, and its log and sync marker are durable up to this index. Otherwise 0.
+    pub synced: u64,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
     pub previous: Position,
-    pub commit: u64,
+    pub notice: Notice,
     pub entries: Vec<Entry>,
 }
 
@@ -102,6 +110,8 @@ pub struct VoteResponse {
 pub enum Body {
     Append(Append),
     AppendResponse(AppendResponse),
+    /// Sent only if no append takes it along. It has no response.
+    Notice(Notice),
     Heartbeat(Heartbeat),
     HeartbeatResponse(HeartbeatResponse),
     VoteRequest(VoteRequest),
@@ -141,9 +151,11 @@ impl GroupMessage {
             Body::VoteRequest(request) => is_past(request.last) && is_past(request.commit),
             Body::VoteResponse(response) => is_past(response.commit),
             Body::NotMember { applied, .. } => is_past(*applied),
-            Body::Heartbeat(_) | Body::HeartbeatResponse(_) | Body::TimeoutNow | Body::Resign => {
-                true
-            }
+            Body::Notice(_)
+            | Body::Heartbeat(_)
+            | Body::HeartbeatResponse(_)
+            | Body::TimeoutNow
+            | Body::Resign => true,
         };
         is_body_valid && self.term <= MAX_TERM_OR_INDEX
     }

@@ -21,6 +21,12 @@
 //!   [`Trust::Stale`]. In the second case the group may have to wait for an operator.
 //! - The outputs are a function of the inputs and of [`NodeConfig::seed`].
 //!
+//! # Commits on followers
+//!
+//! Of three voters, the leader and one follower are a majority. The leader sends a *notice* of its
+//! own sync, so a trusted follower that has synced the entry too commits it half a round trip before
+//! the leader does. Any other follower is sent the commit index as soon as it advances.
+//!
 //! # Disk recovery
 //!
 //! A replica that is not [`Trust::Trusted`] is *recovering*. Three rules make that safe:

@@ -3,22 +3,25 @@
 use std::collections::VecDeque;
 
 use super::durable::Trust;
-use super::message::Identity;
+use super::message::{Identity, Notice};
 use super::timing::{FAILURE_TICKS, SNAPSHOT_INSTALL_TICKS, SNAPSHOT_RETRY_TICKS};
 
-/// Unacknowledged appends to a lagging follower, at first. Each is full, and they must not crowd out
-/// other groups, so the window grows only while the follower answers each heartbeat before the next.
-const CATCH_UP_WINDOW: usize = 4;
-const MAX_CATCH_UP_WINDOW: usize = 16;
-/// Unacknowledged appends to a follower that keeps up.
-const REPLICATION_WINDOW: usize = 64;
+/// The size at which the entries for one follower are split into several appends.
+pub const MAX_APPEND_BYTES: usize = 128 << 10;
+/// The unacknowledged entries of a lagging follower, at first. They must not crowd out other groups,
+/// so the window grows only while the follower answers each heartbeat before the next.
+const CATCH_UP_WINDOW_BYTES: usize = 4 * MAX_APPEND_BYTES;
+const MAX_CATCH_UP_WINDOW_BYTES: usize = 16 * MAX_APPEND_BYTES;
+/// The same for a follower that keeps up. A limit on the number of appends would instead make small
+/// entries wait on a long round trip.
+const REPLICATION_WINDOW_BYTES: usize = 64 * MAX_APPEND_BYTES;
 
 #[derive(Debug, PartialEq, Eq)]
 enum Mode {
     /// The end of the matching entries is unknown, so one append at a time searches for it.
     Probe { is_paused: bool },
-    /// Appends are pipelined. Holds the last index of each unacknowledged one.
-    Replicate { in_flight: VecDeque<u64> },
+    /// Appends are pipelined. Holds the last index and size of each unacknowledged one, and their total.
+    Replicate { in_flight: VecDeque<(u64, usize)>, in_flight_bytes: usize },
     /// A snapshot of at least entry `index` is on its way. Once its transfer has ended, probing
     /// resumes after `remaining_ticks`.
     Snapshot { index: u64, remaining_ticks: Option<u32> },
@@ -30,12 +33,16 @@ pub struct Progress {
     /// The first entry of the next append. Above `matched`.
     next: u64,
     mode: Mode,
-    window: usize,
-    catch_up_window: usize,
+    window_bytes: usize,
+    catch_up_window_bytes: usize,
     /// The next append is sent even without entries, to find out whether the follower lacks some.
     needs_append: bool,
     /// An append may have been lost, so the next heartbeat response should trigger another.
     needs_probe: bool,
+    /// The latest notice that it was sent.
+    sent_notice: Notice,
+    /// It has not acknowledged a committed entry, so its sync may be too slow to wait for.
+    needs_commit: bool,
     /// From its latest response in this term.
     pub identity: Option<Identity>,
     pub silent_ticks: u32,
@@ -53,10 +60,12 @@ impl Progress {
             matched: 0,
             next: last_index + 1,
             mode: Mode::Probe { is_paused: false },
-            window: CATCH_UP_WINDOW,
-            catch_up_window: CATCH_UP_WINDOW,
+            window_bytes: CATCH_UP_WINDOW_BYTES,
+            catch_up_window_bytes: CATCH_UP_WINDOW_BYTES,
             needs_append: true,
             needs_probe: false,
+            sent_notice: Notice::default(),
+            needs_commit: false,
             identity: None,
             silent_ticks: 0,
             is_corrupt: false,
@@ -77,41 +86,67 @@ impl Progress {
         self.identity.is_some_and(|identity| identity.trust == Trust::Trusted)
     }
 
+    pub fn is_window_full(&self) -> bool {
+        matches!(self.mode, Mode::Replicate { in_flight_bytes, .. } if in_flight_bytes >= self.window_bytes)
+    }
+
     /// Returns the first index of the append that is due, for a log that ends at `last_index`.
+    /// That append must be empty if the window is full.
     pub fn get_due_index(&self, last_index: u64) -> Option<u64> {
-        let is_paused = match &self.mode {
-            Mode::Probe { is_paused } => *is_paused,
-            Mode::Replicate { in_flight } => in_flight.len() >= self.window,
-            Mode::Snapshot { .. } => true,
-        };
-        (!is_paused && (self.next <= last_index || self.needs_append)).then_some(self.next)
+        let is_paused =
+            matches!(self.mode, Mode::Probe { is_paused: true } | Mode::Snapshot { .. });
+        let has_entries = self.next <= last_index && !self.is_window_full();
+        (!is_paused && (has_entries || self.needs_append)).then_some(self.next)
     }
 
     /// Records an append of `entry_count` entries from `get_due_index`.
-    pub fn record_append(&mut self, entry_count: u64) {
-        self.needs_append = false;
+    pub fn record_append(&mut self, entry_count: u64, byte_count: usize, notice: Notice) {
+        (self.needs_append, self.needs_commit, self.sent_notice) = (false, false, notice);
         match &mut self.mode {
             Mode::Probe { is_paused } => *is_paused = entry_count > 0,
-            Mode::Replicate { in_flight } if entry_count > 0 => {
+            Mode::Replicate { in_flight, in_flight_bytes } if entry_count > 0 => {
                 self.next += entry_count;
-                in_flight.push_back(self.next - 1);
+                *in_flight_bytes += byte_count;
+                in_flight.push_back((self.next - 1, byte_count));
             }
             _ => {}
         }
+    }
+
+    /// Returns whether `notice` lets the follower commit more of what it was sent, and if so records it as sent.
+    ///
+    /// `self_commit_from` is the entry that it must have applied to commit on its own sync, or `None` if it cannot.
+    pub fn take_notice(&mut self, notice: Notice, self_commit_from: Option<u64>) -> bool {
+        let is_self_committing = self_commit_from
+            .is_some_and(|index| self.sent_notice.commit >= index)
+            && !std::mem::take(&mut self.needs_commit);
+        let get_reach = |notice: Notice| {
+            notice.commit.max(if is_self_committing { notice.synced } else { 0 }).min(self.next - 1)
+        };
+        let is_due = matches!(self.mode, Mode::Replicate { .. })
+            && get_reach(notice) > get_reach(self.sent_notice);
+        if is_due {
+            self.sent_notice = notice;
+        }
+        is_due
     }
 
     pub fn record_acknowledgement(&mut self, index: u64) {
         if index <= self.matched {
             return;
         }
-        self.matched = index;
+        (self.matched, self.needs_probe) = (index, false);
         self.next = self.next.max(index + 1);
         match &mut self.mode {
             Mode::Probe { .. } => {
-                (self.mode, self.next) = (Mode::Replicate { in_flight: VecDeque::new() }, index + 1)
+                self.mode = Mode::Replicate { in_flight: VecDeque::new(), in_flight_bytes: 0 };
+                self.next = index + 1;
             }
-            Mode::Replicate { in_flight } => {
-                while in_flight.pop_front_if(|it| *it <= index).is_some() {}
+            Mode::Replicate { in_flight, in_flight_bytes } => {
+                while let Some((_, byte_count)) = in_flight.pop_front_if(|append| append.0 <= index)
+                {
+                    *in_flight_bytes -= byte_count;
+                }
             }
             Mode::Snapshot { index: snapshot_index, .. } if index >= *snapshot_index => {
                 self.probe_from(index + 1)
@@ -122,7 +157,7 @@ impl Progress {
 
     /// Handles the rejection of the append after entry `previous_index`. No entry after `hint_index` matches.
     pub fn record_rejection(&mut self, previous_index: u64, hint_index: u64) {
-        self.window = CATCH_UP_WINDOW;
+        self.window_bytes = CATCH_UP_WINDOW_BYTES;
         match self.mode {
             Mode::Replicate { .. } if previous_index > self.matched => self.probe_from(0),
             Mode::Probe { .. }
@@ -143,25 +178,23 @@ impl Progress {
     /// Sets the window by the follower's lag. `is_prompt` says that it answered the previous heartbeat.
     pub fn prepare_heartbeat(&mut self, last_index: u64, is_close: bool, is_prompt: bool) {
         self.needs_probe = self.matched < last_index;
-        let window = if is_prompt && !is_close {
-            self.catch_up_window + 1
+        let window_bytes = if is_prompt && !is_close {
+            self.catch_up_window_bytes + MAX_APPEND_BYTES
         } else {
-            self.catch_up_window / 2
+            self.catch_up_window_bytes / 2
         };
-        self.catch_up_window = window.clamp(CATCH_UP_WINDOW, MAX_CATCH_UP_WINDOW);
-        self.window = if is_close { REPLICATION_WINDOW } else { self.catch_up_window };
+        self.catch_up_window_bytes =
+            window_bytes.clamp(CATCH_UP_WINDOW_BYTES, MAX_CATCH_UP_WINDOW_BYTES);
+        self.window_bytes =
+            if is_close { REPLICATION_WINDOW_BYTES } else { self.catch_up_window_bytes };
     }
 
     pub fn record_heartbeat_response(&mut self, sequence: u64, last_index: u64) {
         self.acknowledged_sequence = self.acknowledged_sequence.max(sequence);
         if std::mem::take(&mut self.needs_probe) && self.matched < last_index {
             self.needs_append = true;
-            match &mut self.mode {
-                Mode::Probe { is_paused } => *is_paused = false,
-                Mode::Replicate { in_flight } => {
-                    in_flight.drain(..(in_flight.len() + 1).saturating_sub(self.window).min(1));
-                }
-                Mode::Snapshot { .. } => {}
+            if let Mode::Probe { is_paused } = &mut self.mode {
+                *is_paused = false;
             }
         }
     }
@@ -179,7 +212,8 @@ impl Progress {
         }
     }
 
-    pub fn tick(&mut self) {
+    pub fn tick(&mut self, commit: u64) {
+        self.needs_commit = self.matched < commit;
         self.silent_ticks = self.silent_ticks.saturating_add(1);
         match &mut self.mode {
             &mut Mode::Snapshot { index, remaining_ticks: Some(0) } => {
@@ -200,15 +234,15 @@ mod tests {
     #[test]
     fn probe_backward_and_then_pipeline() {
         let mut progress = Progress::new(9);
-        progress.record_append(1);
+        progress.record_append(1, 100, Notice::default());
         assert_eq!(progress.get_due_index(10), None);
         progress.record_rejection(7, 2);
         assert_eq!(progress.get_due_index(10), None, "the rejection is of another append");
         progress.record_rejection(9, 4);
         assert_eq!(progress.get_due_index(10), Some(5));
-        progress.record_append(2);
+        progress.record_append(2, 100, Notice::default());
         progress.record_acknowledgement(6);
-        progress.record_append(2);
+        progress.record_append(2, 100, Notice::default());
         assert_eq!(progress.get_due_index(10), Some(9));
         progress.record_rejection(8, 6);
         assert_eq!(progress.get_due_index(10), Some(7));

@@ -53,6 +53,13 @@ impl Quorum<'_> {
         self.voters.iter().chain(pending).copied().collect()
     }
 
+    /// Returns whether an entry is safe once `leader` and `follower` have synced it, if both are trusted.
+    pub fn can_commit_on_follower(&self, leader: NodeId, follower: NodeId) -> bool {
+        self.voters.len() == 3
+            && self.pending.is_empty()
+            && [leader, follower].iter().all(|node| self.voters.contains(node))
+    }
+
     /// Returns whether entry `index` is safe once `supporters` have synced it.
     ///
     /// An entry that follows a membership entry also needs a quorum of that membership. Otherwise

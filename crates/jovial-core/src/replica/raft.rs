@@ -11,7 +11,7 @@ use super::follower::Follower;
 use super::leader::Leader;
 use super::membership::Membership;
 use super::message::{
-    Append, AppendResponse, Body, Heartbeat, Origin, VoteKind, VoteRequest, VoteResponse,
+    Append, AppendResponse, Body, Heartbeat, Notice, Origin, VoteKind, VoteRequest, VoteResponse,
 };
 use super::node_state::NodeState;
 use super::placement::reconcile_placement;
@@ -112,6 +112,12 @@ impl Raft {
         }
     }
 
+    pub fn handle_notice(&mut self, origin: Origin, notice: Notice) {
+        if let Some((follower, _)) = self.follow_leader(origin) {
+            follower.record_notice(notice);
+        }
+    }
+
     pub fn handle_heartbeat(&mut self, origin: Origin, heartbeat: Heartbeat) {
         if let Some((follower, core)) = self.follow_leader(origin) {
             follower.handle_heartbeat(core, origin.node, heartbeat);
@@ -120,8 +126,10 @@ impl Raft {
 
     /// Commits what this replica can conclude from the messages and syncs so far.
     pub fn advance_commit(&mut self) {
-        if let Role::Leader(leader) = &self.role {
-            leader.advance_commit(&mut self.core);
+        match &self.role {
+            Role::Follower(follower) => follower.advance_commit(&mut self.core),
+            Role::Candidate(_) => {}
+            Role::Leader(leader) => leader.advance_commit(&mut self.core),
         }
     }
 

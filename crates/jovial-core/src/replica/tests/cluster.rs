@@ -1,6 +1,6 @@
-//! Four hosts with one group. A round takes 1 ms, and delivers the messages of the previous one.
+//! Four or more hosts with one group. They are polled once in each millisecond.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,6 +36,9 @@ pub struct Cluster {
     pub nodes: BTreeMap<u32, Node>,
     /// The sender and recipient of each message in transit.
     pub network: Vec<(u32, u32, ReplicaMessage)>,
+    /// The time that a message takes, beyond 1 ms.
+    pub extra_delay_millis: usize,
+    delayed: VecDeque<Vec<(u32, u32, ReplicaMessage)>>,
     /// The nodes that are not polled.
     pub paused: Vec<u32>,
     transfers: Vec<(u32, u32, SnapshotId)>,
@@ -58,6 +61,8 @@ impl Cluster {
             now: Monotonic::ZERO,
             nodes: BTreeMap::new(),
             network: Vec::new(),
+            extra_delay_millis: 0,
+            delayed: VecDeque::new(),
             paused: Vec::new(),
             transfers: Vec::new(),
             snapshots: Vec::new(),
@@ -143,7 +148,9 @@ impl Cluster {
         is_delivered: impl Fn(u32, u32, &ReplicaMessage) -> bool,
     ) {
         for _ in 0..millis {
-            for (from, to, message) in std::mem::take(&mut self.network) {
+            self.delayed.push_back(std::mem::take(&mut self.network));
+            let due_count = self.delayed.len().saturating_sub(self.extra_delay_millis);
+            for (from, to, message) in self.delayed.drain(..due_count).flatten() {
                 if let Some(node) =
                     self.nodes.get_mut(&to).filter(|_| is_delivered(from, to, &message))
                 {

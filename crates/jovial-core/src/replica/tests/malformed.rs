@@ -6,7 +6,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::cluster::{Cluster, GROUP};
 use crate::replica::membership::Membership;
-use crate::replica::message::{Append, Body, GroupMessage};
+use crate::replica::message::{Append, Body, GroupMessage, Notice};
 use crate::replica::{Entry, EntryKind, GroupLog, Position, ReplicaMessage};
 use crate::storage::StorageEvent;
 
@@ -42,7 +42,11 @@ fn keep_malformed_entries_out_of_log() {
         create_membership(&[1, 1, 2], &[]),
         create_membership(&[1, 2], &[2]),
     ] {
-        let append = Append { previous, commit: index, entries: vec![entry.clone()] };
+        let append = Append {
+            previous,
+            notice: Notice { commit: index, synced: 0 },
+            entries: vec![entry.clone()],
+        };
         let message = create_message(&mut cluster, term, Body::Append(append));
         cluster.get_node(2).host.handle_message(NodeId(1), message);
         cluster.run_for(1);
@@ -114,7 +118,7 @@ fn survive_mutated_and_misdirected_messages() {
             cluster.run_for(1);
         }
         for GroupLog { state, entries } in cluster.nodes.values().map(|node| node.log.clone()) {
-            let append = Append { previous: state.truncated, commit: state.commit, entries };
+            let append = Append { previous: state.truncated, notice: Notice::default(), entries };
             assert!(append.is_well_formed(state.term), "seed={seed}, log={append:?}");
         }
     }

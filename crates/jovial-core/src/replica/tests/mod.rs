@@ -1,6 +1,7 @@
 //! Scenarios on several hosts, with a network and disks that the test controls.
 
 mod cluster;
+mod commit;
 mod corruption;
 mod malformed;
 mod membership;
