@@ -212,6 +212,8 @@ pub struct RunRecord {
     pub setup_secs: f64,
     /// The present on the store's timeline before the collections were created.
     pub creation_timestamp: u64,
+    /// Added to a time to give microseconds since the Unix epoch.
+    pub wall_clock_offset: Micros,
     /// The measured bound on this part's clock error.
     pub clock_error_micros: Micros,
     /// The name and the slot of every client process that was started.

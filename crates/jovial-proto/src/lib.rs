@@ -9,6 +9,7 @@ mod collection_times;
 pub mod control;
 pub mod data;
 pub mod frontier;
+pub mod hops;
 mod lease_token;
 mod principal;
 pub mod read;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use jovial_check::history::{Observation, TableGroupUpper};
 use jovial_client::{CollectionId, FrontierChange, FrontierWatch, GroupId, Timestamp};
+use jovial_proto::hops;
 use rustc_hash::FxHashMap;
 
 use super::context::Context;
@@ -46,6 +47,10 @@ impl FrontierRecorder<'_> {
         let convert = |entries: &[(CollectionId, Timestamp)]| -> Vec<(u32, u64)> {
             entries.iter().map(|(id, timestamp)| (self.numbers[id], timestamp.0)).collect()
         };
+        // A lagging table keeps the commits at and above its upper invisible.
+        let uppers = change.lagging_tables.iter().map(|(_, upper)| *upper);
+        let upper = uppers.fold(change.table_upper, Timestamp::min);
+        hops::trace_timestamp("frame", Some(change.partition), upper.previous());
         let state = self.partitions.entry(change.partition).or_default();
         let has_new_tables = !Arc::ptr_eq(&state.tables, &change.tables);
         if has_new_tables {

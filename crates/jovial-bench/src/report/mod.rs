@@ -3,6 +3,7 @@
 mod classes;
 mod faults;
 mod holds;
+mod hops;
 mod html;
 mod latency;
 mod listens;
@@ -18,6 +19,7 @@ use serde::Serialize;
 
 pub use self::classes::ClassReport;
 pub use self::faults::FaultReport;
+pub use self::hops::{HopReport, PathReport};
 pub use self::latency::Latency;
 use self::latency::{Percentiles, SampleSeries, convert_to_millis, convert_to_sample};
 use self::run_data::{ProcessData, RunData};
@@ -85,6 +87,8 @@ pub struct Report {
     pub operations_checked: u64,
     pub violations: u64,
     pub check: jovial_check::Report,
+    /// With `trace_hops`, where the time of a commit went.
+    pub commit_paths: Vec<PathReport>,
     pub faults: Vec<FaultReport>,
     pub timeline: Vec<TimelineEntry>,
     pub workload: Workload,
@@ -144,6 +148,12 @@ impl Report {
             record.node_samples.iter().filter(|s| s.time <= schedule.end_time + SECOND / 2);
         let disk_bytes: BTreeMap<u32, u64> = last_samples.map(|s| (s.node, s.disk_bytes)).collect();
         let check = jovial_check::check_files(directories)?;
+        let mut commit_paths = Vec::new();
+        if record.workload.trace_hops {
+            let offset = record.wall_clock_offset;
+            let period = schedule.start_time + offset..schedule.end_time + offset;
+            commit_paths = hops::build_path_reports(&directories[0].join("logs"), period)?;
+        }
 
         let mut report = Self {
             name: record.workload.name.clone(),
@@ -212,6 +222,7 @@ impl Report {
             operations_checked: check.operations_checked,
             violations: check.violation_count,
             check,
+            commit_paths,
             faults: faults::build_fault_reports(&run, &visibility),
             timeline,
             workload: record.workload.clone(),

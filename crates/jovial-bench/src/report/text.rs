@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{FaultReport, Latency, Report};
+use super::{FaultReport, HopReport, Latency, Report};
 
 pub const LATENCY_HEADER: [&str; 6] = ["latency (ms)", "p50", "p99", "p99.9", "max", "count"];
 pub const ROUND_TRIP_HEADER: [&str; 6] =
@@ -31,6 +31,13 @@ fn format_latency_row(name: &str, latency: &Latency) -> [String; 6] {
     let [p50, p99, p999, max] =
         [latency.p50, latency.p99, latency.p999, latency.max].map(format_number);
     [name.replace('_', " ").replace('/', ", "), p50, p99, p999, max, latency.count.to_string()]
+}
+
+fn format_hop_row(hop: &HopReport) -> [String; 7] {
+    let [median_commit, p99_commit] = [hop.median_commit_ms, hop.p99_commit_ms]
+        .map(|millis| millis.map_or("-".into(), |_| format_number(millis)));
+    let [name, p50, p99, _, _, count] = format_latency_row(&hop.hop, &hop.elapsed_ms);
+    [name, hop.process.clone(), p50, p99, count, median_commit, p99_commit]
 }
 
 impl Report {
@@ -187,6 +194,10 @@ impl fmt::Display for Report {
         )?;
         write_table(formatter, LATENCY_HEADER, self.list_latency_rows())?;
         write_table(formatter, ROUND_TRIP_HEADER, self.list_round_trip_rows())?;
+        for path in &self.commit_paths {
+            let header = [path.name, "at", "p50", "p99", "count", "median commit", "p99 commit"];
+            write_table(formatter, header, path.hops.iter().map(format_hop_row).collect())?;
+        }
         write_table(formatter, FAULT_HEADER, self.list_fault_rows())?;
         self.check.fmt(formatter)
     }

@@ -85,6 +85,11 @@ impl Fleet {
                 vec![options.executable.display().to_string(), "bench".into(), "process".into()];
             argv.push(format!("--store={}", store.addresses.join(",")));
             argv.extend(relays.format_argument(commands.len()));
+            // One controller in each zone shows the frames.
+            let zone_count = settings.workload.network.zone_count.max(1);
+            if slot.role == Role::Session || (slot.role == Role::Controller && slot.index < zone_count) {
+                argv.extend(settings.workload.format_trace_argument());
+            }
             let affects_slot = |role: &FaultRole| {
                 *role == FaultRole::Store || role.get_client_roles().contains(&slot.role)
             };

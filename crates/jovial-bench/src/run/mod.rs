@@ -94,6 +94,11 @@ impl RunOptions {
             "network.round_trip_ms and network.zone_count need a store that the benchmark starts, \
              but --store or JOVIAL_STORE names a running one"
         );
+        ensure!(
+            self.store.is_none() || !workload.trace_hops,
+            "trace_hops needs a store that the benchmark starts, but --store or JOVIAL_STORE names \
+             a running one"
+        );
         Ok(())
     }
 }
@@ -153,6 +158,8 @@ pub async fn run_part(
         workload: workload.clone(),
         part: options.part,
         creation_timestamp,
+        wall_clock_offset: (SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as Micros)
+            .saturating_sub(settings.clock.now()),
         name_prefix: settings.name_prefix.clone(),
         table_partitions: collections
             .iter()

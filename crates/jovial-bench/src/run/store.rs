@@ -192,6 +192,7 @@ impl LocalStore {
         let mut cluster_options = ClusterOptions::new(&options.executable, directory.path());
         cluster_options.is_tls_enabled = topology.tls;
         cluster_options.store_arguments.clone_from(&topology.store_arguments);
+        cluster_options.store_arguments.extend(workload.format_trace_argument());
         let mut cluster = LocalCluster::prepare(cluster_options, topology.store_nodes as usize)?;
 
         let mut arguments = vec![Vec::new(); topology.store_nodes as usize];

@@ -66,6 +66,8 @@ define_section! {
         timeout_secs: f64 = 30.0,
         /// Whether an operation that is refused as `overloaded` is retried until its deadline.
         retry_overloaded: bool = true,
+        /// Whether the report follows a sample of the commits hop by hop.
+        trace_hops: bool = false,
         topology: Topology = Topology::default(),
         network: NetworkModel = NetworkModel::default(),
         collections: Collections = Collections::default(),
@@ -264,6 +266,11 @@ impl Workload {
     /// Returns the deadline of each operation.
     pub fn get_timeout(&self) -> Duration {
         Duration::from_secs_f64(self.timeout_secs)
+    }
+
+    /// Returns the argument that makes a process log its hops, if the workload traces them.
+    pub fn format_trace_argument(&self) -> Option<String> {
+        self.trace_hops.then(|| format!("--log=info,{}=trace", jovial_proto::hops::TARGET))
     }
 
     /// Returns the share of the reads that controllers make, which is 0 if they hold nothing.
