@@ -1,9 +1,11 @@
 //! Records calls and their results for the checker.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use jovial_check::history::{
-    self, Call, CallId, FILE_EXTENSION, Failure, Observation, Recorder, Reply,
+    self, Call, CallId, FILE_EXTENSION, Failure, KeyRange, Observation, Recorder, Reply, Slice,
+    SliceBuilder,
 };
 use jovial_client::{ErrorKind, Result, Row, Rows};
 
@@ -24,6 +26,37 @@ pub fn convert_row(row: Row<'_>) -> history::Row {
 
 pub fn convert_rows(rows: &Rows) -> Vec<history::Row> {
     rows.iter().map(convert_row).collect()
+}
+
+/// A sum of updates, by key and hash.
+#[derive(Default)]
+pub struct Contents(BTreeMap<(u64, u64), i64>);
+
+impl Contents {
+    pub fn from_rows<'a>(rows: impl Iterator<Item = Row<'a>>) -> Self {
+        let mut contents = Self::default();
+        contents.add_rows(rows);
+        contents
+    }
+
+    pub fn add_rows<'a>(&mut self, rows: impl Iterator<Item = Row<'a>>) {
+        for history::Row { key, hash, diff } in rows.map(convert_row) {
+            let count = self.0.entry((key, hash)).or_default();
+            *count += diff;
+            if *count == 0 {
+                self.0.remove(&(key, hash));
+            }
+        }
+    }
+
+    /// Returns the contents as a read of the whole of `collection` has them.
+    pub fn build_slices(&self, collection: u32) -> Vec<Slice> {
+        let mut builder = SliceBuilder::new(collection, KeyRange::ALL);
+        for (&(key, hash), &diff) in &self.0 {
+            builder.push(history::Row { key, hash, diff });
+        }
+        builder.finish()
+    }
 }
 
 /// The history of one process.

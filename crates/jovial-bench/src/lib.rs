@@ -21,7 +21,7 @@ pub mod workload;
 
 pub use peak::{PeakSearch, Trial};
 pub use process::run_client_process;
-pub use record::{Part, Slot, Target};
+pub use record::{Part, Slot, Target, TaskCounts};
 pub use report::{ClassReport, FaultReport, HopReport, Latency, PathReport, Report, TimelineEntry};
 pub use run::{Network, RunOptions, run_part};
 pub use transfer::{receive_parts, send_part};

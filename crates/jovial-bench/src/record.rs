@@ -1,5 +1,6 @@
 //! `run.json`: what the launcher of one part of a run did and observed.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::path::Path;
 use std::str::FromStr;
@@ -12,7 +13,7 @@ use crate::report::Latency;
 use crate::workload::{Direction, Fault, Role, Workload};
 
 const FILE_NAME: &str = "run.json";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 /// One machine's share of a run: every `count`-th client process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -185,6 +186,13 @@ impl RelayUsage {
     }
 }
 
+/// The outcomes of one of the operator's tasks.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct TaskCounts {
+    pub completed: u64,
+    pub failed: u64,
+}
+
 /// The sinces of the sampled collections.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SinceSample {
@@ -222,13 +230,12 @@ pub struct RunRecord {
     pub table_partitions: Vec<u32>,
     pub faults: Vec<FaultRecord>,
     pub node_samples: Vec<NodeSample>,
-    #[serde(default)]
     pub relay_usage: RelayUsage,
     /// How late the proxies delivered delayed bytes in the measured period.
-    #[serde(default)]
     pub delay_error_ms: Latency,
     pub since_samples: Vec<SinceSample>,
     pub releases: Vec<Release>,
+    pub operator_tasks: BTreeMap<String, TaskCounts>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -149,6 +149,21 @@ fn fail_run_whose_audit_is_incomplete() {
 }
 
 #[test]
+fn check_every_operator_task_under_fault() {
+    let fault = format!("faults=[{}]", format_fault(3, 2, "kill", "store"));
+    let report = run_workload(&[
+        "duration_secs=40",
+        "topology.store_nodes=4",
+        "operator={recreate_interval_ms = 400, move_interval_ms = 400, view_interval_ms = 1000, \
+         backup_interval_ms = 1000, membership_interval_ms = 1000}",
+        &fault,
+    ]);
+    for task in ["recreate", "access_recreated", "move", "membership", "view", "backup"] {
+        assert!(get_count(&report["operator_tasks"][task]["completed"]) > 0, "{task}");
+    }
+}
+
+#[test]
 fn inject_every_store_fault() {
     let actions = ["kill", "pause", "partition", "wipe_disk", "rollback_disk"];
     let faults =

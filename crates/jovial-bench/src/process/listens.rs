@@ -1,10 +1,8 @@
 //! Listens to a sample of the tables, and records when each one's rows arrive.
 
-use std::collections::BTreeMap;
-
-use jovial_check::history::{Call, KeyRange, Reply, Row, Slice, SliceBuilder};
+use jovial_check::history::{Call, Reply};
 use jovial_client::{
-    Collection, ErrorKind, Lease, ListenOptions, ListenStart, ReadChunk, ReadTarget, Result, Rows,
+    Collection, ErrorKind, Lease, ListenOptions, ListenStart, ReadChunk, ReadTarget, Result,
     Timestamp,
 };
 use tokio::sync::watch;
@@ -13,33 +11,11 @@ use super::RETRY_INTERVAL;
 use super::context::Context;
 use super::lease::wait_for_lease;
 use crate::clock::{Micros, SECOND};
-use crate::history::convert_row;
+use crate::history::Contents;
 use crate::measurement::Measurement;
 
 /// How often the history gets the sum of a listen's updates.
 const HISTORY_INTERVAL: Micros = 2 * SECOND;
-
-/// A sum of updates, by key and hash.
-#[derive(Default)]
-pub struct Contents(BTreeMap<(u64, u64), i64>);
-
-impl Contents {
-    pub fn add_rows(&mut self, rows: &Rows) {
-        for Row { key, hash, diff } in rows.iter().map(convert_row) {
-            let count = self.0.entry((key, hash)).or_default();
-            *count += diff;
-            if *count == 0 {
-                self.0.remove(&(key, hash));
-            }
-        }
-    }
-
-    pub fn build_slices(&self, collection: u32) -> Vec<Slice> {
-        let mut builder = SliceBuilder::new(collection, KeyRange::ALL);
-        self.0.iter().for_each(|(&(key, hash), &diff)| builder.push(Row { key, hash, diff }));
-        builder.finish()
-    }
-}
 
 /// Follows one table through every interruption.
 pub struct Listener<'a> {
@@ -96,7 +72,7 @@ impl<'a> Listener<'a> {
             table: self.number,
             upper: upper.0,
         });
-        updates.iter().for_each(|chunk| self.contents.add_rows(&chunk.rows));
+        updates.iter().for_each(|chunk| self.contents.add_rows(chunk.rows.iter()));
         self.upper = upper;
         if time >= self.next_history_time {
             self.next_history_time = time + HISTORY_INTERVAL;

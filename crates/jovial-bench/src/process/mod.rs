@@ -127,7 +127,7 @@ async fn retry_overloaded<T, F: Future<Output = jovial_client::Result<T>>>(
 }
 
 /// Repeats `call` while it fails for a reason that a fault can cause.
-async fn retry_until_available<T, F: Future<Output = jovial_client::Result<T>>>(
+pub async fn retry_until_available<T, F: Future<Output = jovial_client::Result<T>>>(
     mut call: impl FnMut() -> F,
 ) -> jovial_client::Result<T> {
     use ErrorKind::{Indeterminate, Overloaded, Unavailable};

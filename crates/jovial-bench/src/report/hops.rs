@@ -151,7 +151,9 @@ impl<'a> Trace<'a> {
 
     fn build_reports(&self, period: &Range<Micros>) -> Vec<PathReport> {
         let mut paths = BTreeMap::<_, Vec<Timeline>>::new();
-        for (path, timeline) in self.attempts.values().filter_map(|it| self.build_timeline(it, period)) {
+        for (path, timeline) in
+            self.attempts.values().filter_map(|it| self.build_timeline(it, period))
+        {
             paths.entry(path).or_default().push(timeline);
         }
         paths.into_iter().map(|(name, it)| PathReport { name, hops: summarize_hops(it) }).collect()

@@ -27,7 +27,7 @@ pub(crate) use self::text::format_number;
 use self::visibility::Visibility;
 use crate::clock::{Micros, SECOND, convert_to_secs};
 use crate::measurement::OperationKind;
-use crate::record::NodeSample;
+use crate::record::{NodeSample, TaskCounts};
 use crate::workload::Workload;
 
 /// A shorter run has too few samples, checkpoints and compactions for its figures to be quoted.
@@ -82,6 +82,7 @@ pub struct Report {
     pub client_cpu_cores: f64,
     pub relay_cpu_cores: f64,
     pub relay_rss_bytes_max: u64,
+    pub operator_tasks: BTreeMap<String, TaskCounts>,
     pub collections_audited: u64,
     pub collections_not_audited: u64,
     pub operations_checked: u64,
@@ -217,6 +218,7 @@ impl Report {
             client_cpu_cores: compute_rate(sum_processes(|data| data.cpu_micros)) / SECOND as f64,
             relay_cpu_cores: compute_rate(record.relay_usage.cpu_micros) / SECOND as f64,
             relay_rss_bytes_max: record.relay_usage.peak_rss_bytes,
+            operator_tasks: record.operator_tasks.clone(),
             collections_audited: sum_processes(|data| data.audited_count),
             collections_not_audited: sum_processes(|data| data.unaudited_count),
             operations_checked: check.operations_checked,

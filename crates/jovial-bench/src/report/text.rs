@@ -163,9 +163,16 @@ impl Report {
             let (cores, size) = (self.relay_cpu_cores, format_mebibytes(self.relay_rss_bytes_max));
             ("relays", format!("{cores:.2} CPU cores in all, {size} in the largest process"))
         });
+        let tasks = self.operator_tasks.iter().map(|(name, counts)| {
+            (
+                "operator",
+                format!("{name}: {} completed, {} failed", counts.completed, counts.failed),
+            )
+        });
         let warnings = self.warnings.iter().map(|warning| ("warning", warning.clone()));
         rows.into_iter()
             .chain(relay_row)
+            .chain(tasks)
             .chain(warnings)
             .map(|(name, value)| [name.into(), value])
             .collect()

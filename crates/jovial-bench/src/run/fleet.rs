@@ -87,7 +87,9 @@ impl Fleet {
             argv.extend(relays.format_argument(commands.len()));
             // One controller in each zone shows the frames.
             let zone_count = settings.workload.network.zone_count.max(1);
-            if slot.role == Role::Session || (slot.role == Role::Controller && slot.index < zone_count) {
+            if slot.role == Role::Session
+                || (slot.role == Role::Controller && slot.index < zone_count)
+            {
                 argv.extend(settings.workload.format_trace_argument());
             }
             let affects_slot = |role: &FaultRole| {

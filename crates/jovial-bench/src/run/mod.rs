@@ -8,6 +8,7 @@ mod delay_line;
 mod faults;
 mod fleet;
 mod monitor;
+mod operator;
 mod proxy;
 mod reference_clock;
 mod relays;
@@ -33,7 +34,7 @@ use crate::generator::Layout;
 use crate::history::History;
 use crate::protocol::{RunSettings, Stage};
 use crate::record::{Part, RunRecord, Schedule, Target};
-use crate::workload::{FaultRole, NetworkModel, Workload};
+use crate::workload::{FaultRole, NetworkModel, OperatorTasks, Workload};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const PROGRESS_INTERVAL: Micros = 2 * SECOND;
@@ -83,22 +84,20 @@ impl RunOptions {
             self.part.count == 1 || (self.store.is_some() && self.start_at.is_some()),
             "--part needs --store and --start-at"
         );
-        ensure!(
-            self.store.is_none()
-                || workload.schedule_faults().iter().all(|fault| fault.role != FaultRole::Store),
-            "a fault with role=\"store\" needs a store that the benchmark starts, but --store or \
-         JOVIAL_STORE names a running one"
-        );
-        ensure!(
-            self.store.is_none() || workload.network == NetworkModel::default(),
-            "network.round_trip_ms and network.zone_count need a store that the benchmark starts, \
-             but --store or JOVIAL_STORE names a running one"
-        );
-        ensure!(
-            self.store.is_none() || !workload.trace_hops,
-            "trace_hops needs a store that the benchmark starts, but --store or JOVIAL_STORE names \
-             a running one"
-        );
+        let faults = workload.schedule_faults();
+        let local_features = [
+            ("a fault with role=\"store\"", faults.iter().any(|it| it.role == FaultRole::Store)),
+            ("[network]", workload.network != NetworkModel::default()),
+            ("[operator]", workload.operator != OperatorTasks::default()),
+            ("trace_hops", workload.trace_hops),
+        ];
+        for (feature, is_used) in local_features {
+            ensure!(
+                self.store.is_none() || !is_used,
+                "{feature} needs a store that the benchmark starts, but --store or JOVIAL_STORE \
+                 names a running one"
+            );
+        }
         Ok(())
     }
 }
@@ -304,6 +303,7 @@ impl Launcher {
             tokio::try_join!(
                 self.inject_faults(schedule),
                 self.churn_workers(schedule),
+                self.run_operator(schedule),
                 self.measure_delay_error(schedule),
             )?;
             self.drain_load(options.part).await;

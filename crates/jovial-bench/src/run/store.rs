@@ -1,6 +1,6 @@
 //! The store of a run: a local cluster that the launcher starts, or a running one.
 
-use std::cell::{RefCell, RefMut};
+use std::cell::{Cell, RefCell, RefMut};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ use crate::workload::{Action, FaultRole, Workload, format_zone};
 
 /// A node that does not answer in this time is left out of a sample.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(900);
+/// The compute cluster of the operator's views.
+pub const VIEW_CLUSTER: &str = "views";
 
 pub struct Store {
     /// The advertised addresses, by node index.
@@ -31,6 +33,8 @@ struct LocalStore {
     cluster: RefCell<LocalCluster>,
     /// The nodes that a fault has killed.
     killed_nodes: RefCell<Vec<u32>>,
+    /// The node that the operator is removing, which exits by itself.
+    leaving_node: Cell<Option<u32>>,
     /// Declared after `cluster`, so that it is deleted after the nodes are killed.
     _directory: TempDir,
 }
@@ -88,12 +92,14 @@ impl Store {
         futures::future::join_all(nodes.map(query)).await.into_iter().flatten().collect()
     }
 
-    /// Fails if a local node has exited by itself.
+    /// Fails if a local node or service has exited by itself.
     pub fn ensure_running(&self) -> Result<()> {
         let Some(local) = &self.local else { return Ok(()) };
         let (mut cluster, killed_nodes) = (local.cluster.borrow_mut(), local.killed_nodes.borrow());
-        let mut nodes =
-            (0..).zip(&mut cluster.nodes).filter(|(index, _)| !killed_nodes.contains(index));
+        cluster.services.iter_mut().try_for_each(Process::ensure_running)?;
+        let mut nodes = (0..).zip(&mut cluster.nodes).filter(|(index, _)| {
+            !killed_nodes.contains(index) && local.leaving_node.get() != Some(*index)
+        });
         nodes.try_for_each(|(_, node)| node.ensure_running())
     }
 
@@ -159,6 +165,28 @@ impl Store {
         Ok(())
     }
 
+    pub fn set_leaving_node(&self, index: Option<u32>) {
+        self.get_local().leaving_node.set(index);
+    }
+
+    /// Discards the image of a node that has been removed, so that no rollback brings its identity
+    /// back. If `needs_restart`, also restarts it with an empty data directory.
+    pub fn replace_removed_node(&self, index: u32, needs_restart: bool) -> Result<()> {
+        let (_, image_directory) = self.get_directories(index);
+        if image_directory.exists() {
+            std::fs::remove_dir_all(&image_directory)?;
+            std::fs::create_dir(&image_directory)?;
+        }
+        if needs_restart { self.end_fault(index, Action::WipeDisk) } else { Ok(()) }
+    }
+
+    /// Kills and restarts the views' controller, at `index` 0, or their worker.
+    pub fn restart_service(&self, index: usize) -> Result<()> {
+        let service = &mut self.get_local().cluster.borrow_mut().services[index];
+        service.kill();
+        service.restart()
+    }
+
     fn replace_disk(&self, index: u32, action: Action) -> std::io::Result<()> {
         let (data_directory, image_directory) = self.get_directories(index);
         if !action.is_disk_action() {
@@ -205,7 +233,17 @@ impl LocalStore {
             arguments.extend(zone.map(|zone| format!("--zone={}", format_zone(zone))));
         }
         cluster.start_nodes(|index| arguments[index].clone())?;
+        if workload.operator.view_interval_ms > 0 {
+            let controller = jovial_net::Role::Controller { cluster: VIEW_CLUSTER.into() };
+            for (command, role) in
+                [("controller", controller), ("worker", jovial_net::Role::Worker)]
+            {
+                let arguments = [command, "--cluster", VIEW_CLUSTER].map(String::from).into();
+                cluster.spawn_service(&format!("view-{command}"), &role, None, arguments)?;
+            }
+        }
         Ok(Self {
+            leaving_node: Cell::default(),
             cluster: RefCell::new(cluster),
             killed_nodes: RefCell::default(),
             _directory: directory,

@@ -77,6 +77,7 @@ define_section! {
         reads: Reads = Reads::default(),
         listens: Listens = Listens::default(),
         churn: Churn = Churn::default(),
+        operator: OperatorTasks = OperatorTasks::default(),
         large_table: LargeTable = LargeTable::default(),
         bursts: Vec<Burst> = Vec::new(),
         faults: Vec<Fault> = Vec::new(),
@@ -200,6 +201,17 @@ define_section! {
     Churn {
         worker_exits_per_sec: f64 = 0.5,
         worker_crash_fraction: f64 = 0.5,
+    }
+}
+
+define_section! {
+    /// The mean pause before each repetition of an operator's tasks. 0 leaves a task out.
+    OperatorTasks {
+        recreate_interval_ms: u32 = 0,
+        move_interval_ms: u32 = 0,
+        membership_interval_ms: u32 = 0,
+        view_interval_ms: u32 = 0,
+        backup_interval_ms: u32 = 0,
     }
 }
 

@@ -120,6 +120,11 @@ impl Workload {
             self.network.round_trip_ms == 0.0 || self.topology.relays == 0,
             "network.round_trip_ms needs topology.relays=0, because delayed links bypass relays"
         );
+        ensure!(
+            self.operator.membership_interval_ms == 0 || self.topology.store_nodes > 3,
+            "operator.membership_interval_ms needs at least 4 nodes: topology.store_nodes={}",
+            self.topology.store_nodes
+        );
         let needs_session = self.transactions.table_writes_per_sec > 0.0
             || self.reads.per_sec > 0.0
             || self.collections.preload_rows_per_table > 0
