@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use jovial_check::history::{Call, Reply, Slice};
-use jovial_client::{Collection, Lease, LeaseOptions, LeaseState, OwnerKind, Timestamp};
+use jovial_client::{Collection, ErrorKind, Lease, LeaseOptions, LeaseState, OwnerKind, Timestamp};
 use jovial_proto::control::CatalogMutation;
 use rand::prelude::*;
 
@@ -140,7 +140,13 @@ impl Operator<'_> {
         let partition = topology.partitions().choose(&mut *self.rng.borrow_mut());
         let partition = partition.context("the store has no partition")?.group;
         let collections = vec![collection];
-        client.change_catalog(CatalogMutation::MoveCollections { collections, partition }).await?;
-        Ok(())
+        match client
+            .change_catalog(CatalogMutation::MoveCollections { collections, partition })
+            .await
+        {
+            // It is still moving, or it is a scratch table that was dropped meanwhile.
+            Err(error) if matches!(error.kind, ErrorKind::Conflict | ErrorKind::NotFound) => Ok(()),
+            result => Ok(result.map(drop)?),
+        }
     }
 }
