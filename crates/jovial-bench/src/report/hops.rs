@@ -101,14 +101,17 @@ impl<'a> Trace<'a> {
         }
     }
 
-    /// Returns the path and the timeline of an acknowledged attempt that was sent in `period`.
+    /// Returns the path and the timeline of an acknowledged attempt that a session sent in `period`.
     fn build_timeline(
         &self,
         events: &[(&str, Event)],
         period: &Range<Micros>,
     ) -> Option<(&'static str, Timeline)> {
         let list_events = |hop| events.iter().filter(move |(_, event)| event.hop == hop);
-        let send_time = Some(list_events(SENT).next()?.1.time).filter(|it| period.contains(it))?;
+        let (sender, Event { time: send_time, .. }) = list_events(SENT).next()?;
+        if !sender.starts_with("session-") || !period.contains(send_time) {
+            return None;
+        }
         let timestamp = list_events(ACKNOWLEDGED).next()?.1.timestamp?;
         let proposals: Vec<_> = list_events(PROPOSED).collect();
         let gateway = list_events(RECEIVED).min_by_key(|(_, it)| it.time).map(|(name, _)| *name);
@@ -136,7 +139,7 @@ impl<'a> Trace<'a> {
                 _ if process.starts_with("session-") => ("session", Sample::min),
                 _ => (process, Sample::max),
             };
-            let sample = convert_to_sample(time.saturating_sub(send_time));
+            let sample = convert_to_sample(time.saturating_sub(*send_time));
             let entry = timeline.entry((hop.clone(), role.into())).or_insert(sample);
             *entry = select(*entry, sample);
         }

@@ -1,7 +1,7 @@
 //! Exactly-once requests under a lease.
 
 use jovial_proto::data::{Attempt, DataRequest, DataResponse, Mutation, Outcome};
-use jovial_proto::{LeaseToken, Refusal, Request, Response};
+use jovial_proto::{LeaseToken, Refusal, Request, Response, hops};
 use jovial_types::{Error, ErrorKind, GroupId, Result};
 use tokio::time::Instant;
 
@@ -59,8 +59,12 @@ impl Lease {
         loop {
             let lease_token = self.get_lease_token()?;
             let attempt = OpenAttempt::begin(self.record());
+            hops::trace_attempt(hops::SENT, self.id(), attempt.sequence);
             let result =
                 router.call(call, &mut request, |request| attempt.stamp_request(request)).await;
+            if let Ok(Response::Data(DataResponse::Outcome(Outcome::Committed(time)))) = &result {
+                hops::trace_acknowledgement(self.id(), attempt.sequence, *time);
+            }
             drop(attempt);
             match result {
                 Err(Failure::Refused(Refusal::StaleLeaseToken)) => {

@@ -70,6 +70,7 @@ impl DataPlane {
         };
         let (mut effects, mut results) = (Vec::new(), Vec::with_capacity(entry.commands.len()));
         replica.state.apply_entry(&entry, &mut effects, |applied| results.push(applied));
+        jovial_proto::hops::trace_index("applied", group, index);
         let closed = replica.state.closed();
         for (command, applied) in entry.commands.iter().zip(&results) {
             self.pass_on_result(now.monotonic, (group, closed), command, applied);

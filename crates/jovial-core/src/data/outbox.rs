@@ -32,6 +32,8 @@ pub struct Outbox {
     ready: Vec<Outgoing>,
     /// By the timestamp to publish and the order of arrival, with the time of arrival.
     waiting: BTreeMap<Timestamp, Vec<(Outgoing, Monotonic)>>,
+    /// The published timestamp at the previous [`Self::take_ready`].
+    traced_timestamp: Timestamp,
 }
 
 impl Outbox {
@@ -58,6 +60,9 @@ impl Outbox {
     }
 
     pub fn take_ready(&mut self, published: Timestamp) -> Vec<Outgoing> {
+        if std::mem::replace(&mut self.traced_timestamp, published) < published {
+            jovial_proto::hops::trace_timestamp("published", None, published);
+        }
         for (_, answers) in self.waiting.extract_if(..=published, |_, _| true) {
             self.ready.extend(answers.into_iter().map(|(outgoing, _)| outgoing));
         }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use jovial_proto::Rejection;
 use jovial_proto::control::NodeState;
 use jovial_proto::data::{Attempt, DataRequest, DataResponse, Mutation, TransactionPart};
 use jovial_proto::read::ReadTime;
+use jovial_proto::{Rejection, hops};
 use jovial_types::{Error, GroupId, NodeId, Timestamp};
 
 use super::floor_queue::Waiter;
@@ -19,6 +19,12 @@ use crate::transaction::Reservation;
 use crate::{Caller, Now};
 
 const BACKLOG_RETRY_AFTER: Duration = Duration::from_millis(50);
+
+fn trace_commit(hop: &str, request: &DataRequest) {
+    if let DataRequest::Commit { attempt, .. } = request {
+        hops::trace_attempt(hop, attempt.lease_token.lease, attempt.sequence);
+    }
+}
 
 /// Returns the partition whose leader must receive `request`.
 fn get_partition(request: &DataRequest) -> Option<GroupId> {
@@ -93,6 +99,7 @@ impl DataPlane {
         caller: Caller,
         request: DataRequest,
     ) -> Result<(), Rejection> {
+        trace_commit(hops::RECEIVED, &request);
         match request {
             DataRequest::Commit { attempt, parts } if parts.len() > 1 => {
                 self.start_coordinator(now, caller, attempt, parts)
@@ -125,6 +132,7 @@ impl DataPlane {
     /// Handles a request that `gateway` has authorized. It is never forwarded again.
     pub(super) fn handle_forward(&mut self, now: Now, gateway: NodeId, forward: Forward) {
         let Forward { connection, request_id, batch, request } = forward;
+        trace_commit("forwarded", &request);
         let caller = Caller { gateway: Some(gateway), connection, request_id };
         let result = match &request {
             DataRequest::Commit { parts, .. } if parts.len() > 1 => {
@@ -182,6 +190,7 @@ impl DataPlane {
         transaction: Box<Transaction>,
     ) {
         let (partition, id) = (transaction.part.partition, transaction.id());
+        hops::trace_attempt("forwarded", id.lease, id.sequence);
         let capacity = validate_share(&transaction)
             .and_then(|()| self.check_capacity(partition, &transaction.attempt, None));
         if let Err(error) = capacity {
@@ -215,12 +224,14 @@ impl DataPlane {
     pub(super) fn dispatch_waiter(&mut self, now: Now, waiter: Waiter, floor: Timestamp) {
         match waiter {
             Waiter::Request(caller, request) => {
+                trace_commit("witnessed", &request);
                 if let Err(rejection) = self.dispatch_request(now, caller, request, floor) {
                     self.outbox.reject(caller, rejection);
                 }
             }
             Waiter::Prepare(from, transaction) => {
                 let (partition, id) = (transaction.part.partition, transaction.id());
+                hops::trace_attempt("witnessed", id.lease, id.sequence);
                 self.submit_vote(from, partition, id, Command::Transaction(*transaction));
             }
         }

@@ -246,7 +246,9 @@ impl ReplicaHost {
         while let Some(batch) = self.sync_queue.pop_synced(event.synced_sequence) {
             for group in batch.groups {
                 if let Some(replica) = self.replicas.activate(group) {
-                    replica.raft.core.log.record_sync(event.synced_sequence);
+                    let log = &mut replica.raft.core.log;
+                    log.record_sync(event.synced_sequence);
+                    jovial_proto::hops::trace_index("synced", group, log.synced_index());
                 }
             }
             for (to, message) in batch.messages {

@@ -440,6 +440,12 @@ impl Proposals {
             let is_vote = |it: &Command| matches!(it, Command::Transaction(it) if !it.participants.is_empty());
             let needs_follow_up = context.is_distant && entry.commands.iter().any(is_vote);
             self.follow_up_at = needs_follow_up.then_some(context.now + VOTE_FOLLOW_UP_DELAY);
+            for command in &entry.commands {
+                if let Command::Transaction(transaction) = command {
+                    let (id, partition) = (transaction.id(), transaction.part.partition);
+                    jovial_proto::hops::trace_proposal(id.lease, id.sequence, partition, index);
+                }
+            }
             (has_proposed, self.in_flight_bytes) = (true, self.in_flight_bytes + byte_count);
             self.in_flight.push_back(InFlight { index, entry, responders, byte_count });
         }
