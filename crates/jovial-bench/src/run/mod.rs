@@ -151,12 +151,10 @@ pub async fn run_part(
         output_directory: output_directory.into(),
     };
     let layout = Layout::new(workload);
-    let creation_timestamp = client.get_timestamp().await?.0;
     let collections = prepare_collections(&client, &settings, &layout, options.part).await?;
     let record = RunRecord {
         workload: workload.clone(),
         part: options.part,
-        creation_timestamp,
         wall_clock_offset: (SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as Micros)
             .saturating_sub(settings.clock.now()),
         name_prefix: settings.name_prefix.clone(),
@@ -294,6 +292,9 @@ impl Launcher {
         self.wait_for_processes("set-up", || self.fleet.list_unready()).await?;
         let setup_secs = start_instant.elapsed().as_secs_f64();
         eprintln!("set-up took {setup_secs:.1} s");
+        // The timeline of a new store can still be at 0 when the collections are created.
+        let creation_timestamp = self.client.get_timestamp().await? - start_instant.elapsed();
+        self.record.borrow_mut().creation_timestamp = creation_timestamp.0;
 
         let schedule = Schedule::new(self.workload(), self.choose_warmup_time(options)?);
         self.record.borrow_mut().setup_secs = setup_secs;
