@@ -27,6 +27,9 @@ connection never moves between threads.
 at the median and 2.8 ms at the p99. The tail is the scheduler's, so the report gives `delay_error_ms` and warns
 when its p99 is over 5% of the round trip.
 
+With 275 processes at a light load and a load average of 120, the proxies took 1.0 core beside 3.2 for the store
+and the clients, and their error was 41 ms at the median. A saturated machine cannot be measured.
+
 The first run reproduced the problem: a median commit of 75 ms, or 3.75 round trips.
 
 ## Limits

@@ -48,8 +48,7 @@ pub async fn copy_with_delay<F: Future<Output = io::Result<bool>>>(
         // Bytes that waited in the socket for the handshake, a cut or the window depart after it.
         let mut open_time = Instant::now();
         loop {
-            let result = reader.async_io(Interest::READABLE, || read_bytes(reader, &mut buffer));
-            let result = result.await;
+            let result = receive_bytes(reader, &mut buffer).await;
             let (byte_count, arrival_time) = *result.as_ref().unwrap_or(&(0, Instant::now()));
             let is_window_full = window.available_permits() < byte_count;
             let permit = window.acquire_many(byte_count as u32).await.map_err(io::Error::other)?;
@@ -91,7 +90,24 @@ pub async fn copy_with_delay<F: Future<Output = io::Result<bool>>>(
     }
 }
 
-/// Returns the number of bytes read, and when the kernel received the last of them.
+/// Waits for bytes. Returns their number, and when the kernel received the last of them.
+async fn receive_bytes(stream: &TcpStream, buffer: &mut [u8]) -> io::Result<(usize, Instant)> {
+    loop {
+        stream.readable().await?;
+        let mut received = None;
+        let result = stream.try_io(Interest::READABLE, || {
+            let (byte_count, _) = *received.insert(read_bytes(stream, buffer)?);
+            // A short read has emptied the socket. Clearing its readiness saves a system call.
+            if byte_count < buffer.len() { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
+        });
+        match (received, result) {
+            (Some(received), _) => return Ok(received),
+            (None, Err(error)) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
+            _ => {}
+        }
+    }
+}
+
 fn read_bytes(stream: &TcpStream, buffer: &mut [u8]) -> io::Result<(usize, Instant)> {
     let (mut slices, mut control) = ([IoSliceMut::new(buffer)], nix::cmsg_space!(TimeSpec));
     let message =

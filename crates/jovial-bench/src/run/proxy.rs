@@ -22,7 +22,7 @@ use crate::record::Target;
 use crate::report::Latency;
 use crate::workload::{Direction, NetworkModel};
 
-const CORES_PER_THREAD: usize = 4;
+const CORES_PER_THREAD: usize = 2;
 
 /// Processes that are cut off from all others. They still reach each other.
 struct Cut {
