@@ -35,7 +35,7 @@ ignored test shows that scenario to be safe with the rule.
   whose replaced voter is dead. The chosen rule costs nothing, because the winner's first entry needs a quorum of the
   new membership anyway.
 - **An exact hold lost to a second gap.** The partition protected holds above a source's upper only until its first
-  gap. `RefuseLaterGapOverHold` keeps protecting them until the upper has passed the highest one.
+  gap. `RefuseLaterGapOverHold` keeps protecting them afterwards.
 - **Two more faults in the moves of 0.3.0,** beside the assertion that a drop could trip: the destination could
   serve a table whose drop was applied, and could import a dropped table a second time, without the rows written
   since the first. All three go away once the destination stays frozen until the catalog assigns the collection, and a

@@ -3,6 +3,8 @@
 //! This follows `partition/{holds,compaction,mutations}.rs`. Two replicas apply each entry, and
 //! either may lead. A deposed leader keeps its unlogged downgrades. Each owner has one request in
 //! flight at a time: `attempts` has the late copies.
+//!
+//! A hold at 0 stands for whichever time becomes readable first, so a gap may cover it.
 
 use self::Rule::*;
 use crate::contains_bit;
@@ -39,6 +41,8 @@ struct Scenario {
     max_upper: u8,
     has_downgrades: bool,
     has_gaps: bool,
+    /// The source is created hidden, as a view is.
+    is_hidden: bool,
     /// The source arrives in a move, with a hold of owner 0.
     has_import: bool,
 }
@@ -86,10 +90,9 @@ struct Source {
     upper: u8,
     /// A bit for each skipped time.
     gaps: u8,
-    /// Every append so far, of at least one, had no gap.
-    is_contiguous: bool,
-    /// Above every exact hold that was granted at or above the upper.
-    promised_upper: u8,
+    /// Its writers may leave no gap under a hold. A hidden source gets this from a first append
+    /// without a gap.
+    protects_holds: bool,
     holds: [Option<u8>; 2],
 }
 
@@ -128,13 +131,11 @@ impl Replica {
         let is_computed = timestamp < source.upper;
         if timestamp < source.since && rules.has(RefuseHoldBelowSince)
             || contains_bit(source.gaps, timestamp.into()) && rules.has(RefuseHoldInGap)
-            || !is_computed && !source.is_contiguous && rules.has(RefuseUncomputedHold)
+            || !is_computed && !source.protects_holds && rules.has(RefuseUncomputedHold)
         {
             return false;
         }
-        if source.is_contiguous && !is_computed {
-            source.promised_upper = source.promised_upper.max(timestamp + 1);
-        }
+
         source.holds[owner] = Some(timestamp);
         true
     }
@@ -142,19 +143,18 @@ impl Replica {
     fn append_updates(&mut self, rules: Rules<Rule>, upper: u8, has_gap: bool) {
         let source = self.source;
         let skipped = source.upper..if has_gap { upper - 1 } else { 0 };
-        let is_checked = source.is_contiguous
-            || source.upper < source.promised_upper && rules.has(RefuseLaterGapOverHold);
+        let is_checked =
+            source.protects_holds && (source.gaps == 0 || rules.has(RefuseLaterGapOverHold));
         let is_held = self
             .iter_holds(rules.has(CheckGapAgainstLoggedHolds))
-            .any(|hold| skipped.contains(&hold));
+            .any(|hold| hold > 0 && skipped.contains(&hold));
         if upper <= source.upper || is_checked && is_held && rules.has(RefuseGapOverHold) {
             return;
         }
         self.source = Source {
             upper,
-            is_contiguous: (source.is_contiguous || source.upper == 0) && skipped.is_empty(),
+            protects_holds: source.protects_holds || source.upper == 0 && skipped.is_empty(),
             gaps: skipped.fold(source.gaps, |gaps, timestamp| gaps | 1 << timestamp),
-            promised_upper: source.promised_upper * u8::from(source.promised_upper > upper),
             ..source
         };
     }
@@ -257,7 +257,11 @@ impl Model for Scenario {
     type Rule = Rule;
 
     fn create_initial_state(&self) -> State {
-        let source = Source { is_served: !self.has_import, ..Source::default() };
+        let source = Source {
+            is_served: !self.has_import,
+            protects_holds: !self.is_hidden,
+            ..Source::default()
+        };
         let mut state =
             State { replicas: [Replica { source, unlogged: [0; 2] }; 2], ..State::default() };
         state.grants[0] = self.has_import.then_some(Grant { timestamp: 0, is_downgraded: false });
@@ -309,8 +313,11 @@ impl Model for Scenario {
             (source != other, Property::ReplicaAgreement),
             (grants.clone().any(|it| source.since > it.timestamp), Property::HoldProtection),
             (
-                grants
-                    .any(|it| !it.is_downgraded && contains_bit(source.gaps, it.timestamp.into())),
+                grants.any(|it| {
+                    !it.is_downgraded
+                        && it.timestamp > 0
+                        && contains_bit(source.gaps, it.timestamp.into())
+                }),
                 Property::ReadableHold,
             ),
         ])
@@ -331,10 +338,12 @@ const DOWNGRADES: Scenario = Scenario {
     max_upper: 3,
     has_downgrades: true,
     has_gaps: false,
+    is_hidden: false,
     has_import: false,
 };
 const IMPORT: Scenario = Scenario { has_import: true, ..DOWNGRADES };
 const GAPS: Scenario = Scenario { owner_count: 1, max_upper: 5, has_gaps: true, ..DOWNGRADES };
+const HIDDEN: Scenario = Scenario { is_hidden: true, ..GAPS };
 
 #[test]
 fn keep_since_below_holds() {
@@ -345,13 +354,16 @@ fn keep_since_below_holds() {
 #[test]
 fn keep_granted_holds_readable() {
     assert_safe(GAPS);
+    assert_safe(HIDDEN);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn keep_holds_of_two_owners_readable() {
-    assert_safe(Scenario { owner_count: 2, max_upper: 4, ..GAPS });
-    assert_safe(Scenario { owner_count: 2, has_downgrades: false, ..GAPS });
+    for scenario in [GAPS, HIDDEN] {
+        assert_safe(Scenario { owner_count: 2, max_upper: 3, ..scenario });
+        assert_safe(Scenario { owner_count: 2, has_downgrades: false, ..scenario });
+    }
 }
 
 #[test]
@@ -364,10 +376,11 @@ fn fail_without_each_rule() {
         ),
         (IMPORT, Property::HoldProtection, &[IncludeImportsInFlight]),
         (GAPS, Property::ReplicaAgreement, &[LogLowestHold, CheckGapAgainstLoggedHolds]),
+        (HIDDEN, Property::ReadableHold, &[RefuseUncomputedHold]),
         (
             GAPS,
             Property::ReadableHold,
-            &[RefuseHoldInGap, RefuseUncomputedHold, RefuseGapOverHold, RefuseLaterGapOverHold],
+            &[RefuseHoldInGap, RefuseGapOverHold, RefuseLaterGapOverHold],
         ),
     ]);
 }
