@@ -280,6 +280,11 @@ impl Environment {
         connection.request_arrival = arrival.max(connection.request_arrival);
         connection.repeated_requests.extend(is_repeated.then_some(request.frame.id));
         let (process, delay) = (connection.process, connection.request_arrival - self.now);
+        if self.network.intercepted_client == Some(connection.route.client)
+            && matches!(request.frame.request, Request::Data(DataRequest::Mutate { .. }))
+        {
+            return self.network.intercepted_requests.push(Event::Request { process, request });
+        }
         if is_repeated {
             self.invariants.record_coverage("repeated requests");
             let requester =
@@ -293,6 +298,12 @@ impl Environment {
             return self.schedule(delay, Event::Request { process, request });
         }
         self.schedule(delay, Event::Request { process, request });
+    }
+
+    pub fn send_intercepted_requests(&mut self) {
+        for event in std::mem::take(&mut self.network.intercepted_requests) {
+            self.schedule(Duration::ZERO, event);
+        }
     }
 
     fn draw_late_delay(&mut self) -> Duration {

@@ -1,19 +1,22 @@
 //! Injects the faults of nodes, disks, clocks and the network.
 
+mod disks;
+mod triggered;
+
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::channel::oneshot;
-use futures::future::{Either, join_all, select};
+use futures::future::join_all;
 use jovial_core::replica::Trust;
 use jovial_core::storage::StorageEvent;
 use jovial_core::{Input, PlaneKind};
 use jovial_types::NodeId;
 
+pub use self::disks::force_recovery;
 use crate::connection::ConnectionFilter;
-use crate::network::Cut;
+use crate::network::{Cut, CutMode, MessageClass};
 use crate::node::{Disk, Node};
 use crate::scenario::Profile;
 use crate::simulation::Simulation;
@@ -66,6 +69,18 @@ pub enum Fault {
     StallClients,
     /// Like `StallClients`, but the connections are closed and can be opened again at once.
     ResetClients,
+    /// A leader that has proposed a membership change sends the next entries to one peer only, and
+    /// gets all acknowledgements late. Then its disk is wiped, and that peer is cut off.
+    WipeInMembershipChange,
+    /// One class of messages is delayed, to one node or to all, while the others flow.
+    StallMessages,
+    /// The messages of the commit protocol are delayed across a planned change of leaders.
+    HandOverInCommit,
+    /// After a drop the catalog cannot commit, and partitions change leaders.
+    StallInDrop,
+    /// A node is paused or hands over, and gets no Raft messages for a while longer. It still reaches
+    /// the timeline and its clients, as a leader that does not know of its successor.
+    StaleLeader,
 }
 
 impl Fault {
@@ -92,9 +107,17 @@ impl Fault {
         Self::StepAllClocks,
         Self::StallClients,
         Self::ResetClients,
+        Self::WipeInMembershipChange,
+        Self::StallMessages,
+        Self::HandOverInCommit,
+        Self::StallInDrop,
+        Self::StaleLeader,
     ];
     /// The faults that must cause no outage when they come one at a time.
     pub(crate) const OF_ONE_NODE: &[Self] = Self::ALL.split_at(9).0;
+    /// The faults that only delay.
+    pub(crate) const OF_TIMING: &[Self] =
+        &[Self::SlowNode, Self::StepClock, Self::LossyNetwork, Self::ResetClients];
 }
 
 #[derive(Default)]
@@ -199,14 +222,13 @@ impl Injector {
         match fault {
             Fault::Crash => self.restart_node(id, until, |_| {}).await,
             Fault::Reboot => self.restart_node(id, until, lose_marker).await,
-            Fault::Shutdown => {
-                for plane in PLANES {
-                    self.with_node(id, |node, environment| {
-                        node.push_input(environment, plane, Input::BeginShutdown)
-                    });
-                }
-                simulation.sleep_about(Duration::from_millis(100)).await;
-                self.restart_node(id, until, |_| {}).await;
+            Fault::Shutdown => self.shut_down_node(id, until).await,
+            Fault::HandOverInCommit => self.hand_over_in_commit(id, until).await,
+            Fault::StaleLeader => self.keep_stale_leader(id).await,
+            Fault::StallInDrop => self.stall_in_drop(id).await,
+            Fault::StallMessages => {
+                let class = simulation.choose(&MessageClass::ALL).expect("the list is not empty");
+                self.stall_messages(class, simulation.draw_bool(0.5).then_some(id), until);
             }
             Fault::CrashAll => self.restart_all(duration, simulation.draw_bool(0.5)).await,
             Fault::CrashInCommit => {
@@ -253,6 +275,7 @@ impl Injector {
                 let filter = self.draw_connection_filter(id);
                 simulation.world().environment.reset_connections(filter);
             }
+            Fault::WipeInMembershipChange => self.wipe_in_membership_change().await,
             Fault::SlowNode => {
                 let delay = simulation.draw_delay(Duration::from_millis(60));
                 self.with_node(id, |node, _| node.scheduling_delay = delay);
@@ -298,20 +321,36 @@ impl Injector {
         ConnectionFilter { client, node, is_heartbeat: None }
     }
 
-    /// Returns the node that reaches `trigger` next, or a little later, unless none does within a second.
-    async fn wait_for_trigger(&self, trigger: Trigger) -> Option<NodeId> {
-        let (sender, receiver) = oneshot::channel();
-        self.simulation.world().environment.triggers.push((trigger, sender));
-        match select(receiver, self.simulation.sleep(Duration::from_secs(1))).await {
-            Either::Left((node, _)) => node.ok(),
-            Either::Right(_) => None,
+    async fn shut_down_node(&self, id: NodeId, until: Duration) {
+        for plane in PLANES {
+            self.with_node(id, |node, environment| {
+                node.push_input(environment, plane, Input::BeginShutdown)
+            });
         }
+        self.simulation.sleep_about(Duration::from_millis(100)).await;
+        self.restart_node(id, until, |_| {}).await;
     }
 
-    async fn crash_at(&self, trigger: Trigger, mean_delay: Duration, downtime: Duration) {
-        if let Some(id) = self.wait_for_trigger(trigger).await {
-            self.simulation.sleep_about(mean_delay).await;
-            self.restart_node(id, self.simulation.now() + downtime, |_| {}).await;
+    fn stall_messages(&self, class: MessageClass, to: Option<NodeId>, until: Duration) {
+        let environment = &mut self.simulation.world().environment;
+        let (stalls, now) = (&mut environment.network.message_stalls, environment.now);
+        stalls.retain(|(_, _, until)| *until > now);
+        stalls.push((class, to, until));
+    }
+
+    async fn keep_stale_leader(&self, id: NodeId) {
+        let simulation = &self.simulation;
+        let until = simulation.now() + simulation.draw_delay(Duration::from_millis(600));
+        let class = if simulation.draw_bool(0.8) {
+            MessageClass::DataReplication
+        } else {
+            MessageClass::ControlReplication
+        };
+        self.stall_messages(class, Some(id), until + Duration::from_millis(300));
+        if simulation.draw_bool(0.5) {
+            self.with_node(id, |node, _| node.paused_until = until.max(node.paused_until));
+        } else {
+            self.shut_down_node(id, simulation.now()).await;
         }
     }
 
@@ -361,78 +400,18 @@ impl Injector {
     }
 
     async fn cut_links(&self, until: Duration, is_cut: impl Fn(NodeId, NodeId) -> bool) {
-        let (nodes, cut) =
-            (self.list_nodes(), Cut { until, is_buffered: self.simulation.draw_bool(0.5) });
+        let mode = if self.simulation.draw_bool(0.5) { CutMode::Buffer } else { CutMode::Drop };
+        self.apply_cut(Cut { until, mode }, is_cut).await;
+    }
+
+    async fn apply_cut(&self, cut: Cut, is_cut: impl Fn(NodeId, NodeId) -> bool) {
+        let (nodes, until) = (self.list_nodes(), cut.until);
         let links = nodes.iter().flat_map(|from| nodes.iter().map(|to| (*from, *to)));
         let cuts: Vec<_> =
             links.filter(|(from, to)| is_cut(*from, *to)).map(|link| (link, cut)).collect();
         self.simulation.world().environment.network.cuts.extend(cuts);
         self.simulation.sleep_until(until).await;
         self.simulation.world().environment.network.cuts.retain(|_, cut| cut.until > until);
-    }
-
-    async fn lose_data(&self, fault: Fault, id: NodeId, until: Duration) {
-        let simulation = &self.simulation;
-
-        // A node that takes a group for new assumes that no other disk has forgotten it.
-        let mut topology = simulation.world().environment.topology.clone();
-        let is_created = topology.partitions().iter().all(|placement| !placement.is_new);
-        let is_affected = |node: &&Node| {
-            self.state.borrow().recovering.contains(&node.id)
-                || (!node.is_retired && node.disk.has_stale_replica())
-        };
-        let other_count = simulation
-            .world()
-            .nodes
-            .values()
-            .filter(is_affected)
-            .filter(|node| node.id != id)
-            .count();
-        let may_overlap = simulation.scenario.has_overlapping_disk_loss
-            && is_created
-            && !self.state.borrow().has_exclusive_loss;
-        if other_count > usize::from(may_overlap) {
-            return;
-        }
-        self.state.borrow_mut().recovering.insert(id);
-        self.state.borrow_mut().has_exclusive_loss = !may_overlap;
-        let image =
-            self.state.borrow().images.get(&id).and_then(|images| simulation.choose(images));
-        // The seeds of a wiped node may have an old topology.
-        if let Some(image) = image.as_ref().filter(|_| !may_overlap && simulation.draw_bool(0.3)) {
-            topology = image.get_topology().clone();
-        }
-        let (is_log_only, is_noticed) = (simulation.draw_bool(0.2), simulation.draw_bool(0.5));
-        let change_disk = |node: &mut Node| {
-            node.trust = Trust::Stale;
-            match image.filter(|_| fault == Fault::RollBackDisk) {
-                None => node.disk = Disk::new(topology),
-                Some(image) if may_overlap => node.disk = image.with_topology(topology),
-                Some(image) if is_log_only => node.disk.roll_back_log(&image),
-                Some(image) if is_noticed => node.disk = image,
-                Some(image) => (node.disk, node.trust) = (image, Trust::Unverified),
-            }
-        };
-        if fault == Fault::CorruptData && !may_overlap {
-            self.corrupt_data(id);
-        } else {
-            self.restart_node(id, until, change_disk).await;
-        }
-    }
-
-    fn corrupt_data(&self, id: NodeId) {
-        let statuses = self.with_node(id, |node, _| node.list_statuses());
-        let Some(group) = self.simulation.choose(&statuses).map(|status| status.group) else {
-            return;
-        };
-        self.with_node(id, |node, environment| {
-            let engine = node.get_engine().expect("a node with replicas is running");
-            // The engine reports no damage of data that it is replacing.
-            if engine.unsynced.iter().all(|(unsynced_group, ..)| *unsynced_group != group) {
-                engine.groups.entry(group).or_default().is_corrupt = true;
-                node.push_storage_event(environment, group, StorageEvent::Corrupt { group });
-            }
-        });
     }
 }
 

@@ -94,10 +94,15 @@ async fn run_recovery(simulation: Simulation) {
 /// Returns the longest wait for a commit, if the profile measures it.
 async fn run_scenario(simulation: &Simulation, history: &History) -> Duration {
     let workload = async {
-        if simulation.scenario.profile != Profile::Replica {
-            return workload::run_workload(simulation, history).await;
+        match simulation.scenario.profile {
+            Profile::Store | Profile::SingleFault => {
+                return workload::run_workload(simulation, history).await;
+            }
+            Profile::Recovery => workload::run_recovery_workload(simulation).await,
+            Profile::Replica => {
+                simulation.spawn_detached(counter::run_placement(simulation.clone()))
+            }
         }
-        simulation.spawn_detached(counter::run_placement(simulation.clone()));
         Duration::ZERO
     };
     let _operator = simulation.spawn(run_recovery(simulation.clone()));

@@ -18,16 +18,56 @@ const LATE_DELAY: Duration = Duration::from_millis(700);
 #[derive(Clone, Copy)]
 pub struct Cut {
     pub until: Duration,
-    /// Its messages arrive when it ends, as over TCP. Otherwise they are lost.
-    pub is_buffered: bool,
+    pub mode: CutMode,
+}
+
+#[derive(Clone, Copy)]
+pub enum CutMode {
+    /// Messages arrive when the cut ends, as over TCP.
+    Buffer,
+    Drop,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum MessageClass {
+    ControlReplication,
+    DataReplication,
+    Timeline,
+    Control,
+    Data,
+}
+
+impl MessageClass {
+    pub const ALL: [Self; 5] = [
+        Self::ControlReplication,
+        Self::DataReplication,
+        Self::Timeline,
+        Self::Control,
+        Self::Data,
+    ];
+
+    fn of(plane: PlaneKind, message: &PeerMessage) -> Self {
+        match (plane, message) {
+            (PlaneKind::Control, PeerMessage::Replica(_)) => Self::ControlReplication,
+            (PlaneKind::Data, PeerMessage::Replica(_)) => Self::DataReplication,
+            (_, PeerMessage::Timeline(_)) => Self::Timeline,
+            (_, PeerMessage::Control(_)) => Self::Control,
+            _ => Self::Data,
+        }
+    }
 }
 
 #[derive(Default)]
 pub struct Network {
     pub cuts: BTreeMap<(NodeId, NodeId), Cut>,
+    /// The classes of messages that are delayed, to one node or to all, and until when.
+    pub message_stalls: Vec<(MessageClass, Option<NodeId>, Duration)>,
     /// The probability of each of loss, duplication and lateness.
     pub fault_probability: f64,
     pub connections: BTreeMap<ConnectionId, Connection>,
+    /// The client whose mutations of partitions go to `intercepted_requests`.
+    pub intercepted_client: Option<u32>,
+    pub intercepted_requests: Vec<Event>,
     pub connection_count: u64,
     /// The client connections that carry nothing, and until when.
     pub stalls: Vec<(ConnectionFilter, Duration)>,
@@ -66,10 +106,18 @@ impl Environment {
         message: PeerMessage,
     ) {
         let buffered = match self.network.cuts.get(&(from, to)) {
-            Some(cut) if cut.is_buffered => cut.until.saturating_sub(self.now),
+            Some(Cut { until, mode: CutMode::Buffer }) => until.saturating_sub(self.now),
             Some(_) => return,
             None => Duration::ZERO,
         };
+        let class = MessageClass::of(plane, &message);
+        let stalls = self
+            .network
+            .message_stalls
+            .iter()
+            .filter(|stall| stall.0 == class && stall.1.is_none_or(|node| node == to));
+        let buffered =
+            stalls.map(|stall| stall.2.saturating_sub(self.now)).fold(buffered, Duration::max);
         if self.draw_fault() && !message.is_at_most_once() {
             let encoded = postcard::to_stdvec(&message).expect("a message encodes");
             let message = postcard::from_bytes(&encoded).expect("a message decodes");

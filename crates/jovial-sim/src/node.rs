@@ -11,7 +11,8 @@ use jovial_core::control::{ControlOutput, ControlPlane};
 use jovial_core::data::DataPlane;
 use jovial_core::frontier::Publisher;
 use jovial_core::replica::{
-    GroupLog, GroupStatus, GroupWrite, LogCommand, NodeConfig, ReplicaHost, RestoredState, Trust,
+    EntryKind, GroupLog, GroupStatus, GroupWrite, LogCommand, NodeConfig, ReplicaHost,
+    RestoredState, Trust,
 };
 use jovial_core::storage::{StorageCommand, StorageEvent};
 use jovial_core::{Caller, ConnectionId, Input, Now, Output, PeerMessage, Plane, PlaneKind};
@@ -235,6 +236,14 @@ impl Node {
         planes.flat_map(|(plane, _)| plane.host().list_statuses()).collect()
     }
 
+    /// Makes this node the only voter of `group`. Returns `false` if the replica refuses.
+    pub fn force_sole_voter(&mut self, environment: &mut Environment, group: GroupId) -> bool {
+        let kind = PlaneKind::for_group(group);
+        self.schedule_poll(environment, Lane::Plane(kind), Duration::ZERO);
+        let process = self.process.as_mut().expect("the node is running");
+        process.planes.get_mut(&kind).expect("it has both planes").0.host().force_sole_voter(group)
+    }
+
     pub fn get_data_host(&mut self) -> Option<&mut ReplicaHost> {
         Some(self.process.as_mut()?.planes.get_mut(&PlaneKind::Data)?.0.host())
     }
@@ -350,9 +359,21 @@ impl Node {
                 self.disk.logs.get(&write.group).map(|log| (log.state.term, log.state.vote));
             write.state.vote.is_some() && stored != Some((write.state.term, write.state.vote))
         };
+        let is_membership_proposal = |write: &GroupWrite| {
+            write.state.vote == Some(self.id)
+                && write.entries.iter().any(|entry| entry.kind == EntryKind::Membership)
+        };
         match output {
             Output::Send { message: PeerMessage::Data(_), .. } => Some(Trigger::CommitMessage),
             Output::Log(command) if command.writes.iter().any(is_new_vote) => Some(Trigger::Vote),
+            Output::Log(command) if command.writes.iter().any(is_membership_proposal) => {
+                Some(Trigger::MembershipChange)
+            }
+            Output::Control(ControlOutput::Catalog(delta))
+                if delta.collections.iter().any(|it| it.is_dropped) =>
+            {
+                Some(Trigger::Drop)
+            }
             Output::Log(_) => Some(Trigger::LogSync),
             _ => None,
         }
@@ -413,9 +434,14 @@ impl Node {
                 self.push_input(environment, PlaneKind::for_group(group), Input::Storage(event));
             }
             Output::Storage { group, command } => {
+                // A source's writer may append into the interval that a recovery has lost, which
+                // stays unreadable. That profile compares the clients' answers instead.
+                let is_checked = environment.scenario.profile != Profile::Recovery;
                 let invariants = &mut environment.invariants;
                 process.engine.execute(group, command, |id, timestamp, rows| {
-                    invariants.check_write(group, id, timestamp, rows)
+                    if is_checked {
+                        invariants.check_write(group, id, timestamp, rows);
+                    }
                 });
                 self.start_storage_sync(environment);
             }

@@ -19,6 +19,8 @@ pub enum Profile {
     SingleFault,
     /// The replica layer alone, with denser faults and random placements.
     Replica,
+    /// Three nodes, of which two lose their disks. An operator forces every group onto the third.
+    Recovery,
 }
 
 /// Overrides what a seed would select.
@@ -47,6 +49,8 @@ pub struct Scenario {
     pub has_drops: bool,
     pub has_views: bool,
     pub has_backups: bool,
+    pub has_busy_session: bool,
+    pub has_late_release: bool,
     /// Of a client's request being overtaken or repeated.
     pub late_request_probability: f64,
     pub network_latency: Duration,
@@ -85,18 +89,24 @@ impl Scenario {
     pub fn draw(random: &mut ChaCha8Rng, selection: Selection) -> Self {
         let drawn_profile = match random.random_range(0..50) {
             0 => Profile::SingleFault,
-            1..20 => Profile::Replica,
+            1..4 => Profile::Recovery,
+            4..21 => Profile::Replica,
             _ => Profile::Store,
         };
         let profile = selection.profile.unwrap_or(drawn_profile);
         let is_single_fault = profile == Profile::SingleFault;
-        let candidates = if is_single_fault { Fault::OF_ONE_NODE } else { Fault::ALL };
+        let candidates = match profile {
+            Profile::SingleFault => Fault::OF_ONE_NODE,
+            Profile::Recovery => Fault::OF_TIMING,
+            Profile::Store | Profile::Replica => Fault::ALL,
+        };
         let mut faults: Vec<Fault> =
             candidates.iter().copied().filter(|_| random.random_bool(0.5)).collect();
         faults.push(choose(random, candidates));
         let (fault_phase, fault_intervals, operation_intervals): (_, &[u64], &[u64]) = match profile
         {
             Profile::Store => (choose(random, &[3, 4, 4, 8]), &[200, 500, 1200], &[30, 100, 200]),
+            Profile::Recovery => (6, &[1000], &[20, 60]),
             Profile::SingleFault => (34, &[2000], &[300]),
             Profile::Replica => (20, &[100, 250, 600], &[10, 50, 400]),
         };
@@ -104,7 +114,11 @@ impl Scenario {
             profile,
             node_count: choose(
                 random,
-                if profile == Profile::Replica { &[3, 4, 5, 6] } else { &[3, 3, 3, 4, 5] },
+                match profile {
+                    Profile::Replica => &[3, 4, 5, 6],
+                    Profile::Recovery => &[3],
+                    _ => &[3, 3, 3, 4, 5],
+                },
             ),
             faults: selection.fault.map_or(faults, |fault| vec![fault]),
             fault_phase: Duration::from_secs(fault_phase),
@@ -114,6 +128,8 @@ impl Scenario {
             has_moves: random.random_bool(0.5),
             has_drops: !is_single_fault && random.random_bool(0.5),
             has_views: !is_single_fault && random.random_bool(0.25),
+            has_late_release: !is_single_fault && random.random_bool(0.05),
+            has_busy_session: !is_single_fault && random.random_bool(0.25),
             has_backups: !is_single_fault && random.random_bool(0.15),
             late_request_probability: choose(
                 random,
@@ -132,7 +148,10 @@ impl Scenario {
                 random,
                 if is_single_fault { &[60_000] } else { &[2000, 60_000] },
             ),
-            retention: choose_millis(random, &[0, 200, 2000]),
+            retention: choose_millis(
+                random,
+                if profile == Profile::Recovery { &[60_000] } else { &[0, 200, 2000] },
+            ),
             operation_interval: choose_millis(random, operation_intervals),
         }
     }

@@ -74,6 +74,8 @@ pub enum Trigger {
     Downgrade,
     Vote,
     LogSync,
+    MembershipChange,
+    Drop,
 }
 
 struct Scheduled {

@@ -22,7 +22,7 @@ fn assert_covered(summaries: &[Summary], name: &str) {
 }
 
 fn assert_commits_survive(fault: Fault) {
-    let summaries = run_seeds(Profile::Store, Some(fault), 8);
+    let summaries = run_seeds(Profile::Store, Some(fault), 24);
     assert!(sum_counts(&summaries, |summary| summary.coverage.acknowledged_commits) > 100);
 }
 
@@ -99,4 +99,11 @@ fn decide_transaction_after_crash_at_any_step() {
 #[test]
 fn keep_commits_after_power_loss_in_sync_and_two_restarts() {
     assert_commits_survive(Fault::PowerLossInSync);
+}
+
+#[test]
+fn refuse_history_that_forced_recovery_has_lost() {
+    let summaries = run_seeds(Profile::Recovery, None, 10);
+    assert_covered(&summaries, "forced recoveries");
+    assert_covered(&summaries, "repeated reads");
 }

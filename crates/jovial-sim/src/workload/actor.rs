@@ -4,15 +4,18 @@
 
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, join_all};
 use jovial_check::history::{Call, Reply};
 use jovial_client::{CollectionKind, Leadership, Lease, LeaseState, ReadTime, Result};
+use jovial_proto::control::DEFAULT_LEASE_DURATION;
 
 use super::holds::HoldSet;
 use super::process::Process;
 use super::writes::Writer;
 
 const ROLE: &str = "session/leader";
+const BUSY_SEQUENCE_COUNT: usize = 8;
+const BUSY_INTERVAL: Duration = Duration::from_millis(30);
 const MEAN_LEASE_USE: Duration = Duration::from_millis(1500);
 /// A write under an ended lease waits for a renewal until its deadline.
 const STALE_LEASE_TIMEOUT: Duration = Duration::from_millis(150);
@@ -113,4 +116,24 @@ pub async fn run_candidate(process: &Process, operator: &Process) {
             act_past_lease(process, operator, &leadership, Some(&leadership), duration).await;
         }
     }
+}
+
+/// Commits, reads and describes tables with short pauses, to hit windows of a few milliseconds.
+pub async fn run_busy_session(process: &Process) {
+    let (simulation, lease) =
+        (&process.simulation, process.open_lease(DEFAULT_LEASE_DURATION).await);
+    let writer = Writer::new(process, &lease);
+    let run_operation = async || {
+        let table = process.choose_collection(Some(CollectionKind::Table)).await?;
+        match simulation.draw(0..3) {
+            0 => writer.commit_blind().await,
+            1 => process.read_snapshot(&[table], ReadTime::Latest).await.map(drop),
+            _ => process.describe_collection(&table).await.map(drop),
+        }
+    };
+    let run_sequence = async |_| loop {
+        let _ = Box::pin(run_operation()).await;
+        simulation.sleep_about(BUSY_INTERVAL).await;
+    };
+    join_all((0..BUSY_SEQUENCE_COUNT).map(run_sequence)).await;
 }

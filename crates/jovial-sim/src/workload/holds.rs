@@ -1,18 +1,20 @@
 //! Hold sets on several collections, each at its own timestamp.
 
 use std::slice::from_ref;
+use std::time::Duration;
 
 use jovial_check::history::{Call, CollectionTimes, Reply};
 use jovial_client::{
     Collection, Error, ErrorKind, HoldMode, Lease, ReadHold, ReadTarget, ReadTime, Result,
     Timestamp,
 };
+use jovial_proto::control::DEFAULT_LEASE_DURATION;
 
 use super::process::Process;
 
 pub struct HoldSet<'a> {
     process: &'a Process,
-    lease: &'a Lease,
+    lease: Lease,
     number: u64,
     /// `None` until a collection is added.
     hold: Option<ReadHold>,
@@ -27,8 +29,8 @@ impl Drop for HoldSet<'_> {
 }
 
 impl<'a> HoldSet<'a> {
-    pub fn new(process: &'a Process, lease: &'a Lease) -> Self {
-        Self { process, lease, number: process.allocate_number(), hold: None }
+    pub fn new(process: &'a Process, lease: &Lease) -> Self {
+        Self { process, lease: lease.clone(), number: process.allocate_number(), hold: None }
     }
 
     fn build_release_call(&self) -> Call {
@@ -54,7 +56,8 @@ impl<'a> HoldSet<'a> {
         match simulation.draw(0..12) {
             0 => self.release().await,
             1 | 2 => {
-                self.remove_collection(&collection).await;
+                self.remove_collection(&collection, simulation.choose_millis(&[5, 100, 10_000]))
+                    .await;
                 self.add_collections(vec![collection]).await
             }
             3..7 => self.downgrade(&collection, since).await,
@@ -97,17 +100,16 @@ impl<'a> HoldSet<'a> {
     }
 
     /// It is recorded as a downgrade to the end of time. A failed removal goes on in the background.
-    async fn remove_collection(&self, collection: &Collection) {
+    pub async fn remove_collection(&self, collection: &Collection, timeout: Duration) {
         self.process.record_call(self.build_downgrade_call(collection, Timestamp::MAX));
         let hold = self.hold.as_ref().expect("a collection is held");
-        let simulation = &self.process.simulation;
-        let deadline = simulation.now() + simulation.choose_millis(&[5, 100, 10_000]);
-        simulation.run_until(deadline, hold.remove(from_ref(collection))).await;
+        let _ = tokio::time::timeout(timeout, hold.remove(from_ref(collection))).await;
     }
 
     async fn downgrade(&self, collection: &Collection, since: Timestamp) -> Result<()> {
-        let new_since = self.process.describe_collection(collection).await?.upper.previous();
-        if new_since <= since {
+        let description = self.process.describe_collection(collection).await?;
+        let new_since = description.upper.previous();
+        if new_since <= since || description.gaps.iter().any(|(_, end)| new_since < *end) {
             return Ok(());
         }
         let hold = self.hold.as_ref().expect("a collection is held");
@@ -143,5 +145,19 @@ impl<'a> HoldSet<'a> {
             (self.build_release_call(), self.hold.take().expect("a collection is held"));
         self.number = self.process.allocate_number();
         self.process.record_operation(call, hold.release(), |()| Reply::Done).await
+    }
+}
+
+/// Holds every collection now and then, and does nothing else, so its placements are out of date.
+pub async fn run_idle_holder(process: &Process) {
+    let lease = process.open_lease(DEFAULT_LEASE_DURATION).await;
+    loop {
+        let _ =
+            process.client.get_timestamp().await.map(|present| process.observe_timestamp(present));
+        if let Ok(collections) = process.client.resolve_collections(&process.list_names(None)).await
+        {
+            let _ = HoldSet::new(process, &lease).add_collections(collections).await;
+        }
+        process.simulation.sleep_about(Duration::from_millis(700)).await;
     }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use jovial_check::history::KeyRange;
 use jovial_client::{
-    Collection, CollectionKind, ErrorKind, Lease, ListenOptions, ListenStart, ReadChunk, ReadTime,
-    Result, Timestamp,
+    Collection, CollectionKind, ErrorKind, Lease, LeaseState, ListenOptions, ListenStart,
+    ReadChunk, ReadTime, Result, Timestamp,
 };
 use jovial_proto::control::DEFAULT_LEASE_DURATION;
 
@@ -101,10 +101,13 @@ impl Mirror {
 
 pub async fn run_listener(process: &Process) {
     let (simulation, mut mirror) = (&process.simulation, Mirror::draw(process));
-    let lease = &process.open_lease(DEFAULT_LEASE_DURATION).await;
+    let mut lease = process.open_lease(DEFAULT_LEASE_DURATION).await;
     loop {
+        if lease.state() == LeaseState::Fenced {
+            lease = process.open_lease(DEFAULT_LEASE_DURATION).await;
+        }
         let end = simulation.now() + simulation.draw_delay(LISTEN_DURATION);
-        let result = simulation.run_until(end, mirror.listen(process, lease)).await;
+        let result = simulation.run_until(end, mirror.listen(process, &lease)).await;
         let is_compacted =
             result.is_some_and(|it| it.is_err_and(|error| error.kind == ErrorKind::Compacted));
         if is_compacted || simulation.draw_bool(0.2) {

@@ -4,10 +4,12 @@
 mod actor;
 mod backups;
 mod holds;
+mod late_release;
 mod listener;
 mod operator;
 mod process;
 mod reads;
+mod recovery;
 mod views;
 mod watchers;
 mod writes;
@@ -26,13 +28,14 @@ use jovial_proto::control::DEFAULT_LEASE_DURATION;
 
 use self::holds::HoldSet;
 use self::process::{Fleet, Process};
+use self::recovery::Identifiers;
 use self::writes::Writer;
 use crate::history::History;
 use crate::scenario::Profile;
 use crate::simulation::Simulation;
 
 /// A bound on the number of client processes.
-pub const MAX_PROCESS_COUNT: u32 = 9;
+pub const MAX_PROCESS_COUNT: u32 = 12;
 
 const COLLECTIONS: [(&str, CollectionKind); 9] = [
     ("t0/a", Table),
@@ -157,6 +160,27 @@ async fn read_name(process: &Process, name: &str) {
     process.retry_call(read).await;
 }
 
+/// Runs the clients of `Profile::Recovery`, and then checks that every collection works.
+pub async fn run_recovery_workload(simulation: &Simulation) {
+    let (fleet, identifiers) =
+        (Fleet::new(simulation, &History::default()), Identifiers::default());
+    let operator = fleet.start_process("operator", Role::Operator).await;
+    operator.create_collections(&COLLECTIONS.map(|(name, _)| name)).await;
+    let mut tasks = Vec::new();
+    for _ in 0..3 {
+        let (process, identifiers) =
+            (fleet.start_process("session", Role::Session).await, identifiers.clone());
+        tasks.push(process.spawn_for_fault_phase(listener::run_listener));
+        tasks.push(
+            process.spawn_for_fault_phase(async move |it| {
+                recovery::run_session(it, &identifiers).await
+            }),
+        );
+    }
+    futures::join!(join_all(tasks), crate::faults::force_recovery(simulation.clone()));
+    check_final_state(&operator).await;
+}
+
 /// Runs the clients, and then checks that every collection works. Returns the longest wait for a
 /// commit, if the profile measures it.
 pub async fn run_workload(simulation: &Simulation, history: &History) -> Duration {
@@ -197,6 +221,20 @@ pub async fn run_workload(simulation: &Simulation, history: &History) -> Duratio
         tasks.push(operator.spawn_for_fault_phase(operator::run_membership_changes));
     }
     tasks.extend(scenario.has_backups.then(|| operator.spawn(backups::run_backups)));
+    if scenario.has_moves {
+        tasks.push(start_session("holder").await.spawn_for_fault_phase(holds::run_idle_holder));
+    }
+    if scenario.has_busy_session {
+        tasks.push(start_session("busy").await.spawn_for_fault_phase(actor::run_busy_session));
+    }
+    if scenario.has_late_release {
+        tasks.push(
+            fleet
+                .start_process("owner", Role::Operator)
+                .await
+                .spawn(late_release::run_late_release),
+        );
+    }
     let mut services = Vec::new();
     if scenario.has_views {
         services = views::start_services(&fleet).await;

@@ -5,7 +5,7 @@ use std::slice::from_ref;
 use std::time::Duration;
 
 use jovial_check::history::{Call, Reply};
-use jovial_client::{CollectionKind, CollectionSpec, ErrorKind, Result};
+use jovial_client::{Collection, CollectionKind, CollectionSpec, ErrorKind, Result};
 use jovial_proto::control::{CatalogMutation, NodeAddress};
 
 use super::process::Process;
@@ -82,17 +82,24 @@ impl Process {
         Ok(())
     }
 
-    /// Moves a collection among few partitions, so that it often returns to one that it has left.
-    async fn move_collection(&self, name: &str) -> Result<()> {
+    /// Moves collections among few partitions, so that one often returns to a partition that it has left.
+    async fn move_collections(&self, names: &[&str]) -> Result<()> {
         let simulation = &self.simulation;
         let mut partitions = simulation.world().environment.topology.partitions().to_vec();
         partitions.truncate(if simulation.draw_bool(0.7) { 2 } else { usize::MAX });
         let partition = simulation.choose(&partitions).expect("a cluster has partitions").group;
-        let collections = vec![self.client.resolve_collection(name).await?.id()];
+        let collections =
+            self.client.resolve_collections(names).await?.iter().map(Collection::id).collect();
         self.client
             .change_catalog(CatalogMutation::MoveCollections { collections, partition })
             .await?;
         simulation.record_coverage("moves");
+        Ok(())
+    }
+
+    async fn cancel_moves(&self, names: &[&str]) -> Result<()> {
+        self.client.cancel_moves(&self.client.resolve_collections(names).await?).await?;
+        self.simulation.record_coverage("cancellations of moves");
         Ok(())
     }
 }
@@ -107,8 +114,8 @@ pub async fn run_drops(process: &Process) {
         }
         let name = simulation.choose(&DROPPABLE_NAMES).expect("the list is not empty");
         if simulation.scenario.has_moves && simulation.draw_bool(0.5) {
-            let _ = process.move_collection(name).await;
-            simulation.sleep_about(simulation.choose_millis(&[5, 50, 200])).await;
+            let _ = process.move_collections(&[name]).await;
+            simulation.sleep_about(simulation.choose_millis(&[0, 5, 50])).await;
         }
         process.recreate_collection(name).await;
     }
@@ -116,12 +123,19 @@ pub async fn run_drops(process: &Process) {
 
 pub async fn run_moves(process: &Process) {
     let (simulation, names) = (&process.simulation, process.list_names(None));
-    let mut name = names[0];
+    let mut moved = vec![names[0]];
     loop {
         if simulation.draw_bool(0.4) {
-            name = simulation.choose(&names).expect("there are collections");
+            moved = Vec::from_iter(
+                (0..simulation.draw(1..=3)).filter_map(|_| simulation.choose(&names)),
+            );
+            moved.sort_unstable();
+            moved.dedup();
         }
-        let _ = process.move_collection(name).await;
+        if process.move_collections(&moved).await.is_ok() && simulation.draw_bool(0.2) {
+            simulation.sleep_about(simulation.choose_millis(&[5, 30, 150])).await;
+            let _ = process.cancel_moves(&moved).await;
+        }
         simulation.sleep_about(CHANGE_INTERVAL * 2 / 3).await;
     }
 }

@@ -1,17 +1,19 @@
 //! One client process: the library's `Client`, and the recording of its calls.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_check::history::{Call, CallId, Event, Failure, Observation, Reply};
 use jovial_client::{
-    Client, ClientConfig, Collection, CollectionKind, Error, ErrorKind, Lease, LeaseId,
-    LeaseOptions, OwnerKind, Result, Timestamp,
+    Client, ClientConfig, Collection, CollectionId, CollectionKind, Error, ErrorKind, Lease,
+    LeaseId, LeaseOptions, OwnerKind, Result, Timestamp,
 };
 use jovial_proto::{Principal, Role};
 
+use super::reads::Contents;
 use super::{COLLECTIONS, RETRY_INTERVAL};
 use crate::connection::{ConnectionFilter, SimulatedConnector};
 use crate::history::History;
@@ -21,6 +23,8 @@ use crate::simulation::Simulation;
 pub struct Fleet {
     pub simulation: Simulation,
     pub history: History,
+    /// The whole contents that clients have received, in `Profile::Recovery`.
+    pub answers: RefCell<BTreeMap<(CollectionId, Timestamp), Contents>>,
     pub insertion_count: Cell<u64>,
     pub has_failed_creation: Cell<bool>,
     process_count: Cell<u32>,
@@ -40,10 +44,11 @@ pub struct Process {
 
 impl Fleet {
     pub fn new(simulation: &Simulation, history: &History) -> Rc<Self> {
-        let (insertion_count, has_failed_creation, process_count) = Default::default();
+        let (answers, insertion_count, has_failed_creation, process_count) = Default::default();
         Rc::new(Self {
             simulation: simulation.clone(),
             history: history.clone(),
+            answers,
             insertion_count,
             has_failed_creation,
             process_count,
@@ -117,6 +122,12 @@ impl Process {
         let is_heartbeat = is_heartbeat_only.then_some(true);
         let filter = ConnectionFilter { client: Some(self.number), node: None, is_heartbeat };
         self.simulation.world().environment.stall_connections(filter, until);
+    }
+
+    /// While set, the process's mutations of partitions are kept back until further notice.
+    pub fn set_intercepting(&self, is_intercepting: bool) {
+        self.simulation.world().environment.network.intercepted_client =
+            is_intercepting.then_some(self.number);
     }
 
     pub fn allocate_number(&self) -> u64 {

@@ -10,9 +10,10 @@ use jovial_client::{
 
 use super::process::Process;
 use super::writes::Update;
+use crate::scenario::Profile;
 
 /// The count of each (key, value).
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Contents(BTreeMap<(u64, u64), i64>);
 
 impl Contents {
@@ -54,6 +55,20 @@ pub fn build_targets(collections: &[Collection]) -> Vec<ReadTarget> {
 }
 
 impl Process {
+    fn check_repeatable(
+        &self,
+        collection: CollectionId,
+        timestamp: Timestamp,
+        contents: &Contents,
+    ) {
+        let mut answers = self.fleet.answers.borrow_mut();
+        let first = answers.entry((collection, timestamp)).or_insert_with(|| contents.clone());
+        assert!(
+            first == contents,
+            "an answer changed: collection={collection}, timestamp={timestamp}, first={first:?}, second={contents:?}"
+        );
+    }
+
     fn build_read_reply<'a>(
         &self,
         timestamp: Timestamp,
@@ -64,6 +79,9 @@ impl Process {
         let mut slices = Vec::new();
         for (collection, contents) in contents {
             invariants.record_read(collection, timestamp);
+            if self.simulation.scenario.profile == Profile::Recovery {
+                self.check_repeatable(collection, timestamp, contents);
+            }
             slices.extend(contents.build_slices(collection, range));
         }
         Reply::Read { timestamp: timestamp.0, slices }

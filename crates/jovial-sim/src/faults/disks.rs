@@ -1,0 +1,121 @@
+//! The faults that lose data.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use jovial_core::replica::Trust;
+use jovial_core::storage::StorageEvent;
+use jovial_types::NodeId;
+
+use super::{Fault, Injector};
+use crate::network::{Cut, CutMode};
+use crate::node::{Disk, Node};
+use crate::simulation::Simulation;
+
+/// Cuts off one of three nodes while the others commit, wipes those two, and forces every group onto it.
+pub async fn force_recovery(simulation: Simulation) {
+    let injector = Injector { simulation: simulation.clone(), state: Rc::default() };
+    simulation
+        .sleep(Duration::from_millis(500) + simulation.draw_delay(Duration::from_millis(500)))
+        .await;
+    while simulation.world().environment.topology.groups.iter().any(|placement| placement.is_new) {
+        simulation.sleep(Duration::from_millis(100)).await;
+    }
+    let mut others = injector.list_nodes();
+    let survivor = others.remove(simulation.draw(0..others.len()));
+    let until = simulation.now() + simulation.draw_delay(simulation.choose_millis(&[0, 100, 800]));
+    injector
+        .apply_cut(Cut { until, mode: CutMode::Drop }, |from, to| {
+            from == survivor || to == survivor
+        })
+        .await;
+    tracing::info!(time = ?simulation.now(), %survivor, "losing a quorum");
+    simulation.world().environment.invariants.ledger.borrow_mut().is_loss_accepted = true;
+    let topology = injector.with_node(survivor, |node, _| node.disk.get_topology().clone());
+    let wipe_node = |id| {
+        let (disk, until) = (
+            Disk::new(topology.clone()),
+            until + simulation.draw_delay(Duration::from_millis(500)),
+        );
+        injector.restart_node(id, until, |node| (node.disk, node.trust) = (disk, Trust::Stale))
+    };
+    let force = async {
+        let mut groups = Vec::from_iter(topology.groups.iter().map(|placement| placement.group));
+        // A replica refuses while it still knows a leader.
+        while !groups.is_empty() {
+            simulation.sleep_about(Duration::from_millis(300)).await;
+            injector.with_node(survivor, |node, environment| {
+                groups.retain(|group| !node.force_sole_voter(environment, *group))
+            });
+        }
+        simulation.record_coverage("forced recoveries");
+    };
+    join(join_all(others.into_iter().map(wipe_node)), force).await;
+}
+
+impl Injector {
+    pub(super) async fn lose_data(&self, fault: Fault, id: NodeId, until: Duration) {
+        let simulation = &self.simulation;
+
+        // A node that takes a group for new assumes that no other disk has forgotten it.
+        let mut topology = simulation.world().environment.topology.clone();
+        let is_created = topology.partitions().iter().all(|placement| !placement.is_new);
+        let is_affected = |node: &&Node| {
+            self.state.borrow().recovering.contains(&node.id)
+                || (!node.is_retired && node.disk.has_stale_replica())
+        };
+        let other_count = simulation
+            .world()
+            .nodes
+            .values()
+            .filter(is_affected)
+            .filter(|node| node.id != id)
+            .count();
+        let may_overlap = simulation.scenario.has_overlapping_disk_loss
+            && is_created
+            && !self.state.borrow().has_exclusive_loss;
+        if other_count > usize::from(may_overlap) {
+            return;
+        }
+        self.state.borrow_mut().recovering.insert(id);
+        self.state.borrow_mut().has_exclusive_loss = !may_overlap;
+        let image =
+            self.state.borrow().images.get(&id).and_then(|images| simulation.choose(images));
+        // The seeds of a wiped node may have an old topology.
+        if let Some(image) = image.as_ref().filter(|_| !may_overlap && simulation.draw_bool(0.3)) {
+            topology = image.get_topology().clone();
+        }
+        let (is_log_only, is_noticed) = (simulation.draw_bool(0.2), simulation.draw_bool(0.5));
+        let change_disk = |node: &mut Node| {
+            node.trust = Trust::Stale;
+            match image.filter(|_| fault == Fault::RollBackDisk) {
+                None => node.disk = Disk::new(topology),
+                Some(image) if may_overlap => node.disk = image.with_topology(topology),
+                Some(image) if is_log_only => node.disk.roll_back_log(&image),
+                Some(image) if is_noticed => node.disk = image,
+                Some(image) => (node.disk, node.trust) = (image, Trust::Unverified),
+            }
+        };
+        if fault == Fault::CorruptData && !may_overlap {
+            self.corrupt_data(id);
+        } else {
+            self.restart_node(id, until, change_disk).await;
+        }
+    }
+
+    fn corrupt_data(&self, id: NodeId) {
+        let statuses = self.with_node(id, |node, _| node.list_statuses());
+        let Some(group) = self.simulation.choose(&statuses).map(|status| status.group) else {
+            return;
+        };
+        self.with_node(id, |node, environment| {
+            let engine = node.get_engine().expect("a node with replicas is running");
+            // The engine reports no damage of data that it is replacing.
+            if engine.unsynced.iter().all(|(unsynced_group, ..)| *unsynced_group != group) {
+                engine.groups.entry(group).or_default().is_corrupt = true;
+                node.push_storage_event(environment, group, StorageEvent::Corrupt { group });
+            }
+        });
+    }
+}

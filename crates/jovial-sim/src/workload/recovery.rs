@@ -1,0 +1,151 @@
+//! The workload of `Profile::Recovery`, in which an operator forces every group onto one node that
+//! has fallen behind. Acknowledged writes are then lost, so the history checker does not apply.
+//! What must still hold is that lost history is refused and never rewritten:
+//!
+//! - Two answers for one collection and timestamp are equal, whether from a read or from a listen.
+//! - A precondition passes only if the range still has what was read.
+//! - A metadata version, a generation, an epoch or a lease id is never used for two things.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::slice::from_ref;
+use std::time::Duration;
+
+use jovial_client::{
+    Collection, CollectionId, CollectionKind, KeyRange, Lease, LeaseState, ReadTarget, ReadTime,
+    Result, Timestamp,
+};
+
+use super::process::Process;
+use super::reads::Contents;
+use super::writes::Writer;
+
+const LEASE_DURATION: Duration = Duration::from_secs(1);
+const CAMPAIGN_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// What each number that must be unique was first used for.
+#[derive(Clone, Default)]
+pub struct Identifiers(Rc<RefCell<BTreeMap<String, String>>>);
+
+impl Identifiers {
+    fn record_use(&self, identifier: String, meaning: String) {
+        let mut meanings = self.0.borrow_mut();
+        let first = meanings.entry(identifier.clone()).or_insert_with(|| meaning.clone());
+        assert!(*first == meaning, "{identifier} was used twice: first={first}, second={meaning}");
+    }
+
+    fn record_new(&self, process: &Process, identifier: String) {
+        self.record_use(identifier, format!("{} at {:?}", process.name, process.simulation.now()));
+    }
+}
+
+/// Returns a collection and a timestamp for which some client has received contents.
+async fn choose_earlier_answer(
+    process: &Process,
+) -> Result<Option<(Collection, Timestamp, Contents)>> {
+    let collection = process.choose_collection(None).await?;
+    let answers = process.fleet.answers.borrow();
+    let range =
+        answers.range((collection.id(), Timestamp::MIN)..=(collection.id(), Timestamp::MAX));
+    let answer = process.simulation.choose(&Vec::from_iter(range));
+    Ok(answer.map(|((_, timestamp), contents)| (collection, *timestamp, contents.clone())))
+}
+
+async fn repeat_read(process: &Process) -> Result<()> {
+    let Some((collection, timestamp, _)) = choose_earlier_answer(process).await? else {
+        return Ok(());
+    };
+    process.read_snapshot(from_ref(&collection), ReadTime::At(timestamp)).await?;
+    process.simulation.record_coverage("repeated reads");
+    Ok(())
+}
+
+/// Commits nothing but the condition that a table has not changed since an earlier answer.
+async fn validate_read(process: &Process, lease: &Lease) -> Result<()> {
+    let answer = choose_earlier_answer(process).await?;
+    let Some((table, read_timestamp, expected)) =
+        answer.filter(|it| it.0.kind() == CollectionKind::Table)
+    else {
+        return Ok(());
+    };
+    let mut transaction = lease.begin_transaction();
+    transaction.require_unchanged(&table, KeyRange::default(), read_timestamp);
+    let timestamp = transaction.commit().await?.previous();
+    let snapshot = process.client.read(&[ReadTarget::all(&table)], ReadTime::At(timestamp)).await?;
+    assert!(
+        Contents::from_rows(snapshot.rows(0)) == expected,
+        "a precondition passed on lost history: table={table}, read_timestamp={read_timestamp}, timestamp={timestamp}"
+    );
+    Ok(())
+}
+
+async fn change_metadata(
+    process: &Process,
+    lease: &Lease,
+    identifiers: &Identifiers,
+) -> Result<()> {
+    let collection = process.choose_collection(Some(CollectionKind::Table)).await?;
+    let record_version = |id: CollectionId, version, metadata| {
+        identifiers.record_use(format!("metadata version {version} of collection {id}"), metadata)
+    };
+    let description = process.client.describe_collection(&collection).await?;
+    let metadata = String::from_utf8_lossy(&description.metadata).into_owned();
+    record_version(collection.id(), description.metadata_version, metadata);
+    let metadata = format!("{}/{}", process.name, process.allocate_number());
+    let version =
+        lease.set_metadata(&collection, description.metadata_version, metadata.clone()).await?;
+    record_version(collection.id(), version, metadata);
+    Ok(())
+}
+
+async fn run_operation(
+    process: &Process,
+    lease: &Lease,
+    writer: &Writer<'_>,
+    identifiers: &Identifiers,
+) -> Result<()> {
+    match process.simulation.draw(0..16) {
+        0..4 => writer.commit_blind().await?,
+        4 | 5 => writer.write_source().await?,
+        6 | 7 => {
+            let tables = process.choose_collections(Some(CollectionKind::Table), 3).await?;
+            process.read_snapshot(&tables, ReadTime::Latest).await?;
+        }
+        8..11 => repeat_read(process).await?,
+        11 | 12 => validate_read(process, lease).await?,
+        13 => change_metadata(process, lease, identifiers).await?,
+        14 => {
+            let source = process.choose_collection(Some(CollectionKind::Source)).await?;
+            let generation = lease.open_writer(&source).await?.generation();
+            identifiers.record_new(process, format!("generation {generation} of {source}"));
+        }
+        _ => {
+            let election =
+                lease.open_election(&format!("session/role-{}", process.simulation.draw(0..4)));
+            if let Ok(leadership) =
+                tokio::time::timeout(CAMPAIGN_TIMEOUT, election.campaign()).await
+            {
+                let leadership = leadership?;
+                identifiers.record_new(
+                    process,
+                    format!("epoch {} of {}", leadership.epoch(), leadership.role()),
+                );
+                identifiers.record_new(process, format!("lease {}", leadership.id()));
+            }
+        }
+    }
+    Ok(())
+}
+
+pub async fn run_session(process: &Process, identifiers: &Identifiers) {
+    loop {
+        let lease = process.open_lease(LEASE_DURATION).await;
+        identifiers.record_new(process, format!("lease {}", lease.id()));
+        let writer = Writer::new(process, &lease);
+        while lease.state() != LeaseState::Fenced {
+            let _ = Box::pin(run_operation(process, &lease, &writer, identifiers)).await;
+            process.simulation.sleep_about(process.simulation.scenario.operation_interval).await;
+        }
+    }
+}
