@@ -4,6 +4,7 @@ mod requests;
 
 use std::any::Any;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -34,6 +35,8 @@ const START_TIME: Timestamp = Timestamp(1_800_000_000_000_000);
 const MIN_POLL_INTERVAL: Duration = Duration::from_micros(20);
 const STORAGE_SYNC_LATENCY: Duration = Duration::from_millis(30);
 const SNAPSHOT_TRANSFER_TIME: Duration = Duration::from_millis(60);
+/// A fast node pushes the timeline ahead of the others' estimates, so a stamp that skips its floor shows.
+const CLOCK_RATES_PERCENT: RangeInclusive<u32> = 70..=140;
 const MAX_FRAMES_PER_SEC: u32 = 2000;
 
 pub trait HostedPlane: Plane + Any {
@@ -115,6 +118,8 @@ pub struct Node {
     /// The sync marker's verdict at the next start.
     pub trust: Trust,
     pub wall_offset_micros: i64,
+    /// The speed of the monotonic clock.
+    clock_rate_percent: u32,
     pub paused_until: Duration,
     pub sync_stalled_until: Duration,
     /// The mean delay before a plane takes its inputs.
@@ -134,6 +139,7 @@ impl Node {
             disk: Disk { is_founder: secret.is_some(), secret, ..Disk::new(topology) },
             trust: Trust::Stale,
             wall_offset_micros: 0,
+            clock_rate_percent: 100,
             paused_until: Duration::ZERO,
             sync_stalled_until: Duration::ZERO,
             scheduling_delay: Duration::ZERO,
@@ -150,7 +156,7 @@ impl Node {
     fn read_clocks(&self, environment: &Environment, started_at: Duration) -> Now {
         let offset_micros = self.wall_offset_micros + environment.wall_offset_micros;
         let wall = Timestamp((START_TIME + environment.now).0.saturating_add_signed(offset_micros));
-        Now { monotonic: environment.now - started_at, wall }
+        Now { monotonic: (environment.now - started_at) * self.clock_rate_percent / 100, wall }
     }
 
     pub fn start(&mut self, environment: &mut Environment) {
@@ -163,6 +169,9 @@ impl Node {
         }
         self.trust = Trust::Trusted;
         self.start_count += 1;
+        if environment.scenario.has_clock_drift {
+            self.clock_rate_percent = environment.random.random_range(CLOCK_RATES_PERCENT);
+        }
         let planes = self.create_planes(environment);
         let kinds: Vec<PlaneKind> = planes.iter().map(|(kind, _)| *kind).collect();
         let requests = Requests::new(&environment.scenario);
@@ -323,7 +332,8 @@ impl Node {
             self.schedule_poll(
                 environment,
                 lane,
-                deadline.saturating_sub(now.monotonic).max(MIN_POLL_INTERVAL),
+                (deadline.saturating_sub(now.monotonic) * 100 / self.clock_rate_percent)
+                    .max(MIN_POLL_INTERVAL),
             );
         }
     }

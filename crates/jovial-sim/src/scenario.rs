@@ -49,6 +49,7 @@ pub struct Scenario {
     pub has_drops: bool,
     pub has_views: bool,
     pub has_backups: bool,
+    pub has_clock_drift: bool,
     pub has_busy_session: bool,
     pub has_late_release: bool,
     /// Of a client's request being overtaken or repeated.
@@ -130,6 +131,7 @@ impl Scenario {
             has_views: !is_single_fault && random.random_bool(0.25),
             has_late_release: !is_single_fault && random.random_bool(0.05),
             has_busy_session: !is_single_fault && random.random_bool(0.25),
+            has_clock_drift: !is_single_fault && random.random_bool(0.3),
             has_backups: !is_single_fault && random.random_bool(0.15),
             late_request_probability: choose(
                 random,

@@ -16,6 +16,8 @@ use super::writes::Writer;
 const ROLE: &str = "session/leader";
 const BUSY_SEQUENCE_COUNT: usize = 8;
 const BUSY_INTERVAL: Duration = Duration::from_millis(30);
+/// A latest read of a source waits for an append, unless a writer is ahead of the timeline.
+const SOURCE_READ_TIMEOUT: Duration = Duration::from_millis(150);
 const MEAN_LEASE_USE: Duration = Duration::from_millis(1500);
 /// A write under an ended lease waits for a renewal until its deadline.
 const STALE_LEASE_TIMEOUT: Duration = Duration::from_millis(150);
@@ -30,7 +32,7 @@ async fn run_operation(
         let tables = process.choose_collections(Some(CollectionKind::Table), max_count).await?;
         process.read_snapshot(&tables, time).await.map(drop)
     };
-    match simulation.draw(0..22) {
+    match simulation.draw(0..23) {
         0..6 => writer.commit_blind().await,
         6..8 => writer.commit_conditional().await,
         8 => writer.read_then_write().await,
@@ -39,6 +41,11 @@ async fn run_operation(
         12 => read_tables(2, ReadTime::Freshest).await,
         13 => process.describe_collection(&process.choose_collection(None).await?).await.map(drop),
         14..17 => writer.write_source().await,
+        17 => {
+            let source = process.choose_collection(Some(CollectionKind::Source)).await?;
+            let read = process.read_snapshot(std::slice::from_ref(&source), ReadTime::Latest);
+            tokio::time::timeout(SOURCE_READ_TIMEOUT, read).await.map_or(Ok(()), |it| it.map(drop))
+        }
         _ => holds.change_or_read().await,
     }
 }

@@ -179,10 +179,11 @@ impl<'a> Writer<'a> {
             Some(handle) => handle,
             None => self.open_handle().await?,
         };
-        if self.process.simulation.draw_bool(0.3) {
+        if handle.upper() <= self.process.get_present() && self.process.simulation.draw_bool(0.3) {
             self.append_for_reader(&handle).await?;
         } else {
-            self.append(&handle, self.process.get_present()).await?;
+            let lead = self.process.simulation.choose_millis(&[0, 0, 0, 0, 3000]);
+            self.append(&handle, self.process.get_present() + lead).await?;
         }
         self.handle.set(Some(handle));
         Ok(())
