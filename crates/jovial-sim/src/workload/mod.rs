@@ -197,7 +197,7 @@ pub async fn run_workload(simulation: &Simulation, history: &History) -> Duratio
     operator.create_collections(&COLLECTIONS.map(|(name, _)| name)).await;
 
     let mut tasks = vec![
-        observer.spawn_for_fault_phase(watchers::watch_frontiers),
+        observer.spawn(watchers::watch_frontiers),
         observer.spawn_for_fault_phase(watchers::watch_membership),
         observer.spawn_for_fault_phase(listener::run_listener),
         operator.spawn_for_fault_phase(operator::run_retention_changes),

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use jovial_check::history::{CollectionTimes, Observation};
 use jovial_client::{
-    Collection, CollectionId, CollectionKind, FrontierChange, FrontierOptions, Timestamp,
+    Collection, CollectionId, CollectionKind, Error, ErrorKind, FrontierChange, FrontierOptions,
+    FrontierWatch, Timestamp,
 };
 
 use super::process::Process;
@@ -17,28 +18,48 @@ fn convert_times(times: &[(CollectionId, Timestamp)]) -> CollectionTimes {
     times.iter().map(|(collection, timestamp)| (collection.0, timestamp.0)).collect()
 }
 
-/// Records every change of one watch, which keeps gaining collections.
+/// Records every change of one watch, which keeps gaining collections. After the faults, the watch
+/// must reach each collection's upper by itself.
 pub async fn watch_frontiers(process: &Process) {
     let simulation = &process.simulation;
     let watch = process.client.watch_frontiers(&[], FrontierOptions { include_sinces: true });
     let mut watched = BTreeMap::new();
-    loop {
+    while simulation.is_fault_phase() {
         if let Ok(collections) = process.choose_collections(None, 2).await {
             watch.add_collections(&collections);
             watched.extend(collections.into_iter().map(|collection| (collection.id(), collection)));
         }
         let end = simulation.now() + simulation.draw_delay(ADDITION_INTERVAL);
-        let record_changes = async {
-            loop {
-                let change = watch.next_change().await.expect("the watch is authorized");
-                record_change(process, &change);
-                check_cached_uppers(&change, &watched, |collection| watch.get_upper(collection));
-                if simulation.draw_bool(0.05) {
-                    simulation.sleep_about(Duration::from_millis(50)).await;
-                }
+        simulation.run_until(end, record_changes(process, &watch, &watched)).await;
+    }
+    for collection in watched.values() {
+        let catch_up = async || {
+            let description = process.describe_collection(collection).await?;
+            if !description.is_dropped && description.upper > Timestamp::MIN {
+                watch.wait_for_upper(collection, description.upper.previous()).await?;
             }
+            Ok(())
         };
-        simulation.run_until(end, record_changes).await;
+        let catch_up_unless_dropped = async || match catch_up().await {
+            Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(()),
+            result => result,
+        };
+        process.retry_call(catch_up_unless_dropped).await;
+    }
+}
+
+async fn record_changes(
+    process: &Process,
+    watch: &FrontierWatch,
+    watched: &BTreeMap<CollectionId, Collection>,
+) {
+    loop {
+        let change = watch.next_change().await.expect("the watch is authorized");
+        record_change(process, &change);
+        check_cached_uppers(&change, watched, |collection| watch.get_upper(collection));
+        if process.simulation.draw_bool(0.05) {
+            process.simulation.sleep_about(Duration::from_millis(50)).await;
+        }
     }
 }
 
