@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::control::{ControlMessage, ControlOutput};
 use crate::data::{DataMessage, PartitionRequest};
 use crate::frontier::FrontierUpdate;
+use crate::gateway::Permit;
 use crate::replica::{LogCommand, LogEvent, ReplicaMessage};
 use crate::storage::{StorageCommand, StorageEvent};
 use crate::timeline::TimelineMessage;
@@ -89,10 +90,11 @@ impl PeerMessage {
     pub fn is_at_most_once(&self) -> bool {
         matches!(
             self,
-            Self::Data(
-                DataMessage::Forward(_)
-                    | DataMessage::Request { request: PartitionRequest::Prepare { .. }, .. }
-            )
+            Self::Control(ControlMessage::Forward(_))
+                | Self::Data(
+                    DataMessage::Forward(_)
+                        | DataMessage::Request { request: PartitionRequest::Prepare { .. }, .. }
+                )
         )
     }
 }
@@ -152,6 +154,8 @@ pub enum Output {
         group: GroupId,
         timestamp: Timestamp,
         query: Query,
+        /// The read's share of the leader's limits, to drop once the page is read.
+        permit: Option<Permit>,
     },
     Log(LogCommand),
     Storage {

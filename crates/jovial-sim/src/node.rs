@@ -11,6 +11,7 @@ use bytes::Bytes;
 use jovial_core::control::{ControlOutput, ControlPlane};
 use jovial_core::data::DataPlane;
 use jovial_core::frontier::Publisher;
+use jovial_core::gateway::AdmissionLimits;
 use jovial_core::replica::{
     EntryKind, GroupLog, GroupStatus, GroupWrite, LogCommand, NodeConfig, ReplicaHost,
     RestoredState, Trust,
@@ -174,7 +175,7 @@ impl Node {
         }
         let planes = self.create_planes(environment);
         let kinds: Vec<PlaneKind> = planes.iter().map(|(kind, _)| *kind).collect();
-        let requests = Requests::new(&environment.scenario);
+        let requests = Requests::new();
         self.disk.secret.inspect(|secret| requests.filter.set_secret(secret));
         self.process = Some(Process {
             started_at: environment.now,
@@ -221,7 +222,13 @@ impl Node {
             ControlPlane::new(&config, now, restored_control, topology.clone(), bootstrap);
         control.set_max_catalog_outcomes(environment.scenario.max_catalog_outcomes);
         control.set_rebuild_delay(environment.scenario.rebuild_delay);
-        let data = DataPlane::new(&config, now, restored, topology);
+        let mut data = DataPlane::new(&config, now, restored, topology);
+        let limits = AdmissionLimits {
+            min_cost: environment.scenario.admission_limit,
+            ..AdmissionLimits::default()
+        };
+        control.set_admission_limits(limits);
+        data.set_admission_limits(limits);
         vec![(PlaneKind::Control, Box::new(control)), (PlaneKind::Data, Box::new(data))]
     }
 
@@ -412,7 +419,7 @@ impl Node {
             Output::Reply { caller, result } => {
                 process.requests.respond(environment, caller, result)
             }
-            Output::Read { caller, group, timestamp, query } => {
+            Output::Read { caller, group, timestamp, query, permit: _permit } => {
                 let result = process.engine.read_page(
                     group,
                     timestamp,

@@ -26,7 +26,6 @@ use crate::member::Member;
 use crate::node::Node;
 use crate::plane::Event;
 use crate::responder::{ClientHandle, MAX_QUEUED_RESPONSE_BYTES, Responder, Timing};
-use crate::write_pressure::describe_pressure;
 
 const MAX_HEARTBEAT_FRAME_BYTES: usize = 64 << 10;
 const MAX_PENDING_REQUESTS: usize = 65_536;
@@ -232,7 +231,6 @@ impl ClientConnection {
             &mut self.verified_tokens,
             &request,
             frame_bytes,
-            member.engine.write_pressure().map(describe_pressure),
         )?;
         self.has_reserved |= matches!(request, DataRequest::Reserve { .. });
         let mut responder = Responder::new(self.client.clone(), id, Some(permit));

@@ -13,8 +13,8 @@ use crate::node::Node;
 use crate::reachability::check_reachability;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// A disk that works ends a backlog sooner, because new rows are refused during it.
-const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(5);
+/// During a backlog, a disk that works finishes a data file sooner, however overloaded it is.
+const MAX_STALL_DURATION: Duration = Duration::from_secs(5);
 /// A check costs the cluster two handshakes.
 const REACHABILITY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -31,9 +31,10 @@ pub async fn monitor_fitness(node: Arc<Node>, member: Arc<Member>) {
         }
     };
     let monitor_disk = async {
-        let mut backlog_started_at = None;
+        let mut stall = None;
         loop {
-            let disk_reason = check_disk(measure_pressure(&member).await, &mut backlog_started_at);
+            let pressure = measure_pressure(&member).await;
+            let disk_reason = check_disk(pressure, || count_written_bytes(&member), &mut stall);
             set_unfit_reason(&member, disk_reason.or_else(|| unreachable_reason.lock().clone()));
             tokio::time::sleep(CHECK_INTERVAL).await;
         }
@@ -51,17 +52,28 @@ async fn measure_pressure(member: &Member) -> Option<WritePressure> {
     member.engine.write_pressure().or(log_pressure)
 }
 
-/// Returns why the disk cannot take a leader's writes, if it cannot.
+fn count_written_bytes(member: &Member) -> u64 {
+    let statistics = member.engine.statistics();
+    statistics.flushed_bytes + statistics.compacted_bytes
+}
+
+/// Returns why the disk cannot take a leader's writes, if it cannot. `stall` has the bytes written
+/// to data files, and since when they have not changed during a backlog.
 fn check_disk(
     pressure: Option<WritePressure>,
-    backlog_started_at: &mut Option<Instant>,
+    count_written_bytes: impl FnOnce() -> u64,
+    stall: &mut Option<(u64, Instant)>,
 ) -> Option<String> {
-    *backlog_started_at = pressure.map(|_| backlog_started_at.unwrap_or_else(Instant::now));
+    let previous = stall.take();
     if pressure? == WritePressure::DiskNearlyFull {
         return Some("its disk is nearly full".into());
     }
-    let is_stalled = (*backlog_started_at)?.elapsed() >= MAX_BACKLOG_DURATION;
-    is_stalled.then(|| format!("its data files have been behind for over {MAX_BACKLOG_DURATION:?}"))
+    let written_bytes = count_written_bytes();
+    let unchanged = previous.filter(|(previous_bytes, _)| *previous_bytes == written_bytes);
+    let (_, started_at) = stall.insert(unchanged.unwrap_or((written_bytes, Instant::now())));
+    (started_at.elapsed() >= MAX_STALL_DURATION).then(|| {
+        format!("its data files have been behind and unchanged for over {MAX_STALL_DURATION:?}")
+    })
 }
 
 fn set_unfit_reason(member: &Member, reason: Option<String>) {
@@ -82,13 +94,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn report_full_disk_at_once_and_backlog_only_if_it_lasts() {
-        assert!(check_disk(Some(WritePressure::DiskNearlyFull), &mut None).is_some());
-        let (backlog, mut started_at) = (Some(WritePressure::FlushBacklog), None);
-        assert_eq!(check_disk(backlog, &mut started_at), None);
-        started_at = started_at.map(|at| at - MAX_BACKLOG_DURATION);
-        assert!(check_disk(backlog, &mut started_at).is_some());
-        assert_eq!(check_disk(None, &mut started_at), None);
-        assert_eq!(check_disk(backlog, &mut started_at), None);
+    fn report_full_disk_at_once_and_backlog_only_without_progress() {
+        assert!(check_disk(Some(WritePressure::DiskNearlyFull), || 0, &mut None).is_some());
+        let backlog = Some(WritePressure::FlushBacklog);
+        let old_stall = Some((7, Instant::now() - MAX_STALL_DURATION));
+        assert_eq!(check_disk(backlog, || 7, &mut None), None);
+        assert!(check_disk(backlog, || 7, &mut old_stall.clone()).is_some());
+        assert_eq!(check_disk(backlog, || 8, &mut old_stall.clone()), None);
+        let mut stall = old_stall;
+        assert_eq!(check_disk(None, || 7, &mut stall), None);
+        assert_eq!(check_disk(backlog, || 7, &mut stall), None);
     }
 }

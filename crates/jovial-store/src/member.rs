@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use jovial_core::control::ControlPlane;
 use jovial_core::data::DataPlane;
-use jovial_core::gateway::{Admission, RequestFilter};
+use jovial_core::gateway::{AdmissionLimits, RequestFilter};
 use jovial_core::replica::{GroupStatus, LogCommand, NodeConfig, RestoredState};
 use jovial_core::storage::StorageEvent;
 use jovial_core::{Input, PlaneKind};
@@ -80,7 +80,10 @@ impl Member {
             identity.bootstrap.clone(),
         );
         control.set_rebuild_delay(node.config.rebuild_delay);
-        let data = DataPlane::new(&create_config(), now, restored, topology);
+        let mut data = DataPlane::new(&create_config(), now, restored, topology);
+        let (min_cost, max_bytes) = (node.config.admission_limit, node.config.get_memory_share(16));
+        control.set_admission_limits(AdmissionLimits { min_cost, max_bytes });
+        data.set_admission_limits(AdmissionLimits { min_cost, max_bytes });
         node.runtimes
             .control
             .spawn(PlaneDriver::new(PlaneKind::Control, member.clone())?.run(control));
@@ -135,12 +138,7 @@ impl Member {
             address_map: node.seed_client.address_map.clone(),
             topology: topology.subscribe(),
         });
-        let (clock, max_request_bytes) = (node.clock, config.get_memory_share(16));
-        let gate = RequestFilter::new(Admission::new(
-            config.admission_limit,
-            max_request_bytes,
-            move || clock.read_monotonic(),
-        ));
+        let gate = RequestFilter::new(config.get_memory_share(16));
         identity.secret.inspect(|secret| gate.set_secret(secret));
         let snapshots = SnapshotSender::new(
             engine.clone(),

@@ -12,15 +12,13 @@ use std::task::Poll;
 use jovial_core::control::{ControlOutput, ControlPlane};
 use jovial_core::data::DataPlane;
 use jovial_core::replica::LogCommand;
-use jovial_core::storage::StorageCommand;
 use jovial_core::{
     Caller, ConnectionId, Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind,
 };
 use jovial_proto::control::ControlRequest;
 use jovial_proto::data::DataRequest;
-use jovial_proto::read::Query;
 use jovial_proto::{Rejection, Response};
-use jovial_types::{GroupId, NodeId, Timestamp};
+use jovial_types::NodeId;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
@@ -31,15 +29,17 @@ use crate::peers::{LinkEvent, PeerLinks};
 use crate::reads::Reader;
 use crate::responder::{ClientHandle, Responder};
 use crate::storage_queue::{ReadTask, StorageQueue, StorageTask};
+use crate::write_pressure::describe_pressure;
 
 /// Responses to more clients than this are written by the `reply` thread, which costs one wake-up
 /// and frees the data plane of a system call per client.
 const MAX_DIRECT_FLUSHES: usize = 8;
-/// Admission control is told of one applied write in this many. A prime avoids transactions' patterns.
-const WRITE_SAMPLE_PERIOD: u64 = 61;
 
 pub trait HostedPlane: Plane + Send + 'static {
     const KIND: PlaneKind;
+
+    /// Passes the driver's measurements to the plane, before each batch.
+    fn prepare_batch(&mut self, _member: &Member) {}
 }
 
 impl HostedPlane for ControlPlane {
@@ -48,6 +48,10 @@ impl HostedPlane for ControlPlane {
 
 impl HostedPlane for DataPlane {
     const KIND: PlaneKind = PlaneKind::Data;
+
+    fn prepare_batch(&mut self, member: &Member) {
+        self.set_storage_refusal(member.engine.write_pressure().map(describe_pressure));
+    }
 }
 
 type Inspection = Box<dyn FnOnce(&mut dyn Any) + Send>;
@@ -109,7 +113,6 @@ pub struct PlaneDriver {
     log_commands: Vec<LogCommand>,
     frontier_events: Vec<FrontierEvent>,
     storage: StorageQueue,
-    write_count: u64,
 }
 
 impl PlaneDriver {
@@ -124,7 +127,6 @@ impl PlaneDriver {
             unflushed_clients: FxHashMap::default(),
             log_commands: Vec::new(),
             frontier_events: Vec::new(),
-            write_count: 0,
         })
     }
 
@@ -136,6 +138,7 @@ impl PlaneDriver {
         loop {
             mailbox.take_all(&mut events);
             let now = clock.read();
+            plane.prepare_batch(&self.member);
             for event in events.drain(..) {
                 self.handle_event(now, event, &mut plane, &mut outputs);
             }
@@ -219,12 +222,14 @@ impl PlaneDriver {
                     self.respond(responder, result);
                 }
             }
-            Output::Read { caller, group, timestamp, query } => {
-                self.start_read(caller, group, timestamp, query)
+            Output::Read { caller, group, timestamp, query, permit } => {
+                if let Some(reader) = self.create_reader(caller) {
+                    let task = ReadTask { reader, group, timestamp, query, permit };
+                    self.storage.push(StorageTask::Read(Box::new(task)));
+                }
             }
             Output::Log(command) => self.log_commands.push(command),
             Output::Storage { group, command } => {
-                self.sample_write(&command);
                 self.storage.push(StorageTask::Command(group, command))
             }
             Output::Frontier(update) => self.frontier_events.push(FrontierEvent::Update(update)),
@@ -238,15 +243,6 @@ impl PlaneDriver {
         }
     }
 
-    fn sample_write(&mut self, command: &StorageCommand) {
-        if let StorageCommand::Write { collection, .. } = command {
-            self.write_count += 1;
-            if self.write_count.is_multiple_of(WRITE_SAMPLE_PERIOD) {
-                self.member.gate.record_applied_writes(*collection, WRITE_SAMPLE_PERIOD);
-            }
-        }
-    }
-
     fn respond(&mut self, responder: Responder, mut result: Result<Response, Rejection>) {
         if let Ok(Response::Control(response)) = &mut result {
             self.member.gate.prepare_response(&responder.client.requester, response);
@@ -255,19 +251,11 @@ impl PlaneDriver {
         self.unflushed_clients.insert(client.requester.connection, client);
     }
 
-    fn start_read(&mut self, caller: Caller, group: GroupId, timestamp: Timestamp, query: Query) {
-        let reader = if caller.gateway.is_some() || caller.connection == ConnectionId::INTERNAL {
-            Reader::Plane { caller, mailboxes: self.member.planes.clone() }
-        } else {
-            let Some(responder) = self.responders.remove(&caller.request_id) else { return };
-            Reader::Client(responder)
-        };
-        self.storage.push(StorageTask::Read(Box::new(ReadTask {
-            reader,
-            group,
-            timestamp,
-            query,
-        })));
+    fn create_reader(&mut self, caller: Caller) -> Option<Reader> {
+        if caller.gateway.is_some() || caller.connection == ConnectionId::INTERNAL {
+            return Some(Reader::Plane { caller, mailboxes: self.member.planes.clone() });
+        }
+        self.responders.remove(&caller.request_id).map(Reader::Client)
     }
 
     /// Starts with what other commits wait for.

@@ -93,13 +93,13 @@ pub struct Responder {
     pub client: Arc<ClientHandle>,
     pub timing: Option<Timing>,
     request_id: u64,
-    pub permit: Option<Permit>,
+    _permit: Option<Permit>,
 }
 
 impl Responder {
     pub fn new(client: Arc<ClientHandle>, request_id: u64, permit: Option<Permit>) -> Self {
         client.pending_request_count.fetch_add(1, Ordering::Relaxed);
-        Self { client, timing: None, request_id, permit }
+        Self { client, timing: None, request_id, _permit: permit }
     }
 
     /// Queues the response. The caller flushes the returned client's sender.

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use jovial_core::Caller;
+use jovial_core::gateway::Permit;
 use jovial_core::storage::StorageCommand;
 use jovial_proto::read::Query;
 use jovial_types::{GroupId, Timestamp};
@@ -32,6 +33,7 @@ pub struct ReadTask {
     pub group: GroupId,
     pub timestamp: Timestamp,
     pub query: Query,
+    pub permit: Option<Permit>,
 }
 
 impl StorageTask {
@@ -64,7 +66,7 @@ impl ReadTask {
                 None
             }
             reader => {
-                member.reads.submit(read, is_scan, reader);
+                member.reads.submit(read, is_scan, reader, self.permit);
                 None
             }
         }

@@ -184,6 +184,8 @@ impl ControlLink {
             ControlMessage::AuthorityReport(report) => self.authority_report = Some(report),
             ControlMessage::FollowAuthority { .. }
             | ControlMessage::FollowCatalog { .. }
+            | ControlMessage::Forward(_)
+            | ControlMessage::Reply { .. }
             | ControlMessage::LeaderHints(_) => {}
         }
     }

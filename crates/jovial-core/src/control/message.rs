@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_proto::control::{ClusterSecret, GroupPlacement, TimelineJump, Topology};
+use jovial_proto::{Rejection, Response};
 use jovial_types::{CollectionId, CollectionKind, GroupId, NodeId, TenantId};
 use serde::{Deserialize, Serialize};
 
 use crate::authority::ReleaseUpdate;
 use crate::catalog::CatalogDelta;
+use crate::gateway::ControlForward;
 use crate::replica::{GroupStatus, GroupTarget, MemberStatus};
 use crate::timeline::TimelineConfig;
 use crate::{Output, PeerMessage, PlaneKind};
@@ -50,6 +52,10 @@ pub enum ControlMessage {
     LeaderHints(Vec<(GroupId, NodeId)>),
     /// From the authority's leader to the data plane of its node, which reports it to the catalog.
     AuthorityReport(Box<AuthorityReport>),
+    /// A client's request, from its gateway's control plane to its leader's.
+    Forward(Box<ControlForward>),
+    /// The answer to the `Forward` with this `request_id`.
+    Reply { request_id: u64, result: Box<Result<Response, Rejection>> },
 }
 
 impl ControlMessage {

@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use super::{Context, ControlMessage, Stored};
 use crate::authority::{AuthorityLeader, AuthorityState, estimate_tick_time};
 use crate::catalog::{CatalogLeader, CatalogState, DEFAULT_REBUILD_DELAY};
+use crate::gateway::{AdmissionLimits, ControlForward, ControlRequests};
 use crate::replica::{
     GroupStatus, NodeConfig, PayloadValidator, ReplicaEvent, ReplicaHost, RestoredState,
 };
@@ -51,6 +52,7 @@ pub struct ControlStats {
 pub struct ControlPlane {
     shared: Shared,
     groups: Groups,
+    requests: ControlRequests,
 }
 
 /// The fields that a [`Context`] borrows.
@@ -100,7 +102,13 @@ impl ControlPlane {
         Self {
             shared,
             groups: Groups { rebuild_delay: DEFAULT_REBUILD_DELAY, ..Groups::default() },
+            requests: ControlRequests::new(config.node, config.seed),
         }
+    }
+
+    /// Call it before the first input.
+    pub fn set_admission_limits(&mut self, limits: AdmissionLimits) {
+        self.requests.set_limits(limits);
     }
 
     /// Sets how long a node may be silent before this node, as the catalog's leader, rebuilds its
@@ -144,6 +152,43 @@ impl ControlPlane {
         &mut self.shared.host
     }
 
+    /// Forwards the request of a local client if another node leads its group, or else serves it.
+    fn route_request(
+        &mut self,
+        now: Now,
+        (caller, principal): (Caller, Arc<str>),
+        request: ControlRequest,
+        outputs: &mut Vec<Output>,
+    ) {
+        let Some(group) = request.group() else {
+            let response = ControlResponse::Topology(self.get_topology());
+            return self.shared.create_context(now, outputs).reply(caller, Ok(response));
+        };
+        let Shared { host, topology, .. } = &self.shared;
+        match self.requests.find_target(host, topology, group).filter(|_| caller.gateway.is_none())
+        {
+            Some(target) => {
+                let source = (caller, principal);
+                return self.requests.forward_request(
+                    now.monotonic,
+                    (group, target),
+                    source,
+                    request,
+                    outputs,
+                );
+            }
+            None if caller.gateway.is_none() && host.get_leader(group).is_none() => {
+                self.requests.skip_own_node(topology, group)
+            }
+            None => {}
+        }
+        let context = &mut self.shared.create_context(now, outputs);
+        match self.requests.admit_request(now.monotonic, caller, &request) {
+            Ok(()) => self.groups.handle_request(context, caller, principal, request),
+            Err(error) => context.reply(caller, Err(error)),
+        }
+    }
+
     fn handle_message(
         &mut self,
         now: Now,
@@ -164,6 +209,17 @@ impl ControlPlane {
             PeerMessage::Control(ControlMessage::LeaderHints(hints)) => {
                 self.shared.set_leader_hints(&hints)
             }
+            PeerMessage::Control(ControlMessage::Forward(forward)) => {
+                let ControlForward { connection, request_id, principal, request } = *forward;
+                let caller = Caller { gateway: Some(from), connection, request_id };
+                self.route_request(now, (caller, principal), request, outputs)
+            }
+            PeerMessage::Control(ControlMessage::Reply { request_id, result }) => self
+                .requests
+                .handle_reply(&self.shared.topology, (from, request_id), *result, outputs),
+            PeerMessage::Control(ControlMessage::Redirect { group, leader: Some(leader) }) => {
+                self.requests.record_leader(group, leader)
+            }
             PeerMessage::Control(message) => {
                 self.groups.handle_follow(
                     &mut self.shared.create_context(now, outputs),
@@ -178,17 +234,16 @@ impl ControlPlane {
 
 impl Plane for ControlPlane {
     fn handle_input(&mut self, now: Now, input: Input, outputs: &mut Vec<Output>) {
+        let start = outputs.len();
         match input {
             Input::Peer { from, message } => self.handle_message(now, from, message, outputs),
-            Input::ControlRequest { caller, request: ControlRequest::GetTopology, .. } => {
-                let response = ControlResponse::Topology(self.get_topology());
-                self.shared.create_context(now, outputs).reply(caller, Ok(response));
-            }
             Input::ControlRequest { caller, principal, request } => {
-                let context = &mut self.shared.create_context(now, outputs);
-                self.groups.handle_request(context, caller, principal, request);
+                self.route_request(now, (caller, principal), request, outputs)
             }
-            Input::PeerDisconnected { node } => self.shared.host.handle_disconnect(node),
+            Input::PeerDisconnected { node } => {
+                self.shared.host.handle_disconnect(node);
+                self.requests.handle_disconnect(&self.shared.topology, node, outputs);
+            }
             Input::Log(event) => self.shared.host.handle_log_event(event),
             Input::Storage(event) => self.shared.host.handle_storage_event(event),
             Input::BeginShutdown => self.shared.host.begin_shutdown(),
@@ -196,10 +251,11 @@ impl Plane for ControlPlane {
                 unreachable!("the control plane got a data plane's input")
             }
         }
+        self.requests.route_replies(now.monotonic, &mut outputs[start..]);
     }
 
     fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {
-        let mut events = Vec::new();
+        let (start, mut events) = (outputs.len(), Vec::new());
         loop {
             let host_deadline = self.shared.host.poll(now.monotonic, outputs, &mut events);
             let context = &mut self.shared.create_context(now, outputs);
@@ -209,7 +265,11 @@ impl Plane for ControlPlane {
             let leader_deadline = self.groups.poll_leaders(context);
             self.shared.adopt_topology(self.groups.catalog.view().topology());
             if !self.shared.host.needs_poll() {
-                return host_deadline.min(leader_deadline);
+                let Shared { host, topology, .. } = &self.shared;
+                let request_deadline =
+                    self.requests.check_timeouts(now.monotonic, host, topology, outputs);
+                self.requests.route_replies(now.monotonic, &mut outputs[start..]);
+                return host_deadline.min(leader_deadline).min(request_deadline);
             }
         }
     }
@@ -375,7 +435,9 @@ impl Groups {
             self.catalog_leader = Some(CatalogLeader::new(context.now, term, self.rebuild_delay));
         }
         for node in &context.topology.nodes {
-            context.send(node.id, ControlMessage::Redirect { group, leader: Some(context.node) });
+            let redirect = ControlMessage::Redirect { group, leader: Some(context.node) };
+            redirect.clone().send(node.id, PlaneKind::Control, context.outputs);
+            context.send(node.id, redirect);
         }
     }
 

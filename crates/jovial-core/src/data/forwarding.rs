@@ -91,7 +91,9 @@ impl DataPlane {
             self.watch_attempt(now, (partition, leader), id, request_id);
         }
         let batch = needs_floor(&request).then(|| self.link.timeline_mut().witness_request(leader));
-        let forward = Forward { connection: caller.connection, request_id, batch, request };
+        let is_deferred = self.deferral.deferred_callers.remove(&caller);
+        let forward =
+            Forward { connection: caller.connection, request_id, batch, is_deferred, request };
         self.outbox.send(Outgoing::Message(leader, DataMessage::Forward(Box::new(forward))));
     }
 

@@ -65,6 +65,8 @@ pub struct Forward {
     pub request_id: u64,
     /// Set if the request needs a floor.
     pub batch: Option<Batch>,
+    /// It may wait for the partition's next entry.
+    pub is_deferred: bool,
     pub request: DataRequest,
 }
 

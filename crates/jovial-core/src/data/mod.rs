@@ -44,6 +44,7 @@ use crate::control::{
     ControlLink, GroupReport, LinkConfig, NodeReport, NodeUsage, PartitionReport, REPORT_INTERVAL,
 };
 use crate::frontier::Mirror;
+use crate::gateway::{AdmissionLimits, Deferral, LeaderAdmission};
 use crate::partition::{PAYLOAD_VALIDATOR, Partition};
 use crate::replica::{NodeConfig, ReplicaEvent, ReplicaHost, RestoredState};
 use crate::transaction::{Coordinator, CoordinatorAction, VoteTable};
@@ -81,7 +82,8 @@ pub struct DataPlane {
     coordinator: Coordinator,
     coordinator_actions: Vec<CoordinatorAction>,
     exports: Exports,
-    tenant_bytes: BTreeMap<GroupId, Vec<(TenantId, u64)>>,
+    admission: LeaderAdmission,
+    deferral: Deferral,
     is_stopping: bool,
     next_follow_at: Monotonic,
     next_check_at: Monotonic,
@@ -127,7 +129,8 @@ impl DataPlane {
             coordinator: Coordinator::default(),
             coordinator_actions: Vec::new(),
             exports: Exports::default(),
-            tenant_bytes: BTreeMap::new(),
+            admission: LeaderAdmission::new(AdmissionLimits::default()),
+            deferral: Deferral::default(),
             is_stopping: false,
             next_follow_at: now.monotonic,
             next_check_at: now.monotonic,
@@ -174,7 +177,17 @@ impl DataPlane {
 
     /// Sets the stored bytes of the tenants with a storage quota, for the reports to the catalog.
     pub fn set_tenant_bytes(&mut self, tenant_bytes: BTreeMap<GroupId, Vec<(TenantId, u64)>>) {
-        self.tenant_bytes = tenant_bytes;
+        self.admission.tenant_bytes = tenant_bytes;
+    }
+
+    /// Call it before the first input.
+    pub fn set_admission_limits(&mut self, limits: AdmissionLimits) {
+        self.admission = LeaderAdmission::new(limits);
+    }
+
+    /// Sets the error that new rows get, while the node's storage cannot take them.
+    pub fn set_storage_refusal(&mut self, refusal: Option<jovial_types::Error>) {
+        self.admission.storage_refusal = refusal;
     }
 
     fn poll_replicas(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {
@@ -285,6 +298,7 @@ impl DataPlane {
             }
         }
         self.check_forwarded_requests(now.monotonic);
+        self.admission.check_timeouts(now.monotonic, self.link.timeline().get_min_round_trip());
         self.watches.expire(now.monotonic);
         self.votes.expire(now.monotonic);
         self.outbox.expire_waiting(now.monotonic);
@@ -308,7 +322,7 @@ impl DataPlane {
             let replicas = GroupReport::from(&self.replicas.get_status(*id)?);
             Some(PartitionReport {
                 replicas,
-                tenant_bytes: self.tenant_bytes.get(id).cloned().unwrap_or_default(),
+                tenant_bytes: self.admission.tenant_bytes.get(id).cloned().unwrap_or_default(),
                 ..report
             })
         });
@@ -365,6 +379,8 @@ impl Plane for DataPlane {
     }
 
     fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {
+        self.admission.set_time(now.monotonic);
+        let deferral_deadline = self.send_overdue_requests(now);
         let mut replica_deadline = self.poll_replicas(now, outputs);
         if now.monotonic >= self.next_check_at {
             self.check_timeouts(now);
@@ -401,7 +417,9 @@ impl Plane for DataPlane {
             if !self.coordinator.is_idle() || !self.forwarded.is_idle() {
                 self.next_check_at = self.next_check_at.min(now.monotonic + BUSY_CHECK_INTERVAL);
             }
+            self.admission.process_outputs(self.link.catalog(), outputs);
             let deadlines = [
+                deferral_deadline,
                 replica_deadline,
                 leader_deadline,
                 announcer_deadline,

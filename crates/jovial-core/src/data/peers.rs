@@ -226,6 +226,7 @@ impl DataPlane {
         }
         let mut has_local_work = false;
         for outgoing in self.outbox.take_ready(self.link.timeline().published()) {
+            self.record_answer(now.monotonic, &outgoing);
             let (to, message) = match outgoing {
                 Outgoing::Reply(Caller { gateway: Some(gateway), request_id, .. }, result) => {
                     (gateway, DataMessage::Reply { request_id, result })

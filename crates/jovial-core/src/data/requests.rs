@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jovial_proto::control::NodeState;
-use jovial_proto::data::{Attempt, DataRequest, DataResponse, Mutation, TransactionPart};
+use jovial_proto::data::{Attempt, DataRequest, DataResponse, Mutation};
 use jovial_proto::read::ReadTime;
 use jovial_proto::{Rejection, hops};
 use jovial_types::{Error, GroupId, NodeId, Timestamp};
@@ -12,11 +12,14 @@ use super::floor_queue::Waiter;
 use super::leader::{Leader, Responder, StateLimits};
 use super::outbox::Outgoing;
 use super::validation::validate_share;
-use super::{DataPlane, Forward, PartitionReplica, PartitionResponse, validate_request};
+use super::{
+    DataMessage, DataPlane, Forward, PartitionReplica, PartitionResponse, validate_request,
+};
+use crate::gateway::MAX_DEFERRAL;
 use crate::partition::{Command, Transaction, TransactionId};
 use crate::timeline::Batch;
 use crate::transaction::Reservation;
-use crate::{Caller, Now};
+use crate::{Caller, Monotonic, Now};
 
 const BACKLOG_RETRY_AFTER: Duration = Duration::from_millis(50);
 
@@ -100,40 +103,89 @@ impl DataPlane {
         request: DataRequest,
     ) -> Result<(), Rejection> {
         trace_commit(hops::RECEIVED, &request);
-        match request {
-            DataRequest::Commit { attempt, parts } if parts.len() > 1 => {
-                self.start_coordinator(now, caller, attempt, parts)
+        if matches!(&request, DataRequest::Commit { parts, .. } if parts.len() > 1) {
+            return self.start_coordinator(now, caller, request);
+        }
+        let Some(partition) = get_partition(&request) else {
+            return self.admit_request(now, caller, None, request);
+        };
+        let Some(leader) = self.find_leader_node(partition) else {
+            self.probe_partition(now.monotonic, partition);
+            return Err(Rejection::NotLeader { group: partition, leader: None });
+        };
+        // The node is leaving, and its clients must learn of the others in time.
+        if leader != self.node && self.is_leaving() {
+            return Err(Rejection::NotLeader { group: partition, leader: Some(leader) });
+        }
+        if self.deferral.should_defer(now.monotonic, caller, &request) {
+            self.deferral.hold_request(now.monotonic, leader, caller, request);
+            return Ok(());
+        }
+        if needs_floor(&request) {
+            self.send_held_requests(now, leader);
+        }
+        self.send_request(now, caller, leader, request)
+    }
+
+    fn send_request(
+        &mut self,
+        now: Now,
+        caller: Caller,
+        leader: NodeId,
+        request: DataRequest,
+    ) -> Result<(), Rejection> {
+        match get_partition(&request).filter(|_| leader != self.node) {
+            Some(partition) => {
+                self.forward_request(now.monotonic, caller, (partition, leader), request)
             }
-            request => {
-                let Some(partition) = get_partition(&request) else {
-                    return self.admit_request(now, caller, None, request);
-                };
-                match self.find_leader_node(partition) {
-                    Some(leader) if leader == self.node => {
-                        self.admit_request(now, caller, None, request)
-                    }
-                    // The node is leaving, and its clients must learn of the others in time.
-                    leader @ Some(_) if self.is_leaving() => {
-                        Err(Rejection::NotLeader { group: partition, leader })
-                    }
-                    Some(leader) => {
-                        self.forward_request(now.monotonic, caller, (partition, leader), request);
-                        Ok(())
-                    }
-                    None => {
-                        self.probe_partition(now.monotonic, partition);
-                        Err(Rejection::NotLeader { group: partition, leader: None })
-                    }
+            None => self.admit_request(now, caller, None, request)?,
+        }
+        Ok(())
+    }
+
+    fn send_held_requests(&mut self, now: Now, leader: NodeId) {
+        for (caller, request) in self.deferral.take_held(leader) {
+            if let Err(rejection) = self.send_request(now, caller, leader, request) {
+                self.outbox.reject(caller, rejection);
+            }
+        }
+    }
+
+    /// Sends the held requests that are due. Returns the latest time for the next call.
+    pub(super) fn send_overdue_requests(&mut self, now: Now) -> Monotonic {
+        loop {
+            match self.deferral.get_deadline() {
+                Some((deadline, leader)) if now.monotonic >= deadline => {
+                    self.send_held_requests(now, leader)
                 }
+                next => return next.map_or(Monotonic::MAX, |(deadline, _)| deadline),
             }
+        }
+    }
+
+    /// Ends the admission of the request or the part that `outgoing` answers.
+    pub(super) fn record_answer(&mut self, now: Monotonic, outgoing: &Outgoing) {
+        match outgoing {
+            Outgoing::Reply(caller, _) => {
+                self.admission.release_request(*caller);
+                self.deferral.record_reply(now, *caller);
+            }
+            Outgoing::Message(
+                _,
+                DataMessage::Response { partition, response: PartitionResponse::Vote { id, .. } },
+            ) => self.admission.release_part(*partition, *id),
+            _ => {}
         }
     }
 
     /// Handles a request that `gateway` has authorized. It is never forwarded again.
     pub(super) fn handle_forward(&mut self, now: Now, gateway: NodeId, forward: Forward) {
-        let Forward { connection, request_id, batch, request } = forward;
+        let Forward { connection, request_id, batch, is_deferred, request } = forward;
         trace_commit("forwarded", &request);
         let caller = Caller { gateway: Some(gateway), connection, request_id };
+        if is_deferred {
+            self.deferral.deferred_callers.insert(caller);
+        }
         let result = match &request {
             DataRequest::Commit { parts, .. } if parts.len() > 1 => {
                 Err(Error::invalid("a forwarded commit has several parts"))
@@ -172,6 +224,9 @@ impl DataPlane {
             };
             capacity.map_err(Rejection::Failed)?;
         }
+        let admission =
+            self.admission.admit_request(now.monotonic, self.link.catalog(), caller, &request);
+        admission.map_err(Rejection::Failed)?;
         if !needs_floor(&request) {
             return self.dispatch_request(now, caller, request, Timestamp::MIN);
         }
@@ -192,7 +247,10 @@ impl DataPlane {
         let (partition, id) = (transaction.part.partition, transaction.id());
         hops::trace_attempt("forwarded", id.lease, id.sequence);
         let capacity = validate_share(&transaction)
-            .and_then(|()| self.check_capacity(partition, &transaction.attempt, None));
+            .and_then(|()| self.check_capacity(partition, &transaction.attempt, None))
+            .and_then(|()| {
+                self.admission.admit_part(now.monotonic, self.link.catalog(), &transaction)
+            });
         if let Err(error) = capacity {
             // The others may have voted yes, and only a logged no lets them abort.
             let (expiry, error) = (transaction.attempt.lease_token.expiry, Box::new(error));
@@ -270,22 +328,26 @@ impl DataPlane {
                     .proposals
                     .submit_command(Command::Transaction(transaction), Responder::Outcome(caller));
             }
-            DataRequest::Mutate {
-                partition,
-                attempt,
-                mutation: Mutation::DowngradeHoldsUnlogged { hold, sinces },
-            } => {
-                let responder =
-                    Responder::Downgrade(caller, (attempt.lease_token.lease, hold), sinces);
-                self.get_leader(partition)?
-                    .proposals
-                    .submit_command(Command::AdmitDowngrade(attempt), responder);
-            }
             DataRequest::Mutate { partition, attempt, mutation } => {
-                let command = Command::Mutate(attempt, mutation);
-                self.get_leader(partition)?
-                    .proposals
-                    .submit_command(command, Responder::Outcome(caller));
+                let is_deferred = self.deferral.deferred_callers.remove(&caller);
+                let leader = self.get_leader(partition)?;
+                let is_awaited = matches!(&mutation, Mutation::Append(append) if leader.reads.has_parked_on(append.collection));
+                let (command, responder) = match mutation {
+                    Mutation::DowngradeHoldsUnlogged { hold, sinces } => (
+                        Command::AdmitDowngrade(attempt),
+                        Responder::Downgrade(caller, (attempt.lease_token.lease, hold), sinces),
+                    ),
+                    mutation => (Command::Mutate(attempt, mutation), Responder::Outcome(caller)),
+                };
+                if is_deferred && !is_awaited {
+                    leader.proposals.submit_deferred(
+                        now.monotonic + MAX_DEFERRAL,
+                        command,
+                        responder,
+                    );
+                } else {
+                    leader.proposals.submit_command(command, responder);
+                }
             }
             DataRequest::Read(read) => {
                 let leader = self.get_leader(read.partition)?;
@@ -324,9 +386,14 @@ impl DataPlane {
         &mut self,
         now: Now,
         caller: Caller,
-        attempt: Attempt,
-        parts: Vec<TransactionPart>,
+        request: DataRequest,
     ) -> Result<(), Rejection> {
+        let admission =
+            self.admission.admit_request(now.monotonic, self.link.catalog(), caller, &request);
+        admission.map_err(Rejection::Failed)?;
+        let DataRequest::Commit { attempt, parts } = request else {
+            unreachable!("only a commit has parts")
+        };
         let is_conditional = parts.iter().any(|part| !part.preconditions.is_empty());
         let participants: Vec<_> = parts.iter().map(|part| part.partition).collect();
         for partition in participants.iter().copied() {

@@ -1,23 +1,40 @@
 //! The collections that a data request touches.
 
 use jovial_proto::LeaseToken;
-use jovial_proto::data::{DataRequest, Mutation};
-use jovial_types::CollectionId;
+use jovial_proto::data::{DataRequest, Mutation, TransactionPart};
+use jovial_types::{CollectionId, Rows};
 
 use super::authorization::Access;
 
 /// One use of a collection.
 #[derive(Clone, Copy)]
-pub struct Touch {
+pub struct Touch<'a> {
     pub collection: CollectionId,
     pub access: Access,
     /// The size of the rows that the request adds to the collection.
     pub row_bytes: usize,
+    /// These rows, if a transaction writes them.
+    pub table_rows: Option<&'a Rows>,
+}
+
+/// Calls `visit` for each use of a collection in `part`, and stops at its first error.
+pub fn try_visit_part<'a, E>(
+    part: &'a TransactionPart,
+    visit: &mut impl FnMut(Touch<'a>) -> Result<(), E>,
+) -> Result<(), E> {
+    let mut touch = |collection, access, table_rows: Option<&'a Rows>| {
+        let row_bytes = table_rows.map_or(0, Rows::byte_count);
+        visit(Touch { collection, access, row_bytes, table_rows })
+    };
+    part.writes.iter().try_for_each(|(id, rows)| touch(*id, Access::Write, Some(rows)))?;
+    part.staged_writes.iter().try_for_each(|(id, _)| touch(*id, Access::Write, None))?;
+    part.preconditions.iter().try_for_each(|guard| touch(guard.collection, Access::Read, None))?;
+    part.metadata_versions.iter().try_for_each(|(id, _)| touch(*id, Access::Read, None))
 }
 
 pub struct AccessSet<'a>(pub &'a DataRequest);
 
-impl AccessSet<'_> {
+impl<'a> AccessSet<'a> {
     pub fn get_lease_token(&self) -> Option<&LeaseToken> {
         match self.0 {
             DataRequest::Commit { attempt, .. } | DataRequest::Mutate { attempt, .. } => {
@@ -34,21 +51,15 @@ impl AccessSet<'_> {
     }
 
     /// Calls `visit` for each use of a collection, and stops at its first error.
-    pub fn try_visit<E>(&self, mut visit: impl FnMut(Touch) -> Result<(), E>) -> Result<(), E> {
-        let mut touch =
-            |collection, access, row_bytes| visit(Touch { collection, access, row_bytes });
+    pub fn try_visit<E>(&self, mut visit: impl FnMut(Touch<'a>) -> Result<(), E>) -> Result<(), E> {
+        let mut touch = |collection, access, row_bytes| {
+            visit(Touch { collection, access, row_bytes, table_rows: None })
+        };
         match self.0 {
             DataRequest::GetTimestamp | DataRequest::ResolveNames(_) => Ok(()),
-            DataRequest::Commit { parts, .. } => parts.iter().try_for_each(|part| {
-                part.writes
-                    .iter()
-                    .try_for_each(|(id, rows)| touch(*id, Access::Write, rows.byte_count()))?;
-                part.staged_writes.iter().try_for_each(|(id, _)| touch(*id, Access::Write, 0))?;
-                part.preconditions
-                    .iter()
-                    .try_for_each(|guard| touch(guard.collection, Access::Read, 0))?;
-                part.metadata_versions.iter().try_for_each(|(id, _)| touch(*id, Access::Read, 0))
-            }),
+            DataRequest::Commit { parts, .. } => {
+                parts.iter().try_for_each(|part| try_visit_part(part, &mut visit))
+            }
             DataRequest::Reserve { ranges, .. } => {
                 ranges.iter().try_for_each(|(id, _)| touch(*id, Access::Read, 0))
             }

@@ -8,7 +8,9 @@ use crate::Monotonic;
 const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 /// The total limit is the work that completes in this time. By Little's law it bounds the latency.
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(150);
-/// The least extra share of a dominant key is the least total limit divided by this.
+/// A request is in flight at its leader for up to this many round trips of the network.
+const ROUND_TRIPS_PER_REQUEST: u32 = 2;
+/// On a fast network, the least extra share of a dominant key is the least total limit divided by this.
 const EXTRA_SHARE_DIVISOR: u64 = 32;
 /// A dominant key may add this much to the others' mean latency, or half of it if that is more.
 const MIN_ADDED_LATENCY: Duration = Duration::from_millis(2);
@@ -33,6 +35,9 @@ struct Interval {
 
 pub struct Capacity {
     min_limit: u64,
+    /// The part of a request's latency that no load causes. The limits grow with it, so that they
+    /// allow the same rates on every network.
+    network_delay: Duration,
     limit: u64,
     extra_share: u64,
     /// The mean latency while no dominant key slowed the others.
@@ -49,6 +54,7 @@ impl Capacity {
     pub fn new(min_limit: u64, now: Monotonic) -> Self {
         Self {
             min_limit,
+            network_delay: Duration::ZERO,
             limit: min_limit,
             extra_share: min_limit.div_ceil(EXTRA_SHARE_DIVISOR),
             base_latency: None,
@@ -69,8 +75,29 @@ impl Capacity {
         self.extra_share
     }
 
-    pub fn min_extra_share(&self) -> u64 {
+    /// The most that one request costs.
+    pub fn max_cost(&self) -> u64 {
         self.min_limit.div_ceil(EXTRA_SHARE_DIVISOR)
+    }
+
+    fn min_extra_share(&self) -> u64 {
+        let factor = 1.0 + self.network_delay.div_duration_f64(MIN_SHARE_PERIOD);
+        (self.max_cost() as f64 * factor) as u64
+    }
+
+    /// Returns the time in which the total limit completes. One key gets a third of that limit.
+    fn get_max_latency(&self) -> Duration {
+        MAX_QUEUEING_DELAY + 3 * self.network_delay
+    }
+
+    fn get_min_limit(&self) -> u64 {
+        (self.min_limit as f64 * self.get_max_latency().div_duration_f64(MAX_QUEUEING_DELAY)) as u64
+    }
+
+    pub fn set_round_trip(&mut self, round_trip: Duration) {
+        self.network_delay = round_trip * ROUND_TRIPS_PER_REQUEST;
+        self.extra_share = self.extra_share.max(self.min_extra_share());
+        self.limit = self.limit.max(self.get_min_limit());
     }
 
     /// `latency` is `None` for a request of a dominant key, or one that may wait for other reasons.
@@ -111,8 +138,8 @@ impl Capacity {
         self.updated_at = now;
         let interval = std::mem::take(&mut self.interval);
         let measured =
-            interval.completed_cost as f64 * MAX_QUEUEING_DELAY.div_duration_f64(elapsed);
-        self.limit = (measured as u64).max(self.limit - self.limit / 8).max(self.min_limit);
+            interval.completed_cost as f64 * self.get_max_latency().div_duration_f64(elapsed);
+        self.limit = (measured as u64).max(self.limit - self.limit / 8).max(self.get_min_limit());
         let latency = interval.latency_sum.checked_div(interval.latency_count);
         let drifted = self.lowest_latency.map(|it| it + it / LOWEST_LATENCY_DRIFT_DIVISOR);
         self.lowest_latency =
@@ -125,8 +152,8 @@ impl Capacity {
         let share = match (interval.has_refused_dominant_key, latency, self.base_latency) {
             // The node is slow for another reason, and the least share would starve the key.
             (true, Some(latency), base)
-                if share == self.min_extra_share()
-                    && latency > MAX_LATENCY_OF_LEAST_SHARE
+                if share <= self.min_extra_share()
+                    && latency > MAX_LATENCY_OF_LEAST_SHARE + self.network_delay
                     && base.is_none_or(|base| latency > base + base / 2) =>
             {
                 self.base_latency = Some(base.map_or(latency, |base| (base * 3 + latency) / 4));
@@ -145,7 +172,7 @@ impl Capacity {
                 share - share / 16
             }
         };
-        self.extra_share = share.clamp(self.min_extra_share(), self.limit);
+        self.extra_share = share.min(self.limit).max(self.min_extra_share());
     }
 }
 

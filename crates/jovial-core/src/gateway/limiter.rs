@@ -81,10 +81,14 @@ impl FairLimiter {
         }
     }
 
+    pub fn set_round_trip(&mut self, round_trip: Duration) {
+        self.capacity.set_round_trip(round_trip);
+    }
+
     /// Returns `None` if `key` has its share in flight.
     pub fn try_acquire(&mut self, now: Monotonic, key: u64, cost: u64) -> Option<Ticket> {
-        // One large request takes the least extra share, and no more.
-        let cost = cost.min(self.capacity.min_extra_share());
+        // One large request takes at most the least extra share.
+        let cost = cost.min(self.capacity.max_cost());
         self.advance_epoch(now);
         let total: u64 = self.usage.iter().map(|usage| usage.total).sum();
         let used_by_key: u64 = self.usage.iter().filter_map(|usage| usage.by_key.get(&key)).sum();
@@ -191,6 +195,26 @@ mod tests {
         fill_share(&mut limiter, now, 1);
         let admit = |millis| fill_share(&mut limiter, now + Duration::from_millis(millis), 1).len();
         assert_eq!((1..=50).map(admit).sum::<usize>(), 500);
+    }
+
+    #[test]
+    fn admit_same_rate_of_dominant_key_at_any_round_trip() {
+        for round_trip_ms in [0, 22, 100] {
+            let mut limiter = FairLimiter::new(4096, Monotonic::ZERO);
+            limiter.set_round_trip(Duration::from_millis(round_trip_ms));
+            let mut in_flight = std::collections::VecDeque::new();
+            for millis in 0..3000 {
+                let now = Duration::from_millis(millis);
+                while let Some((_, ticket)) = in_flight.pop_front_if(|(due, _)| *due <= millis) {
+                    limiter.release(now, ticket);
+                }
+                for (key, cost) in [(1, 12), (2, 1)] {
+                    let ticket = limiter.try_acquire(now, key, cost);
+                    let ticket = ticket.unwrap_or_else(|| panic!("{round_trip_ms}: {millis}"));
+                    in_flight.push_back((millis + 3 + 2 * round_trip_ms, ticket));
+                }
+            }
+        }
     }
 
     #[test]

@@ -1,11 +1,19 @@
-//! What a request must pass before a plane sees it: validation, authorization, the check of its
-//! lease token, quotas and admission control. A refused request has no effect.
+//! What a client's request must pass. A refused request has no effect.
+//!
+//! Any node is a gateway. Its [`RequestFilter`] validates and authorizes a request, checks its lease
+//! token and bounds its memory. The leader that serves the request then applies quotas and fair
+//! admission, to the requests of all gateways together.
 
 mod access_set;
 mod admission;
 mod authorization;
 mod capacity;
+mod charge;
+mod control_requests;
+mod deferral;
+mod leader_admission;
 mod limiter;
+mod quotas;
 mod signature;
 mod tenants;
 
@@ -16,13 +24,20 @@ use jovial_proto::control::{ClusterSecret, ControlRequest, ControlResponse};
 use jovial_proto::data::DataRequest;
 use jovial_proto::frontier::PartitionSubscription;
 use jovial_proto::{Principal, Rejection};
-use jovial_types::{CollectionId, Error, TenantId};
+use jovial_types::{CollectionId, TenantId};
 use parking_lot::RwLock;
 
 use self::access_set::AccessSet;
-pub use self::admission::{Admission, Flow, Permit, is_unbounded};
+use self::admission::Admission;
+pub use self::admission::{AdmissionLimits, Permit};
 pub use self::authorization::authorize_admin;
 use self::authorization::{Access, deny};
+pub use self::charge::{Flow, is_unbounded};
+use self::charge::{estimate_control_memory, estimate_data_memory};
+pub use self::control_requests::ControlForward;
+pub(crate) use self::control_requests::ControlRequests;
+pub(crate) use self::deferral::{Deferral, MAX_DEFERRAL};
+pub(crate) use self::leader_admission::LeaderAdmission;
 use self::signature::Signer;
 pub use self::signature::VerifiedTokens;
 use self::tenants::TenantIndex;
@@ -41,12 +56,14 @@ pub struct RequestFilter {
     tenants: RwLock<TenantIndex>,
     /// Empty until a node that joined with a blank disk hears from the catalog.
     signer: OnceLock<Signer>,
-    admission: Arc<Admission>,
+    memory: Admission,
 }
 
 impl RequestFilter {
-    pub fn new(admission: Admission) -> Self {
-        Self { tenants: RwLock::default(), signer: OnceLock::new(), admission: admission.into() }
+    /// `max_bytes` bounds the memory of the requests of this node's clients.
+    pub fn new(max_bytes: usize) -> Self {
+        let memory = Admission::new(AdmissionLimits { max_bytes, ..AdmissionLimits::default() });
+        Self { tenants: RwLock::default(), signer: OnceLock::new(), memory }
     }
 
     pub fn apply_catalog_delta(&self, delta: &CatalogDelta) {
@@ -58,19 +75,12 @@ impl RequestFilter {
         let (tenants, mut sums) = (self.tenants.read(), BTreeMap::new());
         for (collection, byte_count) in collections {
             if let Some(owner) = tenants.get_owner(*collection)
-                && owner.entry.quota.storage_bytes.is_some()
+                && owner.quota.storage_bytes.is_some()
             {
-                *sums.entry(owner.entry.id).or_default() += byte_count;
+                *sums.entry(owner.id).or_default() += byte_count;
             }
         }
         sums.into_iter().collect()
-    }
-
-    /// Reports that a replica on this node has applied about `write_count` writes to `collection`.
-    pub fn record_applied_writes(&self, collection: CollectionId, write_count: u64) {
-        if let Some(entry) = self.tenants.read().get_collection(collection) {
-            self.admission.record_applied_writes(entry.tenant, write_count);
-        }
     }
 
     pub fn has_quotas(&self) -> bool {
@@ -81,15 +91,13 @@ impl RequestFilter {
         self.signer.get_or_init(|| Signer::new(secret));
     }
 
-    /// `frame_bytes` is the size of the encoded request. `storage_refusal` is the error that new rows
-    /// get while the node's storage cannot take them.
+    /// `frame_bytes` is the size of the encoded request.
     pub fn check_data_request(
         &self,
         requester: &Requester,
         verified: &mut VerifiedTokens,
         request: &DataRequest,
         frame_bytes: usize,
-        storage_refusal: Option<Error>,
     ) -> Result<Permit, Rejection> {
         let access_set = AccessSet(request);
         let tenants = self.tenants.read();
@@ -103,18 +111,10 @@ impl RequestFilter {
             );
             return Err(deny(&requester.principal, &action));
         }
-        let admit = || {
-            let permit = self.admission.admit_data(
-                requester.connection,
-                &access_set,
-                &tenants,
-                frame_bytes,
-            )?;
-            crate::data::validate_request(request)?;
-            self.admission.check_new_rows(&access_set, &tenants, storage_refusal)?;
-            Ok(permit)
-        };
-        admit().map_err(Rejection::Failed)
+        let byte_count = estimate_data_memory(request, frame_bytes);
+        crate::data::validate_request(request)
+            .and_then(|()| self.memory.admit(requester.connection.0, None, byte_count))
+            .map_err(Rejection::Failed)
     }
 
     pub fn check_control_request(
@@ -127,9 +127,8 @@ impl RequestFilter {
         if matches!(request, ControlRequest::Authority(_)) {
             self.get_signer()?;
         }
-        self.admission
-            .admit_control(requester.connection, request, frame_bytes)
-            .map_err(Rejection::Failed)
+        let byte_count = estimate_control_memory(request, frame_bytes);
+        self.memory.admit(requester.connection.0, None, byte_count).map_err(Rejection::Failed)
     }
 
     pub fn check_subscription(

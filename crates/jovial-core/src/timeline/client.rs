@@ -216,6 +216,11 @@ impl TimelineClient {
         self.view.get_round_trip()
     }
 
+    /// Like `get_round_trip`, without the time spent in queues.
+    pub(crate) fn get_min_round_trip(&self) -> Duration {
+        self.view.get_min_round_trip()
+    }
+
     /// Returns how long reports may take before every replica is asked.
     pub(crate) fn get_hedge_timeout(&self) -> Duration {
         (self.get_round_trip() * 2).max(MIN_HEDGE_TIMEOUT)

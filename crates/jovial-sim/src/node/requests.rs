@@ -4,9 +4,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use jovial_core::gateway::{
-    Admission, Permit, RequestFilter, Requester, VerifiedTokens, authorize_admin,
-};
+use jovial_core::gateway::{Permit, RequestFilter, Requester, VerifiedTokens, authorize_admin};
 use jovial_core::{Caller, ConnectionId, Input, PlaneKind};
 use jovial_proto::admin::{AdminRequest, AdminResponse};
 use jovial_proto::frontier::FrontierRequest;
@@ -16,7 +14,6 @@ use rustc_hash::FxHashMap;
 
 use super::{Lane, Node};
 use crate::connection::InboundRequest;
-use crate::scenario::Scenario;
 use crate::world::Environment;
 
 const MAX_REQUEST_BYTES_IN_FLIGHT: usize = 16 << 20;
@@ -35,13 +32,9 @@ pub struct Requests {
 }
 
 impl Requests {
-    pub fn new(scenario: &Scenario) -> Self {
-        let started_at = tokio::time::Instant::now();
-        let read_clock = move || started_at.elapsed();
-        let admission =
-            Admission::new(scenario.admission_limit, MAX_REQUEST_BYTES_IN_FLIGHT, read_clock);
+    pub fn new() -> Self {
         Self {
-            filter: RequestFilter::new(admission),
+            filter: RequestFilter::new(MAX_REQUEST_BYTES_IN_FLIGHT),
             responders: FxHashMap::default(),
             last_request_id: 0,
         }
@@ -107,7 +100,6 @@ impl Node {
                     verified,
                     &request,
                     frame_bytes,
-                    None,
                 )?;
                 let caller = requests.register_caller(&requester, id, permit);
                 self.push_input(

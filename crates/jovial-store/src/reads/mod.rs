@@ -10,7 +10,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jovial_core::gateway::{Flow, is_unbounded};
+use jovial_core::gateway::{Flow, Permit, is_unbounded};
 use jovial_core::{Caller, Input, PlaneKind};
 use jovial_proto::data::DataResponse;
 use jovial_proto::read::{Query, ReadPage};
@@ -40,13 +40,6 @@ pub enum Reader {
 }
 
 impl Reader {
-    fn get_flow(&self) -> Option<Flow> {
-        match self {
-            Self::Client(responder) => responder.permit.as_ref()?.get_flow(),
-            Self::Plane { .. } => None,
-        }
-    }
-
     fn read_page(self, read: PinnedRead) {
         let page = match &self {
             Self::Client(responder) => check_congestion(responder).and_then(|()| read.read_page()),
@@ -86,7 +79,7 @@ pub fn is_scan(query: &Query) -> bool {
 }
 
 /// Listens and moves have no flow, so they share one turn.
-type ReadQueue = FairQueue<Option<Flow>, (PinnedRead, Reader)>;
+type ReadQueue = FairQueue<Option<Flow>, (PinnedRead, Reader, Option<Permit>)>;
 
 pub struct ReadPool {
     small_reads: Arc<ReadQueue>,
@@ -103,9 +96,10 @@ impl ReadPool {
     }
 
     /// Answers `overloaded` if the reader's flow has its share of the queue.
-    pub fn submit(&self, read: PinnedRead, is_scan: bool, reader: Reader) {
+    pub fn submit(&self, read: PinnedRead, is_scan: bool, reader: Reader, permit: Option<Permit>) {
+        let flow = permit.as_ref().and_then(Permit::get_flow);
         let queue = if is_scan { &self.scans } else { &self.small_reads };
-        if let Err((_, reader)) = queue.try_push(reader.get_flow(), (read, reader)) {
+        if let Err((_, reader, _)) = queue.try_push(flow, (read, reader, permit)) {
             let message = format!("too many reads wait for the disk: limit={QUEUE_CAPACITY}");
             reader.deliver_page(Err(Error::overloaded(message, RETRY_AFTER)));
         }
@@ -117,7 +111,7 @@ fn start_threads(name: &str, thread_count: usize) -> io::Result<Arc<ReadQueue>> 
     for queue in std::iter::repeat_n(queue.clone(), thread_count) {
         std::thread::Builder::new().name(name.into()).spawn(move || {
             loop {
-                let (read, reader) = queue.pop();
+                let (read, reader, _permit) = queue.pop();
                 reader.read_page(read);
             }
         })?;

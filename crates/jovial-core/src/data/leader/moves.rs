@@ -180,7 +180,7 @@ impl Exports {
         let targets = vec![ReadTarget { collection, ..ReadTarget::default() }];
         let options = QueryOptions { can_split_counts: true, ..QueryOptions::default() };
         let query = Query { targets, updates_after: progress.through, cursor, options };
-        context.outputs.push(Output::Read { caller, group, timestamp, query });
+        context.outputs.push(Output::Read { caller, group, timestamp, query, permit: None });
     }
 
     pub fn handle_page(

@@ -138,6 +138,9 @@ pub struct Proposals {
     is_begin_queued: bool,
     /// Whether `BeginTerm` is applied. Until then, entries above the closed timestamp may be lost.
     has_begun: bool,
+    /// Commands that join the next entry, and cause one only at `deferred_until`.
+    deferred: Vec<Proposal>,
+    deferred_until: Option<Monotonic>,
     /// Commands that join the next entry but do not cause one.
     lazy_commands: Vec<Command>,
     /// The next entry also advances the sinces.
@@ -171,6 +174,8 @@ impl Proposals {
             awaiting_floor: [(None, Command::BeginTerm { term }, Responder::Nobody)].into(),
             is_begin_queued: false,
             has_begun: false,
+            deferred: Vec::new(),
+            deferred_until: None,
             lazy_commands: Vec::new(),
             is_compaction_due: false,
             awaiting_decision: Vec::new(),
@@ -193,6 +198,12 @@ impl Proposals {
     /// Queues a command. An attempt needs a completed floor read, or `require_stamp`, first.
     pub fn submit_command(&mut self, command: Command, responder: Responder) {
         self.queue.push_back(Proposal { command, responder, ignores_reservations: false });
+    }
+
+    /// Like `submit_command`, but the command waits for another one until `deadline`.
+    pub fn submit_deferred(&mut self, deadline: Monotonic, command: Command, responder: Responder) {
+        self.deferred.push(Proposal { command, responder, ignores_reservations: false });
+        self.deferred_until.get_or_insert(deadline);
     }
 
     /// Queues a command whose stamp must be above everything that is published now.
@@ -275,6 +286,7 @@ impl Proposals {
             .get_deadline()
             .into_iter()
             .chain(self.follow_up_at)
+            .chain(self.deferred_until)
             .min())
     }
 
@@ -399,6 +411,17 @@ impl Proposals {
         if self.follow_up_at.take_if(|follow_up_at| context.now >= *follow_up_at).is_some() {
             self.require_stamp(context.current_timestamp);
         }
+        let is_entry_due = !self.queue.is_empty() || self.required_stamp > self.proposed_stamp;
+        if self
+            .deferred_until
+            .take_if(|deadline| is_entry_due || context.now >= *deadline)
+            .is_some()
+        {
+            // They precede the later requests of their clients, but follow `BeginTerm`.
+            let index = if self.has_begun { 0 } else { self.queue.len() };
+            let later = self.queue.split_off(index);
+            self.queue.extend(self.deferred.drain(..).chain(later));
+        }
         let mut has_proposed = false;
         self.starts_at =
             self.start_barrier.get_opening_time(context.now, context.current_timestamp);
@@ -494,7 +517,7 @@ impl Proposals {
     }
 
     pub fn abandon(self, partition: GroupId, leader: Option<NodeId>, outbox: &mut Outbox) {
-        let waiting = self.queue.into_iter().chain(self.awaiting_decision);
+        let waiting = self.queue.into_iter().chain(self.deferred).chain(self.awaiting_decision);
         let (callers, writers) = self.reservations.into_waiters();
         let turns = writers.chain(callers.map(Responder::Reserved));
         let queries = self

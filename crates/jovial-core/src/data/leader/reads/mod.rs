@@ -232,6 +232,10 @@ impl Reads {
         !self.parked.is_empty()
     }
 
+    pub fn has_parked_on(&self, collection: CollectionId) -> bool {
+        self.parked_by_collection.range((collection, 0)..=(collection, u64::MAX)).next().is_some()
+    }
+
     pub fn get_deadline(&self) -> Option<Monotonic> {
         self.parked_by_deadline
             .first()
@@ -303,6 +307,7 @@ impl Reads {
                     group,
                     timestamp,
                     query: read.query,
+                    permit: None,
                 }),
                 Ok(Step::ReportProgress(timestamp)) => {
                     let page = ReadPage { timestamp, ..ReadPage::default() };

@@ -1,0 +1,133 @@
+use jovial_proto::LeaseToken;
+use jovial_proto::control::{CollectionEntry, Quota, TenantEntry};
+use jovial_proto::data::{Attempt, TransactionPart};
+use jovial_types::{CollectionId, CollectionKind, LeaseId, NodeId, Row, TenantId, Timestamp};
+
+use super::*;
+use crate::ConnectionId;
+use crate::catalog::CatalogDelta;
+
+const NOW: Monotonic = Monotonic::from_secs(10);
+const ORDERS: CollectionId = CollectionId(1);
+const KEYS: CollectionId = CollectionId(2);
+const RIVAL: CollectionId = CollectionId(3);
+
+/// `quota` is that of the owner of `ORDERS` and `KEYS`, which is over it if it limits storage.
+fn create_catalog(quota: Quota) -> CatalogView {
+    let create_tenant = |id, name: &str, quota: Quota| TenantEntry {
+        id: TenantId(id),
+        name: name.into(),
+        quota,
+        is_over_storage_quota: quota.storage_bytes.is_some(),
+        partition: GroupId(2),
+    };
+    let create_entry = |id, tenant, name: &str| CollectionEntry {
+        id,
+        name: name.into(),
+        tenant: TenantId(tenant),
+        kind: CollectionKind::Table,
+        is_dropped: false,
+        is_hidden: false,
+        retention: Default::default(),
+        partition: Default::default(),
+        moving_to: Default::default(),
+        move_count: Default::default(),
+        predecessor: Default::default(),
+        arrival: Default::default(),
+    };
+    let mut catalog = CatalogView::default();
+    assert!(catalog.apply_delta(&CatalogDelta {
+        version: 1,
+        tenants: vec![create_tenant(1, "acme", quota), create_tenant(2, "rival", Quota::default())],
+        collections: vec![
+            create_entry(ORDERS, 1, "acme/orders"),
+            create_entry(KEYS, 1, "acme/_idempotency"),
+            create_entry(RIVAL, 2, "rival/orders"),
+        ],
+        ..CatalogDelta::default()
+    }));
+    catalog
+}
+
+fn create_share(sequence: u64, table: CollectionId, value_bytes: usize, diff: i64) -> Transaction {
+    let rows = [Row { key: b"key", value: &vec![0; value_bytes], diff }].into_iter().collect();
+    let lease_token = LeaseToken { lease: LeaseId(1), expiry: Timestamp::MAX, signature: [0; 16] };
+    Transaction {
+        attempt: Attempt { lease_token, sequence, watermark: 0 },
+        part: TransactionPart { writes: vec![(table, rows)], ..TransactionPart::default() },
+        participants: Vec::new(),
+        is_conditional: false,
+        conflict: None,
+    }
+}
+
+/// Each sequence number comes from another gateway.
+fn create_caller(sequence: u64) -> Caller {
+    Caller { gateway: Some(NodeId(sequence as u32)), connection: ConnectionId(1), request_id: 1 }
+}
+
+fn admit_commit(
+    admission: &mut LeaderAdmission,
+    catalog: &CatalogView,
+    share: Transaction,
+) -> bool {
+    let request = DataRequest::Commit { attempt: share.attempt, parts: vec![share.part] };
+    admission.admit_request(NOW, catalog, create_caller(share.attempt.sequence), &request).is_ok()
+}
+
+#[test]
+fn share_one_write_rate_among_gateways_and_parts() {
+    let catalog = create_catalog(Quota { write_bytes_per_sec: Some(10_000), storage_bytes: None });
+    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    let admit = |sequence: &u64| {
+        let share = create_share(*sequence, ORDERS, 1000, 1);
+        match sequence % 2 {
+            0 => admit_commit(&mut admission, &catalog, share),
+            _ => admission.admit_part(NOW, &catalog, &share).is_ok(),
+        }
+    };
+    assert_eq!((0..100).filter(admit).count(), 10);
+    assert!(admit_commit(&mut admission, &catalog, create_share(100, RIVAL, 1000, 1)));
+}
+
+#[test]
+fn limit_tenant_over_all_gateways_until_its_requests_are_answered() {
+    let catalog = create_catalog(Quota::default());
+    let mut admission = LeaderAdmission::new(AdmissionLimits { min_cost: 900, max_bytes: 1 << 20 });
+    let mut admit = |sequence, table| {
+        admit_commit(&mut admission, &catalog, create_share(sequence, table, 1, 1))
+    };
+    assert_eq!((0..1000).filter(|sequence| admit(*sequence, ORDERS)).count(), 300);
+    admission.release_request(create_caller(0));
+    assert!(admit_commit(&mut admission, &catalog, create_share(1000, ORDERS, 1, 1)));
+    assert!(admit_commit(&mut admission, &catalog, create_share(1001, RIVAL, 1, 1)));
+}
+
+#[test]
+fn refuse_rows_under_storage_pressure() {
+    let catalog = create_catalog(Quota::default());
+    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    admission.storage_refusal = Some(Error::overloaded("full", Duration::ZERO));
+    assert!(!admit_commit(&mut admission, &catalog, create_share(1, ORDERS, 1, 1)));
+    assert!(admission.admit_part(NOW, &catalog, &create_share(2, ORDERS, 1, 1)).is_err());
+    assert!(
+        admission
+            .admit_request(NOW, &catalog, create_caller(3), &DataRequest::GetTimestamp)
+            .is_ok()
+    );
+}
+
+#[test]
+fn allow_bounded_retractions_and_outcomes_over_storage_quota() {
+    let catalog = create_catalog(Quota { write_bytes_per_sec: None, storage_bytes: Some(1) });
+    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    admission.tenant_bytes = [(GroupId(2), vec![(TenantId(1), 1 << 20)])].into();
+    let mut admit = |table, value_bytes, diff| {
+        let is_admitted =
+            admit_commit(&mut admission, &catalog, create_share(1, table, value_bytes, diff));
+        admission.release_request(create_caller(1));
+        is_admitted
+    };
+    assert!(!admit(ORDERS, 1, 1) && admit(KEYS, 1, 1));
+    assert_eq!((0..100).filter(|_| admit(ORDERS, 100 << 10, -1)).count(), 30);
+}

@@ -1,0 +1,113 @@
+//! Tenants' quotas, which each leader enforces on the rows that it takes.
+//!
+//! A tenant over its storage quota may still retract rows and settle idempotency keys. A retraction
+//! of an absent row is a new row, so both draw on an allowance that follows what the tenant stores.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use jovial_proto::control::TenantEntry;
+use jovial_types::{Error, GroupId, Result, TenantId};
+use rustc_hash::FxHashMap;
+
+use super::access_set::Touch;
+use crate::Monotonic;
+use crate::catalog::CatalogView;
+
+/// A tenant may write this far ahead of its rate.
+const BURST: Duration = Duration::from_secs(1);
+const SPACE_RETRY_AFTER: Duration = Duration::from_secs(5);
+/// The allowance is this plus twice the bytes that the tenant had on this node's leaders.
+const MIN_ALLOWANCE_BYTES: u64 = 1 << 20;
+/// The table in which sessions record the outcomes of a tenant's idempotency keys.
+const IDEMPOTENCY_TABLE_SUFFIX: &str = "/_idempotency";
+
+/// The stored bytes of the tenants with a storage quota, in each partition that the node leads.
+pub type TenantBytes = BTreeMap<GroupId, Vec<(TenantId, u64)>>;
+
+#[derive(Default)]
+pub struct Quotas {
+    catalog_version: u64,
+    /// The tenants that have a quota in `catalog_version`.
+    usage: FxHashMap<TenantId, Usage>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    /// The time at which the tenant's past writes are paid for, at its write rate.
+    paid_until: Monotonic,
+    /// Set from its first use until the tenant is under its storage quota again.
+    allowance_bytes: Option<u64>,
+}
+
+impl Usage {
+    fn check_rate(&self, now: Monotonic, tenant: &TenantEntry) -> Result<()> {
+        let Some(limit) = tenant.quota.write_bytes_per_sec else { return Ok(()) };
+        let delay = if limit == 0 { Some(BURST) } else { self.paid_until.checked_sub(now + BURST) };
+        delay.map_or(Ok(()), |delay| {
+            let name = &tenant.name;
+            let message =
+                format!("tenant {name:?} is over its write quota: write_bytes_per_sec={limit}");
+            Err(Error::overloaded(message, delay))
+        })
+    }
+}
+
+impl Quotas {
+    /// Returns whether any tenant has a quota.
+    pub fn follow_catalog(&mut self, catalog: &CatalogView) -> bool {
+        if std::mem::replace(&mut self.catalog_version, catalog.version()) != catalog.version() {
+            let limited = catalog.iter_tenants().filter(|it| it.quota != Default::default());
+            let carry_usage = |tenant: &TenantEntry| {
+                let mut usage = self.usage.get(&tenant.id).copied().unwrap_or_default();
+                usage.allowance_bytes.take_if(|_| !tenant.is_over_storage_quota);
+                (tenant.id, usage)
+            };
+            self.usage = limited.map(carry_usage).collect();
+        }
+        !self.usage.is_empty()
+    }
+
+    /// Charges the rows of one request to their tenants, or refuses it and charges nothing.
+    pub fn charge_rows(
+        &mut self,
+        now: Monotonic,
+        catalog: &CatalogView,
+        tenant_bytes: &TenantBytes,
+        touches: &[Touch<'_>],
+    ) -> Result<()> {
+        let mut charged = BTreeMap::new();
+        for touch in touches {
+            let Some(collection) = catalog.get_collection(touch.collection) else { continue };
+            let (Some(tenant), Some(previous)) =
+                (catalog.get_tenant(collection.tenant), self.usage.get(&collection.tenant))
+            else {
+                continue;
+            };
+            let usage: &mut Usage = charged.entry(tenant.id).or_insert(*previous);
+            if let Some(limit) = tenant.quota.storage_bytes.filter(|_| tenant.is_over_storage_quota)
+            {
+                let is_exempt = collection.name.ends_with(IDEMPOTENCY_TABLE_SUFFIX)
+                    || touch.table_rows.is_some_and(|rows| rows.iter().all(|row| row.diff < 0));
+                let allowance_bytes = usage.allowance_bytes.unwrap_or_else(|| {
+                    let own = tenant_bytes.values().flatten().filter(|(id, _)| *id == tenant.id);
+                    MIN_ALLOWANCE_BYTES + 2 * own.map(|(_, byte_count)| byte_count).sum::<u64>()
+                });
+                usage.allowance_bytes = allowance_bytes.checked_sub(touch.row_bytes as u64);
+                if !is_exempt || usage.allowance_bytes.is_none() {
+                    let name = &tenant.name;
+                    let message =
+                        format!("tenant {name:?} is over its storage quota: storage_bytes={limit}");
+                    return Err(Error::overloaded(message, SPACE_RETRY_AFTER));
+                }
+            }
+            previous.check_rate(now, tenant)?;
+            if let Some(bytes_per_sec @ 1..) = tenant.quota.write_bytes_per_sec {
+                usage.paid_until = now.max(usage.paid_until)
+                    + Duration::from_secs_f64(touch.row_bytes as f64 / bytes_per_sec as f64);
+            }
+        }
+        self.usage.extend(charged);
+        Ok(())
+    }
+}
