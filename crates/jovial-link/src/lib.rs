@@ -4,5 +4,7 @@
 #![warn(missing_docs)]
 
 mod failure_detector;
+mod scheduler;
 
 pub use failure_detector::{FailureDetector, RunningClock};
+pub use scheduler::{LinkScheduler, MAX_WRITE_DELAY, WriteBudget, WriteClass};

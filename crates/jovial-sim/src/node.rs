@@ -18,6 +18,7 @@ use jovial_core::replica::{
 };
 use jovial_core::storage::{StorageCommand, StorageEvent};
 use jovial_core::{Caller, ConnectionId, Input, Now, Output, PeerMessage, Plane, PlaneKind};
+use jovial_link::WriteBudget;
 use jovial_proto::control::{ClusterSecret, Topology};
 use jovial_proto::data::DataResponse;
 use jovial_proto::{Rejection, Response, ResponseFrame};
@@ -180,7 +181,7 @@ impl Node {
         self.process = Some(Process {
             started_at: environment.now,
             planes: planes.into_iter().map(|(kind, plane)| (kind, (plane, Vec::new()))).collect(),
-            publisher: Publisher::new(MAX_FRAMES_PER_SEC),
+            publisher: Publisher::new(WriteBudget::new(MAX_FRAMES_PER_SEC)),
             requests,
             poll_times: BTreeMap::new(),
             engine: Engine::open(&self.disk.snapshots),

@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use jovial_core::gateway::{Requester, VerifiedTokens, authorize_admin};
-use jovial_core::{Caller, ConnectionId, Input};
+use jovial_core::{Caller, ConnectionId, Input, PlaneKind};
+use jovial_link::WriteClass;
 use jovial_net::{Connection, FrameReader, PoolShare, Principal};
 use jovial_proto::admin::{AdminRequest, AdminResponse};
 use jovial_proto::control::ControlRequest;
@@ -21,7 +22,6 @@ use rustc_hash::FxHashMap;
 
 use crate::admin::handle_admin_request;
 use crate::frontier::FrontierEvent;
-use crate::mailbox::Mailbox;
 use crate::member::Member;
 use crate::node::Node;
 use crate::plane::Event;
@@ -41,14 +41,14 @@ struct ClientConnection {
     node: Arc<Node>,
     client: Arc<ClientHandle>,
     is_heartbeat: bool,
-    is_relayed: bool,
     verified_tokens: VerifiedTokens,
     /// The entries of each subscription, by request id.
     subscriptions: FxHashMap<u64, PoolShare>,
     has_subscribed: bool,
     has_reserved: bool,
-    /// The way to the data plane.
-    intake: Mailbox<Event>,
+    has_own_responses: bool,
+    /// The requests of one read from the socket, which reach the data plane together.
+    data_requests: Vec<Event>,
 }
 
 /// Serves `connection` until it closes.
@@ -57,18 +57,18 @@ pub async fn serve_client(
     mut connection: Connection,
     id: ConnectionId,
     principal: Principal,
-    intake: Mailbox<Event>,
     is_heartbeat: bool,
 ) {
     if connection.enable_keepalive().is_err() {
         return;
     }
-    let is_relayed = connection.is_relayed();
     let (reader, sender) =
         connection.split(if is_heartbeat { MAX_HEARTBEAT_FRAME_BYTES } else { MAX_FRAME_BYTES });
     node.client_limits.responses.add_connection(id, sender.clone());
     let client = ClientHandle {
         limits: node.client_limits.clone(),
+        clock: node.clock,
+        write_budget: node.write_budget.clone(),
         requester: Requester { connection: id, identity: principal.to_string().into(), principal },
         sender,
         counters: node.counters.clone(),
@@ -79,12 +79,12 @@ pub async fn serve_client(
         node,
         client: Arc::new(client),
         is_heartbeat,
-        is_relayed,
         verified_tokens: VerifiedTokens::default(),
         subscriptions: FxHashMap::default(),
         has_subscribed: false,
         has_reserved: false,
-        intake,
+        has_own_responses: false,
+        data_requests: Vec::new(),
     };
     let sender = connection.client.sender.clone();
     tokio::select! {
@@ -97,7 +97,10 @@ pub async fn serve_client(
         member.frontier_events.push(FrontierEvent::ConnectionClosed(id));
     }
     if connection.has_reserved {
-        connection.intake.push(Event::Input(Input::ClientDisconnected { connection: id }));
+        connection
+            .node
+            .planes
+            .send_input(PlaneKind::Data, Input::ClientDisconnected { connection: id });
     }
     connection.client.sender.close();
     connection.node.client_connection_count.fetch_sub(1, Ordering::Relaxed);
@@ -135,7 +138,8 @@ impl ClientConnection {
             while let Some(frame) = reader.take_buffered()? {
                 self.handle_frame(frame, reader.last_frame_bytes());
             }
-            if self.client.sender.flush() > MAX_QUEUED_RESPONSE_BYTES {
+            self.node.planes.data.extend(self.data_requests.drain(..));
+            if self.flush_own_responses() > MAX_QUEUED_RESPONSE_BYTES {
                 self.client.sender.wait_for_capacity(MAX_QUEUED_RESPONSE_BYTES).await;
             }
             if is_large_batch {
@@ -144,8 +148,16 @@ impl ClientConnection {
         }
     }
 
+    /// Writes the responses that this task has queued. Returns the bytes that the socket has not taken.
+    fn flush_own_responses(&mut self) -> usize {
+        match std::mem::take(&mut self.has_own_responses) {
+            true => self.client.flush_unscheduled(),
+            false => self.client.sender.queued_bytes(),
+        }
+    }
+
     async fn receive_large_frame(
-        &self,
+        &mut self,
         reader: &mut FrameReader,
         frame_bytes: usize,
     ) -> io::Result<RequestFrame> {
@@ -161,6 +173,7 @@ impl ClientConnection {
     fn handle_frame(&mut self, RequestFrame { id, request }: RequestFrame, frame_bytes: usize) {
         if let Err(rejection) = self.route_request(id, request, frame_bytes) {
             self.client.enqueue_response(id, Err(rejection));
+            self.has_own_responses = true;
         }
     }
 
@@ -187,10 +200,11 @@ impl ClientConnection {
         }
     }
 
-    fn route_admin_request(&self, id: u64, request: AdminRequest) -> Result<(), Rejection> {
+    fn route_admin_request(&mut self, id: u64, request: AdminRequest) -> Result<(), Rejection> {
         authorize_admin(&self.client.requester.principal, &request)?;
         if matches!(request, AdminRequest::Ping) {
             self.client.enqueue_response(id, Ok(Response::Admin(AdminResponse::Pong)));
+            self.has_own_responses = true;
             return Ok(());
         }
         let (node, responder) = (self.node.clone(), Responder::new(self.client.clone(), id, None));
@@ -198,8 +212,7 @@ impl ClientConnection {
             let result = handle_admin_request(&node, request).await;
             responder
                 .respond(result.map(Response::Admin).map_err(Rejection::Failed))
-                .sender
-                .flush();
+                .flush_unscheduled();
         });
         Ok(())
     }
@@ -235,7 +248,10 @@ impl ClientConnection {
         self.has_reserved |= matches!(request, DataRequest::Reserve { .. });
         let mut responder = Responder::new(self.client.clone(), id, Some(permit));
         responder.timing = Timing::start(&request);
-        self.intake.push(Event::DataRequest(responder, request));
+        if matches!(&request, DataRequest::Mutate { mutation, .. } if mutation.is_deferrable()) {
+            responder.write_class = WriteClass::Background;
+        }
+        self.data_requests.push(Event::DataRequest(responder, request));
         Ok(())
     }
 
@@ -277,7 +293,6 @@ impl ClientConnection {
         member.frontier_events.push(FrontierEvent::Request {
             caller,
             sender: self.client.sender.clone(),
-            is_relayed: self.is_relayed,
             request,
         });
         Ok(())

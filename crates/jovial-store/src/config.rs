@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
+use jovial_link::WriteBudget;
 use jovial_proto::control::NodeAddress;
 use serde::Deserialize;
 
@@ -37,15 +38,8 @@ pub struct StoreConfig {
     /// How long a node may be silent before its replicas are rebuilt on others.
     #[serde(with = "humantime_serde")]
     pub rebuild_delay: Duration,
-    /// The most frontier frames per second. More lowers commit-to-visible latency and costs CPU.
-    pub frontier_rate: u32,
     /// The most small packets per second to all relays together, and from them. More lowers latency.
     pub relay_packet_rate: u32,
-    /// The least interval at which a node with many active clients takes their requests. 3 ms saves
-    /// a third of the CPU at a moderate load and doubles the latency, so it is off: set it where
-    /// CPU matters more. See `journal/driver.md`.
-    #[serde(with = "humantime_serde")]
-    pub batch_interval: Duration,
     /// The table writes that may always be in flight. The limit grows with the measured throughput.
     pub admission_limit: u64,
     /// The threads that decode client requests. With 0 the data thread does that, and sends replies
@@ -56,6 +50,11 @@ pub struct StoreConfig {
 
 pub(crate) fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// A node's socket writes per second. More cost CPU and lengthen the tail: see `journal/driver.md`.
+pub(crate) fn create_write_budget() -> WriteBudget {
+    WriteBudget::new(2000 * get_core_count().clamp(2, 8) as u32)
 }
 
 impl Default for StoreConfig {
@@ -73,9 +72,7 @@ impl Default for StoreConfig {
             memory_limit: ByteSize::gib(1),
             snapshot_rate: ByteSize::mib(64),
             rebuild_delay: jovial_core::catalog::DEFAULT_REBUILD_DELAY,
-            frontier_rate: 1000 * core_count.min(15) as u32,
             relay_packet_rate: 750 * core_count.min(16) as u32,
-            batch_interval: Duration::ZERO,
             admission_limit: 2048 * core_count.min(8) as u64,
             client_threads: usize::from(core_count > 2),
         }
@@ -89,9 +86,9 @@ impl StoreConfig {
         NodeAddress { address, zone: self.zone.clone() }
     }
 
-    /// Returns whether the data thread serves clients too. It must not sleep for a `batch_interval`.
+    /// Returns whether the data thread serves clients too.
     pub(crate) fn is_data_thread_shared(&self) -> bool {
-        self.client_threads == 0 && self.batch_interval.is_zero()
+        self.client_threads == 0
     }
 
     /// Returns `1 / divisor` of the memory limit, in bytes.
@@ -118,11 +115,9 @@ impl StoreConfig {
             self.memory_limit
         );
         ensure!(self.snapshot_rate.0 > 0, "snapshot-rate must be above 0");
-        ensure!(self.frontier_rate > 0, "frontier-rate must be above 0");
         ensure!(self.relay_packet_rate > 0, "relay-packet-rate must be above 0");
         ensure!(self.admission_limit > 0, "admission-limit must be above 0");
         ensure!(self.client_threads <= 64, "client-threads must be at most 64");
-        ensure!(self.batch_interval.as_millis() <= 100, "batch-interval must be at most 100ms");
         Ok(())
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use jovial_core::frontier::{FrontierUpdate, Publisher};
 use jovial_core::{Caller, ConnectionId, Monotonic};
+use jovial_link::WriteBudget;
 use jovial_net::FrameSender;
 use jovial_proto::frontier::FrontierRequest;
 use jovial_proto::{Response, ResponseFrame};
@@ -22,7 +23,7 @@ const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub enum FrontierEvent {
     Update(FrontierUpdate),
-    Request { caller: Caller, sender: FrameSender, is_relayed: bool, request: FrontierRequest },
+    Request { caller: Caller, sender: FrameSender, request: FrontierRequest },
     ConnectionClosed(ConnectionId),
 }
 
@@ -35,12 +36,8 @@ pub struct FrontierDriver {
 }
 
 impl FrontierDriver {
-    pub fn new(
-        max_frames_per_sec: u32,
-        counters: Arc<Counters>,
-        limits: Arc<ClientLimits>,
-    ) -> Self {
-        let publisher = Publisher::new(max_frames_per_sec);
+    pub fn new(budget: WriteBudget, counters: Arc<Counters>, limits: Arc<ClientLimits>) -> Self {
+        let publisher = Publisher::new(budget);
         Self { publisher, counters, limits, senders: FxHashMap::default(), congested: Vec::new() }
     }
 
@@ -50,8 +47,11 @@ impl FrontierDriver {
         loop {
             let deadline = self.send_due_frames(member);
             // A parked thread would be woken by every update that it cannot send yet.
-            std::thread::sleep(get_time_until(self.publisher.get_next_round_time()));
-            member.frontier_events.block_until_nonempty(Some(get_time_until(deadline)));
+            if self.publisher.is_saturated() {
+                std::thread::sleep(get_time_until(deadline));
+            } else {
+                member.frontier_events.block_until_nonempty(Some(get_time_until(deadline)));
+            }
         }
     }
 
@@ -85,10 +85,10 @@ impl FrontierDriver {
     fn handle_event(&mut self, event: FrontierEvent) {
         match event {
             FrontierEvent::Update(update) => self.publisher.apply_update(update),
-            FrontierEvent::Request { caller, sender, is_relayed, request } => match request {
+            FrontierEvent::Request { caller, sender, request } => match request {
                 FrontierRequest::Subscribe { partitions, include_sinces } => {
                     self.senders.insert(caller.connection, sender);
-                    self.publisher.subscribe(caller, is_relayed, partitions, include_sinces);
+                    self.publisher.subscribe(caller, partitions, include_sinces);
                     if self.congested.contains(&caller.connection) {
                         self.publisher.set_congested(caller.connection, true);
                     }

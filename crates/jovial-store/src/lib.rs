@@ -5,7 +5,7 @@
 //! | main | Handshakes, admin requests, snapshot transfer, signals |
 //! | `control` | The control plane, its peer links and heartbeat connections |
 //! | `data` | The data plane and its peer links |
-//! | `client` | Decoding, authorizing and admitting client requests |
+//! | `client` | Decoding and authorizing client requests |
 //! | `log` | The write-ahead log of both planes |
 //! | `reply` | Writing responses, when a batch has them for many clients |
 //! | `frontier` | Frontier fan-out |
@@ -25,7 +25,6 @@ mod dialer;
 mod directory;
 mod fitness;
 mod frontier;
-mod intake;
 mod join;
 mod listener;
 mod load;
@@ -41,6 +40,7 @@ mod responder;
 mod snapshot;
 mod storage_queue;
 mod write_pressure;
+mod writes;
 
 pub use config::StoreConfig;
 pub use node::run_store;

@@ -18,6 +18,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
 
 use crate::clock::Clock;
+use crate::config::create_write_budget;
 use crate::dialer::Dialer;
 use crate::directory::Identity;
 use crate::fitness::monitor_fitness;
@@ -84,13 +85,17 @@ impl Member {
         let (min_cost, max_bytes) = (node.config.admission_limit, node.config.get_memory_share(16));
         control.set_admission_limits(AdmissionLimits { min_cost, max_bytes });
         data.set_admission_limits(AdmissionLimits { min_cost, max_bytes });
+        // The control plane has a budget of its own, so that load cannot delay a lease.
+        let budgets = (create_write_budget(), node.write_budget.clone());
         node.runtimes
             .control
-            .spawn(PlaneDriver::new(PlaneKind::Control, member.clone())?.run(control));
-        node.runtimes.data.spawn(PlaneDriver::new(PlaneKind::Data, member.clone())?.run(data));
+            .spawn(PlaneDriver::new(PlaneKind::Control, member.clone(), budgets.0)?.run(control));
+        node.runtimes
+            .data
+            .spawn(PlaneDriver::new(PlaneKind::Data, member.clone(), budgets.1)?.run(data));
 
         let frontier = FrontierDriver::new(
-            node.config.frontier_rate,
+            node.write_budget.clone(),
             node.counters.clone(),
             node.client_limits.clone(),
         );

@@ -6,18 +6,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use jovial_cluster::AdminClient;
+use jovial_link::WriteBudget;
 use jovial_net::{AddressMap, Role, Security, raise_descriptor_limit, start_runtime};
 use tokio::runtime::Handle;
 
 use crate::client_limits::ClientLimits;
 use crate::clock::Clock;
+use crate::config::create_write_budget;
 use crate::counters::Counters;
 use crate::directory::DataDirectory;
-use crate::intake::forward_requests;
 use crate::join::{self, Initializer};
-use crate::mailbox::Mailbox;
 use crate::member::Member;
-use crate::plane::{Event, PlaneMailboxes};
+use crate::plane::PlaneMailboxes;
 use crate::{StoreConfig, listener};
 
 /// The timeout of a request to a seed.
@@ -32,6 +32,8 @@ pub struct Node {
     pub instance_id: u64,
     pub clock: Clock,
     pub counters: Arc<Counters>,
+    /// For all data traffic: to peers, and replies and frames to clients.
+    pub write_budget: WriteBudget,
     pub client_limits: Arc<ClientLimits>,
     pub client_connection_count: AtomicU64,
     pub relayed_connection_count: AtomicU64,
@@ -47,29 +49,19 @@ pub struct Runtimes {
     pub main: Handle,
     pub control: Handle,
     pub data: Handle,
-    /// Writes to relays at their pace, which a client thread cannot if it sleeps between ticks.
+    /// Writes to relays at their pace.
     pub relay_writer: Handle,
-    /// Each with the mailbox through which its connections reach the data plane.
-    pub clients: Vec<(Handle, Mailbox<Event>)>,
+    pub clients: Vec<Handle>,
     /// Spreads client connections over `clients`.
     pub next_client_index: AtomicUsize,
 }
 
 impl Runtimes {
-    fn start(config: &StoreConfig, planes: &PlaneMailboxes) -> Result<Self> {
+    fn start(config: &StoreConfig) -> Result<Self> {
         let data = start_runtime("data")?;
         let select_runtime = |name| match config.is_data_thread_shared() {
             true => Ok(data.clone()),
             false => start_runtime(name),
-        };
-        let start_client_thread = |_| {
-            let (runtime, intake) = (select_runtime("client")?, Mailbox::default());
-            runtime.spawn(forward_requests(
-                intake.clone(),
-                planes.data.clone(),
-                config.batch_interval,
-            ));
-            Ok((runtime, intake))
         };
         Ok(Self {
             main: Handle::current(),
@@ -77,8 +69,8 @@ impl Runtimes {
             control: start_runtime("control")?,
             relay_writer: select_runtime("relay-writer")?,
             clients: (0..config.client_threads.max(1))
-                .map(start_client_thread)
-                .collect::<Result<_>>()?,
+                .map(|_| select_runtime("client"))
+                .collect::<Result<_, _>>()?,
             data,
         })
     }
@@ -115,10 +107,9 @@ pub async fn run_store(
         is_tls_enabled = security.directory().is_some(),
         "listening"
     );
-    let planes = PlaneMailboxes::default();
     let node = Arc::new(Node {
-        runtimes: Runtimes::start(&config, &planes)?,
-        planes,
+        runtimes: Runtimes::start(&config)?,
+        planes: PlaneMailboxes::default(),
         initializer: Initializer::new(directory.read_identity()?.is_none()),
         config,
         directory,
@@ -126,6 +117,7 @@ pub async fn run_store(
         instance_id: rand::random(),
         clock: Clock::start(),
         counters: Arc::default(),
+        write_budget: create_write_budget(),
         client_limits,
         client_connection_count: AtomicU64::new(0),
         relayed_connection_count: AtomicU64::new(0),

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use jovial_core::{Input, PeerMessage, PlaneKind};
+use jovial_link::WriteClass;
 use jovial_net::{Connection, FrameReader, FrameSender, Purpose};
 use jovial_types::{ErrorKind, NodeId};
 use rustc_hash::FxHashMap;
@@ -97,16 +98,16 @@ pub struct PeerLinks {
     dialer: Arc<Dialer>,
     mailboxes: PlaneMailboxes,
     links: FxHashMap<NodeId, Link>,
-    unflushed: Vec<NodeId>,
+    /// The peers with new messages, and the class of the most urgent one.
+    unscheduled: Vec<(NodeId, WriteClass)>,
 }
 
 impl PeerLinks {
     pub fn new(plane: PlaneKind, dialer: Arc<Dialer>, mailboxes: PlaneMailboxes) -> Self {
-        Self { plane, dialer, mailboxes, links: FxHashMap::default(), unflushed: Vec::new() }
+        Self { plane, dialer, mailboxes, links: FxHashMap::default(), unscheduled: Vec::new() }
     }
 
-    /// Queues `message` until the next [`Self::flush`], or a deferrable one until the next
-    /// other message or keepalive.
+    /// Queues `message` until the next [`Self::flush_link`].
     pub fn send(&mut self, peer: NodeId, plane: PlaneKind, message: PeerMessage) {
         let (link, is_deferrable) = (self.links.entry(peer).or_default(), message.is_deferrable());
         let Some(LinkConnection { sender, .. }) = link.connections.last() else {
@@ -118,17 +119,26 @@ impl PeerLinks {
         if link.queued_bytes < MAX_QUEUED_BYTES {
             link.queued_bytes += sender.enqueue::<PeerFrame>(&Some((plane, message))).unwrap_or(0);
         }
-        if !is_deferrable && !self.unflushed.contains(&peer) {
-            self.unflushed.push(peer);
+        let class = if is_deferrable { WriteClass::Deferrable } else { WriteClass::Peer };
+        match self.unscheduled.iter_mut().find(|(other, _)| *other == peer) {
+            Some((_, previous)) if !is_deferrable => *previous = class,
+            Some(_) => {}
+            None => self.unscheduled.push((peer, class)),
         }
     }
 
-    pub fn flush(&mut self) {
-        for peer in self.unflushed.drain(..) {
-            let link = self.links.entry(peer).or_default();
-            link.queued_bytes =
-                link.connections.last().map_or(0, |connection| connection.sender.flush());
-        }
+    /// Returns each peer with new messages, their class, and the bytes that are queued for it.
+    pub fn drain_unscheduled(&mut self) -> impl Iterator<Item = (NodeId, WriteClass, usize)> {
+        self.unscheduled
+            .drain(..)
+            .map(|(peer, class)| (peer, class, self.links[&peer].queued_bytes))
+    }
+
+    /// Also writes a connection that was replaced while it had messages queued.
+    pub fn flush_link(&mut self, peer: NodeId) {
+        let link = self.links.entry(peer).or_default();
+        let flush = |_, connection: &LinkConnection| connection.sender.flush();
+        link.queued_bytes = link.connections.iter().fold(0, flush);
     }
 
     /// Returns the hint for the plane, if the peer's process has probably ended.

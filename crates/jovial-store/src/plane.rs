@@ -15,6 +15,7 @@ use jovial_core::replica::LogCommand;
 use jovial_core::{
     Caller, ConnectionId, Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind,
 };
+use jovial_link::{WriteBudget, WriteClass};
 use jovial_proto::control::ControlRequest;
 use jovial_proto::data::DataRequest;
 use jovial_proto::{Rejection, Response};
@@ -27,13 +28,10 @@ use crate::mailbox::Mailbox;
 use crate::member::Member;
 use crate::peers::{LinkEvent, PeerLinks};
 use crate::reads::Reader;
-use crate::responder::{ClientHandle, Responder};
+use crate::responder::Responder;
 use crate::storage_queue::{ReadTask, StorageQueue, StorageTask};
 use crate::write_pressure::describe_pressure;
-
-/// Responses to more clients than this are written by the `reply` thread, which costs one wake-up
-/// and frees the data plane of a system call per client.
-const MAX_DIRECT_FLUSHES: usize = 8;
+use crate::writes::SocketWrites;
 
 pub trait HostedPlane: Plane + Send + 'static {
     const KIND: PlaneKind;
@@ -109,14 +107,15 @@ pub struct PlaneDriver {
     /// The plane sees the driver's request ids, because a client may repeat its own.
     responders: FxHashMap<u64, Responder>,
     last_request_id: u64,
-    unflushed_clients: FxHashMap<ConnectionId, Arc<ClientHandle>>,
+    writes: SocketWrites,
     log_commands: Vec<LogCommand>,
     frontier_events: Vec<FrontierEvent>,
     storage: StorageQueue,
 }
 
 impl PlaneDriver {
-    pub fn new(kind: PlaneKind, member: Arc<Member>) -> std::io::Result<Self> {
+    pub fn new(kind: PlaneKind, member: Arc<Member>, budget: WriteBudget) -> std::io::Result<Self> {
+        let reply_thread = member.unflushed_clients.clone().filter(|_| kind == PlaneKind::Data);
         Ok(Self {
             storage: StorageQueue::start(member.clone())?,
             kind,
@@ -124,7 +123,7 @@ impl PlaneDriver {
             member,
             responders: FxHashMap::default(),
             last_request_id: 0,
-            unflushed_clients: FxHashMap::default(),
+            writes: SocketWrites::new(budget, reply_thread),
             log_commands: Vec::new(),
             frontier_events: Vec::new(),
         })
@@ -143,8 +142,8 @@ impl PlaneDriver {
                 self.handle_event(now, event, &mut plane, &mut outputs);
             }
             let deadline = plane.poll(now, &mut outputs);
-            outputs.drain(..).for_each(|output| self.execute_output(output));
-            self.flush();
+            outputs.drain(..).for_each(|output| self.execute_output(now.monotonic, output));
+            let deadline = deadline.min(self.flush(now.monotonic));
 
             if deadline <= now.monotonic || !mailbox.is_empty() {
                 // Lets the runtime read the sockets.
@@ -205,7 +204,7 @@ impl PlaneDriver {
         Caller::new(connection, self.last_request_id)
     }
 
-    fn execute_output(&mut self, output: Output) {
+    fn execute_output(&mut self, now: Monotonic, output: Output) {
         let member = &self.member;
         match output {
             Output::Send { to, plane, message } if to == member.dialer.node => {
@@ -219,7 +218,7 @@ impl PlaneDriver {
             Output::Send { to, plane, message } => self.peers.send(to, plane, message),
             Output::Reply { caller, result } => {
                 if let Some(responder) = self.responders.remove(&caller.request_id) {
-                    self.respond(responder, result);
+                    self.respond(now, responder, result);
                 }
             }
             Output::Read { caller, group, timestamp, query, permit } => {
@@ -243,12 +242,17 @@ impl PlaneDriver {
         }
     }
 
-    fn respond(&mut self, responder: Responder, mut result: Result<Response, Rejection>) {
+    fn respond(
+        &mut self,
+        now: Monotonic,
+        responder: Responder,
+        mut result: Result<Response, Rejection>,
+    ) {
         if let Ok(Response::Control(response)) = &mut result {
             self.member.gate.prepare_response(&responder.client.requester, response);
         }
-        let client = responder.respond(result);
-        self.unflushed_clients.insert(client.requester.connection, client);
+        let class = responder.write_class;
+        self.writes.add_client(now, responder.respond(result), class);
     }
 
     fn create_reader(&mut self, caller: Caller) -> Option<Reader> {
@@ -258,23 +262,13 @@ impl PlaneDriver {
         self.responders.remove(&caller.request_id).map(Reader::Client)
     }
 
-    /// Starts with what other commits wait for.
-    fn flush(&mut self) {
+    /// Starts with what other commits wait for. Returns the latest time for the next call.
+    fn flush(&mut self, now: Monotonic) -> Monotonic {
         self.member.log_commands.extend(self.log_commands.drain(..));
-        self.peers.flush();
+        self.writes.write_peers(now, &mut self.peers);
         self.member.frontier_events.extend(self.frontier_events.drain(..));
-        self.storage.flush(|client| {
-            self.unflushed_clients.insert(client.requester.connection, client);
-        });
-        let clients = self.unflushed_clients.drain().map(|(_, client)| client);
-        if self.kind == PlaneKind::Data
-            && clients.len() > MAX_DIRECT_FLUSHES
-            && let Some(reply_mailbox) = &self.member.unflushed_clients
-        {
-            return reply_mailbox.extend(clients);
-        }
-        for client in clients {
-            client.sender.flush();
-        }
+        self.storage.flush(|client| self.writes.add_client(now, client, WriteClass::Client));
+        self.writes.write_peers(now, &mut self.peers);
+        self.writes.write_clients()
     }
 }

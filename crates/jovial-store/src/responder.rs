@@ -5,12 +5,14 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
 use jovial_core::gateway::{Permit, Requester};
+use jovial_link::{WriteBudget, WriteClass};
 use jovial_net::FrameSender;
 use jovial_proto::data::{DataRequest, DataResponse, Outcome};
 use jovial_proto::{Rejection, Response, ResponseFrame};
 use jovial_types::ErrorKind;
 
 use crate::client_limits::ClientLimits;
+use crate::clock::Clock;
 use crate::counters::Counters;
 use crate::mailbox::Mailbox;
 
@@ -23,11 +25,20 @@ pub struct ClientHandle {
     pub sender: FrameSender,
     pub counters: Arc<Counters>,
     pub limits: Arc<ClientLimits>,
+    pub clock: Clock,
+    pub write_budget: WriteBudget,
     /// The number of its `Responder`s.
     pub pending_request_count: AtomicUsize,
 }
 
 impl ClientHandle {
+    /// Writes the queued responses from a thread that has no scheduler, and charges for that. Returns
+    /// the bytes still queued.
+    pub fn flush_unscheduled(&self) -> usize {
+        self.write_budget.record_write(self.clock.read_monotonic(), WriteClass::Immediate);
+        self.sender.flush()
+    }
+
     /// Queues a response until the next `sender.flush()`. Drops it if the connection is closed.
     pub fn enqueue_response(&self, id: u64, result: Result<Response, Rejection>) {
         let counter = match &result {
@@ -92,6 +103,7 @@ impl Timing {
 pub struct Responder {
     pub client: Arc<ClientHandle>,
     pub timing: Option<Timing>,
+    pub write_class: WriteClass,
     request_id: u64,
     _permit: Option<Permit>,
 }
@@ -99,7 +111,7 @@ pub struct Responder {
 impl Responder {
     pub fn new(client: Arc<ClientHandle>, request_id: u64, permit: Option<Permit>) -> Self {
         client.pending_request_count.fetch_add(1, Ordering::Relaxed);
-        Self { client, timing: None, request_id, _permit: permit }
+        Self { client, timing: None, write_class: WriteClass::Client, request_id, _permit: permit }
     }
 
     /// Queues the response. The caller flushes the returned client's sender.

@@ -122,7 +122,7 @@ fn run_batches(
         submitted.take_all(&mut batches);
         for batch in batches.drain(..) {
             for client in batch.into_iter().filter_map(|task| task.run(member)) {
-                client.sender.flush();
+                client.flush_unscheduled();
             }
             unfinished_count.fetch_sub(1, Ordering::Release);
         }

@@ -122,7 +122,7 @@ impl Node {
             Request::Frontier(FrontierRequest::Subscribe { partitions, include_sinces }) => {
                 requests.filter.check_subscription(&requester, &partitions)?;
                 let caller = Caller::new(requester.connection, id);
-                publisher.subscribe(caller, false, partitions, include_sinces);
+                publisher.subscribe(caller, partitions, include_sinces);
                 self.schedule_poll(environment, Lane::Publisher, Duration::ZERO);
             }
             Request::Frontier(FrontierRequest::Unsubscribe { subscription }) => {

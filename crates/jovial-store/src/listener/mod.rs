@@ -101,7 +101,7 @@ async fn complete_handshake(
     let is_data = matches!(purpose, Purpose::Client | Purpose::Relay { is_heartbeat: false });
     let thread_index = link_thread_index
         .unwrap_or_else(|| runtimes.next_client_index.fetch_add(is_data.into(), Ordering::Relaxed));
-    let (client_runtime, intake) = runtimes.clients[thread_index % runtimes.clients.len()].clone();
+    let client_runtime = runtimes.clients[thread_index % runtimes.clients.len()].clone();
     let runtime = match purpose {
         Purpose::Client | Purpose::Relay { is_heartbeat: false } => &client_runtime,
         Purpose::Heartbeat | Purpose::Relay { .. } | Purpose::ControlPeer { .. } => {
@@ -139,7 +139,7 @@ async fn complete_handshake(
             let is_heartbeat = purpose == Purpose::Heartbeat;
             let relayed_count = u64::from(connection.is_relayed());
             listener.node.relayed_connection_count.fetch_add(relayed_count, Ordering::Relaxed);
-            client::serve_client(node, connection, id, principal, intake, is_heartbeat).await;
+            client::serve_client(node, connection, id, principal, is_heartbeat).await;
             listener.node.relayed_connection_count.fetch_sub(relayed_count, Ordering::Relaxed);
         }
         (Purpose::Tunnel { .. }, _) | (_, None) => {}

@@ -50,7 +50,9 @@ impl Reader {
 
     pub fn deliver_page(self, result: Result<ReadPage>) {
         match self {
-            Self::Client(responder) => drop(responder.respond(convert_page(result)).sender.flush()),
+            Self::Client(responder) => {
+                _ = responder.respond(convert_page(result)).flush_unscheduled()
+            }
             Self::Plane { caller, mailboxes } => {
                 mailboxes.send_input(PlaneKind::Data, Input::Page { caller, result });
             }

@@ -2,7 +2,7 @@
 //!
 //! A subscriber has a cursor into each partition's recent changes and no queue, so a congested one
 //! costs nothing and gets the newest state when it drains. A commit on a subscribed table is pushed
-//! at once, within a node-wide budget of frames per second. Everything else is paced.
+//! as soon as the [`LinkScheduler`] allows, and the frame is built only then. Everything else is paced.
 
 mod partition;
 mod subscriber;
@@ -12,6 +12,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use jovial_link::{LinkScheduler, WriteBudget, WriteClass};
 use jovial_proto::frontier::{FrontierFrame, PartitionSubscription};
 use jovial_types::{CollectionId, GroupId};
 
@@ -24,50 +25,37 @@ use crate::{Caller, ConnectionId, Monotonic};
 const MIN_PACED_INTERVAL: Duration = Duration::from_millis(50);
 /// The longest interval between frames, so that a subscriber can detect a dead node.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
-/// A frame that takes no packet and no system call of its own costs this fraction of one that does.
-const RELAYED_COST_DIVISOR: u32 = 4;
 /// Paced frames use at most this fraction of the budget.
 const PACED_BUDGET_DIVISOR: u32 = 8;
 
 /// The frontier publisher of one node.
 #[derive(Debug)]
 pub struct Publisher {
-    /// The share of the budget that one frame uses.
-    frame_cost: Duration,
+    scheduler: LinkScheduler<Caller>,
     revision: u64,
     partitions: Partitions,
     subscribers: BTreeMap<Caller, Subscriber>,
-    /// The number of `subscribers` that are not relayed.
-    direct_subscriber_count: usize,
     has_urgent_change: bool,
     round_count: usize,
-    budget_available_at: Monotonic,
     next_paced_round_at: Monotonic,
 }
 
 impl Publisher {
-    /// Returns a publisher that sends at most `max_frames_per_sec` over all subscribers.
-    pub fn new(max_frames_per_sec: u32) -> Self {
+    /// Returns a publisher whose frames each take one write of `budget`.
+    pub fn new(budget: WriteBudget) -> Self {
         Self {
-            frame_cost: Duration::from_secs(1) / max_frames_per_sec.max(1),
+            scheduler: LinkScheduler::new(budget),
             revision: 0,
             partitions: Partitions::default(),
             subscribers: BTreeMap::new(),
-            direct_subscriber_count: 0,
             has_urgent_change: false,
             round_count: 0,
-            budget_available_at: Monotonic::ZERO,
             next_paced_round_at: Monotonic::ZERO,
         }
     }
 
     pub fn subscriber_count(&self) -> usize {
         self.subscribers.len()
-    }
-
-    /// Returns the number of subscribers whose frames each take a packet.
-    pub fn direct_subscriber_count(&self) -> usize {
-        self.direct_subscriber_count
     }
 
     pub fn apply_update(&mut self, update: FrontierUpdate) {
@@ -81,11 +69,10 @@ impl Publisher {
         }
     }
 
-    /// Starts a stream of frames for `caller`. With `is_relayed`, they use less of the budget.
+    /// Starts a stream of frames for `caller`.
     pub fn subscribe(
         &mut self,
         caller: Caller,
-        is_relayed: bool,
         partitions: Vec<PartitionSubscription>,
         include_sinces: bool,
     ) {
@@ -97,10 +84,8 @@ impl Publisher {
                 )
             },
         );
-        let subscriber = Subscriber::new(cursors.collect(), include_sinces, is_relayed);
-        self.unsubscribe(caller);
+        let subscriber = Subscriber::new(cursors.collect(), include_sinces);
         self.subscribers.insert(caller, subscriber);
-        self.direct_subscriber_count += usize::from(!is_relayed);
         self.has_urgent_change = true;
     }
 
@@ -121,9 +106,7 @@ impl Publisher {
 
     /// Ends the stream that `subscribe` started for `caller`.
     pub fn unsubscribe(&mut self, caller: Caller) {
-        if let Some(subscriber) = self.subscribers.remove(&caller) {
-            self.direct_subscriber_count -= usize::from(!subscriber.is_relayed);
-        }
+        self.subscribers.remove(&caller);
     }
 
     pub fn close_connection(&mut self, connection: ConnectionId) {
@@ -140,47 +123,49 @@ impl Publisher {
         self.has_urgent_change |= !is_congested;
     }
 
-    /// Returns the time before which `poll` adds no frame, whatever changes.
-    pub fn get_next_round_time(&self) -> Monotonic {
-        self.budget_available_at
+    /// Returns whether every subscriber awaits a write, so that no update makes a frame due sooner.
+    pub fn is_saturated(&self) -> bool {
+        self.scheduler.pending_count() >= self.subscribers.len().max(1)
     }
 
     /// Adds the frames that are due to `frames`. Each must be delivered, or its connection closed.
     /// Returns the latest time for the next call.
     pub fn poll(&mut self, now: Monotonic, frames: &mut Vec<(Caller, FrontierFrame)>) -> Monotonic {
         let is_paced_round = now >= self.next_paced_round_at;
-        if now >= self.budget_available_at && (self.has_urgent_change || is_paced_round) {
-            let costs = [self.frame_cost, self.frame_cost / RELAYED_COST_DIVISOR];
-            let relayed_count = self.subscribers.len() - self.direct_subscriber_count;
-            let round_cost =
-                costs[0] * self.direct_subscriber_count as u32 + costs[1] * relayed_count as u32;
-            let interval =
-                (round_cost * PACED_BUDGET_DIVISOR).clamp(MIN_PACED_INTERVAL, KEEPALIVE_INTERVAL);
-            // Paced frames go out in rounds, so that they cost one wake-up and not one each.
-            let paced_interval = if is_paced_round { interval / 2 } else { Duration::MAX };
-            self.budget_available_at = now;
-            let start = frames.len();
-            for (caller, subscriber) in &mut self.subscribers {
-                if !subscriber.is_congested
-                    && subscriber.is_due(now, paced_interval, &self.partitions)
-                {
-                    frames.push((*caller, subscriber.build_frame(now, &self.partitions)));
-                    self.budget_available_at += costs[usize::from(subscriber.is_relayed)];
-                }
-            }
-            // Sending takes a while, so subscribers take turns to be last.
-            self.round_count += 1;
-            let offset = self.round_count.checked_rem(frames.len() - start).unwrap_or(0);
-            frames[start..].rotate_left(offset);
-            self.has_urgent_change = false;
-            if is_paced_round {
-                self.next_paced_round_at = now + interval;
+        if std::mem::take(&mut self.has_urgent_change) || is_paced_round {
+            self.schedule_frames(now, is_paced_round);
+        }
+        let start = frames.len();
+        while let Some(caller) = self.scheduler.pop_due(now) {
+            if let Some(subscriber) =
+                self.subscribers.get_mut(&caller).filter(|it| !it.is_congested)
+            {
+                frames.push((caller, subscriber.build_frame(now, &self.partitions)));
             }
         }
-        if self.has_urgent_change {
-            self.budget_available_at
-        } else {
-            self.next_paced_round_at.max(self.budget_available_at)
+        // Sending takes a while, so subscribers take turns to be last.
+        self.round_count += usize::from(frames.len() > start);
+        let offset = self.round_count.checked_rem(frames.len() - start).unwrap_or(0);
+        frames[start..].rotate_left(offset);
+        self.scheduler.get_deadline().unwrap_or(Monotonic::MAX).min(self.next_paced_round_at)
+    }
+
+    /// Paced frames go out in rounds, so that they cost one wake-up and not one each.
+    fn schedule_frames(&mut self, now: Monotonic, is_paced_round: bool) {
+        let mut paced_interval = Duration::MAX;
+        if is_paced_round {
+            let round_cost = self.scheduler.budget().write_cost() * self.subscribers.len() as u32;
+            let interval =
+                (round_cost * PACED_BUDGET_DIVISOR).clamp(MIN_PACED_INTERVAL, KEEPALIVE_INTERVAL);
+            (paced_interval, self.next_paced_round_at) = (interval / 2, now + interval);
+        }
+        for (caller, subscriber) in &mut self.subscribers {
+            if !subscriber.is_congested
+                && !self.scheduler.is_pending(*caller)
+                && subscriber.is_due(now, paced_interval, &self.partitions)
+            {
+                self.scheduler.schedule_write(now, *caller, WriteClass::Client);
+            }
         }
     }
 }

@@ -96,19 +96,13 @@ pub struct Subscriber {
     cursors: BTreeMap<GroupId, PartitionCursor>,
     include_sinces: bool,
     pub is_congested: bool,
-    /// Its frames share packets with other subscribers'.
-    pub is_relayed: bool,
     /// `None` until the first frame.
     last_frame_at: Option<Monotonic>,
 }
 
 impl Subscriber {
-    pub fn new(
-        cursors: BTreeMap<GroupId, PartitionCursor>,
-        include_sinces: bool,
-        is_relayed: bool,
-    ) -> Self {
-        Self { cursors, include_sinces, is_congested: false, is_relayed, last_frame_at: None }
+    pub fn new(cursors: BTreeMap<GroupId, PartitionCursor>, include_sinces: bool) -> Self {
+        Self { cursors, include_sinces, is_congested: false, last_frame_at: None }
     }
 
     pub fn get_collections(&self, partition: GroupId) -> Option<&Arc<[CollectionId]>> {

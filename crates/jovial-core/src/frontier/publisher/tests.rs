@@ -29,15 +29,15 @@ fn poll_frame(publisher: &mut Publisher, now_ms: u64) -> Option<FrontierFrame> {
     frames.pop().map(|(_, frame)| frame)
 }
 
-fn subscribe_caller(publisher: &mut Publisher, caller: Caller, is_relayed: bool, version: u64) {
+fn subscribe_caller(publisher: &mut Publisher, caller: Caller, version: u64) {
     let subscription =
         PartitionSubscription { partition: PARTITION, version, collections: vec![SOURCE, TABLE] };
-    publisher.subscribe(caller, is_relayed, vec![subscription], false);
+    publisher.subscribe(caller, vec![subscription], false);
 }
 
 /// Returns a publisher at version 10, and the first frame of a subscriber that presents `version`.
 fn create_publisher(version: u64) -> (Publisher, PartitionFrontier) {
-    let mut publisher = Publisher::new(10_000);
+    let mut publisher = Publisher::new(WriteBudget::new(10_000));
     let added = FrontierChange::TableAdded;
     advance(
         &mut publisher,
@@ -48,7 +48,7 @@ fn create_publisher(version: u64) -> (Publisher, PartitionFrontier) {
             (SOURCE, FrontierChange::SourceUpper(Timestamp(5))),
         ],
     );
-    subscribe_caller(&mut publisher, CALLER, false, version);
+    subscribe_caller(&mut publisher, CALLER, version);
     let frontier = poll_frame(&mut publisher, 0).unwrap().partitions.remove(0);
     (publisher, frontier)
 }
@@ -103,34 +103,15 @@ fn snapshot_of_another_replica_replaces_the_collections() {
 }
 
 #[test]
-fn relayed_frame_uses_less_of_the_budget() {
-    let is_pushed_after_30_us = |is_relayed| {
-        let (mut publisher, _) = create_publisher(0);
-        subscribe_caller(&mut publisher, CALLER, is_relayed, 0);
-        let mut frames = Vec::new();
-        for (version, now_us) in [(11, 1000), (12, 1030)] {
-            advance(&mut publisher, version, &[(TABLE, FrontierChange::TableCommitted)]);
-            publisher.poll(Duration::from_micros(now_us), &mut frames);
-        }
-        frames.len() == 2
-    };
-    assert!(is_pushed_after_30_us(true) && !is_pushed_after_30_us(false));
-}
-
-#[test]
-fn count_direct_subscribers_as_subscriptions_change() {
-    let mut publisher = Publisher::new(10_000);
-    let second = Caller { request_id: 2, ..CALLER };
-    let other = Caller { connection: ConnectionId(2), ..CALLER };
-    for (caller, is_relayed, expected) in
-        [(CALLER, false, 1), (CALLER, false, 1), (second, true, 1), (other, false, 2)]
-    {
-        subscribe_caller(&mut publisher, caller, is_relayed, 0);
-        assert_eq!(publisher.direct_subscriber_count(), expected);
+fn merge_commits_into_one_frame_beyond_the_budget() {
+    let (mut publisher, _) = create_publisher(0);
+    let now = Duration::from_millis(1);
+    (0..900).for_each(|_| publisher.scheduler.budget().record_write(now, WriteClass::Client));
+    for version in 11..=15 {
+        advance(&mut publisher, version, &[(TABLE, FrontierChange::TableCommitted)]);
+        assert_eq!(poll_frame(&mut publisher, version - 10), None);
     }
-    publisher.close_connection(CALLER.connection);
-    assert_eq!((publisher.subscriber_count(), publisher.direct_subscriber_count()), (1, 1));
-    publisher.unsubscribe(CALLER);
-    publisher.unsubscribe(other);
-    assert_eq!(publisher.direct_subscriber_count(), 0);
+    assert!(publisher.is_saturated());
+    assert_eq!(poll_frame(&mut publisher, 10).unwrap().partitions[0].table_upper, Timestamp(15));
+    assert_eq!(poll_frame(&mut publisher, 20), None);
 }

@@ -50,17 +50,10 @@ pub struct StoreArgs {
     /// How long a node may be silent before its replicas are rebuilt on others [default: 60s]
     #[arg(long, value_name = "DURATION")]
     rebuild_delay: Option<String>,
-    /// The most frontier frames per second [default: 1000 per core, at most 15000]
-    #[arg(long, value_name = "COUNT")]
-    frontier_rate: Option<u32>,
     /// The most small packets per second to all relays together, and from them
     /// [default: 750 per core, at most 12000]
     #[arg(long, value_name = "COUNT")]
     relay_packet_rate: Option<u32>,
-    /// The least interval at which a node with many active clients takes their requests, to save
-    /// CPU at the cost of latency [default: 0s]
-    #[arg(long, value_name = "DURATION")]
-    batch_interval: Option<String>,
     /// The table writes that may always be in flight. A faster node admits more
     /// [default: 2048 per core, at most 16384]
     #[arg(long, value_name = "COUNT")]

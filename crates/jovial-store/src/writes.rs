@@ -1,0 +1,79 @@
+//! Writes a plane's sockets when its [`LinkScheduler`] says so.
+
+use std::sync::Arc;
+
+use jovial_core::{ConnectionId, Monotonic};
+use jovial_link::{LinkScheduler, WriteBudget, WriteClass};
+use jovial_types::NodeId;
+use rustc_hash::FxHashMap;
+
+use crate::mailbox::Mailbox;
+use crate::peers::PeerLinks;
+use crate::responder::ClientHandle;
+
+/// A connection with this much queued gains nothing from waiting.
+const FULL_WRITE_BYTES: usize = 32 << 10;
+/// Responses to more clients than this are written by the `reply` thread, which costs one wake-up
+/// and frees the data plane of a system call per client.
+const MAX_DIRECT_FLUSHES: usize = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Link {
+    Peer(NodeId),
+    Client(ConnectionId),
+}
+
+pub struct SocketWrites {
+    scheduler: LinkScheduler<Link>,
+    /// The clients that have a pending write.
+    clients: FxHashMap<ConnectionId, Arc<ClientHandle>>,
+    due_clients: Vec<Arc<ClientHandle>>,
+    reply_thread: Option<Mailbox<Arc<ClientHandle>>>,
+}
+
+fn select_class(class: WriteClass, queued_bytes: usize) -> WriteClass {
+    if queued_bytes >= FULL_WRITE_BYTES { WriteClass::Immediate } else { class }
+}
+
+impl SocketWrites {
+    pub fn new(budget: WriteBudget, reply_thread: Option<Mailbox<Arc<ClientHandle>>>) -> Self {
+        let scheduler = LinkScheduler::new(budget);
+        Self { scheduler, clients: FxHashMap::default(), due_clients: Vec::new(), reply_thread }
+    }
+
+    /// Schedules the write of the responses that are queued for `client`.
+    pub fn add_client(&mut self, now: Monotonic, client: Arc<ClientHandle>, class: WriteClass) {
+        let (connection, queued_bytes) =
+            (client.requester.connection, client.sender.queued_bytes());
+        self.scheduler.schedule_write(
+            now,
+            Link::Client(connection),
+            select_class(class, queued_bytes),
+        );
+        self.clients.insert(connection, client);
+    }
+
+    /// Writes the links to peers that are due, and selects the clients that are.
+    pub fn write_peers(&mut self, now: Monotonic, peers: &mut PeerLinks) {
+        for (peer, class, queued_bytes) in peers.drain_unscheduled() {
+            self.scheduler.schedule_write(now, Link::Peer(peer), select_class(class, queued_bytes));
+        }
+        while let Some(link) = self.scheduler.pop_due(now) {
+            match link {
+                Link::Peer(peer) => peers.flush_link(peer),
+                Link::Client(connection) => {
+                    self.due_clients.extend(self.clients.remove(&connection))
+                }
+            }
+        }
+    }
+
+    /// Writes the clients that `write_peers` has selected. Returns the latest time for its next call.
+    pub fn write_clients(&mut self) -> Monotonic {
+        match self.reply_thread.as_ref().filter(|_| self.due_clients.len() > MAX_DIRECT_FLUSHES) {
+            Some(mailbox) => mailbox.extend(self.due_clients.drain(..)),
+            None => self.due_clients.drain(..).for_each(|client| _ = client.sender.flush()),
+        }
+        self.scheduler.get_deadline().unwrap_or(Monotonic::MAX)
+    }
+}
