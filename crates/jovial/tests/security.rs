@@ -50,7 +50,7 @@ impl Requester {
         let send_until_ready = async {
             loop {
                 match self.client.send_request(&self.address, request.clone()).await.unwrap() {
-                    Err(Rejection::NotReady { .. }) => {
+                    Err(Rejection::NotReady { .. } | Rejection::NotLeader { .. }) => {
                         tokio::time::sleep(Duration::from_millis(20)).await
                     }
                     result => return result,
@@ -568,4 +568,52 @@ async fn limit_hidden_collections_to_their_creators() {
     assert!(rival.is_denied(publish(0)).await && worker.is_denied(publish(0)).await);
     assert!(controller.is_denied(publish(1)).await);
     assert!(controller.send(publish(0)).await.is_ok() && own.send(publish(1)).await.is_ok());
+}
+
+/// Returns a requester with one credential at each node of `cluster`.
+fn connect_to_each_node(cluster: &TestCluster, name: &str, role: &str) -> Vec<Requester> {
+    let Requester { client, .. } = Requester::new(cluster, name, role);
+    let connect = |address: &String| Requester { client: client.clone(), address: address.clone() };
+    cluster.addresses().iter().map(connect).collect()
+}
+
+#[tokio::test]
+async fn keep_principal_of_forwarded_control_requests() {
+    let cluster = TestCluster::start_with(3, |options| options.is_tls_enabled = true);
+    cluster.run(&["collection", "create", "acme/orders"]);
+    let owners = connect_to_each_node(&cluster, "shop", "tenant:acme");
+    let strangers = connect_to_each_node(&cluster, "other", "tenant:acme");
+    for (index, owner) in owners.iter().enumerate() {
+        let (entry, lease_token) =
+            (owner.resolve_name("acme/orders").await, owner.open_lease().await);
+        let next_index = (index + 1) % owners.len();
+        let renewal =
+            wrap_authority(AuthorityRequest::RenewLease { lease: lease_token.lease, number: 1 });
+        assert!(strangers[next_index].is_denied(renewal.clone()).await);
+        owners[next_index].send(renewal).await.unwrap();
+        assert!(!owners[next_index].is_denied(create_commit(lease_token, &entry)).await);
+    }
+}
+
+#[tokio::test]
+async fn apply_one_write_quota_to_all_gateways() {
+    let cluster = TestCluster::start_with(3, |options| options.is_tls_enabled = true);
+    cluster.run(&["collection", "create", "acme/orders"]);
+    let operators = connect_to_each_node(&cluster, "root", "operator");
+    let entry = operators[0].resolve_name("acme/orders").await;
+    let quota = Quota { write_bytes_per_sec: Some(1), storage_bytes: None };
+    let mutation = CatalogMutation::SetQuota { tenant: "acme".into(), quota };
+    operators[0].send(wrap_mutation(mutation)).await.unwrap();
+    let is_refused = async |operator: &Requester| {
+        let mut request = create_commit(operator.open_lease().await, &entry);
+        if let Request::Data(DataRequest::Commit { parts, .. }) = &mut request {
+            let row = Row { key: b"key", value: &[0; 1000], diff: 1 };
+            parts[0].writes[0].1 = [row].into_iter().collect();
+        }
+        let result = operator.send(request).await;
+        matches!(result, Err(Rejection::Failed(error)) if error.message.contains("write quota"))
+    };
+    let use_quota = async { while !is_refused(&operators[0]).await {} };
+    tokio::time::timeout(TIMEOUT, use_quota).await.unwrap();
+    assert!(is_refused(&operators[1]).await && is_refused(&operators[2]).await);
 }
