@@ -1,5 +1,5 @@
 //! The decisions that make retries exactly-once, with no I/O, clock or randomness. The library
-//! drives them over sockets, and the simulator over a simulated network.
+//! drives them.
 //!
 //! An *attempt* is a request with one sequence number, and a *send* is one copy of it.
 //!
@@ -70,7 +70,7 @@ pub enum Effect {
 /// What to do after a rejection.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {
-    /// Send the same attempt to the leader of `group`.
+    /// Send the same attempt again. Its gateway did not reach the leader of `group`.
     Redirect {
         /// The group that the node does not lead.
         group: GroupId,

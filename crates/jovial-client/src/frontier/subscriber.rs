@@ -71,7 +71,7 @@ struct Stream {
     node: NodeId,
     generations: Generations,
     subscription: Subscription,
-    /// When the watch moved to `node`.
+    /// When the watch moved to `node`, or its set of partitions changed.
     started_at: Instant,
 }
 
@@ -85,6 +85,12 @@ impl Subscriber<'_> {
             self.current = None;
             return;
         };
+        self.client.router().refresh_old_hints();
+        if let Some(stream) = &mut self.current
+            && !stream.generations.iter().map(|it| it.0).eq(generations.iter().map(|it| it.0))
+        {
+            stream.started_at = now;
+        }
         let gateways = self.client.router().list_gateways();
         self.detect_stall(now, advanced_at.map(Instant::from_std), &gateways);
         let current_node = self.current.as_ref().map(|stream| stream.node);

@@ -258,21 +258,24 @@ impl Client {
             (time, chunks) = (ReadTime::At(timestamp), page.into());
             unfinished.append(&mut unstarted);
         }
-        let timestamp = match time {
-            ReadTime::At(timestamp) => timestamp,
-            ReadTime::Latest => self.get_timestamp_within(deadline).await?,
-            ReadTime::Freshest => {
-                self.choose_timestamp(&list_collections(targets), time, deadline).await?
-            }
+        let fetch_first_pages = async {
+            let timestamp = match time {
+                ReadTime::At(timestamp) => timestamp,
+                ReadTime::Latest => self.get_timestamp_within(deadline).await?,
+                ReadTime::Freshest => {
+                    self.choose_timestamp(&list_collections(targets), time, deadline).await?
+                }
+            };
+            let timestamp = timestamp.max(after.unwrap_or_default());
+            let first_pages: Vec<_> = unstarted
+                .into_iter()
+                .map(|pager| pager.advance(self, timestamp, deadline))
+                .collect();
+            Ok((timestamp, futures::future::try_join_all(first_pages).await?))
         };
-        let timestamp = timestamp.max(after.unwrap_or_default());
-        let first_pages: Vec<_> =
-            unstarted.into_iter().map(|pager| pager.advance(self, timestamp, deadline)).collect();
         // A dropped source's upper may be above the latest time.
-        let (first_pages, _) = tokio::try_join!(
-            futures::future::try_join_all(first_pages),
-            self.describe_live_collections(&latest_sources)
-        )?;
+        let ((timestamp, first_pages), _) =
+            tokio::try_join!(fetch_first_pages, self.describe_live_collections(&latest_sources))?;
         for (page, pagers) in first_pages {
             chunks.extend(page);
             unfinished.extend(pagers);

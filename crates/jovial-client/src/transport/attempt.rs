@@ -2,15 +2,19 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::Poll;
 use std::time::Duration;
 
 use futures::FutureExt;
+use jovial_proto::data::{DataRequest, Mutation};
 use jovial_proto::{Rejection, Request, Response};
 use jovial_types::NodeId;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::call::check_request_size;
+use super::monitor::Expectation;
 use super::outage::RetryPermit;
 use super::policy::Destination;
 use super::response_check::check_response;
@@ -18,11 +22,11 @@ use super::router::Route;
 use super::{Call, Failure, Link, Reply, Router};
 use crate::backoff::{Backoff, get_backlog_delay};
 use crate::operator::name_group;
-use crate::retry::{AttemptState, Effect, Step};
+use crate::retry::{AttemptState, Step};
 
 /// A gateway's service is checked each time that a reply is late by this much more.
 const SERVICE_CHECK_DELAY: Duration = Duration::from_millis(500);
-/// How long a retry that may be a long poll keeps the calls of its groups waiting.
+/// How long an unanswered retry, which may be a long poll, keeps the calls of its groups waiting.
 const MAX_PERMIT_DURATION: Duration = Duration::from_millis(150);
 
 struct Sends<'a> {
@@ -31,7 +35,7 @@ struct Sends<'a> {
     destination: &'a Destination,
     state: AttemptState,
     backoff: Backoff,
-    /// The gateways that could not reach the groups, once for each such answer.
+    /// The gateways that could not reach the groups, in the current round through all of them.
     rejecters: Vec<NodeId>,
     /// The unanswered sends to gateways that were left. A gateway never has two at a time.
     abandoned: Vec<(NodeId, oneshot::Receiver<Reply>)>,
@@ -42,13 +46,15 @@ struct Sends<'a> {
 }
 
 impl Router {
-    pub(super) async fn call_gateways(
+    /// Sends `request` until it has an outcome or the deadline passes. `update_request` is called
+    /// before each send.
+    pub async fn call(
         self: &Arc<Self>,
         call: Call,
-        destination: &Destination,
         request: &mut Request,
         update_request: impl FnMut(&mut Request),
     ) -> Result<Response, Failure> {
+        let destination = &Destination::new(call.group, request, check_request_size(request)?);
         let mut sends = Sends {
             router: self,
             call,
@@ -73,6 +79,7 @@ impl Sends<'_> {
         request: &mut Request,
         mut update_request: impl FnMut(&mut Request),
     ) -> Result<Response, Failure> {
+        let expectation = self.get_expectation(request);
         loop {
             let (node, link) = match self.router.choose_gateway(self.destination, &self.rejecters) {
                 Some(route) => route,
@@ -86,9 +93,7 @@ impl Sends<'_> {
                         std::future::pending::<()>().await;
                     }
                     update_request(request);
-                    let Some(receiver) =
-                        link.send_request(request, self.call.get_expectation()).await
-                    else {
+                    let Some(receiver) = link.send_request(request, expectation).await else {
                         self.backoff.wait().await;
                         continue;
                     };
@@ -110,6 +115,26 @@ impl Sends<'_> {
                 }
                 None => self.state.record_lost_send(),
             }
+        }
+    }
+
+    fn get_expectation(&self, request: &Request) -> Expectation {
+        let serves_readers = &self.router.serves_readers;
+        match request {
+            Request::Data(DataRequest::AwaitReader { .. }) => {
+                serves_readers.store(true, Ordering::Relaxed);
+                Expectation::LongPoll
+            }
+            Request::Data(DataRequest::Mutate { mutation: Mutation::Append(_), .. })
+                if serves_readers.load(Ordering::Relaxed) =>
+            {
+                Expectation::Prompt
+            }
+            Request::Data(DataRequest::Mutate { mutation, .. }) if mutation.is_deferrable() => {
+                Expectation::Deferrable
+            }
+            _ if self.call.max_wait.is_zero() => Expectation::Prompt,
+            _ => Expectation::LongPoll,
         }
     }
 
@@ -143,7 +168,7 @@ impl Sends<'_> {
     ) -> Option<Reply> {
         let (permit, max_wait) = (&mut self.permit, self.call.max_wait);
         let watch_delay = async {
-            if permit.is_some() && self.call.effect == Effect::Query {
+            if permit.is_some() {
                 tokio::time::sleep(MAX_PERMIT_DURATION).await;
                 *permit = None;
             }
@@ -196,6 +221,9 @@ impl Sends<'_> {
             }
         };
         if is_gateway_in_doubt {
+            if self.rejecters.contains(&node) {
+                self.rejecters.clear();
+            }
             self.rejecters.push(node);
             link.check_service();
         }

@@ -42,6 +42,8 @@ pub(super) struct GatewaySelector {
     gateway_count: usize,
     /// Decides this client's priority for each node.
     seed: u64,
+    /// Whether it looks for nearer nodes. Otherwise it relies on distances that it was given.
+    is_measuring: bool,
     needs_survey: bool,
     /// Set while no gateway works.
     outage: Option<Backoff>,
@@ -53,12 +55,13 @@ pub(super) struct GatewaySelector {
 }
 
 impl GatewaySelector {
-    pub fn new(gateway_count: usize, seed: u64, needs_survey: bool) -> Self {
+    pub fn new(gateway_count: usize, seed: u64, is_measuring: bool) -> Self {
         let now = Instant::now();
         Self {
             gateway_count,
             seed,
-            needs_survey,
+            is_measuring,
+            needs_survey: is_measuring,
             outage: None,
             recovered_at: None,
             next_retry_at: now,
@@ -123,7 +126,10 @@ impl GatewaySelector {
         router.publish_gateways(gateways, &abandoned);
         plan.dials.iter().for_each(|index| peers[*index].link.connect());
         let retry_at = self.retry_failed_nodes(now, &plan, &peers);
-        let exploration_at = plan.exploration.map(|index| self.explore_node(now, &peers[index]));
+        let exploration_at = plan
+            .exploration
+            .filter(|_| self.is_measuring)
+            .map(|index| self.explore_node(now, &peers[index]));
         if !plan.retries.is_empty() && !has_healthy_peer {
             // The nodes may have other addresses now.
             router.schedule_refresh();

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use jovial_net::{Connection, FrameReader, FrameSender, Hello, Purpose, Welcome};
 use jovial_proto::admin::AdminRequest;
+use jovial_proto::control::{AuthorityRequest, ControlRequest, MembershipFilter};
 use jovial_proto::data::DataRequest;
 use jovial_proto::frontier::FrontierRequest;
 use jovial_proto::{Rejection, Request, Response, ResponseFrame};
@@ -19,7 +20,6 @@ use tokio_util::task::AbortOnDropHandle;
 use super::monitor::{Action, Expectation, Monitor, PROMPT_PING_DELAY, RoundTrips};
 use super::relay::RelaySelector;
 use super::selection::Phase;
-use super::tunnel::{self, TunnelHint};
 use crate::ClientConfig;
 use crate::backoff::Backoff;
 
@@ -30,7 +30,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(30);
 /// How long a connection that is no gateway's stays open after its latest use.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
-/// A node that takes longer to read the timeline counts as cut off from the cluster.
+/// A node counts as cut off from the cluster once its checks have not succeeded for this long.
 const SERVICE_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Checks of the service are at least this far apart, and a multiple of their own latency.
 const MIN_SERVICE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -39,6 +39,8 @@ const SERVICE_CHECK_INTERVAL_PER_LATENCY: u32 = 4;
 /// How long a connection waits for its answers before it moves to a better relay.
 const DRAIN_CHECK_COUNT: u32 = 8;
 const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(125);
+/// The longest wait of a deferrable request for another write.
+const MAX_DEFERRAL: Duration = Duration::from_millis(50);
 /// Above this, callers wait for the socket before they queue a request.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
@@ -55,7 +57,7 @@ pub(crate) struct Dialer {
     pub relays: RelaySelector,
     /// Set by `config` or by the first topology. Nodes of any other cluster are refused from then on.
     pub cluster_id: OnceLock<u64>,
-    /// Signals a change in the health of a link or in a route.
+    /// Signals a change in the health of a link or in the gateways.
     pub changed: Notify,
     /// Wakes the task that selects the gateways.
     pub link_changed: Notify,
@@ -110,7 +112,6 @@ struct Shared {
     service_check_demand: Notify,
     /// Set while the calls that wait for this node should be sent to another.
     is_abandoned: watch::Sender<bool>,
-    tunnel_hints: watch::Sender<Option<TunnelHint>>,
 }
 
 /// What the topology says about a link's address.
@@ -151,6 +152,9 @@ struct Session {
     requests: FxHashMap<u64, (oneshot::Sender<Reply>, Expectation)>,
     /// How many of `requests` expect a prompt answer.
     prompt_count: usize,
+    deferrable_count: usize,
+    /// Set while deferrable requests are queued and not written.
+    flush_at: Option<Instant>,
     subscriptions: FxHashMap<u64, FrameHandler>,
     ping_id: Option<u64>,
     monitor: Monitor,
@@ -159,9 +163,17 @@ struct Session {
 }
 
 impl Session {
+    fn flush_deferred(&mut self) {
+        if self.flush_at.take().is_some() {
+            self.sender.flush();
+        }
+    }
+
     fn get_expectation(&self) -> Expectation {
         if self.prompt_count > 0 || !self.subscriptions.is_empty() {
             Expectation::Prompt
+        } else if self.deferrable_count > 0 {
+            Expectation::Deferrable
         } else if self.requests.is_empty() {
             Expectation::Nothing
         } else {
@@ -180,7 +192,6 @@ impl Link {
             monitor_changed: Notify::new(),
             service_check_demand: Notify::new(),
             is_abandoned: watch::Sender::new(false),
-            tunnel_hints: watch::Sender::default(),
         });
         let task = shared.dialer.runtime.spawn(shared.clone().maintain_connection());
         Self { shared, _task: AbortOnDropHandle::new(task) }
@@ -207,16 +218,14 @@ impl Link {
         self.shared.demand_connection(&mut self.shared.state.lock());
     }
 
-    /// Returns whether the node is connected and responsive. Starts to connect if it is not, and
-    /// keeps the connection open for a while.
-    pub fn ensure_ready(&self) -> bool {
+    /// Starts to connect if necessary, and keeps the connection open for a while.
+    pub fn retain(&self) {
         let mut state = self.shared.state.lock();
         state.used_at = Some(Instant::now());
         self.shared.demand_connection(&mut state);
-        state.session.is_some() && state.failure.is_none()
     }
 
-    /// Undoes the effect of [`Self::ensure_ready`] on [`Self::close_if_idle`].
+    /// Undoes the effect of [`Self::retain`] on [`Self::close_if_idle`].
     pub fn release(&self) {
         self.shared.state.lock().used_at = None;
         self.shared.dialer.link_changed.notify_one();
@@ -308,18 +317,6 @@ impl Link {
 
     pub fn has_failed(&self) -> bool {
         self.shared.state.lock().failure.is_some()
-    }
-
-    /// Reports that another node still follows this one, which may make the link use a tunnel.
-    pub fn suggest_tunnel(&self, hint: TunnelHint) {
-        let failed_at = self.shared.state.lock().failed_at;
-        let min_duration = match self.shared.dialer.relays.get_relay() {
-            Some(_) => tunnel::MIN_RELAYED_FAILURE_DURATION,
-            None => tunnel::MIN_FAILURE_DURATION,
-        };
-        if failed_at.is_some_and(|at| at.elapsed() >= min_duration) {
-            self.shared.tunnel_hints.send_replace(Some(hint));
-        }
     }
 
     /// Queues `request`, or returns `None` if none of it was sent. The receiver fails if the
@@ -422,10 +419,14 @@ impl Shared {
         let (session, (responder, receiver)) = (state.session.as_mut()?, oneshot::channel());
         session.requests.insert(id, (responder, expectation));
         session.prompt_count += usize::from(expectation == Expectation::Prompt);
+        session.deferrable_count += usize::from(expectation == Expectation::Deferrable);
         Some(receiver)
     }
 
     /// Returns the id of the queued request, or `None` if none of it was sent.
+    ///
+    /// A deferrable request waits for another write only while an earlier one is unanswered, as in
+    /// Nagle's algorithm. So a caller that awaits each in turn never waits.
     fn enqueue_request(
         &self,
         state: &mut State,
@@ -435,10 +436,19 @@ impl Shared {
         let (session, now) = (state.session.as_mut()?, Instant::now());
         state.last_id += 1;
         // A tuple has the encoding of `RequestFrame`, and borrows the request.
-        let byte_count = session.sender.send(&(state.last_id, request)).ok()?;
+        let frame = (state.last_id, request);
+        let byte_count = if expectation == Expectation::Deferrable && session.deferrable_count > 0 {
+            session.flush_at.get_or_insert(now + MAX_DEFERRAL);
+            session.sender.enqueue(&frame).ok()?
+        } else {
+            session.flush_at = None;
+            session.sender.send(&frame).ok()?
+        };
         let raises_expectation = expectation > session.get_expectation();
         session.monitor.record_request(now, byte_count, raises_expectation);
-        if raises_expectation && session.poll_at > now + PROMPT_PING_DELAY {
+        if raises_expectation && session.poll_at > now + PROMPT_PING_DELAY
+            || session.flush_at.is_some_and(|flush_at| flush_at < session.poll_at)
+        {
             self.monitor_changed.notify_one();
         }
         Some(state.last_id)
@@ -464,51 +474,7 @@ impl Shared {
         self.dialer.link_changed.notify_one();
     }
 
-    /// A tunnel replaces a failed connection, also one in a tunnel whose follower has failed.
     async fn maintain_connection(self: Arc<Self>) {
-        let mut connection = None;
-        loop {
-            let serve = async {
-                if let Some(connection) = connection.take() {
-                    self.serve_tunnel(connection).await;
-                }
-                self.reconnect_on_demand().await
-            };
-            connection = tokio::select! {
-                never = serve => match never {},
-                replacement = self.replace_failed_connection() => Some(replacement),
-            };
-            tracing::warn!(node = self.address, "reaching a leader through another node");
-            self.close_connection(&mut self.state.lock());
-        }
-    }
-
-    /// Serves `connection` until the usual path works, and then the connection that showed so, on
-    /// which a new fault is noticed sooner than in a handshake.
-    async fn serve_tunnel(&self, connection: Connection) {
-        let mut usual_connection = None;
-        let usual_path = async {
-            usual_connection =
-                Some(tunnel::reconnect_without_tunnel(&self.dialer, &self.address).await);
-        };
-        self.set_failure(self.serve_connection(connection, usual_path).await);
-        if let Some(connection) = usual_connection {
-            let better_relay = self.dialer.relays.watch_for_better_relay().await;
-            self.set_failure(self.serve_connection(connection, better_relay).await);
-        }
-    }
-
-    /// Returns a tunnel that has opened while the link is still failed.
-    async fn replace_failed_connection(&self) -> Connection {
-        loop {
-            let connection = tunnel::open_tunnel(&self.dialer, self.tunnel_hints.subscribe()).await;
-            if self.state.lock().failure.is_some() {
-                return connection;
-            }
-        }
-    }
-
-    async fn reconnect_on_demand(&self) -> std::convert::Infallible {
         let mut backoff = None;
         loop {
             while self.state.lock().connecting_since.is_none() {
@@ -530,7 +496,7 @@ impl Shared {
                     Some(error)
                 }
             };
-            // A lost relay says nothing about the node, so it starts no search for other leaders.
+            // A lost relay says nothing about the node.
             let Some(failure) = failure.filter(|_| !relay.is_some_and(|relay| relay.is_closed()))
             else {
                 self.dialer.changed.notify_waiters();
@@ -585,6 +551,8 @@ impl Shared {
                 welcome,
                 requests: FxHashMap::default(),
                 prompt_count: 0,
+                deferrable_count: 0,
+                flush_at: None,
                 subscriptions: FxHashMap::default(),
                 ping_id: None,
                 monitor: Monitor::new(now),
@@ -623,45 +591,58 @@ impl Shared {
         }
     }
 
-    /// Reads the timeline through the node, on demand, and repeatedly while that fails.
+    /// Sends a query that needs other nodes, on demand, and repeatedly while it fails.
     async fn check_service_on_demand(&self) -> std::convert::Infallible {
         loop {
             if self.state.lock().isolated_at.is_none() {
                 self.service_check_demand.notified().await;
             }
-            let (request, started_at) = (Request::Data(DataRequest::GetTimestamp), Instant::now());
-            let mut reply = std::pin::pin!(async {
-                self.send_request(&request, Expectation::LongPoll).await?.await.ok()
-            });
-            let reply = match tokio::time::timeout(SERVICE_CHECK_TIMEOUT, &mut reply).await {
-                Ok(reply) => reply,
+            let mut success = std::pin::pin!(self.repeat_service_check());
+            let interval = match tokio::time::timeout(SERVICE_CHECK_TIMEOUT, &mut success).await {
+                Ok(interval) => interval,
                 Err(_) => {
-                    self.record_service(false);
-                    reply.await
+                    self.state.lock().isolated_at.get_or_insert_with(Instant::now);
+                    self.dialer.link_changed.notify_one();
+                    success.await
                 }
             };
-            match reply {
-                Some(Ok(_)) => self.record_service(true),
-                Some(Err(Rejection::Failed(error))) => {
-                    self.record_service(error.kind != ErrorKind::Unavailable)
-                }
-                Some(Err(_)) => self.record_service(false),
-                None => {}
+            {
+                let mut state = self.state.lock();
+                (state.served_at, state.isolated_at) = (Some(Instant::now()), None);
             }
-            let interval = started_at.elapsed() * SERVICE_CHECK_INTERVAL_PER_LATENCY;
-            let interval = interval.clamp(MIN_SERVICE_CHECK_INTERVAL, MAX_SERVICE_CHECK_INTERVAL);
-            tokio::time::sleep_until(started_at + interval).await;
+            self.dialer.link_changed.notify_one();
+            tokio::time::sleep(interval).await;
         }
     }
 
-    fn record_service(&self, is_served: bool) {
-        let (mut state, now) = (self.state.lock(), Instant::now());
-        if is_served {
-            (state.served_at, state.isolated_at) = (Some(now), None);
-        } else {
-            state.isolated_at.get_or_insert(now);
+    /// Waits for a check that succeeds, and returns the least time until the next.
+    async fn repeat_service_check(&self) -> Duration {
+        let request = match self.dialer.purpose {
+            Purpose::Heartbeat => {
+                Request::Control(ControlRequest::Authority(AuthorityRequest::WatchMembership {
+                    filter: MembershipFilter::default(),
+                    version: 0,
+                    max_wait: Duration::ZERO,
+                }))
+            }
+            _ => Request::Data(DataRequest::GetTimestamp),
+        };
+        loop {
+            let started_at = Instant::now();
+            let reply =
+                async { self.send_request(&request, Expectation::LongPoll).await?.await.ok() }
+                    .await;
+            let interval = started_at.elapsed() * SERVICE_CHECK_INTERVAL_PER_LATENCY;
+            let interval = interval.clamp(MIN_SERVICE_CHECK_INTERVAL, MAX_SERVICE_CHECK_INTERVAL);
+            match reply {
+                Some(Ok(_)) => return interval,
+                // A refusal for load or for the credential says nothing about the network.
+                Some(Err(Rejection::Failed(error))) if error.kind != ErrorKind::Unavailable => {
+                    return interval;
+                }
+                _ => tokio::time::sleep_until(started_at + interval).await,
+            }
         }
-        self.dialer.link_changed.notify_one();
     }
 
     /// Returns `Ok` once this side has closed the connection.
@@ -701,6 +682,10 @@ impl Shared {
         let State { session: Some(session), round_trips, .. } = &mut *state else { return Ok(()) };
         if let Some((responder, expectation)) = session.requests.remove(&id) {
             session.prompt_count -= usize::from(expectation == Expectation::Prompt);
+            if expectation == Expectation::Deferrable {
+                session.deferrable_count -= 1;
+                session.flush_deferred();
+            }
             drop(state);
             let _ = responder.send(result);
         } else if let Some(handle_frame) = session.subscriptions.get(&id).cloned() {
@@ -728,12 +713,15 @@ impl Shared {
             let State { session: Some(session), round_trips, last_id, .. } = &mut *state else {
                 return Ok(None);
             };
+            if session.flush_at <= Some(now) {
+                session.flush_deferred();
+            }
             let (expectation, queued_bytes) =
                 (session.get_expectation(), session.sender.queued_bytes());
             match session.monitor.poll(now, expectation, queued_bytes, round_trips) {
                 Action::WaitUntil(poll_at) => {
-                    session.poll_at = poll_at;
-                    return Ok(Some(poll_at));
+                    session.poll_at = poll_at.min(session.flush_at.unwrap_or(poll_at));
+                    return Ok(Some(session.poll_at));
                 }
                 Action::Ping => {
                     *last_id += 1;

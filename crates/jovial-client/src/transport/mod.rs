@@ -9,17 +9,14 @@ mod attempt;
 mod call;
 mod connector;
 mod gateways;
-mod leader_wait;
 mod link;
 mod monitor;
 mod outage;
 mod policy;
-mod probe;
 mod relay;
 mod response_check;
 mod router;
 mod selection;
-mod tunnel;
 
 pub(crate) use call::{Call, Failure, extract_response};
 pub use connector::Connector;

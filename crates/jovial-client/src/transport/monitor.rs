@@ -27,6 +27,8 @@ const INITIAL_HISTORY: Duration = Duration::from_secs(60);
 const CLOSE_DELAY: Duration = Duration::from_secs(3);
 /// A ping waits behind earlier requests, which are assumed to leave at 10 MB/s.
 const TRANSMISSION_TIME_PER_BYTE: Duration = Duration::from_nanos(100);
+/// A send queue of this size waits for the socket, so its progress shows that the node reads.
+const MIN_BACKLOG_BYTES: usize = 64 << 10;
 
 /// What the client waits for on a connection.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +36,8 @@ pub enum Expectation {
     #[default]
     Nothing,
     LongPoll,
+    /// The answer to a request that only moves a frontier, which may wait to share a packet.
+    Deferrable,
     Prompt,
 }
 
@@ -160,7 +164,8 @@ impl Monitor {
         queued_bytes: usize,
         round_trips: &RoundTrips,
     ) -> Action {
-        if queued_bytes < std::mem::replace(&mut self.queued_bytes, queued_bytes) {
+        let previous_bytes = std::mem::replace(&mut self.queued_bytes, queued_bytes);
+        if queued_bytes < previous_bytes && previous_bytes >= MIN_BACKLOG_BYTES {
             self.silent_since = now;
         }
         if let Some(suspected_at) = self.suspected_at {
@@ -179,7 +184,9 @@ impl Monitor {
         }
         let ping_at = self.next_ping_at.min(match expectation {
             Expectation::Nothing => self.next_ping_at,
-            Expectation::LongPoll => self.silent_since + LONG_POLL_PING_DELAY,
+            Expectation::LongPoll | Expectation::Deferrable => {
+                self.silent_since + LONG_POLL_PING_DELAY
+            }
             Expectation::Prompt => self.silent_since + PROMPT_PING_DELAY,
         });
         if now < ping_at {

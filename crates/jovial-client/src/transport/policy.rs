@@ -25,7 +25,7 @@ pub enum Affinity {
 
 impl Affinity {
     pub fn of_request(request: &Request, request_bytes: usize) -> Self {
-        let Request::Data(request) = request else { return Self::NearLeader };
+        let Request::Data(request) = request else { return Self::Leader };
         match request {
             DataRequest::Commit { .. } | DataRequest::Mutate { .. }
                 if request_bytes < MIN_BULK_BYTES =>

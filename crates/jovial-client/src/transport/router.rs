@@ -1,6 +1,7 @@
 //! The topology, the links to the nodes, and which of them are the gateways.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -19,17 +20,18 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::gateways::{Gateway, GatewaySelector};
-use super::leader_wait::LeaderWaits;
 use super::link::ExpectedNode;
 use super::outage::Outages;
 use super::policy::{self, Affinity, Destination};
 use super::relay::RelaySelector;
 use super::selection::Phase;
-use super::{Dialer, Link, probe};
+use super::{Dialer, Link};
 use crate::ClientConfig;
 use crate::backoff::add_jitter;
 
+/// With the direct link, a client has six connections.
 const GATEWAY_COUNT: usize = 3;
+const HEARTBEAT_GATEWAY_COUNT: usize = 2;
 /// The leader hints are refreshed once they are this old, while calls use them.
 const MAX_HINT_AGE: Duration = Duration::from_secs(4);
 /// The direct link may change its node once it has been unused for this long.
@@ -43,7 +45,8 @@ const MAX_SEED_POLL_DURATION: Duration = Duration::from_secs(2);
 pub(crate) struct Router {
     dialer: Arc<Dialer>,
     state: Mutex<State>,
-    pub(super) leader_waits: LeaderWaits,
+    /// The client has asked for the reads that wait for a source, so they may wait for its appends.
+    pub(super) serves_readers: AtomicBool,
     pub(super) outages: Outages,
     has_gateway: watch::Sender<bool>,
     seed: u64,
@@ -62,11 +65,8 @@ struct State {
     direct: Option<(NodeId, Instant)>,
     /// The nodes whose calls are being sent elsewhere.
     abandoned: Vec<NodeId>,
-    leaders: FxHashMap<GroupId, NodeId>,
     /// When the leader hints of `topology` are too old.
     hints_expire_at: Option<Instant>,
-    /// The groups that have a probe task. Each caller that waits for the task has a clone.
-    probes: FxHashMap<GroupId, Arc<()>>,
     /// When the latest background refresh started, and whether it is running.
     refresh: Option<(Instant, bool)>,
 }
@@ -91,9 +91,8 @@ impl State {
         {
             self.nodes.get(&previous).inspect(|link| link.release());
         }
-        let is_usable = link.ensure_ready()
-            && link.get_status().is_healthy()
-            && !self.abandoned.contains(&leader);
+        link.retain();
+        let is_usable = link.get_status().is_healthy() && !self.abandoned.contains(&leader);
         is_usable.then(|| (leader, link.clone()))
     }
 }
@@ -123,14 +122,14 @@ impl Router {
         let state = Mutex::new(State { links, ..State::default() });
         let selector = match purpose {
             Purpose::Client => GatewaySelector::new(GATEWAY_COUNT, seed, true),
-            _ => GatewaySelector::new(0, seed, false),
+            _ => GatewaySelector::new(HEARTBEAT_GATEWAY_COUNT, seed, false),
         };
         Arc::new_cyclic(|router| {
             let task = dialer.runtime.spawn(selector.run(router.clone(), dialer.clone()));
             Self {
                 dialer,
                 state,
-                leader_waits: LeaderWaits::default(),
+                serves_readers: AtomicBool::new(false),
                 outages: Outages::default(),
                 has_gateway: watch::Sender::new(false),
                 seed,
@@ -139,13 +138,12 @@ impl Router {
         })
     }
 
-    /// Returns a router with the same routes and its own connections.
+    /// Returns a router with the same topology and distances, and its own connections.
     pub fn fork(&self, purpose: Purpose, runtime: Handle) -> Arc<Self> {
         let router = Self::with_seed(self.dialer.config.clone(), purpose, runtime, self.seed);
         let state = self.state.lock();
         {
             let mut forked = router.state.lock();
-            forked.leaders.clone_from(&state.leaders);
             for (address, original) in &state.links {
                 let open_link = || Arc::new(Link::new(address.clone(), router.dialer.clone()));
                 forked
@@ -167,7 +165,7 @@ impl Router {
         &self.dialer.runtime
     }
 
-    /// Completes at the next change, after this call, in a route or in the health of a link.
+    /// Completes at the next change, after this call, in the gateways or in the health of a link.
     pub fn wait_for_change(&self) -> Notified<'_> {
         self.dialer.changed.notified()
     }
@@ -213,18 +211,19 @@ impl Router {
         state.abandoned = abandoned.to_vec();
         if has_changed {
             let gateways: Vec<_> = state.gateways.iter().map(identify).collect();
-            tracing::debug!(?gateways, "selected gateways, each with its tier of distance");
+            tracing::debug!(purpose = ?self.dialer.purpose, ?gateways, "selected gateways, each with its tier of distance");
             self.has_gateway.send_replace(!state.gateways.is_empty());
             self.dialer.changed.notify_waiters();
         }
     }
 
-    /// Returns the best gateway for `destination`, among those that occur least in `rejecters`.
+    /// Returns the best gateway for `destination`, and one of `rejecters` only if there is no other.
     pub(super) fn choose_gateway(
         self: &Arc<Self>,
         destination: &Destination,
         rejecters: &[NodeId],
     ) -> Option<Route> {
+        self.refresh_old_hints();
         let (mut state, now) = (self.state.lock(), Instant::now());
         let direct =
             rejecters.is_empty().then(|| state.use_direct_link(destination, now)).flatten();
@@ -233,16 +232,12 @@ impl Router {
         let count = state.gateways.len();
         let gateways = (0..count).map(|index| &state.gateways[(index + offset) % count]);
         let best = gateways.min_by_key(|gateway| {
-            let rejection_count = rejecters.iter().filter(|node| **node == gateway.node).count();
-            (rejection_count, destination.get_cost(&state.topology, gateway.node, gateway.tier))
+            (
+                rejecters.contains(&gateway.node),
+                destination.get_cost(&state.topology, gateway.node, gateway.tier),
+            )
         });
-        let route = direct.or_else(|| best.map(|gateway| (gateway.node, gateway.link.clone())));
-        let has_old_hints = state.hints_expire_at < Some(now);
-        drop(state);
-        if has_old_hints {
-            self.schedule_refresh();
-        }
-        route
+        direct.or_else(|| best.map(|gateway| (gateway.node, gateway.link.clone())))
     }
 
     pub(super) async fn wait_for_any_gateway(&self) {
@@ -283,70 +278,10 @@ impl Router {
         format!("no store node is reachable: {}", causes.join("; "))
     }
 
-    pub fn get_leader(&self, group: GroupId) -> Option<Route> {
-        let state = self.state.lock();
-        let node = *state.leaders.get(&group)?;
-        Some((node, state.nodes.get(&node)?.clone()))
-    }
-
-    /// Returns the target replicas of `group`, and its leader if that is not one of them.
-    pub fn list_replicas(&self, group: GroupId) -> Vec<Route> {
-        let state = self.state.lock();
-        let replicas = state.topology.get_group(group).map_or(&[][..], |group| &group.replicas);
-        let leader = state.leaders.get(&group).filter(|leader| !replicas.contains(leader));
-        let nodes = replicas.iter().chain(leader);
-        nodes.filter_map(|node| Some((*node, state.nodes.get(node)?.clone()))).collect()
-    }
-
-    pub fn set_leader(&self, group: GroupId, leader: NodeId) {
-        if self.state.lock().leaders.insert(group, leader) != Some(leader) {
-            self.dialer.changed.notify_waiters();
-        }
-    }
-
-    /// Records that `node` does not lead `group`, unless a newer leader is already known.
-    pub fn redirect(&self, group: GroupId, node: NodeId, hint: Option<NodeId>) {
-        let mut state = self.state.lock();
-        if state.leaders.get(&group) == Some(&node) {
-            match hint.filter(|hint| *hint != node) {
-                Some(leader) => state.leaders.insert(group, leader),
-                None => state.leaders.remove(&group),
-            };
-            drop(state);
-            self.dialer.changed.notify_waiters();
-        }
-    }
-
-    /// Keeps a probe task running for `group` while the returned value lives.
-    pub fn demand_probes(self: &Arc<Self>, group: GroupId) -> Arc<()> {
-        let mut state = self.state.lock();
-        let demand = state.probes.entry(group).or_insert_with(|| {
-            self.runtime().spawn(probe::probe_while_demanded(self.clone(), group));
-            Arc::new(())
-        });
-        demand.clone()
-    }
-
-    /// Returns whether a caller waits for the probe task of `group`. If not, the task must end.
-    pub(super) fn confirm_probe_demand(&self, group: GroupId) -> bool {
-        let mut state = self.state.lock();
-        let is_demanded =
-            state.probes.get(&group).is_some_and(|count| Arc::strong_count(count) > 1);
-        if !is_demanded {
-            state.probes.remove(&group);
-        }
-        is_demanded
-    }
-
-    /// Says why a request to `group` has no answer.
-    pub fn describe_route(&self, group: GroupId) -> String {
-        let name = crate::operator::name_group(group);
-        match self.get_leader(group) {
-            None => format!("{name} has no known leader"),
-            Some((_, link)) => match link.get_failure() {
-                Some(failure) => format!("{name} has no reachable leader: {}", failure.message),
-                None => format!("the leader of {name}, {}, has not answered", link.address()),
-            },
+    /// Refreshes the topology in the background if its leader hints are old.
+    pub fn refresh_old_hints(self: &Arc<Self>) {
+        if self.state.lock().hints_expire_at < Some(Instant::now()) {
+            self.schedule_refresh();
         }
     }
 
@@ -438,8 +373,7 @@ impl Router {
 
     /// Returns `false` if `topology` is that of another cluster.
     ///
-    /// Adopts `topology` unless a newer one is known. Uses its hints only for groups with no known
-    /// leader, because a node's cache can be older than what a leader has told this client.
+    /// Adopts `topology` unless a newer one is known.
     fn apply_topology(&self, topology: Topology) -> bool {
         let state = &mut *self.state.lock();
         if *self.dialer.cluster_id.get_or_init(|| topology.cluster_id) != topology.cluster_id {
@@ -448,7 +382,6 @@ impl Router {
         if topology.version < state.topology.version {
             return true;
         }
-        let is_first = state.topology.nodes.is_empty();
         let seeds = &self.dialer.config.store;
         state
             .links
@@ -463,13 +396,6 @@ impl Router {
         for (address, link) in &state.links {
             let ids = topology.find_node(address).map(|node| node.id).zip(highest_id);
             link.set_expected_node(ids.map(|(id, highest_id)| ExpectedNode { id, highest_id }));
-        }
-        for placement in &topology.groups {
-            if let Some(leader) =
-                placement.leader_hint.or(is_first.then_some(placement.preferred_leader))
-            {
-                state.leaders.entry(placement.group).or_insert(leader);
-            }
         }
         state.topology = Arc::new(topology);
         state.hints_expire_at = Some(Instant::now() + add_jitter(MAX_HINT_AGE));

@@ -24,6 +24,25 @@ async fn make_progress_through_one_way_partitions() {
     load.finish().await;
 }
 
+/// The node still answers the client's pings, and sends it frames that do not advance.
+#[tokio::test(flavor = "multi_thread")]
+async fn leave_each_gateway_that_is_cut_off_from_its_peers() {
+    let mut store = Store::start().await;
+    let tables = store.create_table_pair("t").await;
+    let lease = open_lease(&store.client, "writer").await;
+    let watch = store.client.watch_frontiers(&tables, FrontierOptions::default());
+    for index in 0..3 {
+        store.cut_off(&[Target::Store(index)]);
+        let timestamp = commit_key(&lease, &tables, index.into()).await.unwrap();
+        for table in &tables {
+            watch.wait_for_upper(table, timestamp).await.unwrap();
+        }
+        store.heal();
+        store.wait_until_ready();
+    }
+    store.assert_keys(&tables, &[0, 1, 2]).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn make_progress_with_node_that_runs_a_tenth_of_the_time() {
     use jovial_cluster::Signal;

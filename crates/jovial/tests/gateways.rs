@@ -1,0 +1,103 @@
+//! Which nodes a client uses, and how it leaves them.
+
+mod common;
+
+use common::{TIMEOUT, TestCluster, wait_until};
+use jovial_bench::workload::{NetworkModel, Role};
+use jovial_bench::{Network, Slot, Target};
+use jovial_client::*;
+use jovial_cluster::Signal;
+
+const TABLE_COUNT: usize = 12;
+
+struct Session {
+    lease: Lease,
+    tables: Vec<Collection>,
+    watch: FrontierWatch,
+    commit_count: usize,
+}
+
+impl Session {
+    async fn start(seeds: &[String], address_map: AddressMap) -> Self {
+        let mut config = ClientConfig::new(seeds);
+        (config.timeout, config.address_map) = (TIMEOUT, address_map);
+        let client = Client::connect(config).await.unwrap();
+        let names = (0..TABLE_COUNT).map(|index| format!("tenant{index}/table"));
+        let specs: Vec<_> = names.map(CollectionSpec::table).collect();
+        let tables = client.ensure_collections(&specs).await.unwrap();
+        let lease = client.open_lease(LeaseOptions::new(OwnerKind::Session, "test")).await.unwrap();
+        let watch = client.watch_frontiers(&tables, FrontierOptions::default());
+        Self { lease, tables, watch, commit_count: 0 }
+    }
+
+    /// Adds 1 to a row of each table in turn. Checks that the watch and a read show exactly that.
+    async fn commit_to_each_table(&mut self) {
+        self.commit_count += 1;
+        for table in &self.tables {
+            let mut transaction = self.lease.begin_transaction();
+            transaction.write(table, b"key", b"", 1);
+            let timestamp = transaction.commit().await.unwrap();
+            self.watch.wait_for_upper(table, timestamp).await.unwrap();
+            let targets = [ReadTarget::all(table)];
+            let snapshot = self.lease.client().read(&targets, ReadTime::Latest).await.unwrap();
+            assert_eq!(
+                snapshot.rows(0).map(|row| row.diff as usize).sum::<usize>(),
+                self.commit_count
+            );
+        }
+    }
+}
+
+/// Returns how many commits each node has acknowledged as a gateway.
+fn count_commits(cluster: &TestCluster) -> Vec<u64> {
+    let get_count = |index| cluster.get_node_status(index).unwrap().counters.commits;
+    (0..cluster.nodes.len()).map(get_count).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commit_through_only_near_node_of_five() {
+    let cluster = TestCluster::start(5);
+    let mut network = Network::new(NetworkModel { round_trip_ms: 100.0, zone_count: 5 });
+    let (source, direct) =
+        (Target::Client(Slot { role: Role::Session, index: 3 }), AddressMap::default());
+    let entries = network.open_links(source, cluster.addresses(), &direct).await.unwrap();
+    let mut session = Session::start(&cluster.addresses()[..1], AddressMap { entries }).await;
+    // A busy machine may delay the first pings, or make the client leave the node for a moment.
+    for _ in 0..20 {
+        let previous_count = count_commits(&cluster)[3];
+        session.commit_to_each_table().await;
+        if count_commits(&cluster)[3] == previous_count + TABLE_COUNT as u64 {
+            return;
+        }
+    }
+    panic!("the client uses distant nodes: commit_counts={:?}", count_commits(&cluster));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_five_connections_in_larger_cluster_and_replace_killed_gateway() {
+    let mut cluster = TestCluster::start(7);
+    let mut session = Session::start(cluster.addresses(), AddressMap::default()).await;
+    session.commit_to_each_table().await;
+    let gateway = count_commits(&cluster).iter().position(|count| *count > 0).unwrap();
+    cluster.nodes[gateway].kill();
+    session.commit_to_each_table().await;
+    // Each query for a status has a connection of its own.
+    let count_connections =
+        |index| cluster.get_node_status(index).unwrap().client_connection_count - 1;
+    wait_until("three gateways and two heartbeat connections", || {
+        (0..7).filter(|index| *index != gateway).map(count_connections).sum::<u64>() == 5
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn move_calls_and_watch_from_each_frozen_node() {
+    let mut cluster = TestCluster::start(3);
+    let mut session = Session::start(cluster.addresses(), AddressMap::default()).await;
+    for index in 0..3 {
+        session.commit_to_each_table().await;
+        cluster.nodes[index].send_signal(Signal::SIGSTOP);
+        session.commit_to_each_table().await;
+        cluster.nodes[index].send_signal(Signal::SIGCONT);
+        cluster.wait_until_ready().unwrap();
+    }
+}
