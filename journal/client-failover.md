@@ -1,5 +1,7 @@
 # How the client leaves a failed node
 
+This is the design up to 0.3.0. [client-gateways.md](client-gateways.md) has its successor.
+
 ## Problem
 
 No commit may stall for more than 1 s when a leader is killed or frozen, and a frozen node keeps its

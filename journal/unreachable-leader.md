@@ -1,5 +1,7 @@
 # A leader that clients cannot reach
 
+Tunnels were removed after 0.3.0, when every node began to forward requests. See [client-gateways.md](client-gateways.md).
+
 ## Problem
 
 Raft replaces a leader that its peers cannot reach. One that only clients cannot reach, behind a bad
