@@ -106,7 +106,7 @@ class Run(contextlib.ExitStack):
 
     def start_clients(self, start_time):
         options = self.options
-        settings = ["topology.relays=1", f"warmup_secs={options.warmup_secs}"]
+        settings = [f"warmup_secs={options.warmup_secs}"]
         settings += [f"duration_secs={options.duration_secs}", *self.variant.settings]
         part = f"{options.index - options.store_count + 1}/{len(options.hosts) - options.store_count}"
         return self.start_process(
@@ -132,7 +132,8 @@ def describe_report(report):
             "inf" if value is None else f"{value:.1f}" for value in values
         )
 
-    latencies = map(describe_latency, ("commit_to_visible", "commit", "read", "append"))
+    names = ("commit_to_visible", "commit", "read", "append", "append_with_rows")
+    latencies = (describe_latency(name) for name in names if report.get(f"{name}_ms"))
     keys = (
         "table_writes_per_sec",
         "failed_operations",
