@@ -148,8 +148,10 @@ async fn grant_hold_on_new_source_only_at_readable_timestamp() {
     let fixture = Fixture::start().await;
     let Fixture { client, lease, .. } = &fixture;
     let table = fixture.create_table("a/table").await;
-    let source =
-        fixture.create(CollectionSpec::source("a/view").with_retention(10 * TIMEOUT)).await;
+    // A source that is created hidden, as a view is, may skip any time in its first append.
+    let spec = CollectionSpec::source("a/view").with_retention(10 * TIMEOUT);
+    let source = client.create_hidden_collections(&[spec]).await.unwrap().remove(0);
+    client.publish_collections(std::slice::from_ref(&source)).await.unwrap();
     let writer = lease.open_writer(&source).await.unwrap();
     let skipped = commit_key(lease, &[&table], "key").await.unwrap();
     let collections = [table, source];
