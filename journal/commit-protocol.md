@@ -136,7 +136,7 @@ not repeated on that machine after the fix, so no gain is shown there.
 It has two prices. A read just below a new upper can wait for one sync. And if a leader fails while another
 participant has no quorum, `describe` on the transaction's tables fails until that one returns.
 
-`jovial-model/src/closing.rs` has seven rules, each with a counterexample. The simulator finds the four planted bugs
+`jovial-model/src/commit.rs` has seven rules, each with a counterexample. The simulator finds the four planted bugs
 at seeds 7 to 966. Its check that no update is added below a revealed upper dated every update by its first apply,
 which this design violates on purpose. It now dates a distributed one by the first proposal of its decision, and
 still finds `ignore-undecided-upper` at seed 0.
