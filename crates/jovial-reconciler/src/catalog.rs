@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 use std::slice;
 
 use jovial_client::{
-    Client, Collection, CollectionId, CollectionSpec, Error, ErrorKind, HoldMode, Lease, ReadHold,
-    ReadTarget, ReadTime, Result, Timestamp, validate_name,
+    Client, Collection, CollectionId, CollectionKind, CollectionSpec, Error, ErrorKind, HoldMode,
+    Lease, ReadHold, ReadTarget, ReadTime, Result, Timestamp, validate_name,
 };
 use serde::de::DeserializeOwned;
 
@@ -40,7 +40,8 @@ pub struct ViewSpec {
 /// Creates views, all or none. A view is readable from the end of this call, once a worker has
 /// computed it.
 ///
-/// A cancelled or crashed call leaves complete views, or hidden sources that a repeat replaces.
+/// A cancelled or crashed call leaves complete views, or hidden sources that a repeat replaces
+/// and [`drop_view`] removes.
 pub async fn create_views(
     lease: &Lease,
     workload: &dyn Workload,
@@ -162,14 +163,14 @@ fn validate_spec(workload: &dyn Workload, spec: &ViewSpec) -> Result<()> {
     workload.validate_plan(&spec.plan, input_count)
 }
 
-/// Drops a view. Fails with `conflict` if another view reads it.
+/// Drops a view, or what its interrupted creation left. Fails with `conflict` if another view reads it.
 pub async fn drop_view(lease: &Lease, name: &str) -> Result<()> {
     let client = lease.client();
     let was_defined = repair_views(lease).await?.iter().any(|view| view.output.name == name);
     let views = list_views(client).await?;
     let Some(ViewDefinition { output, .. }) = views.iter().find(|view| view.output.name == name)
     else {
-        if was_defined {
+        if was_defined || drop_undefined_output(client, name).await? {
             return Ok(());
         }
         return Err(Error::new(ErrorKind::NotFound, format!("view does not exist: name={name:?}")));
@@ -186,6 +187,16 @@ pub async fn drop_view(lease: &Lease, name: &str) -> Result<()> {
         tracing::warn!(view = name, %error, "leaving a dropped view's definition to a later call");
     }
     Ok(())
+}
+
+/// Drops the hidden source that an interrupted creation of `name` left. Returns whether it exists.
+async fn drop_undefined_output(client: &Client, name: &str) -> Result<bool> {
+    let mut outputs = client.list_hidden_collections(name.split('/').next()).await?;
+    outputs.retain(|output| output.name() == name && output.kind() == CollectionKind::Source);
+    if outputs.is_empty() {
+        return Ok(false);
+    }
+    client.drop_collections(&outputs).await.map(|()| true)
 }
 
 /// Returns every view, in order of name.

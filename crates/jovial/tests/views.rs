@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use jovial_client::{
     Collection, CollectionSpec, Epoch, ErrorKind, HoldMode, LeaseId, ListenStart, ReadTarget,
-    ReadTime, Result, Timestamp,
+    ReadTime, Result, Row, Timestamp,
 };
 use jovial_cluster::Signal;
 use jovial_services::{
@@ -367,7 +367,7 @@ async fn refuse_reads_after_input_is_created_again_and_recompute_new_view() {
 async fn repeat_or_complete_interrupted_creation() {
     let mut fixture = Fixture::start().await;
     let (client, lease) = (fixture.fleet.client.clone(), fixture.fleet.lease.clone());
-    let specs = ["t/undefined", "t/unpublished"].map(CollectionSpec::source);
+    let specs = ["t/undefined", "t/unpublished", "t/abandoned"].map(CollectionSpec::source);
     let outputs = client.create_hidden_collections(&specs).await.unwrap();
     let first_view = list_views(&client).await.unwrap().remove(0);
     let definition = ViewDefinition { output: (&outputs[1]).into(), ..first_view.clone() };
@@ -382,5 +382,29 @@ async fn repeat_or_complete_interrupted_creation() {
     for view in [&repeated, &outputs[1]] {
         assert_eq!(fixture.read_count(view, ReadTime::Latest).await.unwrap(), ["1"]);
     }
+    drop_view(&lease, "t/abandoned").await.unwrap();
     assert_eq!(client.list_hidden_collections(None).await, Ok(vec![]));
+}
+
+#[tokio::test]
+async fn recompute_output_whose_upper_is_inside_the_gap_of_its_publication() {
+    let mut fixture = Fixture::start().await;
+    let (client, lease) = (fixture.fleet.client.clone(), fixture.fleet.lease.clone());
+    let outputs = client.create_hidden_collections(&[CollectionSpec::source("t/early")]).await;
+    let output = outputs.unwrap().remove(0);
+    // A worker computes the hidden output, and appends again just after the publication.
+    let (writer, upper) = (lease.open_writer(&output).await.unwrap(), fixture.commit_row().await);
+    let rows = [Row { key: b"key", value: b"stale", diff: 1 }].into_iter().collect();
+    writer.compare_and_append(Timestamp::MIN, upper, vec![(upper.previous(), rows)]).await.unwrap();
+    client.publish_collections(std::slice::from_ref(&output)).await.unwrap();
+    writer.compare_and_append(upper, upper.next(), Vec::new()).await.unwrap();
+    let first_view = list_views(&client).await.unwrap().remove(0);
+    define_views(&lease, &[ViewDefinition { output: (&output).into(), ..first_view }])
+        .await
+        .unwrap();
+
+    fixture.start_cluster().await;
+    wait_until("the view", async || fixture.read_count(&output, ReadTime::Latest).await.is_ok())
+        .await;
+    assert_eq!(fixture.read_count(&output, ReadTime::Latest).await.unwrap(), ["1"]);
 }

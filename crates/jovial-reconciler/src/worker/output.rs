@@ -1,14 +1,11 @@
 //! Appends to the output of a view.
 //!
-//! Invariants:
-//!
-//! - At every readable timestamp, the output equals the view's function of its inputs. Updates that
-//!   another worker has already appended are therefore skipped.
-//! - If a gap ends at the upper, the stored updates sum to nothing, so a successor need not read them.
+//! At every readable timestamp, the output equals the view's function of its inputs. Updates that
+//! another worker has already appended are therefore skipped.
 
 use jovial_client::{
     AppendBatch, AppendError, Collection, CollectionDescription, Error, ErrorKind, Lease,
-    ReadTarget, ReadTime, Result, Rows, Timestamp, WriteHandle,
+    QueryOptions, ReadTarget, ReadTime, Result, Rows, Timestamp, WriteHandle,
 };
 
 use super::dataflow_thread::Updates;
@@ -115,9 +112,11 @@ impl ViewOutput {
     async fn retract_contents(&self, timestamp: Timestamp) -> Result<AppendBatch<'_>> {
         let (client, source) = (self.lease.client(), self.writer.source());
         let mut batch = self.writer.begin_append();
-        if has_contents(&client.describe_collection(source).await?) {
+        if self.upper > Timestamp::MIN {
+            // The upper may be inside the gap that a publication or a forced recovery left.
+            let options = QueryOptions { can_read_gaps: true, ..QueryOptions::default() };
             let time = ReadTime::At(self.upper.previous());
-            let mut contents = client.scan(&[ReadTarget::all(source)], time).await?;
+            let mut contents = client.scan_with(&[ReadTarget::all(source)], time, options).await?;
             while let Some(chunk) = contents.next_chunk().await? {
                 write_rows(&mut batch, timestamp, &chunk.rows, -1).await?;
             }
