@@ -96,6 +96,7 @@ def test_commit_batch_only_with_equal_columns(
     ("fields", "part_count", "expected_message"),
     [
         ({"range": {"start": "b", "end": "a"}}, 1, "range is reversed"),
+        ({"range": {"start": "", "end": ""}}, 1, "end of the range is empty"),
         ({"read_timestamp": 0}, 1, "no read_timestamp"),
         ({"read_timestamp": 1 << 62}, 1, "in the future"),
         ({"key": "k" * 9000}, 1, "key is too large"),

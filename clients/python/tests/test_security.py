@@ -128,3 +128,28 @@ def test_leave_connections_for_other_tenants(secure_cluster: Cluster, tmp_path: 
     with contextlib.ExitStack() as stack:
         assert any(b"max_connections" in open_connection(busy_context) for _ in range(1100))
         assert b"timestamp" in open_connection(other_context)
+
+
+def test_end_listen_when_credential_is_revoked(secure_cluster: Cluster, tmp_path: Path) -> None:
+    revoked, other = (issue_credential(secure_cluster, "tenant:own", tmp_path / n) for n in "ab")
+    tls_directory = secure_cluster.directory / "tls"
+    command = [str(BINARY), "cert", "revoke", revoked, "--ca-dir", tls_directory / "ca"]
+    outputs = [f"--output-dir={path}" for path in tls_directory.glob("session*")]
+    assert outputs
+    deadline = time.monotonic() + 60
+    with jovial.Client(secure_cluster.sessions, tls_directory=revoked, timeout=3) as client:
+        batches = client.listen("own/table")
+        next(batches)
+        subprocess.check_call([*command, *outputs])
+        with pytest.raises(jovial.UnavailableError):
+            for _ in batches:
+                assert time.monotonic() < deadline
+    with jovial.Client(secure_cluster.sessions, tls_directory=other) as client:
+        assert client.describe_collection("own/table").name == "own/table"
+
+
+def test_tenant_drops_view_through_session(tenant_client: jovial.Client) -> None:
+    tenant_client.create_view("own/temporary", cluster="c1", op="union", inputs=["own/table"])
+    tenant_client.drop_view("own/temporary")
+    with pytest.raises(jovial.NotFoundError):
+        tenant_client.drop_view("own/temporary")

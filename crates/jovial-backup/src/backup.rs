@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use fs_err::tokio as fs;
 use jovial_client::{
     Client, Collection, CollectionDescription, CollectionKind, Error, ErrorKind, Lease, Quota,
-    ReadTarget, ReadTime, Timestamp,
+    ReadTarget, ReadTime, Timestamp, split_collection_name,
 };
 use jovial_reconciler::{DefinitionHistory, ViewDefinition};
 
@@ -20,7 +20,7 @@ use crate::checksum::{Contents, scan_stored_rows};
 use crate::cut::{Cut, choose_cut};
 use crate::files::sync_parent_directory;
 use crate::idempotency::CommitTimestamps;
-use crate::import::{is_progress_table, read_import_progress};
+use crate::import::read_import_progress;
 
 pub(crate) fn read_wall_clock() -> Timestamp {
     Timestamp::MIN + SystemTime::UNIX_EPOCH.elapsed().unwrap_or(Duration::ZERO)
@@ -48,9 +48,15 @@ pub async fn create_backup(
     let later_tenants = later_tenants.filter(|it| tenant.is_none_or(|tenant| *it.name == *tenant));
     tenants.extend(later_tenants.map(|entry| (entry.name.to_string(), entry.quota)));
     let mut imports = BTreeMap::new();
-    for (table, _) in cut.collections.extract_if(.., |(table, _)| is_progress_table(table)) {
-        imports.extend(read_import_progress(client, &table, cut.timestamp).await?);
-        cut.hold.downgrade(&table, Timestamp::MAX);
+    for entry in std::mem::take(&mut cut.collections) {
+        let Some(progress) = read_import_progress(client, &entry.0, cut.timestamp).await? else {
+            cut.collections.push(entry);
+            continue;
+        };
+        // A tenant's rows say nothing about another tenant's tables.
+        let tenant = split_collection_name(entry.0.name())?.0;
+        imports.insert(tenant.to_owned(), progress);
+        cut.hold.downgrade(&entry.0, Timestamp::MAX);
     }
     let next_index = AtomicUsize::new(0);
     let parts = (0..CONCURRENCY.min(cut.collections.len())).map(async |part| {
@@ -59,7 +65,9 @@ pub async fn create_backup(
         while let Some(entry) = cut.collections.get(next_index.fetch_add(1, Ordering::Relaxed)) {
             let record = copy_collection(client, &cut, entry, &mut writer).await;
             let mut record = record.with_context(|| format!("cannot back up {}", entry.0))?;
-            record.imports = imports.get(&entry.0.id()).cloned().unwrap_or_default();
+            let progress = imports.get(split_collection_name(&record.name)?.0);
+            record.imports =
+                progress.and_then(|it| it.get(&entry.0.id())).cloned().unwrap_or_default();
             records.push(record);
             cut.hold.downgrade(&entry.0, Timestamp::MAX);
         }

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use jovial_client::{
-    Client, Collection, CollectionDescription, ReadTarget, ReadTime, Result, Rows, RowsBuilder,
-    Timestamp,
+    Client, Collection, CollectionDescription, CollectionKind, QueryOptions, ReadTarget, ReadTime,
+    Result, Rows, RowsBuilder, Timestamp,
 };
 use serde_json::Value;
 
@@ -25,14 +25,18 @@ impl CommitTimestamps {
         since: Timestamp,
         timestamp: Timestamp,
     ) -> Result<Option<Self>> {
-        if table.name().split_once('/').is_none_or(|(_, name)| name != TABLE_NAME) {
+        let has_name = table.name().split_once('/').is_some_and(|(_, name)| name == TABLE_NAME);
+        if !has_name || table.kind() != CollectionKind::Table {
             return Ok(None);
         }
-        let after = description.gaps.iter().map(|(_, end)| *end).fold(since, Ord::max);
+        // Earlier updates are those of a restore. Later ones are commits, also before a lost interval.
+        let after = since.max(description.created_at);
         let mut timestamps = BTreeMap::new();
         if after < timestamp {
             let targets = [ReadTarget::all(table)];
-            let mut scan = client.scan_updates(&targets, after, ReadTime::At(timestamp)).await?;
+            let options = QueryOptions { can_read_gaps: true, ..QueryOptions::default() };
+            let mut scan =
+                client.scan_updates_with(&targets, after, ReadTime::At(timestamp), options).await?;
             while let Some(chunk) = scan.next_chunk().await? {
                 for row in chunk.rows.iter() {
                     let entry = (row.key.to_vec(), row.value.to_vec());

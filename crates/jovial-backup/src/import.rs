@@ -8,13 +8,13 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use jovial_client::{
-    Client, Collection, CollectionId, CollectionSpec, Error, ErrorKind, Lease, ReadTarget,
-    ReadTime, Row, Rows, Snapshot, Timestamp, split_collection_name,
+    Client, Collection, CollectionId, CollectionKind, CollectionSpec, Error, ErrorKind, Lease,
+    ReadTarget, ReadTime, Row, Rows, Snapshot, Timestamp, split_collection_name,
 };
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 
-use crate::checksum::Contents;
+use crate::checksum::{Contents, scan_stored_rows};
 use crate::load::{mark_incomplete, retry_overloaded};
 use crate::row_file::read_batches;
 
@@ -98,30 +98,32 @@ fn decode_row_count(value: &[u8]) -> jovial_client::Result<u64> {
     value.parse().map_err(|_| Error::invalid(format!("malformed import progress: value={value:?}")))
 }
 
-pub(crate) fn is_progress_table(table: &Collection) -> bool {
-    table.name().split_once('/').is_some_and(|(_, name)| name == PROGRESS_TABLE_NAME)
-}
-
 /// Returns, for each table, the number of rows that each of its imports had added at `timestamp`.
+/// Returns `None` unless `collection` is a progress table with no other rows, since a tenant may
+/// have given that name to a collection of its own.
 pub(crate) async fn read_import_progress(
     client: &Client,
-    progress_table: &Collection,
+    collection: &Collection,
     timestamp: Timestamp,
-) -> Result<BTreeMap<CollectionId, BTreeMap<String, u64>>> {
-    let snapshot = client.read(&[ReadTarget::all(progress_table)], ReadTime::At(timestamp)).await?;
+) -> Result<Option<BTreeMap<CollectionId, BTreeMap<String, u64>>>> {
+    let (_, name) = split_collection_name(collection.name())?;
+    if name != PROGRESS_TABLE_NAME || collection.kind() != CollectionKind::Table {
+        return Ok(None);
+    }
     let decode_row = |row: Row<'_>| {
         let (table, import_id) = str::from_utf8(row.key).ok()?.split_once('/')?;
-        Some((
-            CollectionId(table.parse().ok()?),
-            import_id.to_owned(),
-            decode_row_count(row.value).ok()?,
-        ))
+        let row_count = decode_row_count(row.value).ok().filter(|_| row.diff == 1)?;
+        Some((CollectionId(table.parse().ok()?), import_id.to_owned(), row_count))
     };
     let mut imports = BTreeMap::<_, BTreeMap<_, _>>::new();
-    for (table, import_id, row_count) in snapshot.rows(0).filter_map(decode_row) {
-        imports.entry(table).or_default().insert(import_id, row_count);
+    let mut scan = scan_stored_rows(client, collection, timestamp, false).await?;
+    while let Some(chunk) = scan.next_chunk().await? {
+        for row in chunk.rows.iter() {
+            let Some((table, import_id, row_count)) = decode_row(row) else { return Ok(None) };
+            imports.entry(table).or_default().insert(import_id, row_count);
+        }
     }
-    Ok(imports)
+    Ok(Some(imports))
 }
 
 /// Records `imports`, from [`read_import_progress`], for `table`, which is not published yet.

@@ -14,6 +14,7 @@ mod limits;
 mod metrics;
 mod registry;
 mod session;
+mod slots;
 mod transport;
 
 use std::sync::Arc;

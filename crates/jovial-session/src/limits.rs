@@ -25,8 +25,14 @@ pub const PAGE_BYTES: usize = 256 << 10;
 pub const MAX_CONNECTIONS: usize = 4096;
 /// The most listens, and reads of several pages, in progress.
 pub const MAX_STREAMS: usize = 1024;
-/// The most lists of collections or views in progress, each of which is in memory whole.
+/// A listen counts as one stream for each this many partitions, since it buffers pages of each.
+pub const PARTITIONS_PER_STREAM: usize = 3;
+/// The most lists of collections or views that run or wait.
 pub const MAX_LISTINGS: usize = 64;
+/// The most lists of collections that are being built, each of which is in memory whole.
+pub const MAX_RUNNING_LISTINGS: usize = 2;
+/// The most calls on views that run, each of which reads every definition.
+pub const MAX_RUNNING_VIEW_CALLS: usize = 8;
 /// The most holds, and separately the most reservations.
 pub const MAX_HANDLES: usize = 16_384;
 /// One tenant's credentials can take this fraction of each capacity.

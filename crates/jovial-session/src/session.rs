@@ -12,10 +12,12 @@ use tokio_util::task::TaskTracker;
 use crate::backlog::Backlog;
 use crate::budget::{Budget, Permit};
 use crate::limits::{
-    CALLER_TIMEOUT, MAX_LISTINGS, MAX_READ_STATE_BYTES, MAX_SCAN_BYTES, MAX_STREAMS,
-    MAX_UNSENT_RESPONSE_BYTES, MAX_WRITE_STATE_BYTES,
+    CALLER_TIMEOUT, MAX_LISTINGS, MAX_READ_STATE_BYTES, MAX_RUNNING_LISTINGS,
+    MAX_RUNNING_VIEW_CALLS, MAX_SCAN_BYTES, MAX_STREAMS, MAX_UNSENT_RESPONSE_BYTES,
+    MAX_WRITE_STATE_BYTES,
 };
 use crate::registry::Registry;
+use crate::slots::Slots;
 use crate::{SessionOptions, idempotency};
 
 /// Longer than a reservation lasts in the store.
@@ -34,6 +36,8 @@ pub struct Session {
     pub reservations: Registry<Reservation>,
     pub streams: Budget,
     pub listings: Budget,
+    pub listing_slots: Slots,
+    pub view_slots: Slots,
     pub read_state: Budget,
     pub write_state: Budget,
     pub scan_pages: Budget,
@@ -54,6 +58,8 @@ impl Session {
             reservations: Registry::new("max_reservations", RESERVATION_TIMEOUT),
             streams: Budget::new("max_streams", MAX_STREAMS),
             listings: Budget::new("max_listings", MAX_LISTINGS),
+            listing_slots: Slots::new("listings", MAX_RUNNING_LISTINGS),
+            view_slots: Slots::new("calls on views", MAX_RUNNING_VIEW_CALLS),
             read_state: Budget::new("max_read_state_bytes", MAX_READ_STATE_BYTES),
             write_state: Budget::new("max_write_state_bytes", MAX_WRITE_STATE_BYTES),
             scan_pages: Budget::new("max_scan_bytes", MAX_SCAN_BYTES),

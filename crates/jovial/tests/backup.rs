@@ -252,9 +252,12 @@ async fn back_up_a_table_that_moves() {
     assert_ne!(partitions[0], partitions[1]);
     let move_table = async |index: u64| {
         let destination = partitions[index as usize % 2].0.to_string();
-        let mut command = cluster.create_command(&["collection", "move", "acme/orders"]);
-        command.args(["--to", &destination]);
-        tokio::task::spawn_blocking(|| run_command(command, "")).await.unwrap().expect_success();
+        let mut command =
+            cluster.spawn(&["collection", "move", "acme/orders", "--to", &destination]);
+        while command.child.try_wait().unwrap().is_none() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        assert!(command.wait_for_exit().success());
     };
     let check = async |backup: Backup| {
         backup.verify_rows().await.unwrap();
@@ -277,6 +280,17 @@ fn restore_a_count_beyond_64_bits() {
     cluster.run_with_input(&["read", "copy/orders"], "").expect_error("invalid");
     (0..2).for_each(|_| add_count("copy/orders", -i64::MAX));
     assert_eq!(cluster.run(&["read", "copy/orders"])[0]["rows"][0]["count"], 7);
+}
+
+#[test]
+fn back_up_collections_of_tenants_that_have_reserved_names() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    cluster.run(&["collection", "create", "a/_imports", "a/_idempotency", "--kind", "source"]);
+    cluster.run(&["collection", "create", "b/_imports"]);
+    cluster.commit_row("b/_imports", "coffee", "Brazil");
+    assert_eq!(cluster.run(&["backup", &files.get_path("backup")])[0]["collection_count"], 3);
+    cluster.run(&["restore", &files.get_path("backup"), "--tenant", "b", "--as", "copy"]);
+    assert_eq!(cluster.read_keys("copy/_imports"), ["coffee"]);
 }
 
 fn build_rows(key: &str) -> Rows {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use jovial_api as api;
 use jovial_client::{Collection, CollectionSpec, ReadTarget, ReadTime};
+use jovial_cluster::Signal;
 use jovial_services_bench::Fleet;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -225,4 +226,87 @@ async fn end_reservations_of_killed_session() {
     fleet.cluster.services[index].kill();
     let (lease, targets) = (fleet.lease.with_timeout(2 * TIMEOUT), [ReadTarget::all(&table)]);
     timeout(TIMEOUT, lease.reserve(&targets)).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn raise_retention_of_key_table_with_that_of_keys() {
+    let (mut fleet, _) = start_store().await;
+    let spec = CollectionSpec::table("t/_idempotency").with_retention(Duration::from_secs(1));
+    let table = fleet.client.create_collections(&[spec]).await.unwrap().remove(0);
+    fleet.spawn_session(&["--idempotency-retention", "1h"]).await.unwrap();
+    let wait = async {
+        while fleet.client.describe_collection(&table).await.unwrap().retention.as_secs() != 7200 {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    timeout(TIMEOUT, wait).await.unwrap();
+}
+
+#[tokio::test]
+async fn end_listen_of_session_that_cannot_reach_store() {
+    let (mut fleet, _) = start_store().await;
+    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    let targets = vec![api::Target { collection: "t/table".into(), ..Default::default() }];
+    let request = api::ListenRequest { targets, ..Default::default() };
+    let mut listen = session.listen(request).await.unwrap().into_inner();
+    assert!(listen.message().await.unwrap().unwrap().upper.is_some());
+    // Its sockets stay open and silent, as behind a partition.
+    fleet.cluster.nodes[0].send_signal(Signal::SIGSTOP);
+    let wait_for_error = async {
+        loop {
+            match listen.message().await {
+                Ok(message) => assert!(message.is_some(), "the listen ended with OK"),
+                Err(status) => return status,
+            }
+        }
+    };
+    let status = timeout(TIMEOUT, wait_for_error).await.unwrap();
+    assert_eq!(status.metadata().get("jovial-error-kind").unwrap(), "unavailable", "{status}");
+}
+
+#[tokio::test]
+async fn serve_with_more_connections_than_descriptors() {
+    const DESCRIPTOR_LIMIT: usize = 128;
+    let (mut fleet, _) = start_store().await;
+    let (index, _) = fleet.spawn_session(&[]).await.unwrap();
+    let process = &mut fleet.cluster.services[index];
+    let script = format!("ulimit -n {DESCRIPTOR_LIMIT} && exec \"$@\"");
+    process.kill();
+    process.spec.argv.splice(..0, ["sh", "-c", &script, "sh"].map(String::from));
+    process.restart().unwrap();
+    let address = process.spec.address.clone().unwrap();
+    let mut session = jovial_services_bench::connect_session(&address).unwrap();
+    let connect = async {
+        while session.commit(create_commit("first", 1)).await.is_err() {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    timeout(TIMEOUT, connect).await.unwrap();
+    let connect = |_| std::net::TcpStream::connect(&address).unwrap();
+    let _sockets: Vec<_> = (0..DESCRIPTOR_LIMIT + 10).map(connect).collect();
+    session.commit(create_commit("second", 1)).await.unwrap();
+    let mut later_session = jovial_services_bench::connect_session(&address).unwrap();
+    timeout(TIMEOUT, later_session.commit(create_commit("third", 1))).await.unwrap().unwrap();
+    let log = std::fs::read_to_string(&process.spec.log).unwrap();
+    assert!(!log.contains("Too many open files"), "{log}");
+}
+
+#[tokio::test]
+async fn count_listen_by_its_partitions() {
+    let mut fleet = Fleet::start(Path::new(env!("CARGO_BIN_EXE_jovial")), 3).await.unwrap();
+    let specs: Vec<_> = (0..24).map(|index| CollectionSpec::table(format!("t{index}/t"))).collect();
+    let tables = fleet.client.create_collections(&specs).await.unwrap();
+    let partitions: std::collections::BTreeSet<_> =
+        tables.iter().map(Collection::partition).collect();
+    assert!(partitions.len() > 3, "{partitions:?}");
+    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    let targets =
+        specs.into_iter().map(|spec| api::Target { collection: spec.name, ..Default::default() });
+    let request = api::ListenRequest { targets: targets.collect(), ..Default::default() };
+    let mut listens = Vec::new();
+    for _ in 0..1024 / partitions.len().div_ceil(3) {
+        listens.push(session.listen(request.clone()).await.unwrap());
+    }
+    let status = session.listen(request).await.unwrap_err();
+    assert!(status.message().contains("max_streams"), "{status}");
 }

@@ -3,15 +3,17 @@
 use std::time::Duration;
 
 use jovial_api as api;
-use jovial_client::{
-    Collection, CollectionKind, CollectionSpec, Error, Result, split_collection_name,
-};
+use jovial_client::limits::MAX_METADATA_BYTES;
+use jovial_client::{CollectionKind, CollectionSpec, Error, Result, split_collection_name};
 use jovial_reconciler::ViewSpec;
 
 use super::{check_entry_count, retry_stale_names};
 use crate::access::Caller;
 use crate::limits::MAX_CHANGED_COLLECTIONS;
 use crate::session::{Session, translate_fenced};
+
+/// The memory of a description in flight: its metadata in the store's frames and in the response.
+const DESCRIPTION_BYTES: usize = 4 * MAX_METADATA_BYTES;
 
 impl Session {
     pub async fn create_collections(
@@ -58,11 +60,12 @@ impl Session {
     ) -> Result<api::ListCollectionsResponse> {
         let tenant = caller.authorize_listing(&request.tenant)?;
         let _permit = self.listings.take_units(caller, 1)?;
-        let mut collections = self.client.list_collections(tenant).await?;
-        collections.retain(|collection| caller.authorize_collection(collection.name()).is_ok());
-        let collections = collections.iter().map(|collection| api::Collection {
-            name: collection.name().to_owned(),
-            kind: to_api_kind(collection),
+        let _slot = self.listing_slots.wait_for_slot(self.client.timeout()).await?;
+        let mut entries = self.client.list_catalog_entries(tenant).await?;
+        entries.retain(|entry| caller.authorize_collection(&entry.name).is_ok());
+        let collections = entries.into_iter().map(|entry| api::Collection {
+            name: entry.name.to_string(),
+            kind: to_api_kind(entry.kind),
         });
         Ok(api::ListCollectionsResponse { collections: collections.collect() })
     }
@@ -72,12 +75,13 @@ impl Session {
         caller: &Caller,
         request: api::DescribeCollectionRequest,
     ) -> Result<api::DescribeCollectionResponse> {
+        let _permit = self.read_state.take_units(caller, DESCRIPTION_BYTES)?;
         let collection =
             self.resolve_current_collections(caller, &[&request.name]).await?.remove(0);
         let description = self.client.describe_collection(&collection).await?;
         Ok(api::DescribeCollectionResponse {
             name: request.name,
-            kind: to_api_kind(&collection),
+            kind: to_api_kind(collection.kind()),
             since: description.since.0,
             upper: description.upper.0,
             retention_ms: description.retention.as_millis().try_into().unwrap_or(u64::MAX),
@@ -113,8 +117,11 @@ impl Session {
         let api::CreateViewRequest { name, cluster, op, inputs } = request;
         let specs = [ViewSpec { name, cluster, plan: op, inputs }];
         let (lease, workload) = (self.get_lease().await?, self.options.workload.clone());
-        let create =
-            async move { jovial_reconciler::create_views(&lease, &*workload, &specs).await };
+        let slot = self.view_slots.wait_for_slot(self.client.timeout()).await?;
+        let create = async move {
+            let _slot = slot;
+            jovial_reconciler::create_views(&lease, &*workload, &specs).await
+        };
         self.run_to_completion(caller, permit, create).await.map_err(translate_fenced)?;
         Ok(api::CreateViewResponse {})
     }
@@ -127,7 +134,11 @@ impl Session {
         caller.authorize_collection(&request.name)?;
         let lease = self.get_lease().await?;
         let permit = self.take_name_memory(caller, std::slice::from_ref(&request.name))?;
-        let remove = async move { jovial_reconciler::drop_view(&lease, &request.name).await };
+        let slot = self.view_slots.wait_for_slot(self.client.timeout()).await?;
+        let remove = async move {
+            let _slot = slot;
+            jovial_reconciler::drop_view(&lease, &request.name).await
+        };
         self.run_to_completion(caller, permit, remove).await.map_err(translate_fenced)?;
         Ok(api::DropViewResponse {})
     }
@@ -139,6 +150,7 @@ impl Session {
     ) -> Result<api::ListViewsResponse> {
         let tenant = caller.authorize_listing(&request.tenant)?;
         let _permit = self.listings.take_units(caller, 1)?;
+        let _slot = self.view_slots.wait_for_slot(self.client.timeout()).await?;
         let mut views = jovial_reconciler::list_views(&self.client).await?;
         views.retain(|view| {
             let name = split_collection_name(&view.output.name);
@@ -154,8 +166,8 @@ impl Session {
     }
 }
 
-fn to_api_kind(collection: &Collection) -> i32 {
-    match collection.kind() {
+fn to_api_kind(kind: CollectionKind) -> i32 {
+    match kind {
         CollectionKind::Table => api::CollectionKind::Table.into(),
         CollectionKind::Source => api::CollectionKind::Source.into(),
     }

@@ -16,7 +16,10 @@ use super::{
 };
 use crate::access::Caller;
 use crate::budget::Permit;
-use crate::limits::{MAX_TARGETS, PAGE_BYTES, TARGET_OVERHEAD_BYTES};
+use crate::limits::{
+    MAX_STREAMS, MAX_TARGETS, PAGE_BYTES, PARTITIONS_PER_STREAM, TARGET_OVERHEAD_BYTES,
+    TENANT_SHARE_DIVISOR,
+};
 use crate::session::{Session, translate_fenced};
 
 const TARGET_COPY_COUNT: usize = 3;
@@ -82,7 +85,7 @@ impl Session {
             let _permit = &page_permit;
             to_response(page)
         }));
-        self.spawn_stream(caller, None, responses)
+        Ok(self.spawn_stream(caller, self.streams.take_units(caller, 1)?, None, responses))
     }
 
     pub async fn listen(
@@ -101,14 +104,19 @@ impl Session {
             self.resolve_current_collections(caller, &names).await?,
         )?;
         let permit = self.take_target_memory(caller, &targets)?;
+        let stream_count = count_partitions(&targets).div_ceil(PARTITIONS_PER_STREAM);
+        let stream_permit = self
+            .streams
+            .take_units(caller, stream_count.min(MAX_STREAMS / TENANT_SHARE_DIVISOR))?;
         let (lease, as_batches) = (self.get_lease().await?, request.as_batches);
         let options =
             ListenOptions { history_version: request.history_version, ..ListenOptions::default() };
         let mut listen =
             lease.listen_with(&targets, start, options).await.map_err(translate_fenced)?;
         let prefetch_bytes = PREFETCH_PAGE_COUNT * count_page_bytes(&targets);
-        self.spawn_stream(
+        Ok(self.spawn_stream(
             caller,
+            stream_permit,
             Some(prefetch_bytes),
             async_stream::try_stream! {
                 let _permit = permit;
@@ -128,7 +136,7 @@ impl Session {
                     }
                 }
             },
-        )
+        ))
     }
 
     /// Takes the memory of `targets`, of which the library and its requests keep several copies.
@@ -153,8 +161,11 @@ async fn receive_batch(lease: &Lease, listen: &mut Listen) -> Result<ListenBatch
 
 /// Returns the size of one page from each partition of `targets`.
 fn count_page_bytes(targets: &[ReadTarget]) -> usize {
-    let partitions: HashSet<_> = targets.iter().map(|it| it.collection.partition()).collect();
-    partitions.len().min(MAX_COUNTED_PARTITIONS) * PAGE_BYTES
+    count_partitions(targets).min(MAX_COUNTED_PARTITIONS) * PAGE_BYTES
+}
+
+fn count_partitions(targets: &[ReadTarget]) -> usize {
+    targets.iter().map(|target| target.collection.partition()).collect::<HashSet<_>>().len()
 }
 
 /// Returns the collection of each target.

@@ -12,6 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::access::Caller;
 use crate::backlog::Backlog;
+use crate::budget::Permit;
 use crate::limits::{CALLER_TIMEOUT, MAX_UNSENT_RESPONSE_BYTES};
 use crate::session::{Session, translate_fenced};
 
@@ -29,10 +30,10 @@ impl Session {
     pub(super) fn spawn_stream<T: Send + 'static>(
         &self,
         caller: &Caller,
+        permit: Permit,
         prefetch_bytes: Option<usize>,
         source: impl Stream<Item = Result<T>> + Send + 'static,
-    ) -> Result<ResponseStream<T>> {
-        let permit = self.streams.take_units(caller, 1)?;
+    ) -> ResponseStream<T> {
         let (sender, mut receiver) = mpsc::channel(1);
         let (backlog, caller) = (self.listen_backlog.clone(), caller.clone());
         let forward = async move {
@@ -56,7 +57,7 @@ impl Session {
             let result = task.await.ok().flatten();
             result.unwrap_or_else(|| Err(describe_interruption("the session is stopping")))?;
         };
-        Ok(messages.boxed())
+        messages.boxed()
     }
 }
 

@@ -5,14 +5,14 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use jovial_client::{
-    Client, Collection, CollectionSpec, Error, ErrorKind, KeyRange, Lease, ReadTarget, ReadTime,
-    Result, Row, Timestamp,
+    Client, Collection, CollectionKind, CollectionSpec, Error, ErrorKind, KeyRange, Lease,
+    ReadTarget, ReadTime, Result, Row, Timestamp,
 };
 use jovial_reconciler::{SYSTEM_TENANT, ensure_table};
 use tokio::sync::watch;
 
 use super::age::{AgeIndex, get_tick_interval};
-use super::{Record, TABLE_NAME};
+use super::{Record, TABLE_NAME, get_history_retention};
 
 /// The session that wins this role removes the expired keys.
 const EXPIRY_ROLE: &str = "session/idempotency";
@@ -44,7 +44,12 @@ async fn advance_cutoff(
     cutoffs: watch::Sender<Timestamp>,
 ) -> Infallible {
     let (mut previous_tick, mut has_key_tables) = (None, false);
+    let mut has_raised_retentions = false;
     loop {
+        has_raised_retentions = has_raised_retentions
+            || (raise_retentions(lease.client(), get_history_retention(retention)).await)
+                .inspect_err(|error| tracing::warn!(%error, "cannot raise the retention of idempotency tables"))
+                .is_ok();
         tokio::time::sleep(get_tick_interval(retention)).await;
         has_key_tables = has_key_tables || !list_key_tables(lease.client()).await.is_empty();
         if !has_key_tables {
@@ -60,6 +65,21 @@ async fn advance_cutoff(
             Err(error) => tracing::warn!(%error, "cannot record the ages of idempotency keys"),
         }
     }
+}
+
+/// Gives at least `retention` to the tables that were created while keys had a shorter one.
+async fn raise_retentions(client: &Client, retention: Duration) -> Result<()> {
+    let entries = client.list_catalog_entries(None).await?.into_iter();
+    let entries = entries.filter(|entry| is_key_table(&entry.name) && entry.retention < retention);
+    let ids: Vec<_> = entries.map(|entry| entry.id).collect();
+    for table in client.find_collections(&ids).await?.into_iter().flatten() {
+        client.set_retention(&table, retention).await?;
+    }
+    Ok(())
+}
+
+fn is_key_table(name: &str) -> bool {
+    name.split_once('/').is_some_and(|(_, name)| name == TABLE_NAME)
 }
 
 /// Applies [`AgeIndex::record_tick`] to the stored index. Returns the tick and the cutoff.
@@ -102,8 +122,7 @@ async fn list_key_tables(client: &Client) -> Vec<Collection> {
         tracing::warn!(%error, "cannot list the tables of idempotency keys");
         Vec::new()
     });
-    collections
-        .retain(|table| table.name().split_once('/').is_some_and(|name| name.1 == TABLE_NAME));
+    collections.retain(|table| table.kind() == CollectionKind::Table && is_key_table(table.name()));
     collections
 }
 

@@ -15,9 +15,11 @@
 mod age;
 mod expiry;
 
+use std::time::Duration;
+
 use jovial_client::{
-    CollectionSpec, Error, ErrorKind, Lease, ReadTarget, ReadTime, Result, Snapshot, Timestamp,
-    Transaction, split_collection_name, validate_name,
+    CollectionSpec, Error, ErrorKind, Lease, QueryOptions, ReadTarget, ReadTime, Result, Snapshot,
+    Timestamp, Transaction, split_collection_name, validate_name,
 };
 use jovial_reconciler::ensure_table;
 use serde::{Deserialize, Serialize};
@@ -28,6 +30,11 @@ use crate::session::Session;
 
 /// The name of the table within each tenant.
 pub const TABLE_NAME: &str = "_idempotency";
+
+/// Returns the retention of a table whose keys are kept for `key_retention`.
+fn get_history_retention(key_retention: Duration) -> Duration {
+    key_retention.saturating_mul(2)
+}
 
 /// The value of a key's row. The tag is the format's version.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -87,7 +94,7 @@ impl IdempotencyKey {
         })?;
         attempt_id.map_or(Ok(()), |attempt_id| validate_name("attempt_id", attempt_id))?;
         caller.authorize_tenant(tenant)?;
-        let history = session.options.idempotency_retention.saturating_mul(2);
+        let history = get_history_retention(session.options.idempotency_retention);
         let spec = CollectionSpec::table(format!("{tenant}/{TABLE_NAME}")).with_retention(history);
         let table = ensure_table(&session.client, spec).await?;
         let row_keys = [Some(key.to_owned()), attempt_id.map(|id| format!("{key}\0{id}"))];
@@ -124,8 +131,11 @@ impl IdempotencyKey {
         };
         let read_first_chunk = async {
             let (client, targets) = (self.lease.client(), &self.targets[..1]);
-            let mut scan =
-                client.scan_updates(targets, read_timestamp, ReadTime::At(through)).await?;
+            // The update is intact even if a forced recovery has lost later ones.
+            let options = QueryOptions { can_read_gaps: true, ..QueryOptions::default() };
+            let mut scan = client
+                .scan_updates_with(targets, read_timestamp, ReadTime::At(through), options)
+                .await?;
             scan.next_chunk().await
         };
         match read_first_chunk.await {

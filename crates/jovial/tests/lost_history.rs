@@ -1,0 +1,139 @@
+//! Views, idempotency keys and listens across a forced recovery that loses acknowledged writes.
+
+mod common;
+
+use std::path::Path;
+use std::time::Duration;
+
+use common::{TIMEOUT, create_command, run_command, wait_until};
+use jovial_api as api;
+use jovial_client::{
+    Client, Collection, CollectionSpec, ErrorKind, LeaseOptions, ListenOptions, ListenStart,
+    OwnerKind, ReadTarget, ReadTime, Result, Timestamp,
+};
+use jovial_services::{OperatorWorkload, ViewSpec, create_views};
+use jovial_services_bench::{Fleet, SessionStub};
+
+async fn start_fleet() -> Fleet {
+    let mut fleet = Fleet::start(Path::new(common::EXECUTABLE), 3).await.unwrap();
+    fleet.client = fleet.client.with_timeout(TIMEOUT);
+    fleet.lease = fleet.lease.with_timeout(TIMEOUT);
+    fleet
+}
+
+fn run_jovial(fleet: &Fleet, arguments: &[&str]) -> common::Finished {
+    let mut command = create_command(arguments);
+    command.env("JOVIAL_STORE", fleet.cluster.addresses().join(","));
+    run_command(command, "")
+}
+
+/// Kills node 0 once it has every write so far.
+fn kill_survivor(fleet: &mut Fleet) {
+    let list_applied = |index| {
+        let replicas = fleet.cluster.get_node_status(index).unwrap().replicas;
+        Vec::from_iter(replicas.into_iter().map(|replica| replica.applied_index))
+    };
+    let others = [list_applied(1), list_applied(2)];
+    wait_until("node 0 to catch up", || {
+        let own = list_applied(0);
+        others.iter().all(|other| own.iter().zip(other).all(|(own, other)| own >= other))
+    });
+    fleet.cluster.nodes[0].kill();
+}
+
+/// Wipes nodes 1 and 2, and rebuilds the store from node 0.
+fn recover_from_survivor(fleet: &mut Fleet) {
+    for node in &mut fleet.cluster.nodes[1..] {
+        node.kill();
+        std::fs::remove_dir_all(node.spec.data_dir.as_ref().unwrap()).unwrap();
+    }
+    fleet.cluster.nodes.iter_mut().for_each(|node| node.restart().unwrap());
+    wait_until("the nodes to start", || {
+        (0..3).all(|index| fleet.cluster.get_node_status(index).is_ok_and(|it| it.node.is_some()))
+    });
+    run_jovial(fleet, &["recover", "quorum", "--accept-risk"]).expect_success();
+}
+
+async fn commit_key(session: &mut SessionStub, key: &str) -> api::CommitResponse {
+    let write =
+        api::Write { table: "t/input".into(), key: key.to_owned().into(), ..<_>::default() };
+    let request = api::CommitRequest {
+        writes: vec![write],
+        idempotency_key: Some(format!("t/{key}")),
+        ..Default::default()
+    };
+    let commit = async {
+        loop {
+            match session.commit(request.clone()).await {
+                Ok(response) => return response.into_inner(),
+                Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
+            }
+        }
+    };
+    tokio::time::timeout(TIMEOUT, commit).await.unwrap()
+}
+
+async fn read_keys(client: &Client, view: &Collection, time: ReadTime) -> Result<Vec<String>> {
+    let snapshot = client.read(&[ReadTarget::all(view)], time).await?;
+    assert!(snapshot.rows(0).all(|row| row.diff == 1), "{snapshot:?}");
+    Ok(snapshot.rows(0).map(|row| String::from_utf8_lossy(row.key).into()).collect())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recompute_views_and_keep_timestamps_of_keys() {
+    let mut fleet = start_fleet().await;
+    let client = fleet.client.clone();
+    client.create_collections(&[CollectionSpec::table("t/input")]).await.unwrap();
+    for (name, input) in [("t/first", "t/input"), ("t/second", "t/first")] {
+        let (cluster, plan, inputs) = ("c1".into(), "union".into(), vec![input.into()]);
+        let spec = ViewSpec { name: name.into(), cluster, plan, inputs };
+        create_views(&fleet.lease, &OperatorWorkload, &[spec]).await.unwrap();
+    }
+    let view = client.resolve_collection("t/second").await.unwrap();
+    client.set_retention(&view, 10 * TIMEOUT).await.unwrap();
+    fleet.spawn_controller("c1", &[]).unwrap();
+    fleet.spawn_worker("c1").unwrap();
+    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    let kept = commit_key(&mut session, "kept").await;
+    assert_eq!(read_keys(&client, &view, ReadTime::Latest).await.unwrap(), ["kept"]);
+    kill_survivor(&mut fleet);
+    let lost_at = ReadTime::At(Timestamp(commit_key(&mut session, "lost").await.timestamp));
+    assert_eq!(read_keys(&client, &view, lost_at).await.unwrap(), ["kept", "lost"]);
+    recover_from_survivor(&mut fleet);
+
+    commit_key(&mut session, "later").await;
+    assert_eq!(read_keys(&client, &view, ReadTime::Latest).await.unwrap(), ["kept", "later"]);
+    assert_eq!(read_keys(&client, &view, lost_at).await.unwrap_err().kind, ErrorKind::Compacted);
+    let repeated = commit_key(&mut session, "kept").await;
+    assert_eq!((repeated.timestamp, repeated.is_duplicate), (kept.timestamp, true));
+
+    let backup = fleet.cluster.directory().join("backup").display().to_string();
+    run_jovial(&fleet, &["backup", &backup]).expect_success();
+    run_jovial(&fleet, &["restore", &backup, "--tenant", "t", "--as", "copy"]).expect_success();
+    let query = api::GetOutcomeRequest { idempotency_key: "copy/kept".into(), attempt_id: None };
+    assert_eq!(session.get_outcome(query).await.unwrap().into_inner().timestamp, kept.timestamp);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_listen_from_lost_offset() {
+    let mut fleet = start_fleet().await;
+    let client = fleet.client.clone();
+    let spec = CollectionSpec::source("t/offsets").with_retention(10 * TIMEOUT);
+    let source = client.create_collections(&[spec]).await.unwrap().remove(0);
+    let writer = fleet.lease.open_writer(&source).await.unwrap();
+    writer.compare_and_append(Timestamp::MIN, Timestamp(5), Vec::new()).await.unwrap();
+    kill_survivor(&mut fleet);
+    writer.compare_and_append(Timestamp(5), Timestamp(10), Vec::new()).await.unwrap();
+    recover_from_survivor(&mut fleet);
+
+    let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "test")).await.unwrap();
+    let writer = lease.open_writer(&source).await.unwrap();
+    writer.compare_and_append(Timestamp(5), Timestamp(20), Vec::new()).await.unwrap();
+    let (targets, start) = ([ReadTarget::all(&source)], ListenStart::resume_at(Timestamp(10)));
+    let mut listen = lease.listen(&targets, start).await.unwrap();
+    assert_eq!(listen.next_batch().await.unwrap_err().kind, ErrorKind::Compacted);
+    let history_version = client.describe_collection(&source).await.unwrap().history_version();
+    let options = ListenOptions { history_version, ..ListenOptions::default() };
+    let mut listen = lease.listen_with(&targets, start, options).await.unwrap();
+    assert_eq!(listen.next_batch().await.unwrap().upper, Timestamp(20));
+}
