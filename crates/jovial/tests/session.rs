@@ -303,9 +303,11 @@ async fn count_listen_by_its_partitions() {
     let targets =
         specs.into_iter().map(|spec| api::Target { collection: spec.name, ..Default::default() });
     let request = api::ListenRequest { targets: targets.collect(), ..Default::default() };
-    let mut listens = Vec::new();
+    let mut listens = JoinSet::new();
     for _ in 0..1024 / partitions.len().div_ceil(3) {
-        listens.push(session.listen(request.clone()).await.unwrap());
+        let mut listen = session.listen(request.clone()).await.unwrap().into_inner();
+        // The client's HTTP/2 library closes a connection that has many unread frames.
+        listens.spawn(async move { while let Ok(Some(_)) = listen.message().await {} });
     }
     let status = session.listen(request).await.unwrap_err();
     assert!(status.message().contains("max_streams"), "{status}");
