@@ -133,7 +133,7 @@ def test_leave_connections_for_other_tenants(secure_cluster: Cluster, tmp_path: 
 def test_end_listen_when_credential_is_revoked(secure_cluster: Cluster, tmp_path: Path) -> None:
     revoked, other = (issue_credential(secure_cluster, "tenant:own", tmp_path / n) for n in "ab")
     tls_directory = secure_cluster.directory / "tls"
-    command = [str(BINARY), "cert", "revoke", revoked, "--ca-dir", tls_directory / "ca"]
+    command = [str(BINARY), "cert", "revoke", str(revoked), f"--ca-dir={tls_directory}/ca"]
     outputs = [f"--output-dir={path}" for path in tls_directory.glob("session*")]
     assert outputs
     deadline = time.monotonic() + 60

@@ -312,3 +312,14 @@ async fn count_listen_by_its_partitions() {
     let status = session.listen(request).await.unwrap_err();
     assert!(status.message().contains("max_streams"), "{status}");
 }
+
+#[tokio::test]
+async fn report_no_conflict_for_commit_without_conditions() {
+    let (mut fleet, _) = start_store().await;
+    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    session.commit(create_commit("first", 1)).await.unwrap();
+    let keys = fleet.client.resolve_collection("t/_idempotency").await.unwrap();
+    // The turn makes the precondition on the unused key conflict.
+    let _reservation = fleet.lease.reserve(&[ReadTarget::all(&keys)]).await.unwrap();
+    assert!(!session.commit(create_commit("second", 1)).await.unwrap().into_inner().is_duplicate);
+}

@@ -2,12 +2,14 @@
 
 use std::collections::HashMap;
 use std::pin::pin;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use jovial_api as api;
 use jovial_client::limits::{MAX_FRAME_BYTES, MAX_PRECONDITIONS, MAX_TRANSACTION_COLLECTIONS};
 use jovial_client::{Collection, CollectionKind, Error, ErrorKind, Result, Timestamp, Transaction};
+use tokio::time::Instant;
 
 use super::{count_key_bytes, retry_stale_names, to_key_range};
 use crate::access::Caller;
@@ -16,6 +18,8 @@ use crate::idempotency::{IdempotencyKey, KeyState};
 use crate::limits::{MAX_WRITE_STATE_BYTES, TARGET_OVERHEAD_BYTES, TENANT_SHARE_DIVISOR};
 use crate::session::{Session, translate_fenced};
 
+const KEY_CONFLICT_DELAY: Duration = Duration::from_millis(10);
+
 impl Session {
     pub async fn commit(
         &self,
@@ -23,14 +27,29 @@ impl Session {
         request: api::CommitRequest,
     ) -> Result<api::CommitResponse> {
         let _permit = self.take_part_memory(caller, &request)?;
-        retry_stale_names(|| async {
+        let attempt_commit = || async {
             let mut commit = PendingCommit::begin(self, caller, true).await?;
             match commit.add_part(&request).await? {
                 Some(duplicate) => Ok(duplicate),
                 None => commit.finish().await,
             }
-        })
-        .await
+        };
+        let has_conditions =
+            !(request.preconditions.is_empty() && request.metadata_versions.is_empty());
+        let started_at = Instant::now();
+        loop {
+            match retry_stale_names(attempt_commit).await {
+                Err(error)
+                    if is_key_conflict(&error, has_conditions)
+                        && started_at.elapsed() < self.client.timeout() =>
+                {
+                    tokio::time::sleep(KEY_CONFLICT_DELAY).await
+                }
+                result => {
+                    return result.map_err(|error| translate_key_conflict(error, has_conditions));
+                }
+            }
+        }
     }
 
     /// Stages each part as it arrives, so the session buffers one chunk whatever the total size.
@@ -50,9 +69,13 @@ impl Session {
             }
             if is_last {
                 // The stream may have outlasted the history in which the key is checked.
+                let has_conditions = commit.precondition_count + commit.metadata_version_count > 0;
                 return match commit.read_key_state().await? {
                     Some(duplicate) => Ok(duplicate),
-                    None => commit.finish().await,
+                    None => commit
+                        .finish()
+                        .await
+                        .map_err(|error| translate_key_conflict(error, has_conditions)),
                 };
             }
             commit.transaction.stage().await.map_err(translate_fenced)?;
@@ -213,6 +236,12 @@ impl<'a> PendingCommit<'a> {
                 return Err(Error::invalid(message));
             }
             let range = to_key_range(key, range)?;
+            // It selects no key, so it would always hold.
+            if range.end.as_ref().is_some_and(Bytes::is_empty) {
+                return Err(Error::invalid(
+                    "the end of the range is empty: omit it for no upper bound",
+                ));
+            }
             key_bytes += count_key_bytes(&range);
             let (table, read_timestamp) = (&self.collections[table], Timestamp(*read_timestamp));
             self.transaction.require_unchanged(table, range, read_timestamp);
@@ -261,6 +290,20 @@ impl<'a> PendingCommit<'a> {
             }
             (Err(error), _) => Err(translate_fenced(error)),
         }
+    }
+}
+
+/// Returns whether only the precondition on an unused idempotency key can have caused `error`. It
+/// can conflict with an attempt that is later aborted, such as the commit's own before a move.
+fn is_key_conflict(error: &Error, has_conditions: bool) -> bool {
+    error.kind == ErrorKind::Conflict && !has_conditions
+}
+
+/// A caller that gave no condition has nothing to read again, and only needs to retry.
+fn translate_key_conflict(error: Error, has_conditions: bool) -> Error {
+    match is_key_conflict(&error, has_conditions) {
+        true => Error { kind: ErrorKind::Unavailable, ..error },
+        false => error,
     }
 }
 

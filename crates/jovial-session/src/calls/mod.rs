@@ -90,10 +90,6 @@ fn to_key_range(key: &Option<Bytes>, range: &Option<api::KeyRange>) -> Result<Ke
         (None, Some(range)) => {
             let start = copy_key(&range.start)?;
             match range.end.as_ref().map(copy_key).transpose()? {
-                // It selects no key, so a precondition on it would always hold.
-                Some(end) if end.is_empty() => {
-                    Err(Error::invalid("the end of the range is empty: omit it for no upper bound"))
-                }
                 Some(end) if end < start => Err(Error::invalid(format!(
                     "the range is reversed: start={start:?}, end={end:?}"
                 ))),
