@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jovial_types::NodeId;
 
-use super::durable::Trust;
 use super::message::{Body, Origin, VoteKind, VoteRequest, VoteResponse};
 use super::raft_core::RaftCore;
 
@@ -14,7 +13,7 @@ pub struct Candidate {
     kind: VoteKind,
     /// The term that the votes are for.
     term: u64,
-    grants: BTreeMap<NodeId, Trust>,
+    grants: BTreeMap<NodeId, VoteResponse>,
     rejections: BTreeSet<NodeId>,
     /// The pre-vote was given up in favor of a rival's.
     pub is_deferring: bool,
@@ -58,16 +57,21 @@ impl Candidate {
             return;
         }
         if response.is_granted && origin.term == self.term {
-            self.grants.insert(origin.node, response.trust);
+            self.grants.insert(origin.node, response);
         } else if !response.is_granted && origin.term == core.term {
             self.rejections.insert(origin.node);
         }
     }
 
     pub fn has_won(&self, core: &RaftCore) -> bool {
-        let supporters = self.grants.iter().map(|(node, trust)| (*node, *trust));
+        let supporters = self.grants.iter().map(|(node, grant)| (*node, grant.trust));
         let supporters = supporters.chain([(core.node, core.identity.trust)]);
         !self.is_deferring && core.get_quorum().can_elect(core.log.last().index, supporters)
+    }
+
+    /// Returns where the log of each supporter ends.
+    pub fn list_last_indexes(&self) -> impl Iterator<Item = (NodeId, u64)> {
+        self.grants.iter().map(|(node, grant)| (*node, grant.last_index))
     }
 
     pub fn has_lost(&self, core: &RaftCore) -> bool {

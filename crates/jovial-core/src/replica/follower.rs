@@ -3,7 +3,9 @@
 use jovial_types::NodeId;
 
 use super::durable::Position;
-use super::message::{Append, AppendResponse, Body, Heartbeat, HeartbeatResponse, Notice};
+use super::message::{
+    Append, AppendResponse, Body, Heartbeat, HeartbeatResponse, Notice, Origin, VoteRequest,
+};
 use super::raft_core::RaftCore;
 
 /// Lasts for one term at most.
@@ -13,6 +15,8 @@ pub struct Follower {
     pub leader: Option<NodeId>,
     /// The highest indexes in that leader's notices.
     notice: Notice,
+    /// A pre-vote that came after the leader's last message. It is answered if the leader is suspected.
+    pub deferred_pre_vote: Option<(Origin, VoteRequest)>,
 }
 
 impl Follower {

@@ -1,5 +1,7 @@
 //! One replica: it connects its `Raft` to the storage engine, the state machine and the operator.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use jovial_types::{GroupId, NodeId};
 
@@ -136,7 +138,7 @@ impl Replica {
         }
     }
 
-    pub fn handle_message(&mut self, origin: Origin, body: Body, node_state: &mut NodeState) {
+    pub fn handle_message(&mut self, origin: Origin, body: Body, node_state: &NodeState) {
         if !self.is_running() {
             return;
         }
@@ -206,7 +208,7 @@ impl Replica {
         }
     }
 
-    pub fn suspect_leader(&mut self, node: NodeId, node_state: &mut NodeState) {
+    pub fn suspect_leader(&mut self, node: NodeId, node_state: &NodeState) {
         if self.is_running() {
             self.raft.suspect_leader(node, node_state);
         }
@@ -347,8 +349,12 @@ impl Replica {
     }
 
     /// Emits the committed entries and the changes of leadership, in the order that `ReplicaEvent`
-    /// promises, and then queues the messages that are due.
-    pub fn flush(&mut self, events: &mut Vec<ReplicaEvent>) {
+    /// promises, and then queues the messages that are due. Returns the time of the next campaign.
+    pub fn flush(
+        &mut self,
+        node_state: &mut NodeState,
+        events: &mut Vec<ReplicaEvent>,
+    ) -> Option<Duration> {
         events.extend(self.restored_event.take());
         let core = &self.raft.core;
         let (group, can_apply) =
@@ -356,6 +362,8 @@ impl Replica {
         if can_apply {
             self.apply_committed(events);
         }
+        let campaign_time =
+            self.is_running().then(|| self.raft.poll_election(node_state)).flatten();
         if !self.raft.as_leader().is_some_and(Leader::is_ready) {
             self.announce_leader_lost(events);
         }
@@ -377,6 +385,7 @@ impl Replica {
         {
             events.push(ReplicaEvent::CheckpointDue { group, index });
         }
+        campaign_time
     }
 
     fn apply_committed(&mut self, events: &mut Vec<ReplicaEvent>) {

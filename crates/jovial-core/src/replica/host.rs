@@ -19,7 +19,7 @@ use super::node_state::NodeState;
 use super::raft_core::WriteProgress;
 use super::retention::limit_log_memory;
 use super::sync_queue::SyncQueue;
-use super::timing::TICK;
+use super::timing::{CONTROL_KEEPALIVE_INTERVAL, DATA_KEEPALIVE_INTERVAL, TICK};
 use crate::storage::{StorageCommand, StorageEvent};
 use crate::{Monotonic, Output, PeerMessage, PlaneKind};
 
@@ -77,6 +77,8 @@ pub struct ReplicaHost {
     /// Commands for groups that have no replica.
     storage_commands: Vec<(GroupId, StorageCommand)>,
     next_tick: Monotonic,
+    /// No replica campaigns before this time of the running clock.
+    next_campaign: Duration,
     log_budget_bytes: usize,
     /// The memory of all logs at the latest tick.
     log_bytes: usize,
@@ -90,10 +92,19 @@ impl ReplicaHost {
         now: Monotonic,
         mut restored: RestoredState,
     ) -> Self {
+        let keepalive_interval = match plane {
+            PlaneKind::Control => CONTROL_KEEPALIVE_INTERVAL,
+            PlaneKind::Data => DATA_KEEPALIVE_INTERVAL,
+        };
         let mut host = Self {
             plane,
             validator: None,
-            node_state: NodeState::new(config.node, config.seed ^ plane as u64),
+            node_state: NodeState::new(
+                config.node,
+                config.seed ^ plane as u64,
+                now,
+                keepalive_interval,
+            ),
             replicas: Replicas::default(),
             targets: BTreeMap::new(),
             tombstones: BTreeMap::new(),
@@ -102,6 +113,7 @@ impl ReplicaHost {
             outgoing: BTreeMap::new(),
             storage_commands: Vec::new(),
             next_tick: now + TICK,
+            next_campaign: Duration::MAX,
             log_budget_bytes: config.log_memory_bytes
                 / if plane == PlaneKind::Control { 4 } else { 1 },
             log_bytes: 0,
@@ -236,7 +248,7 @@ impl ReplicaHost {
                 append.entries.clear();
             }
             if let Some(replica) = self.replicas.activate(group) {
-                replica.handle_message(Origin { node: from, term }, body, &mut self.node_state);
+                replica.handle_message(Origin { node: from, term }, body, &self.node_state);
             }
         }
     }
@@ -290,10 +302,14 @@ impl ReplicaHost {
     pub fn handle_disconnect(&mut self, node: NodeId) {
         if node != self.node_state.node {
             self.node_state.record_disconnect(node);
-            self.replicas
-                .activate_all()
-                .for_each(|replica| replica.suspect_leader(node, &mut self.node_state));
+            self.suspect_node(node);
         }
+    }
+
+    fn suspect_node(&mut self, node: NodeId) {
+        self.replicas
+            .activate_all()
+            .for_each(|replica| replica.suspect_leader(node, &self.node_state));
     }
 
     /// Transfers every leadership, and accepts none while another voter can lead.
@@ -333,7 +349,7 @@ impl ReplicaHost {
         self.replicas.by_group.get(&group)?.raft.get_leader()
     }
 
-    /// Returns `false` if `node` is known to be down or silent.
+    /// Returns `false` if `node` is suspected: its connection closed, it is silent, or it does not hear this node.
     pub fn is_reachable(&self, node: NodeId) -> bool {
         self.node_state.is_reachable(node)
     }
@@ -392,7 +408,13 @@ impl ReplicaHost {
         outputs: &mut Vec<Output>,
         events: &mut Vec<ReplicaEvent>,
     ) -> Monotonic {
-        self.node_state.set_time(now);
+        for node in self.node_state.advance_time(now) {
+            self.suspect_node(node);
+        }
+        if self.node_state.clock.running_time() >= self.next_campaign {
+            self.next_campaign = Duration::MAX;
+            self.replicas.activate_all().for_each(drop);
+        }
         if now >= self.next_tick {
             self.next_tick = (self.next_tick + TICK).max(now + TICK / 2);
             self.tick();
@@ -416,8 +438,12 @@ impl ReplicaHost {
                 .drain(..)
                 .map(|(group, command)| Output::Storage { group, command }),
         );
+        for peer in self.node_state.list_due_keepalives() {
+            self.outgoing.entry(peer).or_default();
+        }
         self.send_outgoing(outputs);
-        self.next_tick
+        let next_campaign = self.node_state.clock.to_real_time(self.next_campaign);
+        self.next_tick.min(next_campaign).min(self.node_state.get_deadline())
     }
 
     /// Answers `CheckpointDue`.
@@ -436,12 +462,6 @@ impl ReplicaHost {
 
     fn tick(&mut self) {
         self.node_state.tick();
-        // The groups of the control plane can wait, since no commit calls them.
-        if self.plane == PlaneKind::Data {
-            for node in self.node_state.list_overdue_peers() {
-                self.handle_disconnect(node);
-            }
-        }
         let is_sync_stalled = self.sync_queue.tick();
         if is_sync_stalled && !self.node_state.is_sync_stalled {
             tracing::warn!(plane = ?self.plane, "a sync of the write-ahead log has stalled: transferring leaderships");
@@ -453,9 +473,6 @@ impl ReplicaHost {
                 replicas.iter().flat_map(|replica| replica.raft.core.membership.nodes()).collect();
             peers.remove(&self.node_state.node);
             self.node_state.set_shared_peers(&peers);
-            for peer in peers {
-                self.outgoing.entry(peer).or_default();
-            }
         }
         replicas.iter_mut().for_each(|replica| replica.tick(&mut self.node_state));
         let mut rafts: Vec<_> = replicas.into_iter().map(|replica| &mut replica.raft).collect();
@@ -471,8 +488,10 @@ impl ReplicaHost {
     ) -> Option<GroupWrite> {
         let replica = self.replicas.by_group.get_mut(&group)?;
         replica.is_active = false;
-        if replica.destruction.is_none() {
-            replica.flush(events);
+        if replica.destruction.is_none()
+            && let Some(time) = replica.flush(&mut self.node_state, events)
+        {
+            self.next_campaign = self.next_campaign.min(time);
         }
         self.storage_commands
             .extend(replica.raft.core.storage_commands.drain(..).map(|command| (group, command)));

@@ -15,7 +15,7 @@ use super::message::{
 use super::node_state::NodeState;
 use super::progress::{MAX_APPEND_BYTES, Progress};
 use super::raft_core::RaftCore;
-use super::timing::{FAILURE_TICKS, STABLE_TICKS, TRANSFER_TICKS};
+use super::timing::{MAX_TIMEOUT_TICKS, STABLE_TICKS, TRANSFER_TICKS};
 
 #[derive(Default)]
 pub struct Leader {
@@ -56,9 +56,14 @@ struct PendingRead {
 
 impl Leader {
     /// Starts a term. Its first entry is also the leader's own rejoin entry.
-    pub fn new(core: &mut RaftCore) -> Self {
+    ///
+    /// `last_indexes` says where the logs of some members end, which saves a round trip of probing.
+    pub fn new(core: &mut RaftCore, last_indexes: impl Iterator<Item = (NodeId, u64)>) -> Self {
         tracing::debug!(group = %core.group, term = core.term, "elected as leader");
         let mut leader = Self { recent_commits: [core.log.commit().index; 2], ..Self::default() };
+        let create_progress =
+            |(node, index): (_, u64)| (node, Progress::new(index.min(core.log.last().index)));
+        leader.followers = last_indexes.map(create_progress).collect();
         leader.update_followers(core);
         leader.ready_index = leader.append_entry(core, EntryKind::Empty, Bytes::new());
         leader
@@ -71,6 +76,10 @@ impl Leader {
             self.followers.entry(node).or_insert_with(|| Progress::new(core.log.last().index));
         }
         (self.membership_index, self.needs_heartbeat) = (core.log.applied().index, true);
+    }
+
+    pub fn request_heartbeat(&mut self) {
+        self.needs_heartbeat = true;
     }
 
     pub fn is_ready(&self) -> bool {
@@ -325,7 +334,8 @@ impl Leader {
             }
         }
         self.renew_catch_up(core, recent_commit, node_state);
-        self.age_ticks < FAILURE_TICKS || self.has_quorum(core, |_, progress| progress.is_active())
+        self.age_ticks < MAX_TIMEOUT_TICKS
+            || self.has_quorum(core, |_, progress| progress.is_active())
     }
 
     /// A follower lags if it lacks entry `recent_commit`.

@@ -6,12 +6,12 @@ use serde::{Deserialize, Serialize};
 use super::durable::{Entry, EntryKind, MAX_TERM_OR_INDEX, Position, Trust};
 use super::membership::Membership;
 
-/// What one host has to tell another after a poll. Without group messages, it is a node heartbeat.
+/// What one host has to tell another after a poll. Without group messages, it is a keepalive.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaMessage {
     /// The sender's log syncs promptly, and the sender is not shutting down.
     pub(super) is_healthy: bool,
-    /// The sender has not missed the recipient's heartbeats. Reveals a one-way partition.
+    /// The sender does not find the recipient silent. Reveals a one-way partition.
     pub(super) hears_recipient: bool,
     /// The sender's monotonic clock.
     pub(super) sent_micros: u64,
@@ -104,6 +104,8 @@ pub struct VoteResponse {
     pub candidate: Incarnation,
     pub trust: Trust,
     pub commit: Position,
+    /// The end of the voter's log, where the winner's first append to it starts.
+    pub last_index: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,44 +3,56 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use jovial_link::{FailureDetector, RunningClock};
 use jovial_types::NodeId;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::message::{GroupMessage, Incarnation, ReplicaMessage};
 use super::timing::{
-    EARLY_FAILURE_TICKS, FAILURE_TICKS, HEARTBEAT_TICKS, PUNCTUAL_TICKS, STABLE_TICKS,
+    HEARTBEAT_TICKS, MAX_TIMEOUT, MAX_TIMEOUT_TICKS, MIN_TIMEOUT_INTERVALS, STABLE_TICKS,
 };
 use crate::Monotonic;
 
-#[derive(Default)]
 struct Peer {
-    /// The nodes share a group, and so exchange heartbeats.
+    /// The nodes share a group, and so exchange keepalives.
     is_shared: bool,
-    silent_ticks: u32,
-    /// Its connection closed, or it reported that it does not hear this node.
+    detector: FailureDetector,
+    /// The detector's verdict at the latest poll.
+    is_silent: bool,
+    /// Its connection closed, or it has reported for a whole timeout that it does not hear this node.
     is_cut_off: bool,
+    /// The time of the first of these reports.
+    unheard_since: Option<Duration>,
     is_healthy: bool,
     /// How long it has been reachable and healthy.
     healthy_ticks: u32,
     /// The ticks for which it still counts as catching up on a group that this node leads.
     lagging_ticks: u32,
-    /// How long it has gone without missing a heartbeat. Only its next message ends that.
-    punctual_ticks: u32,
     /// The `sent_micros` and `echo_micros` of a message that arrived since the latest poll.
     arrival: Option<(u64, Option<u64>)>,
     /// Its clock when it sent its latest message, minus this node's clock at the arrival.
     clock_offset_micros: Option<u64>,
     round_trip: Option<Duration>,
+    /// When it was last sent a message.
+    sent_at: Monotonic,
 }
 
 impl Peer {
-    fn is_silent(&self) -> bool {
-        self.is_shared && self.silent_ticks >= FAILURE_TICKS
+    fn is_reachable(&self) -> bool {
+        !self.is_cut_off && !self.is_silent
     }
 
-    fn is_reachable(&self) -> bool {
-        !self.is_cut_off && !self.is_silent()
+    fn record_clocks(&mut self, now_micros: u64, sent_micros: u64, echo_micros: Option<u64>) {
+        self.clock_offset_micros = Some(sent_micros.wrapping_sub(now_micros));
+        if let Some(sample) = echo_micros.and_then(|echo| now_micros.checked_sub(echo)) {
+            let sample = Duration::from_micros(sample).min(MAX_TIMEOUT);
+            // The messages that queued up during a pause must not distort the average.
+            let smooth = |average: Duration| {
+                (7 * average + sample.min(2 * average + Duration::from_millis(1))) / 8
+            };
+            self.round_trip = Some(self.round_trip.map_or(sample, smooth));
+        }
     }
 }
 
@@ -51,10 +63,14 @@ pub struct NodeState {
     pub is_sync_stalled: bool,
     /// The driver has found that this node cannot serve, as with a full disk.
     pub is_unfit: bool,
-    /// The time of the latest poll.
-    now_micros: u64,
     /// Leadership transfers that may still start in this tick, which spreads their elections out.
     pub transfer_budget: u32,
+    /// The time of the latest poll.
+    now: Monotonic,
+    /// The clock of suspicions and elections. A node that was itself starved suspects nobody.
+    pub clock: RunningClock,
+    keepalive_interval: Duration,
+    next_keepalive: Monotonic,
     tick_count: u64,
     /// The calls of `record_lag` in the previous tick and in this one.
     lagging_counts: [usize; 2],
@@ -62,19 +78,40 @@ pub struct NodeState {
 }
 
 impl NodeState {
-    pub fn new(node: NodeId, seed: u64) -> Self {
+    pub fn new(node: NodeId, seed: u64, now: Monotonic, keepalive_interval: Duration) -> Self {
         Self {
             node,
             random: ChaCha8Rng::seed_from_u64(seed),
             is_shutting_down: false,
             is_sync_stalled: false,
             is_unfit: false,
-            now_micros: 0,
             transfer_budget: 0,
+            now,
+            clock: RunningClock::new(keepalive_interval * 3 / 2, now),
+            keepalive_interval,
+            next_keepalive: now,
             tick_count: 0,
             lagging_counts: [0; 2],
             peers: BTreeMap::new(),
         }
+    }
+
+    fn get_or_add_peer(&mut self, node: NodeId) -> &mut Peer {
+        let min_timeout = MIN_TIMEOUT_INTERVALS * self.keepalive_interval;
+        self.peers.entry(node).or_insert_with(|| Peer {
+            is_shared: false,
+            detector: FailureDetector::new(min_timeout, MAX_TIMEOUT, self.clock.running_time()),
+            is_silent: false,
+            is_cut_off: false,
+            unheard_since: None,
+            is_healthy: false,
+            healthy_ticks: 0,
+            lagging_ticks: 0,
+            arrival: None,
+            clock_offset_micros: None,
+            round_trip: None,
+            sent_at: Monotonic::ZERO,
+        })
     }
 
     pub fn draw_incarnation(&mut self) -> Incarnation {
@@ -94,17 +131,8 @@ impl NodeState {
         self.peers.get(&node).is_none_or(Peer::is_reachable)
     }
 
-    pub fn hears(&self, node: NodeId) -> bool {
-        !self.peers.get(&node).is_some_and(Peer::is_silent)
-    }
-
     pub fn is_peer_healthy(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.is_healthy && peer.is_reachable())
-    }
-
-    /// Returns whether `node` is healthy and has missed no more than one heartbeat.
-    pub fn is_peer_responsive(&self, node: NodeId) -> bool {
-        self.is_peer_healthy(node) && self.peers[&node].silent_ticks <= 2 * HEARTBEAT_TICKS
     }
 
     pub fn is_peer_stable(&self, node: NodeId) -> bool {
@@ -116,22 +144,24 @@ impl NodeState {
         self.peers.get(&node).is_some_and(|peer| peer.lagging_ticks > 0)
     }
 
-    /// Returns the punctual nodes that have just been silent for `EARLY_FAILURE_TICKS`. On a slow
-    /// network or a loaded machine none is punctual, so the full timeout applies.
-    pub fn list_overdue_peers(&self) -> Vec<NodeId> {
-        let is_overdue = |peer: &Peer| {
-            peer.is_shared
-                && peer.silent_ticks == EARLY_FAILURE_TICKS
-                && peer.punctual_ticks >= PUNCTUAL_TICKS
-        };
-        self.peers.iter().filter(|(_, peer)| is_overdue(peer)).map(|(node, _)| *node).collect()
+    pub fn get_round_trip(&self, node: NodeId) -> Option<Duration> {
+        self.peers
+            .get(&node)
+            .map_or((node == self.node).then_some(Duration::ZERO), |it| it.round_trip)
+    }
+
+    /// Returns the time that a campaign among `voters` should take: two round trips, and a margin for its syncs.
+    pub fn get_campaign_duration(&self, voters: &[NodeId]) -> Duration {
+        let reachable = voters.iter().filter(|voter| self.is_reachable(**voter));
+        let round_trip = reachable.filter_map(|voter| self.get_round_trip(*voter)).max();
+        2 * round_trip.unwrap_or_default() + 2 * self.keepalive_interval
     }
 
     /// Records, once in each tick, that `node` lags in a group that this node leads.
     pub fn record_lag(&mut self, node: NodeId, is_voter: bool) {
         self.lagging_counts[1] += 1;
         if is_voter {
-            self.peers.entry(node).or_default().lagging_ticks = FAILURE_TICKS;
+            self.get_or_add_peer(node).lagging_ticks = MAX_TIMEOUT_TICKS;
         }
     }
 
@@ -141,69 +171,107 @@ impl NodeState {
     }
 
     pub fn record_message(&mut self, from: NodeId, message: &ReplicaMessage) {
-        let peer = self.peers.entry(from).or_default();
-        let silent_ticks = std::mem::take(&mut peer.silent_ticks);
-        peer.punctual_ticks = if silent_ticks > 2 * HEARTBEAT_TICKS {
-            0
-        } else {
-            peer.punctual_ticks.saturating_add(silent_ticks)
-        };
-        peer.is_cut_off = !message.hears_recipient;
-        peer.is_healthy = message.is_healthy;
+        let now = self.clock.running_time();
+        let peer = self.get_or_add_peer(from);
+        (peer.is_silent, peer.is_healthy) = (false, message.is_healthy);
         peer.arrival = Some((message.sent_micros, message.echo_micros));
-    }
-
-    /// Dates the messages that arrived since the previous call.
-    pub fn set_time(&mut self, now: Monotonic) {
-        self.now_micros = (now - Monotonic::ZERO).as_micros() as u64;
-        for peer in self.peers.values_mut() {
-            let Some((sent_micros, echo_micros)) = peer.arrival.take() else { continue };
-            peer.clock_offset_micros = Some(sent_micros.wrapping_sub(self.now_micros));
-            if let Some(micros) = echo_micros.and_then(|echo| self.now_micros.checked_sub(echo)) {
-                let sample = Duration::from_micros(micros);
-                peer.round_trip = Some(peer.round_trip.map_or(sample, |it| (7 * it + sample) / 8));
-            }
-        }
-    }
-
-    pub fn get_round_trip(&self, node: NodeId) -> Option<Duration> {
-        self.peers
-            .get(&node)
-            .map_or((node == self.node).then_some(Duration::ZERO), |it| it.round_trip)
-    }
-
-    pub fn create_message(&self, to: NodeId, messages: Vec<GroupMessage>) -> ReplicaMessage {
-        let offset_micros = self.peers.get(&to).and_then(|peer| peer.clock_offset_micros);
-        ReplicaMessage {
-            is_healthy: self.is_healthy(),
-            hears_recipient: self.hears(to),
-            sent_micros: self.now_micros,
-            echo_micros: offset_micros.map(|offset| self.now_micros.wrapping_add(offset)),
-            messages,
+        if message.hears_recipient {
+            (peer.is_cut_off, peer.unheard_since) = (false, None);
+        } else {
+            peer.unheard_since.get_or_insert(now);
         }
     }
 
     pub fn record_disconnect(&mut self, node: NodeId) {
-        let peer = self.peers.entry(node).or_default();
-        peer.is_cut_off = true;
-        peer.healthy_ticks = 0;
-        peer.clock_offset_micros = None;
+        let now = self.clock.running_time();
+        let peer = self.get_or_add_peer(node);
+        (peer.is_cut_off, peer.healthy_ticks) = (true, 0);
+        (peer.arrival, peer.clock_offset_micros) = (None, None);
         if !peer.is_shared {
-            peer.silent_ticks = 0;
+            peer.detector.restart_silence(now);
         }
+    }
+
+    /// Dates the messages that arrived since the previous call. Returns the newly suspected peers.
+    pub fn advance_time(&mut self, now: Monotonic) -> Vec<NodeId> {
+        self.now = now;
+        let (running_time, mut suspects) = (self.clock.advance(now), Vec::new());
+        for (node, peer) in &mut self.peers {
+            if let Some((sent_micros, echo_micros)) = peer.arrival.take() {
+                if peer.is_shared {
+                    peer.detector.record_arrival(running_time);
+                } else {
+                    peer.detector.restart_silence(running_time);
+                }
+                peer.record_clocks(now.as_micros() as u64, sent_micros, echo_micros);
+            }
+            if !peer.is_shared || peer.is_silent {
+                continue;
+            }
+            // One report proves nothing: it may describe a stall of this node that is over.
+            let is_unheard = peer
+                .unheard_since
+                .is_some_and(|since| running_time >= since + peer.detector.get_timeout());
+            peer.is_silent = peer.detector.is_suspected(running_time);
+            if peer.is_silent || (is_unheard && !peer.is_cut_off) {
+                tracing::debug!(%node, timeout = ?peer.detector.get_timeout(), is_unheard, "suspecting a peer");
+                (peer.is_cut_off, peer.healthy_ticks) = (peer.is_cut_off || is_unheard, 0);
+                suspects.push(*node);
+            }
+        }
+        suspects
+    }
+
+    /// Returns the latest time for the next `advance_time`.
+    pub fn get_deadline(&self) -> Monotonic {
+        let watched = self.peers.values().filter(|peer| peer.is_shared && !peer.is_silent);
+        let deadlines = watched.map(|peer| self.clock.to_real_time(peer.detector.get_deadline()));
+        deadlines.fold(self.next_keepalive, Monotonic::min)
+    }
+
+    /// Returns the peers that must be sent a message now. A busy link needs no keepalives.
+    pub fn list_due_keepalives(&mut self) -> Vec<NodeId> {
+        if self.now < self.next_keepalive {
+            return Vec::new();
+        }
+        let (now, interval) = (self.now, self.keepalive_interval);
+        self.next_keepalive = (self.next_keepalive + interval).max(now + interval / 2);
+        let due = self
+            .peers
+            .iter()
+            .filter(|(_, peer)| peer.is_shared && now >= peer.sent_at + interval / 2);
+        due.map(|(node, _)| *node).collect()
+    }
+
+    pub fn create_message(&mut self, to: NodeId, messages: Vec<GroupMessage>) -> ReplicaMessage {
+        let (is_healthy, sent_micros) = (self.is_healthy(), self.now.as_micros() as u64);
+        let mut message = ReplicaMessage {
+            is_healthy,
+            hears_recipient: true,
+            sent_micros,
+            echo_micros: None,
+            messages,
+        };
+        if let Some(peer) = self.peers.get_mut(&to) {
+            peer.sent_at = self.now;
+            message.hears_recipient = !peer.is_silent;
+            message.echo_micros =
+                peer.clock_offset_micros.map(|offset| sent_micros.wrapping_add(offset));
+        }
+        message
     }
 
     /// Sets the nodes that this one shares a group with.
     pub fn set_shared_peers(&mut self, shared: &BTreeSet<NodeId>) {
+        let now = self.clock.running_time();
         for node in shared {
-            self.peers.entry(*node).or_default();
-        }
-        for (node, peer) in &mut self.peers {
-            let is_shared = shared.contains(node);
-            if is_shared && !peer.is_shared {
-                peer.silent_ticks = 0;
+            let peer = self.get_or_add_peer(*node);
+            if !std::mem::replace(&mut peer.is_shared, true) {
+                peer.detector.restart_silence(now);
             }
-            peer.is_shared = is_shared;
+        }
+        for (_, peer) in self.peers.iter_mut().filter(|(node, _)| !shared.contains(node)) {
+            (peer.is_shared, peer.is_silent) = (false, false);
         }
     }
 
@@ -211,43 +279,13 @@ impl NodeState {
         self.tick_count += 1;
         self.lagging_counts = [self.lagging_counts[1], 0];
         self.transfer_budget = 2;
-        // No heartbeat would ever clear a disconnect of a node that shares no group, so it expires.
+        let now = self.clock.running_time();
+        // No keepalive would ever clear a disconnect of a node that shares no group, so it expires.
         self.peers.retain(|_, peer| {
-            peer.silent_ticks = peer.silent_ticks.saturating_add(1);
             peer.lagging_ticks = peer.lagging_ticks.saturating_sub(1);
             let is_good = peer.is_healthy && peer.is_reachable();
             peer.healthy_ticks = if is_good { peer.healthy_ticks.saturating_add(1) } else { 0 };
-            peer.is_shared || peer.silent_ticks < FAILURE_TICKS
+            peer.is_shared || !peer.detector.is_suspected(now)
         });
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const PEER: NodeId = NodeId(2);
-
-    /// Returns the ticks at which `PEER` was overdue, in silences of `silence_ticks` each.
-    fn run_silences(state: &mut NodeState, count: u32, silence_ticks: u32) -> Vec<u32> {
-        let message = NodeState::new(PEER, 0).create_message(state.node, Vec::new());
-        let mut overdue_ticks = Vec::new();
-        for _ in 0..count {
-            for tick in 1..=silence_ticks {
-                state.tick();
-                overdue_ticks.extend(state.list_overdue_peers().iter().map(|_| tick));
-            }
-            state.record_message(PEER, &message);
-        }
-        overdue_ticks
-    }
-
-    #[test]
-    fn suspect_early_only_a_punctual_peer() {
-        let mut state = NodeState::new(NodeId(1), 0);
-        state.set_shared_peers(&[PEER].into());
-        assert_eq!(run_silences(&mut state, 1, FAILURE_TICKS), []);
-        assert_eq!(run_silences(&mut state, PUNCTUAL_TICKS, HEARTBEAT_TICKS), []);
-        assert_eq!(run_silences(&mut state, 20, FAILURE_TICKS), [EARLY_FAILURE_TICKS]);
     }
 }

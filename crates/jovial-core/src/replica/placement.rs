@@ -66,8 +66,7 @@ fn plan_membership(leader: &Leader, core: &RaftCore, node_state: &NodeState) -> 
         return Some(current.with_learner(*missing));
     }
     let is_reliable = |node| {
-        node == core.node
-            || (leader.is_caught_up(core, node) && node_state.is_peer_responsive(node))
+        node == core.node || (leader.is_caught_up(core, node) && node_state.is_peer_healthy(node))
     };
     let mut surplus: Vec<NodeId> =
         current.voters.iter().copied().filter(|node| !target.contains(node)).collect();

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use super::durable::Trust;
 use super::message::{Identity, Notice};
-use super::timing::{FAILURE_TICKS, SNAPSHOT_INSTALL_TICKS, SNAPSHOT_RETRY_TICKS};
+use super::timing::{MAX_TIMEOUT_TICKS, SNAPSHOT_INSTALL_TICKS, SNAPSHOT_RETRY_TICKS};
 
 /// The size at which the entries for one follower are split into several appends.
 pub const MAX_APPEND_BYTES: usize = 128 << 10;
@@ -79,7 +79,7 @@ impl Progress {
     }
 
     pub fn is_active(&self) -> bool {
-        self.silent_ticks < FAILURE_TICKS
+        self.silent_ticks < MAX_TIMEOUT_TICKS
     }
 
     pub fn is_trusted(&self) -> bool {

@@ -1,6 +1,7 @@
 //! The roles of a replica, and every transition between them.
 
 use std::iter;
+use std::time::Duration;
 
 use jovial_types::NodeId;
 use rand::Rng;
@@ -16,12 +17,28 @@ use super::message::{
 use super::node_state::NodeState;
 use super::placement::reconcile_placement;
 use super::raft_core::{Corruption, RaftCore};
-use super::timing::{CAMPAIGN_STAGGER_TICKS, FAILURE_TICKS, VOTE_LEASE_TICKS};
+use super::timing::{MAX_TIMEOUT, TICK};
 
 pub enum Role {
     Follower(Follower),
     Candidate(Candidate),
     Leader(Box<Leader>),
+}
+
+/// The wait before a campaign.
+#[derive(Clone, Copy)]
+struct ElectionTimer {
+    /// On the running clock. The next poll sets it, since only polls know the time.
+    started_at: Option<Duration>,
+    delay: Duration,
+    /// The voters campaign one after another, which avoids split votes.
+    is_staggered: bool,
+}
+
+impl ElectionTimer {
+    fn new(delay: Duration) -> Self {
+        Self { started_at: None, delay, is_staggered: true }
+    }
 }
 
 /// The consensus protocol of one replica.
@@ -30,17 +47,16 @@ pub struct Raft {
     pub role: Role,
     /// The latest leader that this replica knew. It campaigns last.
     pub last_leader: Option<NodeId>,
-    /// The time since the last message of a leader, the last vote or the last campaign.
-    elapsed_ticks: u32,
-    /// A random number below `FAILURE_TICKS`, drawn for each campaign.
-    jitter_ticks: u32,
+    timer: ElectionTimer,
+    /// A random fraction of `timer.delay`, drawn for each campaign, so that rivals do not collide again.
+    jitter: f64,
 }
 
 impl Raft {
     /// Starts as a follower. An early campaign is harmless: its pre-vote fails if there is a leader.
     pub fn new(core: RaftCore) -> Self {
         let role = Role::Follower(Follower::default());
-        Self { core, role, last_leader: None, elapsed_ticks: FAILURE_TICKS - 1, jitter_ticks: 0 }
+        Self { core, role, last_leader: None, timer: ElectionTimer::new(TICK), jitter: 0.0 }
     }
 
     pub fn get_leader(&self) -> Option<NodeId> {
@@ -61,7 +77,8 @@ impl Raft {
     /// Follows no leader in `term`, which must not be below the current one.
     pub fn become_follower(&mut self, term: u64) {
         self.core.advance_term(term);
-        (self.role, self.elapsed_ticks) = (Role::Follower(Follower::default()), 0);
+        self.role = Role::Follower(Follower::default());
+        self.timer = ElectionTimer::new(MAX_TIMEOUT);
     }
 
     pub fn resign(&mut self) {
@@ -83,14 +100,15 @@ impl Raft {
             self.become_follower(origin.term);
         }
         let Role::Follower(follower) = &mut self.role else { return None };
-        (follower.leader, self.last_leader, self.elapsed_ticks) =
-            (Some(origin.node), Some(origin.node), 0);
+        (follower.leader, follower.deferred_pre_vote) = (Some(origin.node), None);
+        (self.last_leader, self.timer) = (Some(origin.node), ElectionTimer::new(MAX_TIMEOUT));
         Some((follower, &mut self.core))
     }
 
     /// Handles a response to a leader. Returns `None` unless this replica leads its term.
     pub fn accept_response(&mut self, origin: Origin) -> Option<(&mut Leader, &mut RaftCore)> {
         if origin.term > self.core.term {
+            self.resign();
             self.become_follower(origin.term);
         }
         match &mut self.role {
@@ -150,25 +168,23 @@ impl Raft {
     }
 
     pub fn tick(&mut self, node_state: &mut NodeState) {
-        match &mut self.role {
-            Role::Leader(leader) => match leader.tick(&self.core, node_state) {
+        if let Role::Leader(leader) = &mut self.role {
+            match leader.tick(&self.core, node_state) {
                 true => reconcile_placement(leader, &mut self.core, node_state),
                 false => self.resign(),
-            },
-            _ => {
-                self.elapsed_ticks = self.elapsed_ticks.saturating_add(1);
-                self.campaign_if_due(node_state);
             }
         }
     }
 
-    /// Skips the election timeout if `node` is the leader.
-    pub fn suspect_leader(&mut self, node: NodeId, node_state: &mut NodeState) {
+    /// Starts an election if `node` is the leader. If it is alive after all, the pre-vote fails.
+    pub fn suspect_leader(&mut self, node: NodeId, node_state: &NodeState) {
         if let Role::Follower(follower) = &mut self.role
             && follower.leader.take_if(|leader| *leader == node).is_some()
         {
-            self.elapsed_ticks = FAILURE_TICKS;
-            self.campaign_if_due(node_state);
+            self.timer = ElectionTimer::new(Duration::ZERO);
+            if let Some((origin, request)) = follower.deferred_pre_vote.take() {
+                self.handle_vote_request(origin, request, node_state);
+            }
         }
     }
 
@@ -189,32 +205,45 @@ impl Raft {
         voters.iter().filter(|voter| get_order(**voter) < get_order(self.core.node)).count() as u32
     }
 
-    fn get_timeout_ticks(&self, node_state: &NodeState) -> u32 {
-        let rank = self.get_campaign_rank(node_state);
+    /// Returns the time of the next campaign, on the running clock.
+    fn get_campaign_time(&mut self, node_state: &NodeState) -> Duration {
+        let started_at = *self.timer.started_at.get_or_insert(node_state.clock.running_time());
+        let ElectionTimer { delay, is_staggered, .. } = self.timer;
+        let campaign_duration = node_state.get_campaign_duration(&self.core.membership.voters);
+        let delay = match self.role {
+            Role::Candidate(_) => delay.max(campaign_duration).mul_f64(1.0 + self.jitter),
+            _ => delay,
+        };
+        let rank = if is_staggered { self.get_campaign_rank(node_state) } else { 0 };
         // An unfit replica still campaigns in the end, since it may have the only complete log.
-        let penalty_ticks = if self.is_fit_to_lead(node_state) { 0 } else { 2 * FAILURE_TICKS };
-        penalty_ticks
-            + match &self.role {
-                Role::Candidate(candidate) if candidate.is_pre_vote() => {
-                    1 + rank + self.jitter_ticks % 3
-                }
-                Role::Candidate(_) => FAILURE_TICKS + self.jitter_ticks,
-                Role::Follower(_) | Role::Leader(_) => {
-                    FAILURE_TICKS + rank * CAMPAIGN_STAGGER_TICKS
-                }
-            }
+        let penalty =
+            if self.is_fit_to_lead(node_state) { Duration::ZERO } else { 2 * MAX_TIMEOUT };
+        started_at + delay + rank * campaign_duration + penalty
     }
 
-    fn campaign_if_due(&mut self, node_state: &mut NodeState) {
-        let has_live_leader =
-            matches!(self.role, Role::Follower(_)) && self.elapsed_ticks < FAILURE_TICKS;
-        if has_live_leader || self.elapsed_ticks < self.get_timeout_ticks(node_state) {
-            return;
+    /// Campaigns if that is due. Returns the time for the next call, if the next tick may be too late.
+    pub fn poll_election(&mut self, node_state: &mut NodeState) -> Option<Duration> {
+        let now = node_state.clock.running_time();
+        match self.get_leader() {
+            Some(leader) if leader == self.core.node => return None,
+            Some(_) if now < *self.timer.started_at.get_or_insert(now) + self.timer.delay => {
+                return None;
+            }
+            // Its node may be alive, but has not spoken for this group.
+            Some(leader) => self.suspect_leader(leader, node_state),
+            None => {}
         }
-        // A replica whose sync has stalled would win the pre-vote, and then not get its request out.
-        if self.core.is_voter() && !self.core.log.is_synced() {
-            return;
+        if now >= self.get_campaign_time(node_state) {
+            // A replica whose sync has stalled would win the pre-vote, and then not get its request out.
+            if self.core.is_voter() && !self.core.log.is_synced() {
+                return None;
+            }
+            self.start_election(node_state);
         }
+        Some(self.get_campaign_time(node_state))
+    }
+
+    fn start_election(&mut self, node_state: &mut NodeState) {
         self.become_follower(self.core.term);
         if !self.core.target.voters.contains(&self.core.node) {
             for node in self.core.list_peers(self.last_leader) {
@@ -222,7 +251,7 @@ impl Raft {
                     .send(node, Body::CheckMembership { sender: self.core.identity.incarnation });
             }
         }
-        self.jitter_ticks = node_state.random.random_range(0..FAILURE_TICKS);
+        self.jitter = node_state.random.random();
         self.campaign(VoteKind::PreVote);
     }
 
@@ -232,8 +261,13 @@ impl Raft {
         let is_current =
             self.core.log.pending_memberships().iter().all(|pending| pending.index > commit);
         if self.core.is_voter() && is_current {
-            (self.role, self.elapsed_ticks) =
-                (Role::Candidate(Candidate::new(&mut self.core, kind)), 0);
+            self.role = Role::Candidate(Candidate::new(&mut self.core, kind));
+            // Votes wait for syncs, and a repeated campaign would discard them. A pre-vote costs nothing.
+            self.timer = ElectionTimer::new(if kind == VoteKind::PreVote {
+                Duration::ZERO
+            } else {
+                MAX_TIMEOUT
+            });
             self.count_votes();
         }
     }
@@ -243,7 +277,8 @@ impl Raft {
         match (candidate.has_won(&self.core), candidate.is_pre_vote()) {
             (true, true) => self.campaign(VoteKind::Vote),
             (true, false) => {
-                self.role = Role::Leader(Box::new(Leader::new(&mut self.core)));
+                let leader = Leader::new(&mut self.core, candidate.list_last_indexes());
+                self.role = Role::Leader(Box::new(leader));
                 self.last_leader = Some(self.core.node);
             }
             (false, _) if candidate.has_lost(&self.core) => self.become_follower(self.core.term),
@@ -259,16 +294,28 @@ impl Raft {
         }
     }
 
-    /// Returns whether this replica is, or has recently heard from, a leader other than `candidate`.
-    fn has_live_leader(&self, candidate: NodeId) -> bool {
-        match &self.role {
-            // A leader that campaigns has restarted or stepped down.
-            Role::Follower(follower) => {
-                follower.leader.is_some_and(|leader| leader != candidate)
-                    && self.elapsed_ticks < VOTE_LEASE_TICKS
+    /// Returns whether a request for a later term must be ignored, because this replica has a live leader.
+    fn protect_leader(
+        &mut self,
+        origin: Origin,
+        request: VoteRequest,
+        node_state: &NodeState,
+    ) -> bool {
+        // A leader that campaigns has restarted or stepped down.
+        self.suspect_leader(origin.node, node_state);
+        match (&mut self.role, request.kind) {
+            (Role::Candidate(_) | Role::Follower(Follower { leader: None, .. }), _)
+            | (_, VoteKind::Transfer) => false,
+            // A voter that has won a pre-vote has entered the next term, which ends this one anyway.
+            (_, VoteKind::Vote) => !self.core.membership.voters.contains(&origin.node),
+            (Role::Follower(follower), VoteKind::PreVote) => {
+                follower.deferred_pre_vote = Some((origin, request));
+                true
             }
-            Role::Candidate(_) => false,
-            Role::Leader(_) => true,
+            (Role::Leader(leader), VoteKind::PreVote) => {
+                leader.request_heartbeat();
+                true
+            }
         }
     }
 
@@ -282,17 +329,15 @@ impl Raft {
             (request.kind == VoteKind::PreVote, origin.term > self.core.term);
         // No vote is repeated, even for the same node, which may have led that term and forgotten it.
         let is_open = is_later || (origin.term == self.core.term && self.core.vote.is_none());
-        let is_disruptive =
-            is_later && request.kind != VoteKind::Transfer && self.has_live_leader(origin.node);
-        if request.last < self.core.vote_floor || is_disruptive || !(is_open || is_pre_vote) {
+        if request.last < self.core.vote_floor
+            || !(is_open || is_pre_vote)
+            || (is_later && self.protect_leader(origin, request, node_state))
+        {
             return;
         }
         let last = self.core.log.last();
         match &mut self.role {
             _ if is_later && !is_pre_vote => self.become_follower(origin.term),
-            Role::Follower(follower) if is_later => {
-                follower.leader = follower.leader.filter(|leader| *leader != origin.node)
-            }
             // Two pre-votes that cross would both succeed and split the vote, so one side gives way.
             Role::Candidate(candidate) if is_later && candidate.is_pre_vote() => {
                 candidate.is_deferring |= node_state.is_peer_healthy(origin.node)
@@ -309,12 +354,20 @@ impl Raft {
             self.become_follower(origin.term);
             self.core.vote = Some(origin.node);
         }
+        // The candidate's log is too short, so waiting for its campaign would be in vain.
+        let is_awaiting_rank =
+            self.timer.is_staggered && (self.timer.delay.is_zero() || !is_pre_vote);
+        if is_later && !is_granted && is_awaiting_rank && matches!(self.role, Role::Follower(_)) {
+            self.timer =
+                ElectionTimer { is_staggered: false, ..ElectionTimer::new(Duration::ZERO) };
+        }
         let response = VoteResponse {
             is_pre_vote,
             is_granted,
             candidate: request.candidate,
             trust: if is_waived { Trust::Stale } else { self.core.identity.trust },
             commit: self.core.log.commit(),
+            last_index: last.index,
         };
         let term = if is_granted { origin.term } else { self.core.term };
         self.core.send_in_term(origin.node, term, Body::VoteResponse(response));

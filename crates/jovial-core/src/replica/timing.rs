@@ -1,22 +1,22 @@
-//! Timeouts, counted in ticks.
+//! Intervals and timeouts.
 //!
-//! A poll runs at most one tick, however late it is. A starved or paused process therefore reads
-//! its queued messages before it suspects anyone.
+//! Failures are detected by one adaptive `FailureDetector` for each peer. Slower housekeeping is
+//! counted in ticks, of which a poll runs at most one, however late it is.
 
 use std::time::Duration;
 
 pub const TICK: Duration = Duration::from_millis(50);
+/// The interval at which a data plane sends each peer something, if only an empty message.
+pub const DATA_KEEPALIVE_INTERVAL: Duration = Duration::from_millis(20);
+/// The same for the control plane, which no commit waits for.
+pub const CONTROL_KEEPALIVE_INTERVAL: Duration = TICK;
+/// The shortest silence after which a peer is suspected, in keepalive intervals.
+pub const MIN_TIMEOUT_INTERVALS: u32 = 5;
+/// The longest, which also applies to a silent replica on a node that is not silent.
+pub const MAX_TIMEOUT_TICKS: u32 = 10;
+pub const MAX_TIMEOUT: Duration = TICK.saturating_mul(MAX_TIMEOUT_TICKS);
+/// The interval between the heartbeats of a group's leader.
 pub const HEARTBEAT_TICKS: u32 = 2;
-/// A follower ignores candidates for this long after it heard from its leader.
-pub const VOTE_LEASE_TICKS: u32 = 7;
-/// The silence after which a leader, a follower or a node is considered to have failed.
-pub const FAILURE_TICKS: u32 = 10;
-/// The same for the leader of a partition whose node has been punctual for `PUNCTUAL_TICKS`.
-pub const EARLY_FAILURE_TICKS: u32 = 6;
-/// A node is punctual after this long without a missed heartbeat.
-pub const PUNCTUAL_TICKS: u32 = 60;
-/// The interval between the campaigns of successive voters, which avoids split votes.
-pub const CAMPAIGN_STAGGER_TICKS: u32 = 2;
 /// A sync that takes this long makes the node unhealthy.
 pub const SYNC_STALL_TICKS: u32 = 10;
 /// A node must be healthy for this long before it gets back the leaderships that it is preferred for.

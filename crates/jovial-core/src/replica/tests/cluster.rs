@@ -245,6 +245,14 @@ impl Cluster {
         }
     }
 
+    /// Returns a cluster with a round trip of 22 ms, whose failure detectors have adapted to it.
+    pub fn start_distant(voters: &[u32]) -> Self {
+        let mut cluster = Self::start(voters);
+        cluster.extra_delay_millis = 10;
+        cluster.run_for(2000);
+        cluster
+    }
+
     /// Makes every node store a checkpoint, and discard the entries that it covers.
     pub fn truncate_logs(&mut self) {
         for id in 1..=self.nodes.len() as u32 {

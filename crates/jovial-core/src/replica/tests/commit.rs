@@ -2,14 +2,6 @@ use super::cluster::Cluster;
 use crate::replica::Trust;
 use crate::replica::message::Body;
 
-/// Returns a cluster with a round trip of 22 ms.
-fn start_distant(voters: &[u32]) -> Cluster {
-    let mut cluster = Cluster::start(voters);
-    cluster.extra_delay_millis = 10;
-    cluster.run_for(1000);
-    cluster
-}
-
 /// Proposes an entry, and returns the milliseconds after which each of the first `N` nodes applied it.
 fn measure_commit<const N: usize>(cluster: &mut Cluster) -> [Option<u32>; N] {
     let previous_count = cluster.nodes[&1].commands.len();
@@ -26,27 +18,27 @@ fn measure_commit<const N: usize>(cluster: &mut Cluster) -> [Option<u32>; N] {
 
 #[test]
 fn commit_on_followers_of_three_voters_in_half_a_round_trip() {
-    assert_eq!(measure_commit(&mut start_distant(&[1, 2, 3])), [22, 11, 11].map(Some));
+    assert_eq!(measure_commit(&mut Cluster::start_distant(&[1, 2, 3])), [22, 11, 11].map(Some));
 }
 
 #[test]
 fn tell_followers_of_five_voters_at_once() {
     assert_eq!(
-        measure_commit(&mut start_distant(&[1, 2, 3, 4, 5])),
+        measure_commit(&mut Cluster::start_distant(&[1, 2, 3, 4, 5])),
         [22, 33, 33, 33, 33].map(Some)
     );
 }
 
 #[test]
 fn tell_followers_at_once_while_leader_has_not_synced() {
-    let mut cluster = start_distant(&[1, 2, 3]);
+    let mut cluster = Cluster::start_distant(&[1, 2, 3]);
     cluster.get_node(1).is_sync_stalled = true;
     assert_eq!(measure_commit(&mut cluster), [22, 33, 33].map(Some));
 }
 
 #[test]
 fn tell_follower_that_has_not_synced() {
-    let mut cluster = start_distant(&[1, 2, 3]);
+    let mut cluster = Cluster::start_distant(&[1, 2, 3]);
     cluster.get_node(3).is_sync_stalled = true;
     let [leader, synced, stalled] = measure_commit(&mut cluster).map(Option::unwrap);
     assert_eq!((leader, synced), (22, 11));
@@ -67,7 +59,7 @@ fn commit_nothing_on_recovering_follower() {
 
 #[test]
 fn keep_latency_at_high_rate_with_three_messages_per_follower() {
-    let mut cluster = start_distant(&[1, 2, 3]);
+    let mut cluster = Cluster::start_distant(&[1, 2, 3]);
     let mut message_count = 0;
     for count in 1..=1000 {
         // More appends are in flight than a window of 64 would allow.

@@ -3,5 +3,6 @@
 mod cluster;
 mod commit;
 mod corruption;
+mod failover;
 mod malformed;
 mod membership;
