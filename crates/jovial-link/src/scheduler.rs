@@ -15,8 +15,10 @@ pub const MAX_WRITE_DELAY: Duration = Duration::from_millis(50);
 const BURST: Duration = Duration::from_millis(10);
 /// The interval is the debt beyond `BURST` divided by this, so it settles within as many intervals.
 const DEBT_PER_INTERVAL: u32 = 8;
-/// Links between nodes wait only while they take more than the budget divided by this.
-const PEER_SHARE_DIVISOR: u32 = 3;
+/// The urgent writes to peers and to clients each wait only while they exceed this share of the
+/// budget. Otherwise the many quiet connections, which no interval slows, would leave them nothing.
+const GUARANTEED_SHARES: [(WriteClass, f64); 2] =
+    [(WriteClass::Peer, 0.25), (WriteClass::Client, 0.65)];
 const BACKGROUND_INTERVAL_FACTOR: u32 = 8;
 /// A write may be early by its interval divided by this, in order to share a wake-up.
 const SLACK_DIVISOR: u32 = 4;
@@ -47,8 +49,8 @@ pub struct WriteBudget {
 #[derive(Debug, Default)]
 struct BudgetState {
     paid_at: Duration,
-    /// For the writes to peers, at their share of the budget. At most `paid_at`.
-    peers_paid_at: Duration,
+    /// For the writes of each of `GUARANTEED_SHARES`, at that share. At most `paid_at`.
+    share_paid_at: [Duration; 2],
 }
 
 impl WriteBudget {
@@ -71,9 +73,10 @@ impl WriteBudget {
         let mut state = self.lock_state();
         let max_paid_at = now + BURST + MAX_WRITE_DELAY * DEBT_PER_INTERVAL;
         state.paid_at = (state.paid_at.max(now) + self.write_cost).min(max_paid_at);
-        if class == WriteClass::Peer {
-            let paid_at = state.peers_paid_at.max(now) + self.write_cost * PEER_SHARE_DIVISOR;
-            state.peers_paid_at = paid_at.min(state.paid_at);
+        if let Some(index) = GUARANTEED_SHARES.iter().position(|(other, _)| *other == class) {
+            let cost = self.write_cost.div_f64(GUARANTEED_SHARES[index].1);
+            state.share_paid_at[index] =
+                (state.share_paid_at[index].max(now) + cost).min(state.paid_at);
         }
     }
 
@@ -84,8 +87,8 @@ impl WriteBudget {
             |paid_at: Duration| paid_at.saturating_sub(now + BURST) / DEBT_PER_INTERVAL;
         let interval = match class {
             WriteClass::Immediate => Duration::ZERO,
-            WriteClass::Peer => convert_debt(state.peers_paid_at),
-            WriteClass::Client => convert_debt(state.paid_at),
+            WriteClass::Peer => convert_debt(state.share_paid_at[0]),
+            WriteClass::Client => convert_debt(state.share_paid_at[1]),
             WriteClass::Background => convert_debt(state.paid_at) * BACKGROUND_INTERVAL_FACTOR,
             WriteClass::Deferrable => MAX_WRITE_DELAY,
         };
@@ -230,8 +233,17 @@ mod tests {
         let results = run_links(&links);
         let total: u32 = results.iter().map(|(write_count, _)| write_count).sum();
         assert!(total.abs_diff(4000) < 100, "{results:?}");
-        assert!(results[0].0 > 3 * results[3].0 && results[3].0 > 150, "{results:?}");
+        assert!(results[0].0 > 2 * results[3].0 && results[3].0 > 150, "{results:?}");
         assert_eq!(results[2], (100, Duration::ZERO));
+    }
+
+    #[test]
+    fn keep_share_of_urgent_writes_beside_many_quiet_links() {
+        let mut links = vec![(WriteClass::Client, 4); 20];
+        links.extend([(WriteClass::Background, 600); 200]);
+        let results = run_links(&links);
+        let is_served = |(_, wait): &(u32, Duration)| *wait < Duration::from_millis(11);
+        assert!(results[..20].iter().all(is_served), "{:?}", &results[..20]);
     }
 
     #[test]
