@@ -47,8 +47,6 @@ pub enum Purpose {
     Relay { is_heartbeat: bool },
     /// One frame for a relay, with the cluster's topology less its groups.
     NodeAddresses,
-    /// The bytes of a client's connection to node `to`. See [`tunnel`](crate::tunnel).
-    Tunnel { to: NodeId },
 }
 
 /// The first frame of the side that connects.

@@ -32,7 +32,6 @@ mod seeds;
 mod sender;
 mod stream;
 mod ticks;
-pub mod tunnel;
 
 pub use address_map::{AddressMap, parse_address};
 pub use frame::encode_frame;

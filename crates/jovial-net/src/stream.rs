@@ -7,7 +7,6 @@ use std::time::Duration;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, DuplexStream};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 
 use crate::security::MonitoredStream;
@@ -59,17 +58,6 @@ impl Connection {
             Stream::Right(tls) => tls.inner.get_ref().0,
         };
         matches!(transport, Either::Right(Either::Left(_)))
-    }
-
-    /// Leaves the TLS session, without telling the other side.
-    pub(crate) fn into_transport(self) -> Transport {
-        Transport(match self.0 {
-            Stream::Left(transport) => transport,
-            Stream::Right(tls) => match tls.inner {
-                TlsStream::Client(tls) => tls.into_inner().0,
-                TlsStream::Server(tls) => tls.into_inner().0,
-            },
-        })
     }
 
     /// Returns `None` if a channel carries the connection.

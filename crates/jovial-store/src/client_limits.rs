@@ -17,7 +17,7 @@ const MEMORY_PER_SUBSCRIPTION_ENTRY: u64 = 128;
 const MIN_SUBSCRIPTION_ENTRIES: usize = 1 << 21;
 
 pub struct ClientLimits {
-    /// Client connections, tunnels and relays' links.
+    /// Client connections and relays' links.
     pub connections: FairPool,
     /// The partitions and the collections of all subscriptions.
     pub subscription_entries: FairPool,

@@ -230,7 +230,7 @@ fn restart_with_up_and_with_argv() {
 }
 
 #[test]
-fn reach_each_leader_through_tunnel_with_tls() {
+fn reach_each_leader_through_gateway_with_tls() {
     let cluster = TestCluster::start_with(3, |options| options.is_tls_enabled = true);
     cluster.run(&["collection", "create", "acme/orders"]);
     let closed_port = ReservedPort::new().unwrap();

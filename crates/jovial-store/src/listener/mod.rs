@@ -3,7 +3,6 @@
 //! Handshakes run on the main thread, so a reconnect storm delays only other new connections.
 
 mod relays;
-mod tunnels;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -91,10 +90,6 @@ async fn complete_handshake(
         }
     };
     let (principal, purpose) = (incoming.principal.clone(), incoming.hello.purpose);
-    if let (Purpose::Tunnel { to }, Some(dialer)) = (purpose, dialer) {
-        let node = node.clone();
-        return tunnels::start_tunnel(node, dialer, incoming, welcome, to, connection_share).await;
-    }
     let connection = incoming.welcome(welcome).await?;
 
     let runtimes = &node.runtimes;
@@ -108,9 +103,7 @@ async fn complete_handshake(
             &runtimes.control
         }
         Purpose::DataPeer { .. } => &runtimes.data,
-        Purpose::Snapshot { .. } | Purpose::NodeAddresses | Purpose::Tunnel { .. } => {
-            &runtimes.main
-        }
+        Purpose::Snapshot { .. } | Purpose::NodeAddresses => &runtimes.main,
     };
     let (node, listener) = (node.clone(), listener.clone());
     let serve = async move |connection: Connection| match (purpose, member) {
@@ -142,7 +135,7 @@ async fn complete_handshake(
             client::serve_client(node, connection, id, principal, is_heartbeat).await;
             listener.node.relayed_connection_count.fetch_sub(relayed_count, Ordering::Relaxed);
         }
-        (Purpose::Tunnel { .. }, _) | (_, None) => {}
+        (_, None) => {}
     };
     jovial_net::serve_on(runtime, connection, async move |connection| {
         serve(connection).await;
@@ -162,7 +155,6 @@ fn authorize_purpose(incoming: &Incoming, is_relayed: bool) -> Result<()> {
     let (is_allowed, action) = match incoming.hello.purpose {
         Purpose::Client | Purpose::Heartbeat => (*role != Role::Relay, "act as a client"),
         _ if is_relayed => (false, "open anything but a client connection through a relay"),
-        Purpose::Tunnel { .. } => (*role != Role::Relay, "open a tunnel"),
         Purpose::Relay { .. } | Purpose::NodeAddresses => {
             (matches!(role, Role::Relay | Role::Local), "act as a relay")
         }
@@ -178,13 +170,14 @@ fn authorize_purpose(incoming: &Incoming, is_relayed: bool) -> Result<()> {
 
 /// Connections between nodes are not counted, so that clients cannot cut a node off.
 fn acquire_connection_share(node: &Node, incoming: &Incoming) -> Result<Option<PoolShare>> {
-    let connection_count = match incoming.hello.purpose {
-        Purpose::Client | Purpose::Heartbeat | Purpose::Relay { .. } => 1,
-        Purpose::Tunnel { .. } => tunnels::CONNECTIONS_PER_TUNNEL as usize,
-        _ => return Ok(None),
-    };
+    if !matches!(
+        incoming.hello.purpose,
+        Purpose::Client | Purpose::Heartbeat | Purpose::Relay { .. }
+    ) {
+        return Ok(None);
+    }
     let connections = &node.client_limits.connections;
-    connections.acquire(&incoming.principal, connection_count, "client connections").map(Some)
+    connections.acquire(&incoming.principal, 1, "client connections").map(Some)
 }
 
 fn check_hello(node: &Node, incoming: &Incoming, own: Welcome) -> Result<()> {
@@ -196,7 +189,7 @@ fn check_hello(node: &Node, incoming: &Incoming, own: Welcome) -> Result<()> {
         )));
     }
     match (incoming.hello.purpose, own.node) {
-        (Purpose::Client | Purpose::Heartbeat, _) | (Purpose::Tunnel { .. }, Some(_)) => {
+        (Purpose::Client | Purpose::Heartbeat, _) => {
             // A blank node may yet join another cluster than the client's.
             if incoming.hello.cluster_id.is_none() || own.cluster_id.is_some() {
                 return Ok(());
