@@ -21,8 +21,12 @@ and errs only toward "had one". Whether the filter is complete needs no flag: it
 account for every id issued. A removal by 0.3.0, a forced recovery and a start from a backup each break that sum, so from
 then on every name is in doubt.
 
-The creator waits for the predecessor's partition to apply the drop. Holding the creation in the catalog until a report
-arrives would also cover a third process that resolves the new name during that wait, but costs up to 500 ms per reuse.
+A name that is only in doubt is refused at times before that event, which each partition stamps itself, and not at all
+times before the creation.
+
+At first only the creator waited for the predecessor's partition to apply the drop. A third process could then resolve the
+new name while the old table still acknowledged writes. The catalog now holds back the creation until that partition has
+reported the drop, which it does at once.
 
 ## Late copies
 

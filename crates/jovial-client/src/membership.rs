@@ -1,10 +1,11 @@
 //! A watch on the live processes and on the leaders of roles.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use jovial_proto::control::{
-    self, AuthorityRequest, ControlRequest, ControlResponse, MemberFilter, MembershipDelta,
-    MembershipFilter, Owner, OwnerKind,
+    self, AuthorityRequest, ControlRequest, ControlResponse, MemberFilter, MembershipCursor,
+    MembershipDelta, MembershipFilter, Owner, OwnerKind,
 };
 use jovial_types::{Epoch, LeaseId, Result};
 
@@ -69,6 +70,10 @@ pub struct MembershipWatch {
     filter: MembershipFilter,
     /// 0 before the first snapshot.
     version: u64,
+    /// Where an unfinished snapshot continues.
+    cursor: Option<MembershipCursor>,
+    /// Some pages of the snapshot may be newer than `version`.
+    is_inconsistent: bool,
     members: BTreeMap<LeaseId, Member>,
     leaders: BTreeMap<String, Leader>,
     /// What the previous call returned.
@@ -92,6 +97,8 @@ impl Client {
             client: self.clone(),
             filter,
             version: 0,
+            cursor: None,
+            is_inconsistent: false,
             members,
             leaders,
             reported: None,
@@ -105,12 +112,18 @@ impl MembershipWatch {
     pub async fn next_membership(&mut self) -> Result<Membership> {
         loop {
             let (filter, version) = (self.filter.clone(), self.version);
-            let request =
-                AuthorityRequest::WatchMembership { filter, version, max_wait: LONG_POLL_WAIT };
+            let max_wait = if self.is_inconsistent { Duration::ZERO } else { LONG_POLL_WAIT };
+            let request = match self.cursor.clone() {
+                Some(start) => AuthorityRequest::ListMembership { filter, start },
+                None => AuthorityRequest::WatchMembership { filter, version, max_wait },
+            };
             let response = self.client.poll_control(ControlRequest::Authority(request)).await?;
             self.apply_delta(
                 extract_response!(response, ControlResponse::Membership(delta) => delta)?,
             );
+            if self.is_inconsistent {
+                continue;
+            }
             let members = self.members.values().cloned().collect();
             let membership =
                 Membership { members, leaders: self.leaders.values().cloned().collect() };
@@ -125,7 +138,10 @@ impl MembershipWatch {
             self.members.clear();
             self.leaders.clear();
         }
-        self.version = delta.version;
+        if self.cursor.is_none() {
+            (self.version, self.is_inconsistent) = (delta.version, delta.next.is_some());
+        }
+        self.cursor = delta.next;
         self.members.extend(delta.members.into_iter().map(|member| (member.lease, member.into())));
         for lease in delta.departed {
             self.members.remove(&lease);

@@ -6,8 +6,8 @@ use std::time::Duration;
 use jovial_proto::admin::{AdminRequest, AdminResponse, NodeStatus};
 use jovial_proto::control::{
     AuthorityRequest, CatalogMutation, CatalogRequest, ClusterStatus, CollectionEntry,
-    ControlRequest, ControlResponse, Event, LeaseDescription, NodeEntry, Quota, TenantDescription,
-    Topology,
+    ControlRequest, ControlResponse, Event, LeaseDescription, MAX_LISTED_ENTRIES, NodeEntry, Quota,
+    TenantDescription, Topology,
 };
 use jovial_proto::data::{DataRequest, DataResponse, HoldDescription};
 use jovial_proto::{Rejection, Request, Response};
@@ -171,10 +171,24 @@ impl Client {
 
     /// Returns those of `leases` whose holds are not released yet, or all such leases if it is empty.
     pub async fn list_leases(&self, leases: &[LeaseId]) -> Result<Vec<LeaseDescription>> {
-        let request =
-            ControlRequest::Authority(AuthorityRequest::ListLeases { leases: leases.to_vec() });
-        let response = self.call_control(Effect::Query, request, self.get_deadline()).await?;
-        extract_response!(response, ControlResponse::Leases(leases) => leases)
+        let fetch_page = async |leases: &[LeaseId], after| {
+            let request = AuthorityRequest::ListLeases { leases: leases.to_vec(), after };
+            let request = ControlRequest::Authority(request);
+            let response = self.call_control(Effect::Query, request, self.get_deadline()).await?;
+            extract_response!(response, ControlResponse::Leases(leases) => leases)
+        };
+        let mut descriptions = Vec::new();
+        for batch in leases.chunks(MAX_LISTED_ENTRIES) {
+            descriptions.extend(fetch_page(batch, LeaseId(0)).await?);
+        }
+        let mut has_more = leases.is_empty();
+        while has_more {
+            let page =
+                fetch_page(&[], descriptions.last().map_or(LeaseId(0), |it| it.lease)).await?;
+            has_more = page.len() == MAX_LISTED_ENTRIES;
+            descriptions.extend(page);
+        }
+        Ok(descriptions)
     }
 
     /// Ends `lease` at its current expiry, and then releases its holds.
@@ -206,8 +220,18 @@ impl Client {
 
     /// Returns the tenants, with their quotas and sizes, in order of name.
     pub async fn list_tenants(&self) -> Result<Vec<TenantDescription>> {
-        let response = self.query_catalog(CatalogRequest::ListTenants, self.get_deadline()).await?;
-        extract_response!(response, ControlResponse::Tenants(tenants) => tenants)
+        let mut tenants = Vec::<TenantDescription>::new();
+        loop {
+            let after = tenants.last().map(|it| it.entry.name.to_string()).unwrap_or_default();
+            let request = CatalogRequest::ListTenants { after };
+            let response = self.query_catalog(request, self.get_deadline()).await?;
+            let page = extract_response!(response, ControlResponse::Tenants(page) => page)?;
+            let is_last = page.len() < MAX_LISTED_ENTRIES;
+            tenants.extend(page);
+            if is_last {
+                return Ok(tenants);
+            }
+        }
     }
 
     /// Replaces the quota of `tenant`, which is created if it is missing.

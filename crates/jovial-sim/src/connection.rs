@@ -213,7 +213,9 @@ fn has_effect(request: &Request) -> bool {
         }
         Request::Control(ControlRequest::Authority(request)) => !matches!(
             request,
-            AuthorityRequest::WatchMembership { .. } | AuthorityRequest::ListLeases { .. }
+            AuthorityRequest::WatchMembership { .. }
+                | AuthorityRequest::ListMembership { .. }
+                | AuthorityRequest::ListLeases { .. }
         ),
         _ => false,
     }

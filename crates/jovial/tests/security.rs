@@ -262,7 +262,7 @@ async fn hide_other_tenants_from_tenant() {
         })
     };
     for request in [
-        wrap_catalog(CatalogRequest::ListTenants),
+        wrap_catalog(CatalogRequest::ListTenants { after: String::new() }),
         wrap_catalog(CatalogRequest::ListCollections { tenant: None, after: None, limit: 10 }),
         wrap_catalog(CatalogRequest::ListCollections {
             tenant: Some("acme/".into()),
@@ -275,7 +275,10 @@ async fn hide_other_tenants_from_tenant() {
             max_wait: Duration::ZERO,
         }),
         Request::Data(DataRequest::ListHolds { partition, collections: Vec::new(), after: None }),
-        wrap_authority(AuthorityRequest::ListLeases { leases: Vec::new() }),
+        wrap_authority(AuthorityRequest::ListLeases {
+            leases: Vec::new(),
+            after: Default::default(),
+        }),
         watch(MembershipFilter { members: Some(MemberFilter::default()), role_prefix: None }),
         watch(MembershipFilter { members: None, role_prefix: Some("tenant/acme".into()) }),
     ] {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_proto::control::{
-    AuthorityRequest, CampaignState, ControlResponse, DEFAULT_LEASE_DURATION, MIN_LEASE_DURATION,
-    validate_name,
+    AuthorityRequest, CampaignState, ControlResponse, DEFAULT_LEASE_DURATION, MAX_LISTED_ENTRIES,
+    MIN_LEASE_DURATION, MembershipCursor, validate_name,
 };
 use jovial_types::limits::MAX_NAME_BYTES;
 use jovial_types::{Error, GroupId, NodeId, Result, Timestamp};
@@ -133,7 +133,9 @@ impl AuthorityLeader {
             AuthorityRequest::WatchMembership { max_wait, .. } => {
                 self.queries.add_unconfirmed(context, (caller, principal), request, max_wait);
             }
-            AuthorityRequest::ListLeases { .. } | AuthorityRequest::ListEvents { .. } => {
+            AuthorityRequest::ListLeases { .. }
+            | AuthorityRequest::ListMembership { .. }
+            | AuthorityRequest::ListEvents { .. } => {
                 self.queries.add_unconfirmed(context, (caller, principal), request, Duration::ZERO);
             }
             _ if !self.queued_shares.can_acquire(&principal, MAX_QUEUED_REQUESTS) => {
@@ -408,8 +410,11 @@ fn answer_query(
             let is_waiting = matches!(result, Ok(CampaignState::Waiting { .. }));
             (is_due || !is_waiting).then(|| result.map(ControlResponse::Campaign))
         }
-        AuthorityRequest::ListLeases { leases } => {
-            Some(Ok(ControlResponse::Leases(state.describe_leases(leases))))
+        AuthorityRequest::ListMembership { filter, start } => {
+            Some(Ok(ControlResponse::Membership(state.list_membership(filter, start))))
+        }
+        AuthorityRequest::ListLeases { leases, after } => {
+            Some(Ok(ControlResponse::Leases(state.describe_leases(leases, *after))))
         }
         AuthorityRequest::ListEvents { after, limit } => {
             Some(Ok(ControlResponse::Events(state.events.list_events(*after, *limit))))
@@ -434,14 +439,20 @@ fn validate_request(request: &AuthorityRequest) -> Result<()> {
             ("cluster", owner.cluster.as_ref()),
             ("address", owner.address.as_ref()),
         ],
-        AuthorityRequest::WatchMembership { filter, .. } => vec![
+        AuthorityRequest::ListMembership { start: MembershipCursor::Role(role), .. }
+            if role.len() > MAX_NAME_BYTES =>
+        {
+            vec![("start", Some(role))]
+        }
+        AuthorityRequest::WatchMembership { filter, .. }
+        | AuthorityRequest::ListMembership { filter, .. } => vec![
             ("role_prefix", filter.role_prefix.as_ref()),
             ("cluster", filter.members.as_ref().and_then(|members| members.cluster.as_ref())),
         ],
         AuthorityRequest::Campaign { role, .. } => return validate_name("role", role),
-        AuthorityRequest::ListLeases { leases } if leases.len() > MAX_QUEUED_REQUESTS => {
+        AuthorityRequest::ListLeases { leases, .. } if leases.len() > MAX_LISTED_ENTRIES => {
             return Err(Error::invalid(format!(
-                "too many leases in one request: lease_count={}, limit={MAX_QUEUED_REQUESTS}",
+                "too many leases in one request: lease_count={}, limit={MAX_LISTED_ENTRIES}",
                 leases.len()
             )));
         }

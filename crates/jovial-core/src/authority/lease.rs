@@ -1,12 +1,13 @@
 //! The life cycle of a lease.
 
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_proto::LeaseToken;
 use jovial_proto::control::{
     EventKind, HOLD_RELEASE_DELAY, IdempotencyToken, LeaseDescription, LeaseGrant, LeaseState,
-    Owner,
+    MAX_LISTED_ENTRIES, Owner,
 };
 use jovial_types::{Error, ErrorKind, LeaseId, Result, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -290,7 +291,11 @@ impl AuthorityState {
     }
 
     /// Describes `leases`, or every lease if it is empty.
-    pub(super) fn describe_leases(&self, leases: &[LeaseId]) -> Vec<LeaseDescription> {
+    pub(super) fn describe_leases(
+        &self,
+        leases: &[LeaseId],
+        after: LeaseId,
+    ) -> Vec<LeaseDescription> {
         let describe = |(&lease, entry): (&LeaseId, &Lease)| LeaseDescription {
             lease,
             owner: entry.owner.clone(),
@@ -303,7 +308,8 @@ impl AuthorityState {
             election: entry.election.as_ref().map(|it| (it.parent, it.role.to_string(), it.epoch)),
         };
         if leases.is_empty() {
-            return self.leases.iter().map(describe).collect();
+            let following = self.leases.range((Bound::Excluded(after), Bound::Unbounded));
+            return following.take(MAX_LISTED_ENTRIES).map(describe).collect();
         }
         leases.iter().filter_map(|lease| self.leases.get_key_value(lease)).map(describe).collect()
     }

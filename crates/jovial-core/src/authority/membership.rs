@@ -1,10 +1,12 @@
 //! Versioned changes to the members and the roles.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Bound;
 use std::sync::Arc;
 
 use jovial_proto::control::{
-    LeaseState, Member, MembershipDelta, MembershipFilter, OwnerKind, RoleState,
+    LeaseState, MAX_LISTED_ENTRIES, Member, MembershipCursor, MembershipDelta, MembershipFilter,
+    OwnerKind, RoleState,
 };
 use jovial_types::LeaseId;
 use serde::{Deserialize, Serialize};
@@ -91,18 +93,47 @@ impl AuthorityState {
         filter: &MembershipFilter,
         version: u64,
     ) -> MembershipDelta {
+        let Some(changes) = self.membership.iter_changes(version) else {
+            let page = self.list_membership(filter, &MembershipCursor::Member(LeaseId(0)));
+            return MembershipDelta { is_snapshot: true, ..page };
+        };
+        self.describe_changes(
+            changes.filter(|change| change.is_selected(filter)).cloned().collect(),
+        )
+    }
+
+    /// Returns what `filter` selects among the [`MAX_LISTED_ENTRIES`] entries from `start` on.
+    pub(super) fn list_membership(
+        &self,
+        filter: &MembershipFilter,
+        start: &MembershipCursor,
+    ) -> MembershipDelta {
+        let (first_lease, first_role) = match start {
+            MembershipCursor::Member(lease) => (filter.members.as_ref().map(|_| *lease), ""),
+            MembershipCursor::Role(role) => (None, role.as_str()),
+        };
+        let leases = first_lease.into_iter().flat_map(|first| self.leases.range(first..));
+        let members = leases.map(|(&lease, entry)| {
+            let is_member = entry.state != LeaseState::Ended && entry.election.is_none();
+            (MembershipCursor::Member(lease), is_member.then(|| Change::from_lease(lease, entry)))
+        });
+        let roles = filter.role_prefix.iter().flat_map(|prefix| {
+            let range = (Bound::Included(first_role.max(prefix)), Bound::Unbounded);
+            let names = self.roles.range::<str, _>(range).map(|(name, _)| name);
+            names.take_while(move |name| name.starts_with(prefix))
+        });
+        let roles = roles.map(|name| {
+            (MembershipCursor::Role(name.to_string()), Some(Change::Role(name.clone())))
+        });
+        let mut entries = members.chain(roles);
+        let page = entries.by_ref().take(MAX_LISTED_ENTRIES).filter_map(|(_, change)| change);
+        let page = self.describe_changes(page.filter(|it| it.is_selected(filter)).collect());
+        MembershipDelta { next: entries.next().map(|(cursor, _)| cursor), ..page }
+    }
+
+    fn describe_changes(&self, changes: BTreeSet<Change>) -> MembershipDelta {
         let mut delta =
             MembershipDelta { version: self.membership.version(), ..Default::default() };
-        let changes: BTreeSet<Change> = match self.membership.iter_changes(version) {
-            Some(changes) => changes.filter(|change| change.is_selected(filter)).cloned().collect(),
-            None => {
-                delta.is_snapshot = true;
-                let unfenced = self.leases.iter().filter(|(_, it)| it.state != LeaseState::Ended);
-                let members = unfenced.map(|(&lease, entry)| Change::from_lease(lease, entry));
-                let all = members.chain(self.roles.keys().cloned().map(Change::Role));
-                all.filter(|change| change.is_selected(filter)).collect()
-            }
-        };
         for change in changes {
             match change {
                 Change::Member { lease, .. } => match self.get_member(lease) {

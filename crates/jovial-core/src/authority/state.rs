@@ -280,6 +280,7 @@ impl AuthorityState {
                 self.get_campaign_state(lease, campaign).map(ControlResponse::Campaign)
             }
             AuthorityRequest::WatchMembership { .. }
+            | AuthorityRequest::ListMembership { .. }
             | AuthorityRequest::ListLeases { .. }
             | AuthorityRequest::ListEvents { .. } => Err(Error::invalid("a query is not logged")),
         }

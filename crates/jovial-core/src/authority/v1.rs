@@ -117,7 +117,7 @@ impl From<Request> for AuthorityRequest {
             Request::RevokeLease(lease) => Self::RevokeLease { lease },
             Request::RaiseEpochFloor(floor) => Self::RaiseEpochFloor { floor },
             Request::WatchMembership | Request::ListLeases | Request::ListEvents => {
-                Self::ListLeases { leases: Vec::new() }
+                Self::ListLeases { leases: Vec::new(), after: LeaseId(0) }
             }
         }
     }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use jovial_proto::control::{
     CatalogMutation, CatalogRequest, CollectionEntry, CollectionPage, ControlResponse,
-    MAX_CATALOG_BATCH, MAX_COLLECTIONS, TenantDescription, split_collection_name, validate_name,
+    MAX_CATALOG_BATCH, MAX_COLLECTIONS, MAX_LISTED_ENTRIES, TenantDescription,
+    split_collection_name, validate_name,
 };
 use jovial_types::limits::MAX_NAME_BYTES;
 use jovial_types::{CollectionId, Error, GroupId, NodeId, Result, TenantId};
@@ -384,11 +385,12 @@ fn answer_query(
             let is_ready = is_due || changes.is_reset || !changes.collections.is_empty();
             is_ready.then_some(ControlResponse::CollectionChanges(changes))?
         }
-        CatalogRequest::ListTenants => {
+        CatalogRequest::ListTenants { after } => {
             let stored_bytes = health.sum_tenant_bytes();
-            let tenants = view.iter_tenants().map(|entry| TenantDescription {
+            let tenants = view.iter_tenants_after(after).take(MAX_LISTED_ENTRIES);
+            let tenants = tenants.map(|(entry, name_count)| TenantDescription {
                 entry: entry.clone(),
-                collection_count: view.iter_names(Some(&entry.name), None).count() as u64,
+                collection_count: name_count as u64,
                 stored_bytes: entry
                     .quota
                     .storage_bytes
@@ -486,6 +488,7 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
         CatalogRequest::ResolveIds(collections) => check_count(collections.len()),
         CatalogRequest::ListCollections { after: Some(after), .. }
         | CatalogRequest::ListHiddenCollections { after: Some(after) }
+        | CatalogRequest::ListTenants { after }
             if after.len() > 2 * MAX_NAME_BYTES + 1 =>
         {
             Err(Error::invalid(format!(
@@ -497,7 +500,7 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
         | CatalogRequest::WatchCollections { tenant, .. } => {
             tenant.as_deref().map_or(Ok(()), validate_tenant)
         }
-        CatalogRequest::ListTenants
+        CatalogRequest::ListTenants { .. }
         | CatalogRequest::ListHiddenCollections { .. }
         | CatalogRequest::GetClusterStatus
         | CatalogRequest::ListEvents { .. } => Ok(()),

@@ -40,6 +40,13 @@ impl CatalogDelta {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct TenantSize {
+    entry_count: usize,
+    /// The entries that are neither dropped nor hidden.
+    name_count: usize,
+}
+
 /// The catalog at one version. Version 0 is the empty view of a node that has not heard from it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(from = "CatalogDelta")]
@@ -55,8 +62,8 @@ pub struct CatalogView {
     /// The hidden collections that are not dropped.
     hidden_ids: BTreeMap<Arc<str>, CollectionId>,
     dropped_ids: BTreeSet<(Arc<str>, CollectionId)>,
-    /// The number of entries of each tenant that has any.
-    tenant_sizes: BTreeMap<TenantId, usize>,
+    /// Only the tenants that have an entry.
+    tenant_sizes: BTreeMap<TenantId, TenantSize>,
     /// Each collection under its `partition` and its `moving_to`.
     partition_collections: BTreeMap<GroupId, BTreeSet<CollectionId>>,
     moving_collections: BTreeSet<CollectionId>,
@@ -104,6 +111,17 @@ impl CatalogView {
         self.tenant_ids.values().map(|tenant| &self.tenants[tenant])
     }
 
+    /// Iterates in order of name over the tenants above `after`, each with its number of names.
+    pub(super) fn iter_tenants_after(
+        &self,
+        after: &str,
+    ) -> impl Iterator<Item = (&TenantEntry, usize)> {
+        let ids = self.tenant_ids.range::<str, _>((Bound::Excluded(after), Bound::Unbounded));
+        ids.map(|(_, id)| {
+            (&self.tenants[id], self.tenant_sizes.get(id).map_or(0, |it| it.name_count))
+        })
+    }
+
     /// Also returns a dropped collection, until it is removed.
     pub fn get_collection(&self, collection: CollectionId) -> Option<&CollectionEntry> {
         self.collections.get(&collection)
@@ -132,7 +150,7 @@ impl CatalogView {
 
     /// Returns the number of entries of `tenant`, with the dropped and hidden ones.
     pub(super) fn count_tenant(&self, tenant: TenantId) -> usize {
-        self.tenant_sizes.get(&tenant).copied().unwrap_or(0)
+        self.tenant_sizes.get(&tenant).map_or(0, |size| size.entry_count)
     }
 
     /// Iterates in order of id, with the dropped collections.
@@ -240,7 +258,9 @@ impl CatalogView {
         } else {
             self.get_name_index(&entry).insert(entry.name.clone(), entry.id);
         }
-        *self.tenant_sizes.entry(entry.tenant).or_default() += 1;
+        let size = self.tenant_sizes.entry(entry.tenant).or_default();
+        size.entry_count += 1;
+        size.name_count += usize::from(!entry.is_dropped && !entry.is_hidden);
         for partition in [Some(entry.partition), entry.moving_to].into_iter().flatten() {
             self.partition_collections.entry(partition).or_default().insert(entry.id);
         }
@@ -256,10 +276,12 @@ impl CatalogView {
         } else {
             self.get_name_index(&entry).remove(&entry.name);
         }
-        match self.count_tenant(entry.tenant) {
-            0 | 1 => self.tenant_sizes.remove(&entry.tenant),
-            count => self.tenant_sizes.insert(entry.tenant, count - 1),
-        };
+        let size = self.tenant_sizes.get_mut(&entry.tenant).expect("the entry was counted");
+        size.entry_count -= 1;
+        size.name_count -= usize::from(!entry.is_dropped && !entry.is_hidden);
+        if size.entry_count == 0 {
+            self.tenant_sizes.remove(&entry.tenant);
+        }
         for partition in [Some(entry.partition), entry.moving_to].into_iter().flatten() {
             let collections = self.partition_collections.entry(partition).or_default();
             collections.remove(&collection);

@@ -208,7 +208,8 @@ fn authorize_authority(principal: &Principal, request: &AuthorityRequest) -> Ver
                 format!("campaign for {}", quote(name))
             })
         }
-        AuthorityRequest::WatchMembership { filter, .. } => {
+        AuthorityRequest::WatchMembership { filter, .. }
+        | AuthorityRequest::ListMembership { filter, .. } => {
             let is_own = filter.members.is_none()
                 && filter.role_prefix.iter().all(|prefix| owns_election(role, prefix));
             require(can_read_all(role) || is_own, principal, || {
@@ -289,7 +290,7 @@ fn authorize_catalog(
                 "list other tenants' collections".into()
             })
         }
-        CatalogRequest::ListTenants => {
+        CatalogRequest::ListTenants { .. } => {
             require(can_read_all(role), principal, || "list tenants".into())
         }
         _ => Err(deny(principal, "administer the cluster")),

@@ -36,10 +36,11 @@ pub enum AuthorityRequest {
     /// leader may act until the returned expiry, and its successor acts from then.
     Resign { lease: LeaseId, campaign: u64 },
     /// Returns `Membership`, when something that matches `filter` has changed since `version` or
-    /// after `max_wait`. Version 0 gets a snapshot at once.
+    /// after `max_wait`. Version 0 gets the first page of a snapshot at once.
     WatchMembership { filter: MembershipFilter, version: u64, max_wait: Duration },
-    /// Returns `Leases`: those of `leases` that are not released, or all if it is empty.
-    ListLeases { leases: Vec<LeaseId> },
+    /// Returns `Leases`: those of `leases` that are not released. If it is empty, returns up to
+    /// [`MAX_LISTED_ENTRIES`] of all that are above `after`, in order.
+    ListLeases { leases: Vec<LeaseId>, after: LeaseId },
     /// Returns `Done`. An operator's `CloseLease`, which also releases the holds as soon as the
     /// lease ends. Revoking a child lease leaves its parent alone.
     RevokeLease { lease: LeaseId },
@@ -48,6 +49,9 @@ pub enum AuthorityRequest {
     /// Returns `Done`. Every later election gives an epoch above `floor`, which must be below
     /// 2^53. A restore uses it to pass the epochs of an earlier cluster.
     RaiseEpochFloor { floor: Epoch },
+    /// Returns `Membership`: a further page of a snapshot. It may be newer than the first page, so
+    /// the state is consistent only after a `WatchMembership` from that page's version.
+    ListMembership { filter: MembershipFilter, start: MembershipCursor },
 }
 
 #[derive(
@@ -136,6 +140,15 @@ pub struct MembershipDelta {
     pub departed: Vec<LeaseId>,
     /// Roles that changed.
     pub roles: Vec<RoleState>,
+    /// Where the snapshot continues, unless this is its last page.
+    pub next: Option<MembershipCursor>,
+}
+
+/// A position in a snapshot, which has the members and then the roles.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MembershipCursor {
+    Member(LeaseId),
+    Role(String),
 }
 
 /// A process whose lease has not ended.

@@ -43,8 +43,8 @@ pub enum CatalogRequest {
     /// Returns `CollectionChanges`, when a collection of `tenant` (or of any) has changed since
     /// `version` or after `max_wait`. Start from the version of a listing's first page.
     WatchCollections { tenant: Option<String>, version: u64, max_wait: Duration },
-    /// Returns `Tenants`, in order of name.
-    ListTenants,
+    /// Returns `Tenants`: up to [`super::MAX_LISTED_ENTRIES`] with names above `after`, in order.
+    ListTenants { after: String },
     /// Returns `ClusterStatus`.
     GetClusterStatus,
     /// Like `ListCollections`, for the hidden collections of every tenant.

@@ -23,6 +23,9 @@ pub use topology::*;
 /// The longest that a long poll waits, whatever its `max_wait`.
 pub const MAX_WAIT: Duration = Duration::from_secs(30);
 
+/// The most leases, roles or tenants in one page of a listing.
+pub const MAX_LISTED_ENTRIES: usize = 2048;
+
 /// A random number that the caller draws once and repeats in every send of a request, so that the
 /// request takes effect once.
 pub type IdempotencyToken = u128;

@@ -108,3 +108,28 @@ async fn evict_stale_name_when_retention_is_refused() {
     );
     assert_eq!(fixture.client.resolve_collection("a/t").await.unwrap(), new);
 }
+
+#[tokio::test]
+async fn list_more_tenants_than_one_page() {
+    let fixture = Fixture::start().await;
+    let tenant_count = 2 * jovial_proto::control::MAX_LISTED_ENTRIES;
+    let names = Vec::from_iter((0..tenant_count).map(|index| format!("t{index:05}")));
+    let specs = Vec::from_iter(names.iter().map(|name| CollectionSpec::table(format!("{name}/a"))));
+    let tables = fixture.client.create_collections(&specs).await.unwrap();
+    fixture.client.drop_collections(&tables[..1]).await.unwrap();
+    let tenants = fixture.client.list_tenants().await.unwrap();
+    assert!(tenants.iter().map(|tenant| &*tenant.entry.name).eq(&names));
+    let counts = tenants.iter().map(|tenant| tenant.collection_count);
+    assert!(counts.eq((0..tenant_count).map(|index| u64::from(index > 0))));
+}
+
+#[tokio::test]
+async fn evict_a_stale_name_when_setting_its_retention() {
+    let fixture = Fixture::start().await;
+    let stale = fixture.create_table("a/t").await;
+    let other = fixture.connect().await;
+    other.drop_collections(std::slice::from_ref(&stale)).await.unwrap();
+    let current = other.create_collections(&[CollectionSpec::table("a/t")]).await.unwrap();
+    assert_error_kind(fixture.client.set_retention(&stale, TIMEOUT).await, ErrorKind::NotFound);
+    assert_eq!(fixture.client.resolve_collection("a/t").await.unwrap(), current[0]);
+}

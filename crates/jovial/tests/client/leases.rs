@@ -125,3 +125,25 @@ async fn elect_standby_after_failed_resignation() {
     let successor = within_timeout(open_election().await.campaign()).await.unwrap();
     assert!(successor.epoch() > leadership.epoch());
 }
+
+#[tokio::test]
+async fn list_more_leases_and_roles_than_one_page() {
+    let fixture = Fixture::start().await;
+    let count = jovial_proto::control::MAX_LISTED_ENTRIES + 10;
+    let roles = Vec::from_iter((0..count).map(|index| format!("role/{index:05}")));
+    let (mut leases, mut leaderships) = (vec![fixture.lease.clone()], Vec::new());
+    for batch in roles.chunks(500) {
+        let options = LeaseOptions::new(OwnerKind::Client, "candidate");
+        let lease = fixture.client.open_lease(options).await.unwrap();
+        let campaigns = batch.iter().map(async |role| lease.open_election(role).campaign().await);
+        leaderships.extend(futures::future::try_join_all(campaigns).await.unwrap());
+        leases.push(lease);
+    }
+    let membership = fixture.client.watch_membership(None).next_membership().await.unwrap();
+    assert!(membership.members.iter().map(|it| it.lease).eq(leases.iter().map(Lease::id)));
+    assert!(membership.leaders.iter().map(|leader| &leader.role).eq(&roles));
+    let listed = fixture.client.list_leases(&[]).await.unwrap();
+    let ids = Vec::from_iter(listed.iter().map(|description| description.lease));
+    assert!(ids.len() == count + leases.len() && ids.is_sorted_by(|left, right| left < right));
+    assert_eq!(fixture.client.list_leases(&ids).await.unwrap().len(), ids.len());
+}

@@ -1,0 +1,259 @@
+//! Requests at and far above their limits, and a bulk drop at the operator's scale.
+
+mod common;
+
+use std::time::{Duration, Instant};
+
+use common::{TIMEOUT, TestCluster};
+use futures::future::join_all;
+use jovial_client::{Client, ClientConfig, CollectionSpec, HoldMode, LeaseOptions, OwnerKind};
+use jovial_cluster::read_memory_field;
+use jovial_proto::control::{
+    AuthorityRequest, CatalogMutation, CatalogRequest, ControlRequest, ControlResponse,
+    DEFAULT_LEASE_DURATION, MAX_CATALOG_BATCH, MAX_LISTED_ENTRIES, NewCollection, Owner,
+};
+use jovial_proto::data::{Attempt, DataRequest, Mutation, Precondition, TransactionPart};
+use jovial_proto::read::{Query, ReadRequest, ReadTarget, ReadTime};
+use jovial_proto::{Rejection, Request, Response};
+use jovial_types::limits::{
+    MAX_METADATA_BYTES, MAX_MUTATION_COLLECTIONS, MAX_NAME_BYTES, MAX_PRECONDITIONS,
+    MAX_TRANSACTION_COLLECTIONS,
+};
+use jovial_types::{CollectionId, CollectionKind, ErrorKind, KeyRange, LeaseId, Row, Timestamp};
+
+const MAX_NODE_MEMORY_BYTES: u64 = 1 << 30;
+const CONCURRENT_REQUEST_COUNT: usize = 8;
+
+async fn connect(cluster: &TestCluster) -> Client {
+    let mut config = ClientConfig::new(cluster.addresses());
+    config.timeout = TIMEOUT;
+    Client::connect(config).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answer_requests_at_their_limits_and_refuse_ten_times_as_much() {
+    let cluster = TestCluster::start(1);
+    let client = connect(&cluster).await;
+    let send = async |request| cluster.admin().send_request(&cluster.addresses()[0], request).await;
+    let long_name = format!("{0}/{0}", "x".repeat(MAX_NAME_BYTES));
+    let table = client.create_collections(&[CollectionSpec::table(long_name)]).await.unwrap();
+    let (collection, partition) = (table[0].id(), table[0].partition());
+    let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "test")).await.unwrap();
+    lease.set_metadata(&table[0], 0, vec![0; MAX_METADATA_BYTES]).await.unwrap();
+
+    let ask_catalog = |request| Request::Control(ControlRequest::Catalog(request));
+    let change = |mutation| ask_catalog(CatalogRequest::Mutate { token: rand::random(), mutation });
+    let ask_authority = |request| Request::Control(ControlRequest::Authority(request));
+    let open_lease = |name_bytes| {
+        let owner = Owner { name: "x".repeat(name_bytes), ..Owner::default() };
+        let duration = DEFAULT_LEASE_DURATION;
+        ask_authority(AuthorityRequest::OpenLease { token: rand::random(), owner, duration })
+    };
+    let mutate =
+        |attempt, mutation| Request::Data(DataRequest::Mutate { partition, attempt, mutation });
+    let commit = |attempt, part| {
+        let parts = vec![TransactionPart { partition, ..part }];
+        Request::Data(DataRequest::Commit { attempt, parts })
+    };
+    let repeat_id = |count| vec![collection; count];
+    let iter_ids = |count| (1000..).take(count).map(CollectionId);
+    let list_sinces = |count| iter_ids(count).map(|id| (id, Timestamp(1))).collect();
+    let list_names = |count| Vec::from_iter((0..count).map(|index| format!("t/{index}")));
+    let create_rows =
+        |count| std::iter::repeat_n(Row { key: b"k", value: b"v", diff: 1 }, count).collect();
+    type Build<'a> = &'a dyn Fn(usize, Attempt) -> Request;
+    let cases: [(&str, usize, Build); 21] = [
+        ("resolve names", MAX_CATALOG_BATCH, &|count, _| {
+            ask_catalog(CatalogRequest::ResolveNames(list_names(count)))
+        }),
+        ("resolve ids", MAX_CATALOG_BATCH, &|count, _| {
+            ask_catalog(CatalogRequest::ResolveIds(repeat_id(count)))
+        }),
+        ("create", MAX_CATALOG_BATCH, &|count, _| {
+            let (kind, retention) = (CollectionKind::Table, Duration::ZERO);
+            let collections =
+                list_names(count).into_iter().map(|name| NewCollection { name, kind, retention });
+            change(CatalogMutation::CreateCollections {
+                collections: collections.collect(),
+                allow_existing: true,
+            })
+        }),
+        ("set retention", MAX_CATALOG_BATCH, &|count, _| {
+            change(CatalogMutation::SetRetention {
+                collections: repeat_id(count),
+                retention: TIMEOUT,
+            })
+        }),
+        ("move", MAX_CATALOG_BATCH, &|count, _| {
+            change(CatalogMutation::MoveCollections { collections: repeat_id(count), partition })
+        }),
+        ("cancel moves", MAX_CATALOG_BATCH, &|count, _| {
+            change(CatalogMutation::CancelMoves(repeat_id(count)))
+        }),
+        ("drop", MAX_CATALOG_BATCH, &|count, _| {
+            change(CatalogMutation::DropCollections(iter_ids(count).collect()))
+        }),
+        ("open lease", MAX_NAME_BYTES, &|count, _| open_lease(count)),
+        ("list leases", MAX_LISTED_ENTRIES, &|count, _| {
+            ask_authority(AuthorityRequest::ListLeases {
+                leases: vec![lease.id(); count],
+                after: LeaseId(0),
+            })
+        }),
+        ("resolve names at a node", MAX_TRANSACTION_COLLECTIONS, &|count, _| {
+            Request::Data(DataRequest::ResolveNames(list_names(count)))
+        }),
+        ("describe", MAX_TRANSACTION_COLLECTIONS, &|count, _| {
+            Request::Data(DataRequest::Describe {
+                partition,
+                collections: repeat_id(count),
+                catalog_version: 0,
+                metadata_at: Timestamp::MAX,
+            })
+        }),
+        ("list holds", MAX_TRANSACTION_COLLECTIONS, &|count, _| {
+            Request::Data(DataRequest::ListHolds {
+                partition,
+                collections: repeat_id(count),
+                after: None,
+            })
+        }),
+        ("write", MAX_TRANSACTION_COLLECTIONS, &|count, attempt| {
+            commit(
+                attempt,
+                TransactionPart {
+                    writes: vec![(collection, create_rows(10)); count],
+                    ..Default::default()
+                },
+            )
+        }),
+        ("read", MAX_TRANSACTION_COLLECTIONS, &|count, _| {
+            let targets = vec![ReadTarget { collection, ..ReadTarget::default() }; count];
+            let query = Query { targets, ..Query::default() };
+            Request::Data(DataRequest::Read(ReadRequest {
+                partition,
+                time: ReadTime::Latest,
+                query,
+                max_wait: TIMEOUT,
+            }))
+        }),
+        ("preconditions", MAX_PRECONDITIONS, &|count, attempt| {
+            let read_timestamp = attempt.lease_token.expiry - DEFAULT_LEASE_DURATION;
+            let build =
+                |key| Precondition { collection, range: KeyRange::single(key), read_timestamp };
+            commit(
+                attempt,
+                TransactionPart {
+                    preconditions: list_names(count).into_iter().map(build).collect(),
+                    ..Default::default()
+                },
+            )
+        }),
+        ("reserve", MAX_PRECONDITIONS, &|count, Attempt { lease_token, sequence, .. }| {
+            let ranges =
+                list_names(count).into_iter().map(|key| (collection, KeyRange::single(key)));
+            Request::Data(DataRequest::Reserve {
+                partition,
+                lease_token,
+                reservation: sequence,
+                ranges: ranges.collect(),
+            })
+        }),
+        ("set metadata", MAX_METADATA_BYTES, &|count, attempt| {
+            mutate(
+                attempt,
+                Mutation::SetMetadata {
+                    collection,
+                    expected_version: 1,
+                    metadata: vec![0; count].into(),
+                },
+            )
+        }),
+        ("open writers", MAX_MUTATION_COLLECTIONS, &|count, attempt| {
+            mutate(attempt, Mutation::OpenWriters(iter_ids(count).map(|id| (id, None)).collect()))
+        }),
+        ("acquire holds", MAX_MUTATION_COLLECTIONS, &|count, attempt| {
+            mutate(
+                attempt,
+                Mutation::AcquireHolds { hold: 1, sinces: list_sinces(count), is_exact: false },
+            )
+        }),
+        ("downgrade holds", MAX_MUTATION_COLLECTIONS, &|count, attempt| {
+            mutate(attempt, Mutation::DowngradeHolds { hold: 1, sinces: list_sinces(count) })
+        }),
+        ("release holds", MAX_MUTATION_COLLECTIONS, &|count, attempt| {
+            mutate(
+                attempt,
+                Mutation::ReleaseHolds { hold: 1, collections: iter_ids(count).collect() },
+            )
+        }),
+    ];
+    for (name, limit, build_request) in cases {
+        let Ok(Ok(Response::Control(ControlResponse::Lease(grant)))) = send(open_lease(1)).await
+        else {
+            panic!("no lease was granted before the case {name:?}");
+        };
+        for count in [limit, 10 * limit] {
+            let create_attempt =
+                |sequence| Attempt { lease_token: grant.lease_token, sequence, watermark: 0 };
+            let attempts = (0..).take(CONCURRENT_REQUEST_COUNT).map(create_attempt);
+            let requests = Vec::from_iter(attempts.map(|attempt| build_request(count, attempt)));
+            let started_at = Instant::now();
+            for result in join_all(requests.into_iter().map(&send)).await {
+                let rejection = result.unwrap_or_else(|error| panic!("{name}: {error}")).err();
+                let is_invalid = matches!(&rejection, Some(Rejection::Failed(error)) if error.kind == ErrorKind::Invalid);
+                assert_eq!(is_invalid, count > limit, "{name}: count={count}, {rejection:?}");
+            }
+            let peak_bytes = read_memory_field(cluster.nodes[0].pid(), "VmHWM:").unwrap();
+            println!(
+                "{name}: count={count}, elapsed={:?}, peak_mib={}",
+                started_at.elapsed(),
+                peak_bytes >> 20
+            );
+            assert!(peak_bytes < MAX_NODE_MEMORY_BYTES, "{name}: peak_bytes={peak_bytes}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commit_during_a_bulk_drop_under_600_000_holds() {
+    let cluster = TestCluster::start(3);
+    let client = connect(&cluster).await;
+    let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "test")).await.unwrap();
+    let names = (0..15_000).map(|index| format!("t{}/c{index}", index % 600));
+    let specs = Vec::from_iter(names.map(CollectionSpec::table));
+    let tables = client.create_collections(&specs).await.unwrap();
+    let bystander =
+        client.create_collections(&[CollectionSpec::table("t0/bystander")]).await.unwrap();
+    let sinces = Vec::from_iter(tables.iter().map(|table| (table.clone(), Timestamp::MIN)));
+    let mut holds = Vec::new();
+    for _ in 0..40 {
+        holds.push(lease.acquire_holds(&sinces, HoldMode::AtLeast).await.unwrap());
+    }
+
+    let drop_tables = async {
+        client.drop_collections(&tables).await.unwrap();
+        let sets = client.list_holds(&[]).await.unwrap();
+        assert_eq!(sets.iter().map(|set| set.sinces.len()).sum::<usize>(), 600_000);
+        for hold in holds {
+            hold.release().await.unwrap();
+        }
+        while client.get_cluster_status().await.unwrap().collection_count > 1 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let mut longest_latency = Duration::ZERO;
+    let commit_rows = async {
+        loop {
+            let (started_at, mut transaction) = (Instant::now(), lease.begin_transaction());
+            transaction.write(&bystander[0], b"key", b"value", 1);
+            transaction.commit().await.unwrap();
+            longest_latency = longest_latency.max(started_at.elapsed());
+        }
+    };
+    tokio::select! {
+        result = tokio::time::timeout(2 * TIMEOUT, drop_tables) => result.unwrap(),
+        () = commit_rows => {}
+    }
+    println!("longest_latency={longest_latency:?}");
+}
