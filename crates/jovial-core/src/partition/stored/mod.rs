@@ -5,7 +5,7 @@
 //! compare both versions with golden files.
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 mod version_1;
 
 use bytes::Bytes;

@@ -1,7 +1,28 @@
 //! A golden file has steps of three byte strings: a checkpoint, an entry, and the checkpoint after
 //! it. The release that introduced the version wrote them, in the tests of this module's parent.
+//!
+//! Only until a version is released, write its file again after a change:
+//!
+//! ```sh
+//! export JOVIAL_GOLDEN_FILE=$PWD/crates/jovial-core/src/partition/stored/version_2.bin
+//! rm $JOVIAL_GOLDEN_FILE && touch $JOVIAL_GOLDEN_FILE
+//! cargo test -p jovial-core --lib partition::tests -- --test-threads 1
+//! ```
+
+use std::io::Write;
 
 use super::*;
+
+const MAX_STEP_BYTES: usize = 2048;
+
+/// Appends a step to the file that `JOVIAL_GOLDEN_FILE` names, if it is set.
+pub fn record_step(before: Bytes, entry: Bytes, after: Bytes) {
+    let Some(path) = std::env::var_os("JOVIAL_GOLDEN_FILE") else { return };
+    let step = postcard::to_stdvec(&(before, entry, after)).unwrap();
+    if step.len() <= MAX_STEP_BYTES {
+        std::fs::File::options().append(true).open(path).unwrap().write_all(&step).unwrap();
+    }
+}
 
 fn list_steps(mut bytes: &[u8]) -> Vec<(Bytes, Bytes, Bytes)> {
     let mut steps = Vec::new();
@@ -25,6 +46,14 @@ fn replay_version_1_entries_to_the_migrated_checkpoints() {
     for (before, entry, after) in list_steps(include_bytes!("version_1.bin")) {
         assert_eq!((before[0], entry[0]), (1, 1));
         assert_eq!(replay_entry(&before, &entry), Partition::decode(&after).encode());
+    }
+}
+
+#[test]
+fn replay_version_2_entries_to_the_same_checkpoints() {
+    for (before, entry, after) in list_steps(include_bytes!("version_2.bin")) {
+        assert_eq!((before[0], Entry::decode(&entry).encode()), (2, entry.clone()));
+        assert_eq!(replay_entry(&before, &entry), after);
     }
 }
 

@@ -37,12 +37,14 @@ impl Fixture {
 
     fn apply(&mut self, stamp: u64, command: Command) -> Applied {
         let entry = Entry::new(Timestamp(stamp), vec![command]);
-        let mut restored = Partition::decode(&self.partition.encode());
+        let before = self.partition.encode();
+        let mut restored = Partition::decode(&before);
         restored.apply_entry(&Entry::decode(&entry.encode()), &mut Vec::new(), drop);
         let mut result = None;
         self.effects.clear();
         self.partition.apply_entry(&entry, &mut self.effects, |applied| result = Some(applied));
         assert_eq!(restored.encode(), self.partition.encode());
+        stored::tests::record_step(before, entry.encode(), restored.encode());
         result.unwrap()
     }
 
