@@ -51,3 +51,12 @@ Not covered:
 - `jovial recover vouch` can lose entries without a forced term. The catalog notices only if a node or a partition reports a
   higher version than its own.
 - If the catalog lost a move and a later drop, and the origin had not yet deleted its frozen copy, that copy is adopted.
+
+## A survivor that was a stale leader
+
+A forced recovery commits the whole log of its survivor. If that was a leader which had been cut off, its last entries closed
+timestamps at which another leader acknowledged writes, and the gap began too late. The simulator found this.
+
+The survivor's commit index is not in the log, and is lost in a crash. So each entry now carries the closed timestamp that its
+proposer had applied, and the gap starts at the last such value. It costs 8 bytes per entry and 16 per collection, and the gap
+always covers the last entry, even if that was committed.

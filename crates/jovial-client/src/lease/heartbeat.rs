@@ -155,9 +155,12 @@ impl Heartbeat {
 
     /// Starts to follow the child lease of a won election.
     pub fn add_child(&self, lease_token: LeaseToken) -> Arc<LeaseRecord> {
-        let present = self.clock.estimate_present();
-        let child =
-            LeaseRecord::new(lease_token, get_valid_until(&lease_token, present, Instant::now()));
+        // The clock's estimate lags the timeline, but the parent's `valid_until` is never late.
+        let parent = self.record.get_status();
+        let (expiry, parent_expiry) = (lease_token.expiry, parent.lease_token.expiry);
+        let valid_until = (parent.valid_until + expiry.duration_since(parent_expiry))
+            .checked_sub(parent_expiry.duration_since(expiry));
+        let child = LeaseRecord::new(lease_token, valid_until.unwrap_or_else(Instant::now));
         let mut children = self.children.lock();
         match self.record.get_status().end {
             Some(state) => drop(child.end(state)),

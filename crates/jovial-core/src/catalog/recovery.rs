@@ -89,7 +89,11 @@ impl CatalogState {
         let mut entries = BTreeMap::new();
         let (mut sizes, mut tenants) = (self.get_partition_sizes(), BTreeMap::new());
         for (partition, copy) in &reconciliation.adopted {
-            let mut entry = self.view.get_collection(copy.id).cloned().unwrap_or_else(|| {
+            // Entries that a stale leader never committed may have given the id to another collection.
+            let listed = self.view.get_collection(copy.id).filter(|entry| {
+                entry.kind == copy.kind && (copy.name.is_empty() || entry.name == copy.name)
+            });
+            let mut entry = listed.cloned().unwrap_or_else(|| {
                 let (tenant, name): (_, Arc<str>) = match split_collection_name(&copy.name) {
                     Ok((tenant, _)) => (tenant, copy.name.clone()),
                     Err(_) => (FALLBACK_TENANT, format!("{FALLBACK_TENANT}/{}", copy.id).into()),
@@ -130,23 +134,25 @@ impl CatalogState {
         change.events.push((EventKind::Cluster, message));
         entries.extend(change.delta.collections.drain(..).map(|entry| (entry.id, entry)));
         self.drop_superseded(&mut entries);
-        // In order of id, so that a name is free before it is taken again.
         change.delta.collections = entries.into_values().collect();
         change
     }
 
     /// Leaves each name to its newest collection, whose creation proves that the others were dropped.
     fn drop_superseded(&self, entries: &mut BTreeMap<CollectionId, CollectionEntry>) {
-        let names: Vec<_> = entries.values().map(|entry| (entry.name.clone(), entry.id)).collect();
-        let mut newest = BTreeMap::new();
-        for (name, id) in &names {
-            let named = self.view.find_collection(name).or(self.view.find_hidden_collection(name));
-            let newest = newest.entry(name).or_insert(named.map_or(*id, |entry| entry.id));
-            if *newest != *id {
-                let older = std::cmp::min(*newest, *id);
-                *newest = std::cmp::max(*newest, *id);
-                let get_listed = || self.view.get_collection(older).expect("it is listed").clone();
-                entries.entry(older).or_insert_with(get_listed).is_dropped = true;
+        let live = entries.values().filter(|entry| !entry.is_dropped);
+        let mut ids_by_name = BTreeMap::<_, Vec<_>>::new();
+        live.for_each(|entry| ids_by_name.entry(entry.name.clone()).or_default().push(entry.id));
+        for (name, mut ids) in ids_by_name {
+            let listed =
+                self.view.find_collection(&name).or(self.view.find_hidden_collection(&name));
+            if let Some(listed) = listed.filter(|entry| !entries.contains_key(&entry.id)) {
+                entries.insert(listed.id, listed.clone());
+                ids.push(listed.id);
+            }
+            ids.sort_unstable();
+            for id in &ids[..ids.len() - 1] {
+                entries.get_mut(id).expect("each id has an entry").is_dropped = true;
             }
         }
     }

@@ -339,6 +339,28 @@ fn rebuild_lost_entries_from_the_most_recent_copies() {
     assert_eq!(view.recovery_version(), None);
 }
 
+#[test]
+fn replace_entries_that_only_a_stale_leader_logged() {
+    let mut catalog = TestCatalog::with_zones(&[""]);
+    let stale = catalog.create(&["t/a", "t/b", "t/c"]).unwrap();
+    let rename = |(index, name): (usize, &str)| CollectionCopy {
+        name: name.into(),
+        ..(&stale[index]).into()
+    };
+    let copies = [(stale[0].partition, [(0, "t/c"), (1, "u/d")].map(rename).to_vec())].into();
+    catalog.apply(Action::Recover).unwrap();
+    let view = &catalog.state.view;
+    let reconciliation = Reconciliation::new(view, view.recovery_version().unwrap(), copies);
+    catalog.apply(Action::Reconcile(reconciliation)).unwrap();
+    let view = &catalog.state.view;
+    let describe = |it: &CollectionEntry| (it.id.0, it.tenant.0);
+    assert_eq!(catalog.list_names(None, None), ["t/c", "u/d"]);
+    assert_eq!(
+        Vec::from_iter(view.iter_names(None, None).map(describe)),
+        [(1, 1), (2, 10_000_002)]
+    );
+}
+
 /// 2027-01-15.
 const NOW: Timestamp = Timestamp(1_800_000_000_000_000);
 

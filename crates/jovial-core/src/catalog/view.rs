@@ -217,6 +217,8 @@ impl CatalogView {
             self.tenant_ids.insert(tenant.name.clone(), tenant.id);
             self.tenants.insert(tenant.id, tenant.clone());
         }
+        // After a recovery, a name may pass from one entry to another in any order.
+        delta.collections.iter().for_each(|entry| self.remove_collection(entry.id));
         for entry in &delta.collections {
             self.remove_collection(entry.id);
             self.insert_collection(entry.clone());

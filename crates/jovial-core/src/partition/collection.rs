@@ -43,6 +43,8 @@ pub struct Collection {
     pub protects_holds: bool,
     /// The sequence number of the attempt that opened `writer`.
     pub writer_sequence: u64,
+    /// The stamp of the latest append, and an earlier upper that a quorum is known to have committed.
+    pub unconfirmed_append: (Timestamp, Timestamp),
     /// From the catalog, which needs both after a forced recovery. Version 1 has no name.
     pub name: Arc<str>,
     pub move_count: u32,
@@ -78,6 +80,7 @@ impl Collection {
             metadata_changed_at: Timestamp::MIN,
             protects_holds: false,
             writer_sequence: 0,
+            unconfirmed_append: Default::default(),
             name: Arc::default(),
             move_count: 0,
         }
@@ -103,6 +106,12 @@ impl Collection {
     /// Returns the metadata version or the generation that follows `current`.
     pub fn get_next_version(&self, current: u64) -> u64 {
         current.max(self.version_floor) + 1
+    }
+
+    /// Returns an upper that the source had when the partition's closed timestamp was `confirmed`.
+    pub(super) fn get_confirmed_upper(&self, confirmed: Timestamp) -> Timestamp {
+        let (stamp, earlier_upper) = self.unconfirmed_append;
+        if stamp <= confirmed { self.source_upper } else { earlier_upper }
     }
 
     pub fn add_gap(&mut self, start: Timestamp, end: Timestamp) {

@@ -15,14 +15,16 @@ pub struct Entry {
     /// The lowest stamp that a command may take. It is above a floor whose read began after every
     /// attempt in `commands` arrived.
     pub stamp: Timestamp,
+    /// The closed timestamp of the proposer's applied state.
+    pub(super) confirmed: Timestamp,
     pub commands: Vec<Command>,
     #[serde(skip)]
     pub(super) rules: Rules,
 }
 
 impl Entry {
-    pub fn new(stamp: Timestamp, commands: Vec<Command>) -> Self {
-        Self { stamp, commands, rules: Rules::Current }
+    pub fn new(stamp: Timestamp, confirmed: Timestamp, commands: Vec<Command>) -> Self {
+        Self { stamp, confirmed, commands, rules: Rules::Current }
     }
 }
 

@@ -57,7 +57,14 @@ impl Partition {
         }
     }
 
-    /// After a forced recovery, records that the entries up to the current timestamp may be lost.
+    /// Returns whether a forced recovery precedes `term`, and `begin_term` has yet to mark its gaps.
+    /// Nothing may be read until then.
+    pub fn has_unmarked_loss(&self, term: u64) -> bool {
+        is_forced_term(self.term, term)
+    }
+
+    /// After a forced recovery, records that the history from `confirmed` to the current timestamp
+    /// may differ from what was revealed.
     pub(super) fn begin_term(&mut self, term: u64, effects: &mut Vec<Effect>) {
         if self.term == 0 {
             self.unrecorded_until = Some(self.closed.next());
@@ -65,9 +72,8 @@ impl Partition {
         if !is_forced_term(std::mem::replace(&mut self.term, term), term) {
             return;
         }
-        // The stamp of this entry has already raised `closed`.
         let lagging_tables = self.list_lagging_tables(|_| false);
-        let (table_upper, end) = (self.previous_closed.next(), self.take_stamp());
+        let (table_upper, end) = (self.confirmed.next(), self.take_stamp());
         self.lost_until = Some(end);
         let exports = self.collections.iter().filter_map(|(id, state)| Some((*id, state.export?)));
         // The destination may have copied lost entries.
@@ -83,7 +89,10 @@ impl Partition {
                     state.add_gap(upper, end);
                 }
                 CollectionKind::Source => {
-                    state.add_gap(state.source_upper.max(Timestamp::TIMELINE_START), end);
+                    let upper = state.get_confirmed_upper(self.confirmed);
+                    let end =
+                        if upper < state.source_upper { end.max(state.source_upper) } else { end };
+                    state.add_gap(upper.max(Timestamp::TIMELINE_START), end);
                     // A lost entry may have superseded the write handle. No lease has the id 0.
                     state.writer = state.writer.map(|(generation, _)| (generation, LeaseId(0)));
                 }

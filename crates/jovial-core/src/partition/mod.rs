@@ -82,6 +82,9 @@ pub struct Partition {
     jumps: TimelineJumps,
     /// The term of the latest `Command::BeginTerm`.
     term: u64,
+    /// A quorum has committed every stamp up to this one. A forced recovery also commits the later
+    /// entries of its log, although another leader may have replaced them.
+    confirmed: Timestamp,
     /// The end of the latest interval that a forced recovery lost.
     lost_until: Option<Timestamp>,
     /// Above every time at which a `Predecessor::Unrecorded` was readable. `None` until it is known.
@@ -94,9 +97,6 @@ pub struct Partition {
     deletions_deferred_until: Timestamp,
     #[serde(skip)]
     metadata_history: MetadataHistory,
-    /// `closed` before the entry that is being applied.
-    #[serde(skip)]
-    previous_closed: Timestamp,
     /// Those of the entry that is being applied.
     #[serde(skip)]
     rules: Rules,
@@ -110,13 +110,14 @@ impl Partition {
         effects: &mut Vec<Effect>,
         mut handle_result: impl FnMut(Applied),
     ) {
-        (self.previous_closed, self.rules) = (self.closed, entry.rules);
+        self.rules = entry.rules;
         self.raise_closed(entry.stamp.previous());
         for command in &entry.commands {
             handle_result(self.apply_command(command, effects));
             self.collections.restore_order();
         }
         self.raise_closed(entry.stamp);
+        self.confirmed = self.confirmed.max(entry.confirmed);
         self.metadata_history.evict_versions(self.closed);
     }
 

@@ -229,7 +229,11 @@ impl Partition {
         for (timestamp, staged) in &append.staged_updates {
             self.commit_stage(StageId { lease, stage: staged.stage }, source, *timestamp, effects);
         }
+        let (stamp, confirmed) = (self.closed, self.confirmed);
         let state = self.get_checked_mut(source);
+        if is_current {
+            state.unconfirmed_append = (stamp, state.get_confirmed_upper(confirmed));
+        }
         let is_first = state.source_upper == Timestamp::MIN && append.new_upper > Timestamp::MIN;
         state.protects_holds |= is_first && gap_end.is_none() && is_current;
         state.source_upper = append.new_upper;

@@ -136,8 +136,11 @@ impl Leader {
         link: &ControlLink,
     ) -> Monotonic {
         let closed = self.proposals.get_revealed_closed(partition, context.published);
-        let required_closed = self.reads.serve_reads(context, self.id, partition, version, closed);
-        self.proposals.close_timestamp(required_closed);
+        if !partition.has_unmarked_loss(self.term) {
+            let required_closed =
+                self.reads.serve_reads(context, self.id, partition, version, closed);
+            self.proposals.close_timestamp(required_closed);
+        }
         let description_deadline = self.proposals.descriptions.answer_queries(context, partition);
         if context.now >= self.next_maintenance_at {
             self.next_maintenance_at = context.now + MAINTENANCE_INTERVAL;

@@ -441,7 +441,8 @@ impl Proposals {
                 commands.push(partition.build_since_command(preceding));
             }
             responders.resize_with(commands.len(), || Responder::Nobody);
-            let entry = Entry::new(context.current_timestamp.max(self.required_stamp), commands);
+            let stamp = context.current_timestamp.max(self.required_stamp);
+            let entry = Entry::new(stamp, partition.closed(), commands);
             let encoded = entry.encode();
             let Some(index) = propose(encoded.clone()) else {
                 // The leadership is ending, and `abandon` will answer these.

@@ -97,7 +97,7 @@ pub struct Partition {
 impl From<Entry> for current::Entry {
     fn from(entry: Entry) -> Self {
         let commands = entry.commands.into_iter().map(Into::into).collect();
-        Self { stamp: entry.stamp, commands, rules: Rules::Version1 }
+        Self { stamp: entry.stamp, confirmed: Timestamp::MIN, commands, rules: Rules::Version1 }
     }
 }
 

@@ -124,6 +124,7 @@ fn refuse_what_a_forced_recovery_may_have_lost() {
     fixture.mutate_at(NOW - 2, Mutation::OpenWriters(vec![(SOURCE, None)]));
     fixture.append(NOW - 1, NOW - 50, None);
     fixture.apply(NOW, Command::BeginTerm { term: 2 });
+    fixture.apply(NOW, Command::Barrier);
     assert_eq!(fixture.describe(TABLE).unwrap().gaps, []);
     fixture.apply(NOW + 500, Command::BeginTerm { term: 3 + FORCED_TERM_INCREMENT });
     let get_gaps = |id| fixture.describe(id).unwrap().gaps;
@@ -135,6 +136,26 @@ fn refuse_what_a_forced_recovery_may_have_lost() {
     let late = CollectionId(9);
     fixture.apply_placement(NOW + 503, late, create_placement(late));
     assert!(!fixture.is_readable(late, NOW + 499));
+}
+
+#[test]
+fn refuse_what_a_stale_leader_logged_before_its_forced_recovery() {
+    let mut fixture = Fixture::new();
+    fixture.mutate_at(NOW - 1, Mutation::OpenWriters(vec![(SOURCE, None)]));
+    fixture.append(NOW, NOW - 50, None);
+    fixture.confirmed = Some(Timestamp(NOW));
+    fixture.apply(NOW + 100, Command::Barrier);
+    fixture.append(NOW + 200, NOW + 200, None);
+    fixture.append(NOW + 300, NOW + 900, None);
+
+    fixture.confirmed = None;
+    let term = 1 + FORCED_TERM_INCREMENT;
+    assert!(fixture.partition.has_unmarked_loss(term));
+    fixture.apply(NOW + 500, Command::BeginTerm { term });
+    assert!(!fixture.partition.has_unmarked_loss(term));
+    let get_gaps = |id| fixture.describe(id).unwrap().gaps;
+    assert_eq!(get_gaps(TABLE), [(Timestamp(NOW + 1), Timestamp(NOW + 500))]);
+    assert_eq!(get_gaps(SOURCE), [(Timestamp(NOW - 50), Timestamp(NOW + 900))]);
 }
 
 #[test]

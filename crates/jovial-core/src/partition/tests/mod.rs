@@ -24,6 +24,8 @@ const EXPIRY: Timestamp = Timestamp(1_000);
 struct Fixture {
     partition: Partition,
     effects: Vec<Effect>,
+    /// Set while the leader is cut off, so that it applies no entry.
+    confirmed: Option<Timestamp>,
 }
 
 impl Fixture {
@@ -36,7 +38,11 @@ impl Fixture {
     }
 
     fn apply(&mut self, stamp: u64, command: Command) -> Applied {
-        let entry = Entry::new(Timestamp(stamp), vec![command]);
+        let entry = Entry::new(
+            Timestamp(stamp),
+            self.confirmed.unwrap_or(self.partition.closed()),
+            vec![command],
+        );
         let before = self.partition.encode();
         let mut restored = Partition::decode(&before);
         restored.apply_entry(&Entry::decode(&entry.encode()), &mut Vec::new(), drop);
