@@ -16,6 +16,7 @@ use super::*;
 const MAX_STEP_BYTES: usize = 2048;
 
 /// Appends a step to the file that `JOVIAL_GOLDEN_FILE` names, if it is set.
+#[expect(clippy::disallowed_types, reason = "only a developer who regenerates the file gets here")]
 pub fn record_step(before: Bytes, entry: Bytes, after: Bytes) {
     let Some(path) = std::env::var_os("JOVIAL_GOLDEN_FILE") else { return };
     let step = postcard::to_stdvec(&(before, entry, after)).unwrap();
