@@ -6,6 +6,7 @@ mod common;
 
 mod commits;
 mod disks;
+mod fitness;
 mod fuzz;
 mod grey;
 mod holds;
