@@ -122,3 +122,16 @@ stays, and `--concurrency 64` takes 70 to 80 ms.
   while it was held. `AcquireHold` held the wrong table, `DescribeCollection` described it, and `Listen`
   failed. These calls now ask the partition whether the collection is dropped.
 - The session took its own hold for a long read, although the library already takes one.
+
+## Calls whose cost is not their request
+
+Budgets on request bytes missed three kinds of call. Peak memory of one session, one run each, unoptimized:
+
+| Load | Before | After | Change |
+|---|---|---|---|
+| 1,000 stalled listens on 12 partitions | 2,574 MiB | 838 MiB | A listen counts as one stream per three partitions |
+| 64 listings of 150,000 collections | 659 MiB | 190 MiB | Two are built at once |
+| 500 concurrent view creations beside 1,000 views | 774 MiB | 134 MiB | Eight run at once |
+
+Evicting slow listens cannot bound the first: all of them fetch their pages before any is known to be slow.
+Descriptions are charged and not queued, because a queue would let one failed partition delay every tenant.
