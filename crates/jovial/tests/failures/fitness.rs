@@ -20,10 +20,15 @@ async fn give_up_leaderships_while_one_disk_is_full() {
         status["health"] == "degraded" && status.to_string().contains("its disk is nearly full")
     })
     .await;
-    commit_key(&lease, &tables, 1).await.unwrap();
+    commit_key(&lease, &tables, 0).await.unwrap();
+    // Each client chooses its own gateway, so some send through the full node.
+    for key in 1..10 {
+        let client = connect_client(&store.cluster.addresses()[index..=index], Vec::new()).await;
+        commit_key(&open_lease(&client, "writer").await, &tables, key).await.unwrap();
+    }
 
     store.set_fault(index, Fault::IsDiskFull, 0);
     wait_until("the node to lead again", async || !get_status().led_groups.is_empty()).await;
-    commit_key(&lease, &tables, 2).await.unwrap();
-    store.assert_keys(&tables, &[1, 2]).await;
+    commit_key(&lease, &tables, 10).await.unwrap();
+    store.assert_keys(&tables, &Vec::from_iter(0..=10)).await;
 }
