@@ -34,7 +34,23 @@ async fn connect(cluster: &TestCluster) -> Client {
 async fn answer_requests_at_their_limits_and_refuse_ten_times_as_much() {
     let cluster = TestCluster::start(1);
     let client = connect(&cluster).await;
-    let send = async |request| cluster.admin().send_request(&cluster.addresses()[0], request).await;
+    // Admission control may put off a request before it is validated.
+    let send = async |request: Request| {
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            let result =
+                cluster.admin().send_request(&cluster.addresses()[0], request.clone()).await;
+            let should_retry = match &result {
+                Ok(Err(Rejection::Failed(error))) => error.kind == ErrorKind::Overloaded,
+                other => matches!(other, Ok(Err(Rejection::NotReady { .. }))),
+            };
+            if !should_retry {
+                return result;
+            }
+            assert!(Instant::now() < deadline, "a request was never admitted: {result:?}");
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
     let long_name = format!("{0}/{0}", "x".repeat(MAX_NAME_BYTES));
     let table = client.create_collections(&[CollectionSpec::table(long_name)]).await.unwrap();
     let (collection, partition) = (table[0].id(), table[0].partition());
