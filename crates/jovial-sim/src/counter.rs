@@ -6,14 +6,17 @@ use std::hash::BuildHasher;
 use std::rc::Rc;
 use std::time::Duration;
 
-use jovial_core::replica::{NodeConfig, Position, ReplicaEvent, ReplicaHost, RestoredState};
+use jovial_core::replica::{
+    Entry, EntryKind, GroupLog, GroupWrite, NodeConfig, Position, ReplicaEvent, ReplicaHost,
+    RestoredState, Trust,
+};
 use jovial_core::{Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind};
 use jovial_proto::control::Topology;
 use jovial_types::{GroupId, NodeId};
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::node::HostedPlane;
 use crate::simulation::Simulation;
@@ -21,17 +24,87 @@ use crate::world::Environment;
 
 const GROUP_COUNT: usize = 3;
 
+/// An entry that some disk has synced.
+#[derive(Default)]
+struct SyncedEntry {
+    /// The nodes that have synced it, whatever became of their disks.
+    nodes: Vec<NodeId>,
+    /// The voters of the last membership entry before it.
+    voters: Rc<[NodeId]>,
+    /// The same for the entry after it.
+    next_voters: Rc<[NodeId]>,
+}
+
 /// What any replica has done, by group.
 #[derive(Default)]
 pub struct Ledger {
     /// The state after each delivered entry, by index and term.
     states: BTreeMap<GroupId, BTreeMap<(u64, u64), u64>>,
     leaders: BTreeMap<(GroupId, u64), NodeId>,
+    synced: FxHashMap<(GroupId, u64, u64), SyncedEntry>,
     /// An operator has recovered a group at the risk of losing committed entries.
     pub is_loss_accepted: bool,
 }
 
 impl Ledger {
+    /// Records that `node` has synced `write`, which resulted in `log`.
+    pub fn record_sync(&mut self, node: NodeId, write: &GroupWrite, log: &GroupLog) {
+        let get_key = |position: Position| (write.group, position.term, position.index);
+        let kept = &log.entries[..log.entries.len() - write.entries.len()];
+        let mut previous = kept.last().map_or(log.state.truncated, Entry::position);
+        for entry in &write.entries {
+            let voters = self
+                .synced
+                .get(&get_key(previous))
+                .map(|it| it.next_voters.clone())
+                .unwrap_or_default();
+            let next_voters = match entry.kind {
+                // The voters are the first field of a membership.
+                EntryKind::Membership => postcard::from_bytes::<Vec<NodeId>>(&entry.data)
+                    .expect("a membership decodes")
+                    .into(),
+                _ => voters.clone(),
+            };
+            previous = entry.position();
+            let new = SyncedEntry { nodes: Vec::new(), voters, next_voters };
+            self.synced.entry(get_key(previous)).or_insert(new).nodes.push(node);
+        }
+    }
+
+    /// Checks that the recovering `node`, if it is the first to apply an entry, did not rely on its own disk.
+    fn check_recovering_commit(
+        &self,
+        group: GroupId,
+        Position { term, index }: Position,
+        node: NodeId,
+    ) {
+        let is_first =
+            self.states.get(&group).is_none_or(|states| !states.contains_key(&(index, term)));
+        if let Some(SyncedEntry { nodes, voters, .. }) = self.synced.get(&(group, term, index))
+            && is_first
+            && voters.len() > 1
+            && !self.is_loss_accepted
+        {
+            let others = voters.iter().filter(|voter| **voter != node && nodes.contains(voter));
+            assert!(
+                others.count() >= voters.len().div_ceil(2),
+                "a recovering replica committed: group={group}, index={index}, node={node}, synced={nodes:?}"
+            );
+        }
+    }
+
+    /// Finds a premature commit without the rare faults that would then lose the entry.
+    fn check_durability(&self, group: GroupId, Position { term, index }: Position) {
+        let unsynced = SyncedEntry::default();
+        let SyncedEntry { nodes, voters, .. } =
+            self.synced.get(&(group, term, index)).unwrap_or(&unsynced);
+        assert!(
+            self.is_loss_accepted
+                || voters.iter().filter(|voter| nodes.contains(voter)).count() > voters.len() / 2,
+            "an entry was applied before a majority synced it: group={group}, index={index}, synced={nodes:?}, voters={voters:?}"
+        );
+    }
+
     fn get_last_index(&self, group: GroupId) -> u64 {
         let last = self.states.get(&group).and_then(|states| states.keys().next_back());
         last.filter(|_| !self.is_loss_accepted).map_or(0, |(index, _)| *index)
@@ -39,6 +112,7 @@ impl Ledger {
 
     /// Checks that the entry at `position`, which a replica delivered next after `previous_index`, gave `state`.
     fn check_entry(&mut self, group: GroupId, previous_index: u64, position: Position, state: u64) {
+        self.check_durability(group, position);
         let (states, Position { term, index }) = (self.states.entry(group).or_default(), position);
         let expected = *states.entry((index, term)).or_insert(state);
         assert!(state == expected, "replicas diverged: group={group}, index={index}");
@@ -139,6 +213,10 @@ impl CounterPlane {
                         Some((index, decode(&data))),
                         "not the next proposal: group={group}"
                     );
+                }
+                if self.host.get_status(group).is_some_and(|status| status.trust != Trust::Trusted)
+                {
+                    ledger.check_recovering_commit(group, Position { term, index }, node);
                 }
                 let previous_index = counter.index;
                 (counter.index, counter.state) =

@@ -61,6 +61,7 @@ impl Invariants {
         if self.ledger.borrow().is_loss_accepted {
             return;
         }
+        self.ledger.borrow_mut().record_sync(node, write, log);
         let group = write.group;
         for entry in &write.entries {
             let Position { term, index } = entry.position();
