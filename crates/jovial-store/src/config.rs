@@ -52,7 +52,7 @@ pub(crate) fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// A node's socket writes per second. More cost CPU and lengthen the tail: see `journal/driver.md`.
+/// A node's socket writes per second. More cost CPU and lengthen the tail: see `journal/write-scheduling.md`.
 pub(crate) fn create_write_budget() -> WriteBudget {
     WriteBudget::new(2000 * get_core_count().clamp(2, 12) as u32)
 }
