@@ -53,6 +53,25 @@ broke small machines in [small-machines.md](small-machines.md). It needs a measu
 
 In one run with a frozen node, the session in its zone left it after 116 ms, and no call failed.
 
+## Read-then-write
+
+On real machines in zones a latest read took two round trips, and a read-then-write was visible after four. Its first read
+now takes no floor, since the precondition validates it. This was rejected at first, because `plan` can now see a snapshot that lacks an
+acknowledged commit: the benchmark's own plan recorded it as a latest read, and the session's expiry of idempotency keys took its timestamp for the present and failed its test. Both were changed. Two rules limit that. A snapshot below the client's own last
+commit to a target is discarded, and a plan that sends no precondition runs again on a latest read. The price is a second read and a second
+call for a plan that writes nothing. Requiring the client's last commit to *any* table would have discarded nearly every snapshot of a busy session.
+
+Every transaction was a read-then-write, at 150 table writes a second, on 3 nodes at 100 ms. The runs alternated, with binaries a few commits apart.
+
+| In round trips | Latest read first | Recent read first |
+|---|---|---|
+| Zones: median until acknowledged | 3.2, 3.1, 4.3 | 2.0, 3.2, 2.4 |
+| Zones: p99 | 4.2, 5.8, 8.2 | 5.2, 7.8, 5.5 |
+| Flat: median | 4.6, 4.6, 6.2 | 3.0, 3.9, 3.2 |
+| Flat: p99 | 9.4, 9.3, 13.0 | 7.6, 10.2, 6.9 |
+
+The p99 in zones did not improve. A discarded snapshot or a conflict costs a round trip more than before, which is the likely cause.
+
 ## Not built, and wrong guesses
 
 | Idea | Why not |
@@ -60,6 +79,5 @@ In one run with a frozen node, the session in its zone left it after 116 ms, and
 | Hold every empty append for 50 ms | A caller that advances 100 sources in turn would need 5 s |
 | Tell a periodic writer from an awaited one by its interval | The same caller looks periodic for each source |
 | Send the part that a gateway does not lead first | Built and removed. The lowest partition now takes the floor, so the client avoids that partition's leader instead |
-| A read-then-write first reads at the freshest upper | It would save a round trip in a flat network, or beside the leader. But `plan` would see a snapshot that lacks an acknowledged commit. A plan that asserts on it would panic, and the benchmark's own plan records it as a latest read. It pays once followers serve reads, as an option |
 | A page says that its source is dropped | A latest read of a source needs a `Describe` for that. It now runs beside the whole read, not only the page, which hides it without a change to the protocol. Not measured |
 | Call a gateway cut off at its first failed check | Every election of the authority would make all clients open connections to other nodes. It takes 1 s of failures, and meanwhile each call tries the next gateway by itself |

@@ -20,6 +20,7 @@ use crate::collection::NameCache;
 use crate::lease::LeaseRegistry;
 use crate::retry::Effect;
 use crate::throttle::Throttle;
+use crate::transaction::RecentCommits;
 use crate::transport::{Call, Failure, Router, extract_response};
 
 /// How long a long poll of the authority or the catalog waits for a change.
@@ -44,6 +45,7 @@ pub(crate) struct Shared {
     pub names: NameCache,
     pub leases: LeaseRegistry,
     pub throttle: Throttle,
+    pub recent_commits: RecentCommits,
     pub clock: Arc<TimelineClock>,
     pub counters: Arc<Counters>,
     /// The tasks that release what dropped handles had.
@@ -99,6 +101,7 @@ impl Client {
             names: NameCache::default(),
             leases: LeaseRegistry::default(),
             throttle: Throttle::default(),
+            recent_commits: RecentCommits::default(),
             clock: Arc::default(),
             counters: Arc::default(),
             cleanups,

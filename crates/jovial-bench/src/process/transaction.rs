@@ -55,8 +55,7 @@ pub async fn commit_conditional(
     let range = history::KeyRange { first: key, last: key };
     let history = &context.history;
     // The library repeats the read by itself, so only the first one has a known start time.
-    let read_id =
-        history.record_call(Call::Read { collections: vec![collection], timestamp: None });
+    let read_id = history.record_call(Call::ReadFreshest { collections: vec![collection] });
     let mut commit_id: Option<CallId> = None;
     let plan = |snapshot: &Snapshot, transaction: &mut Transaction| {
         let read_timestamp = snapshot.timestamp().0;

@@ -4,16 +4,34 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jovial_proto::read::ReadTime;
-use jovial_types::{Error, ErrorKind, Result, Row, Rows, RowsBuilder};
+use jovial_types::{CollectionKind, Error, ErrorKind, Result, Row, Rows, RowsBuilder};
 
 use super::{ReadTarget, Snapshot};
-use crate::Client;
+use crate::{Client, Collection};
 
 /// A smaller snapshot is read again, because the store finds updates by time, not by key.
 const MIN_REFRESHED_BYTES: usize = 32 << 10;
 const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 
 impl Client {
+    /// Reads `targets` with no floor, at a recent timestamp that includes this client's commits to
+    /// them. Returns `None` if that takes more than one read, or if a target is a source, which may lag.
+    pub(crate) async fn read_recent(&self, targets: &[ReadTarget]) -> Result<Option<Snapshot>> {
+        let collections = || targets.iter().map(|target| &target.collection);
+        let Some(partition) = collections().next().map(Collection::partition) else {
+            return Ok(None);
+        };
+        if !collections()
+            .all(|it| it.kind() == CollectionKind::Table && it.partition() == partition)
+        {
+            return Ok(None);
+        }
+        let commits = &self.shared.recent_commits;
+        let last_commit = collections().map(|table| commits.get_last_commit(table.id())).max();
+        let snapshot = self.read(targets, ReadTime::Freshest).await?;
+        Ok((Some(snapshot.timestamp) >= last_commit).then_some(snapshot))
+    }
+
     /// Reads `targets` at the latest time. `previous` is an earlier read of the same targets.
     /// A read of updates is not subject to its tenant's share of reads, so a turn always uses one.
     pub(crate) async fn read_latest(

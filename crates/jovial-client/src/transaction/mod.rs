@@ -1,6 +1,7 @@
 //! Transactions over any tables.
 
 mod read_then_write;
+mod recent_commits;
 
 use std::collections::BTreeMap;
 
@@ -11,6 +12,7 @@ use jovial_types::limits::{MAX_PRECONDITIONS, MAX_TRANSACTION_COLLECTIONS};
 use jovial_types::{CollectionKind, Error, ErrorKind, GroupId, KeyRange, Result, Rows, Timestamp};
 use tokio::time::Instant;
 
+pub(crate) use self::recent_commits::RecentCommits;
 use crate::backoff::{Backoff, is_transient};
 use crate::collection::group_by_partition;
 use crate::retry::Effect;
@@ -177,6 +179,9 @@ impl Transaction {
             client.shared.names.interpret_error(error, self.list_collections(&writes))
         })?;
         self.rows.mark_committed();
+        for write in &writes {
+            client.shared.recent_commits.record_commit(write.collection.id(), timestamp);
+        }
         Ok(timestamp)
     }
 

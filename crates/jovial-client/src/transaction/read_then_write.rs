@@ -28,6 +28,9 @@ impl Lease {
     /// changed. Otherwise it repeats, and after two conflicts it waits for a turn, so that a busy
     /// key cannot starve it. A repeat of a large read fetches only the updates since the last.
     ///
+    /// The first snapshot may lack the last commits of other clients, which then cause a conflict.
+    /// If `plan` writes nothing or fails on that snapshot, it is called again on the latest one.
+    ///
     /// Returns the commit timestamp, or the read timestamp if `plan` wrote nothing, and the value
     /// of the last call to `plan`. An error from `plan` abandons the transaction.
     ///
@@ -45,7 +48,7 @@ impl Lease {
         }
         let mut deadline = self.client().get_deadline();
         let (mut conflict_count, backoff, mut previous) = (0, Backoff::default(), None);
-        let mut hold = None;
+        let (mut hold, mut is_first_read) = (None, true);
         loop {
             let limit_to_deadline =
                 move || self.with_timeout(deadline.saturating_duration_since(Instant::now()));
@@ -58,15 +61,31 @@ impl Lease {
             }
             // Started before the read, so that the task is on a timer by the time `plan` blocks.
             let monitor = PlanMonitor::start(self, targets);
-            let snapshot = limit_to_deadline()
-                .client()
-                .read_latest(targets, previous, transaction.reservation.is_some())
-                .await?;
+            let reader = limit_to_deadline();
+            let recent = match std::mem::take(&mut is_first_read) {
+                true => Box::pin(reader.client().read_recent(targets)).await?,
+                false => None,
+            };
+            let is_latest = recent.is_none();
+            let snapshot = match recent {
+                Some(snapshot) => snapshot,
+                None => {
+                    let has_turn = transaction.reservation.is_some();
+                    limit_to_deadline().client().read_latest(targets, previous, has_turn).await?
+                }
+            };
             let timestamp = snapshot.timestamp();
             let started_at = Instant::now();
-            let value = monitor.run_plan(timestamp, || plan(&snapshot, &mut transaction))?;
+            let result = monitor.run_plan(timestamp, || plan(&snapshot, &mut transaction));
             let is_slow = started_at.elapsed() >= PLAN_CHECK_INTERVAL;
-            if transaction.rows.is_empty() && transaction.metadata_versions.is_empty() {
+            let is_empty = transaction.rows.is_empty() && transaction.metadata_versions.is_empty();
+            // Only a precondition would show that the snapshot was current.
+            if !is_latest && (is_empty || result.is_err()) {
+                (deadline, previous) = (deadline + started_at.elapsed(), Some(snapshot));
+                continue;
+            }
+            let value = result?;
+            if is_empty {
                 return Ok((timestamp, value));
             }
             for target in targets {

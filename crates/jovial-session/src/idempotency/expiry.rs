@@ -91,6 +91,8 @@ async fn record_tick(
     let spec = CollectionSpec::table(format!("{SYSTEM_TENANT}/{AGE_TABLE_NAME}"));
     let table = ensure_table(lease.client(), spec).await?;
     let targets = [ReadTarget::key(&table, AGE_ROW_KEY)];
+    // The snapshot's timestamp may lag, which would shorten the tick.
+    let present = lease.client().get_timestamp().await?;
     let update = lease.read_then_write(&targets, |snapshot, transaction| {
         // An index that cannot be decoded starts again, which only delays the expiry.
         let mut index = AgeIndex::default();
@@ -98,7 +100,7 @@ async fn record_tick(
             index = serde_json::from_slice(row.value).unwrap_or_default();
             transaction.write(&table, row.key, row.value, row.diff.wrapping_neg());
         }
-        let cutoff = index.record_tick(previous, snapshot.timestamp(), retention);
+        let cutoff = index.record_tick(previous, present.max(snapshot.timestamp()), retention);
         let value = serde_json::to_vec(&index).expect("an index has only integers");
         transaction.write(&table, AGE_ROW_KEY, &value, 1);
         Ok(cutoff)

@@ -107,6 +107,31 @@ async fn serialize_increments_of_one_hot_key() {
     assert!(results.iter().map(|(_, count)| *count).eq(1..=TASK_COUNT * INCREMENT_COUNT));
 }
 
+/// A plan that writes nothing or fails sends no precondition, so it must end on a latest read.
+#[tokio::test]
+async fn end_plan_without_writes_on_latest_snapshot() {
+    let fixture = Fixture::start().await;
+    let table = &fixture.create_table("a/table").await;
+    let targets = [ReadTarget::all(table)];
+    for (row_count, must_fail) in [(1, false), (2, true)] {
+        let mut is_first_call = true;
+        let result = fixture.lease.read_then_write(&targets, |snapshot, _| {
+            // The row arrives after the first snapshot, as if that snapshot had been stale.
+            if std::mem::take(&mut is_first_call) {
+                fixture.cluster.commit_row("a/table", &row_count.to_string(), "");
+            }
+            let count = snapshot.rows(0).count();
+            if must_fail {
+                Err(jovial_client::Error::invalid(count.to_string()))
+            } else {
+                Ok(count.to_string())
+            }
+        });
+        let count = result.await.map_or_else(|error| error.message, |(_, count)| count);
+        assert_eq!(count, row_count.to_string());
+    }
+}
+
 /// The key is large enough that each repeat reads only the updates.
 #[tokio::test]
 async fn plan_on_exact_contents_of_large_contended_key() {
