@@ -16,7 +16,7 @@ use jovial_types::NodeId;
 
 pub use self::disks::force_recovery;
 use crate::connection::ConnectionFilter;
-use crate::network::{Cut, CutMode, MessageClass};
+use crate::network::{Cut, CutMode, MessageClass, MessageStall};
 use crate::node::{Disk, Node};
 use crate::scenario::Profile;
 use crate::simulation::Simulation;
@@ -81,6 +81,8 @@ pub enum Fault {
     /// A node is paused or hands over, and gets no Raft messages for a while longer. It still reaches
     /// the timeline and its clients, as a leader that does not know of its successor.
     StaleLeader,
+    /// The timeline messages that one node sends are delayed, so its stamps are not published.
+    MuteTimeline,
 }
 
 impl Fault {
@@ -112,6 +114,7 @@ impl Fault {
         Self::HandOverInCommit,
         Self::StallInDrop,
         Self::StaleLeader,
+        Self::MuteTimeline,
     ];
     /// The faults that must cause no outage when they come one at a time.
     pub(crate) const OF_ONE_NODE: &[Self] = Self::ALL.split_at(9).0;
@@ -225,6 +228,16 @@ impl Injector {
             Fault::Shutdown => self.shut_down_node(id, until).await,
             Fault::HandOverInCommit => self.hand_over_in_commit(id, until).await,
             Fault::StaleLeader => self.keep_stale_leader(id).await,
+            Fault::MuteTimeline => {
+                let to =
+                    simulation.choose(&self.list_nodes()).filter(|_| simulation.draw_bool(0.5));
+                self.add_stall(MessageStall {
+                    class: MessageClass::Timeline,
+                    from: Some(id),
+                    to,
+                    until,
+                });
+            }
             Fault::StallInDrop => self.stall_in_drop(id).await,
             Fault::StallMessages => {
                 let class = simulation.choose(&MessageClass::ALL).expect("the list is not empty");
@@ -332,10 +345,14 @@ impl Injector {
     }
 
     fn stall_messages(&self, class: MessageClass, to: Option<NodeId>, until: Duration) {
+        self.add_stall(MessageStall { class, from: None, to, until });
+    }
+
+    fn add_stall(&self, stall: MessageStall) {
         let environment = &mut self.simulation.world().environment;
         let (stalls, now) = (&mut environment.network.message_stalls, environment.now);
-        stalls.retain(|(_, _, until)| *until > now);
-        stalls.push((class, to, until));
+        stalls.retain(|stall| stall.until > now);
+        stalls.push(stall);
     }
 
     async fn keep_stale_leader(&self, id: NodeId) {

@@ -57,11 +57,19 @@ impl MessageClass {
     }
 }
 
+/// Delays one class of messages. `None` stands for every node.
+#[derive(Clone, Copy)]
+pub struct MessageStall {
+    pub class: MessageClass,
+    pub from: Option<NodeId>,
+    pub to: Option<NodeId>,
+    pub until: Duration,
+}
+
 #[derive(Default)]
 pub struct Network {
     pub cuts: BTreeMap<(NodeId, NodeId), Cut>,
-    /// The classes of messages that are delayed, to one node or to all, and until when.
-    pub message_stalls: Vec<(MessageClass, Option<NodeId>, Duration)>,
+    pub message_stalls: Vec<MessageStall>,
     /// The probability of each of loss, duplication and lateness.
     pub fault_probability: f64,
     pub connections: BTreeMap<ConnectionId, Connection>,
@@ -111,13 +119,13 @@ impl Environment {
             None => Duration::ZERO,
         };
         let class = MessageClass::of(plane, &message);
-        let stalls = self
-            .network
-            .message_stalls
-            .iter()
-            .filter(|stall| stall.0 == class && stall.1.is_none_or(|node| node == to));
+        let stalls = self.network.message_stalls.iter().filter(|stall| {
+            stall.class == class
+                && stall.from.is_none_or(|node| node == from)
+                && stall.to.is_none_or(|node| node == to)
+        });
         let buffered =
-            stalls.map(|stall| stall.2.saturating_sub(self.now)).fold(buffered, Duration::max);
+            stalls.map(|stall| stall.until.saturating_sub(self.now)).fold(buffered, Duration::max);
         if self.draw_fault() && !message.is_at_most_once() {
             let encoded = postcard::to_stdvec(&message).expect("a message encodes");
             let message = postcard::from_bytes(&encoded).expect("a message decodes");

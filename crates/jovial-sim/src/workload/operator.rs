@@ -5,7 +5,7 @@ use std::slice::from_ref;
 use std::time::Duration;
 
 use jovial_check::history::{Call, Reply};
-use jovial_client::{Collection, CollectionKind, CollectionSpec, ErrorKind, Result};
+use jovial_client::{Collection, CollectionKind, CollectionSpec, ErrorKind, ReadTime, Result};
 use jovial_proto::control::{CatalogMutation, NodeAddress};
 
 use super::process::Process;
@@ -58,6 +58,9 @@ impl Process {
             }
         };
         self.retry_call(drop_once).await;
+        // With a second partition, the client takes the latest time before it asks for the pages.
+        let collections = [self.resolve_name(COLLECTIONS[0].0).await, collection];
+        let _ = self.read_snapshot(&collections, ReadTime::Latest).await;
         self.simulation.sleep_about(self.simulation.choose_millis(&[0, 200])).await;
         self.create_collections(&[name]).await;
         self.simulation.record_coverage("re-created collections");
