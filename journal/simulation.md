@@ -8,7 +8,8 @@ Real processes reach those rarely, and never twice in the same way.
 ## Decisions
 
 - **A seeded event loop over the planes, not a simulated runtime.** The planes have no I/O, so a seed
-  costs about 80 ms of one core for 15 s of virtual time. The driver and the asynchronous client are left out.
+  costs about 80 ms of one core for 15 s of virtual time. The driver is left out, and at first the
+  asynchronous client was too: see "The real client" below.
 - **Clients are futures on a single-threaded executor.** As hand-written state machines, a paged
   read that follows a move would have been several times longer.
 - **The promises are checked by `jovial-check`,** on histories in a memory file system. The simulator
@@ -108,3 +109,72 @@ With this workload all 25 planted bugs are found, the last by seed 1,071. Two ar
 |---|---|---|
 | `read-before-decision` | 0 | An update applied after a read that covers it |
 | `report-reader-of-other-source` | 873 | A writer told of a read that no client sent to its source |
+
+## The real client
+
+The hand-written client shared only the retry state machine with the library. It could not find the
+swapped hold timestamps, the falling uppers or the listens that lost a snapshot, and no request passed
+the node's filter.
+
+| Option | Verdict |
+|---|---|
+| One runtime per process, ticked every millisecond | Gives real pauses and kills. Estimated at 270 ms of idle ticks for 30 s and six processes; not built |
+| One runtime with a paused clock, in step with the event queue (chosen) | A pause is a stall of the process's connections, and its timers go on. A seed costs about 110 ms, as before, after cutting most fault phases from 8 s to 3 or 4 |
+| Remove Tokio's randomness from the client | `select!` can be biased, but `watch` wakes its receivers in a random order too |
+| Seed Tokio's generator (chosen) | Needs `--cfg tokio_unstable`. Setting it for the workspace would put it in releases, so two Cargo aliases set it |
+
+The world sees decoded frames, so it can repeat one. A copy makes "this send had no effect" false, so
+the answer to a repeated request becomes `Unknown`, as a forwarder's must. A lease is used after its
+end by stalling only the heartbeat connection: the library sends under its old token until it is told.
+
+Backups use Tokio's files, which complete on another thread. The only blocking thread is occupied during
+each poll and drained after it. Replay failed once for another reason: the reconciler's global list of
+leases matched them by id, so parallel seeds dropped each other's.
+
+A read that is refused as `compacted` used to prove a since above its timestamp. A re-created collection
+now refuses earlier times with a lower since, so the checker draws that conclusion only after a recorded
+creation. To keep the strictness, a refusal at a timestamp that the reader itself holds is a violation.
+
+Forced recovery loses acknowledged writes, so nearly every check of the history fails after one.
+Compensating the history for each loss needed a waiver in most checks. Its profile instead requires that
+no two answers for one timestamp differ.
+
+### Faults that it found
+
+| Fault | Needs |
+|---|---|
+| A session's credential could not create a view | The real filter |
+| A table that was dropped while frozen for a move was read as current | Drops, moves and the check of names |
+| After a forced recovery an answer changed: the survivor's uncommitted entries moved the start of the gap | A stale leader as the survivor |
+| A view never advanced again, because its upper was inside a gap | A worker that starts before the publication, and restarts |
+| A listen resumed on a re-created source and kept its predecessor's rows | A predecessor whose upper was ahead of the timeline |
+| A backup omitted a table that the catalog had dropped and its partition still wrote | Stalled timeline messages |
+| A worker exited when its new lease had ended before the grant arrived | Short leases |
+
+### Planted bugs as expressions
+
+Patches went stale with each reformatting, and each needed a build. A bug is now an expression that is
+found by its tokens and switched at run time, so one build serves all.
+
+| Fault of 0.3.0 | Bug | Seed | What it took |
+|---|---|---|---|
+| A write lost across a membership change | `commit-under-old-membership` | 207 | A fault that waits for the membership entry. Losing half of the leader's messages found nothing in 1,500 seeds; delaying its acknowledgements did |
+| A name is not an identity | `ignore-predecessor` | 12 | |
+| Swapped hold timestamps | `swap-hold-timestamps` | 40 | A holder that does nothing else. Busy clients keep their placements fresh, and found nothing in 1,500 seeds |
+| A falling upper | `lower-watched-upper` | 0 | |
+| A crash loop after a drop during a move | The old assertion | 56 | Stalling the catalog's replication after a drop. Shown at `54c075d`; a drop now cancels the move, and the bug has no small form |
+| A late release deletes a hold | `lose-watermarks-in-move` | 95 | A scripted owner, since any other request of the lease hides the fault |
+| A catalog mutation runs twice | `repeat-evicted-catalog-mutation` | 80 | A catalog that keeps two outcomes |
+
+`close-beyond-margin` and `start-within-margin` were missed. A new leader now reads a floor before its
+first entry, so the margin matters only while its predecessor still reveals timestamps. A first guess,
+delaying prepares across a handover, found nothing in 1,000 seeds. A leader that gets no Raft messages but
+reaches the timeline finds them at seeds 6 and 220.
+
+A missing floor is hidden while every node's clock is right, so some seeds run the clocks at different
+rates. A mirror that ignores a gap only stalls a source's upper, so the watch must catch up after the faults.
+
+Not found in 1,000 seeds each: `ignore-incarnation`, `keep-moving-after-drop`, `reply-before-publish`,
+`skip-floor-of-every-part` and `vote-before-publish`. A latest read of a source that does not wait for its
+floor is not planted, because the client's own check for a drop hides it. A planted bug also changes the
+schedule, so read the message: two of these first seemed found, by the backup fault above.

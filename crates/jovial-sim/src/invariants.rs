@@ -28,8 +28,11 @@ pub struct Invariants {
     prepared: FxHashSet<(GroupId, TransactionId)>,
     /// `revealed_uppers` when the last participant of a transaction became `prepared`.
     uppers_at_last_vote: FxHashMap<TransactionId, FxHashMap<CollectionId, Timestamp>>,
-    /// Those uppers, by the partition and the timestamp of each commit decision.
-    uppers_at_decision: FxHashMap<(GroupId, Timestamp), FxHashMap<CollectionId, Timestamp>>,
+    /// The tables that each prepare writes.
+    prepared_tables: FxHashMap<(GroupId, TransactionId), Vec<CollectionId>>,
+    /// Those uppers, by the partition, the timestamp and each table of a commit decision. Two
+    /// transactions can share a timestamp.
+    uppers_at_decision: FxHashMap<(GroupId, Timestamp, CollectionId), Timestamp>,
     /// The highest timestamp at which a client has read each collection.
     read_timestamps: FxHashMap<CollectionId, Timestamp>,
     /// Each timestamp that a client has named in a read of a collection.
@@ -127,11 +130,20 @@ impl Invariants {
         self.has_partitions = true;
         let commands = write.entries.iter().filter(|entry| entry.kind == EntryKind::Command);
         for (id, step) in commands.flat_map(|entry| list_transaction_steps(&entry.data)) {
-            if let TransactionStep::Commit(timestamp) = step {
-                let uppers = self.uppers_at_last_vote.get(&id).unwrap_or(&self.revealed_uppers);
-                self.uppers_at_decision
-                    .entry((write.group, timestamp))
-                    .or_insert_with(|| uppers.clone());
+            match step {
+                TransactionStep::Prepare { tables, .. } => {
+                    self.prepared_tables.insert((write.group, id), tables);
+                }
+                TransactionStep::Commit(timestamp) => {
+                    let uppers = self.uppers_at_last_vote.get(&id).unwrap_or(&self.revealed_uppers);
+                    for table in self.prepared_tables.get(&(write.group, id)).into_iter().flatten()
+                    {
+                        let upper = uppers.get(table).copied().unwrap_or_default();
+                        self.uppers_at_decision
+                            .entry((write.group, timestamp, *table))
+                            .or_insert(upper);
+                    }
+                }
             }
         }
     }
@@ -141,7 +153,7 @@ impl Invariants {
             |entry: &&Entry| write.group.is_partition() && entry.kind == EntryKind::Command;
         for entry in write.entries.iter().filter(|entry| self.has_partitions && is_command(entry)) {
             for (id, step) in list_transaction_steps(&entry.data) {
-                let TransactionStep::Prepare { participants } = step else { continue };
+                let TransactionStep::Prepare { participants, .. } = step else { continue };
                 let nodes = self
                     .synced_prepares
                     .entry((write.group, entry.term, entry.index, id))
@@ -172,9 +184,8 @@ impl Invariants {
         timestamp: Timestamp,
         rows: &Rows,
     ) {
-        let uppers =
-            self.uppers_at_decision.get(&(group, timestamp)).unwrap_or(&self.revealed_uppers);
-        let upper = uppers.get(&collection).copied().unwrap_or_default();
+        let upper = self.uppers_at_decision.get(&(group, timestamp, collection));
+        let upper = upper.or(self.revealed_uppers.get(&collection)).copied().unwrap_or_default();
         let read_timestamp = self.read_timestamps.get(&collection).copied();
         for row in rows.iter() {
             let is_new = self.applied_updates.insert((collection, row.value.to_vec(), row.diff));

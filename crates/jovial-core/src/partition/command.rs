@@ -30,14 +30,16 @@ impl Entry {
 
 /// A step of a transaction with several participants, for checkers of the log.
 pub enum TransactionStep {
-    Prepare { participants: Vec<GroupId> },
+    Prepare { participants: Vec<GroupId>, tables: Vec<CollectionId> },
     Commit(Timestamp),
 }
 
 pub fn list_transaction_steps(encoded_entry: &Bytes) -> Vec<(TransactionId, TransactionStep)> {
     let find_step = |command| match command {
         Command::Transaction(it) if !it.participants.is_empty() => {
-            Some((it.id(), TransactionStep::Prepare { participants: it.participants }))
+            let staged = it.part.staged_writes.iter().map(|(table, _)| *table);
+            let tables = it.part.writes.iter().map(|(table, _)| *table).chain(staged).collect();
+            Some((it.id(), TransactionStep::Prepare { participants: it.participants, tables }))
         }
         Command::Decide { id, decision: Decision::Commit(timestamp) } => {
             Some((id, TransactionStep::Commit(timestamp)))
