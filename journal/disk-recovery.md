@@ -88,3 +88,5 @@ stale when it sees evidence of an earlier election.
 - The second left 6 of 100,000 simulation seeds waiting for an operator. With four or five voters, a founder could
   miss the first election in good faith, and one real disk loss then made two stale replicas. The first election now needs
   every voter, so the evidence is exact.
+- It also kept a replica stale that had voted before it learned of the group. Two of those blocked a first election for good.
+  The rule is now that it has not voted since it created the first entry.

@@ -28,8 +28,8 @@ const VOUCHED_TERM_INCREMENT: u64 = 1 << 10;
 pub struct Replica {
     pub raft: Raft,
     repair: Repair,
-    /// It started with the first entry alone, and has not voted since.
-    has_never_voted: bool,
+    /// The term in which it created the first entry, until it votes in a later one.
+    bootstrap_term: Option<u64>,
     /// The term of the `LeaderReady` event that no `LeaderLost` has ended yet.
     announced_term: Option<u64>,
     restored_event: Option<ReplicaEvent>,
@@ -54,7 +54,7 @@ impl Replica {
         let core = RaftCore::new(group, node, incarnation, log);
         let truncated_index = core.log.truncated().index;
         let mut replica = Self {
-            has_never_voted: (core.term, core.log.last().index) == (1, 1),
+            bootstrap_term: ((core.term, core.log.last().index) == (1, 1)).then_some(1),
             raft: Raft::new(core),
             repair: Repair::default(),
             announced_term: None,
@@ -98,10 +98,8 @@ impl Replica {
         let core = &mut self.raft.core;
         let is_blank = core.log.last().index == 0 && core.vote_floor.index == 0;
         if is_blank && !core.is_corrupt() && !core.checkpoints.is_installing() {
-            if core.term <= 1 {
-                (core.identity.trust, self.has_never_voted) = (Trust::Unverified, true);
-            }
             core.advance_term(1);
+            (core.identity.trust, self.bootstrap_term) = (Trust::Unverified, Some(core.term));
             core.log.append(Membership::from_voters(voters).to_entry(1, 1));
             core.log.commit_through(1);
         }
@@ -145,8 +143,9 @@ impl Replica {
         // The first election needs every voter, so a replica that has had no part in any was
         // recreated on a wiped disk. It must not pass for a rebooted one.
         let raft = &mut self.raft;
-        self.has_never_voted &= raft.core.vote.is_none();
-        if self.has_never_voted && !raft.core.is_trusted() && body.implies_past_election() {
+        self.bootstrap_term.take_if(|term| raft.core.vote.is_some() && raft.core.term > *term);
+        if self.bootstrap_term.is_some() && !raft.core.is_trusted() && body.implies_past_election()
+        {
             raft.core.identity.trust = Trust::Stale;
         }
         match body {

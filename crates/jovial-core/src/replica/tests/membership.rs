@@ -1,6 +1,8 @@
+use jovial_types::NodeId;
+
 use super::cluster::{Cluster, has_entry};
 use crate::replica::membership::Membership;
-use crate::replica::{EntryKind, GroupLog};
+use crate::replica::{EntryKind, GroupLog, ReplicaState};
 
 /// Returns a cluster of voters 1 to 3, whose leader has just appended the promotion of node 4.
 fn start_promotion() -> Cluster {
@@ -93,5 +95,18 @@ fn elect_only_with_quorum_of_pending_membership() {
     assert_eq!(cluster.nodes[&1].commands, ["first"]);
 
     cluster.run_for(5000);
+    assert_eq!(cluster.nodes[&3].commands, ["first"]);
+}
+
+#[test]
+fn elect_first_leader_after_founders_voted_without_first_entry() {
+    let mut cluster = Cluster::start(&[1, 2, 3]);
+    cluster.network.clear();
+    cluster.set_target(&[1, 2, 3], true);
+    let state = ReplicaState { term: 2, vote: Some(NodeId(1)), ..ReplicaState::default() };
+    (1..=3).for_each(|id| cluster.start_node(id, GroupLog { state, entries: Vec::new() }, None));
+    cluster.run_for(1000);
+    cluster.propose("first");
+    cluster.run_for(10);
     assert_eq!(cluster.nodes[&3].commands, ["first"]);
 }
