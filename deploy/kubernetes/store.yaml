@@ -54,7 +54,7 @@ spec:
                 matchLabels: {app: jovial-store}
       containers:
         - name: store
-          image: jovial:0.3.0
+          image: jovial:0.4.0
           args:
             - store
             - --listen=0.0.0.0:7400
