@@ -23,6 +23,7 @@ struct Mirror {
     contents: Vec<Contents>,
     /// `contents` has exactly the updates below this.
     upper: Timestamp,
+    history_version: u64,
 }
 
 impl Mirror {
@@ -33,7 +34,12 @@ impl Mirror {
         let count = simulation.draw(1..=3);
         let names =
             Vec::from_iter((0..count).map(|_| names.swap_remove(simulation.draw(0..names.len()))));
-        Self { names, contents: vec![Contents::default(); count], upper: Timestamp::MIN }
+        Self {
+            names,
+            contents: vec![Contents::default(); count],
+            upper: Timestamp::MIN,
+            history_version: 0,
+        }
     }
 
     fn record_contents(&self, process: &Process, collections: &[Collection], timestamp: Timestamp) {
@@ -77,11 +83,16 @@ impl Mirror {
             true => ListenStart::Snapshot(ReadTime::Freshest),
             false => ListenStart::resume_at(self.upper),
         };
-        let options = ListenOptions { is_held: simulation.draw_bool(0.7), ..Default::default() };
+        let options = ListenOptions {
+            is_held: simulation.draw_bool(0.7),
+            history_version: self.history_version,
+            ..Default::default()
+        };
         let mut listen = lease.listen_with(&build_targets(&collections), start, options).await?;
         if self.upper > Timestamp::MIN {
             simulation.record_coverage("resumed listens");
         }
+        self.history_version = listen.history_version();
         let mut updates = Vec::new();
         loop {
             let batch = listen.next_batch().await?;

@@ -79,7 +79,10 @@ impl Process {
         let mut slices = Vec::new();
         for (collection, contents) in contents {
             invariants.record_read(collection, timestamp);
-            if self.simulation.scenario.profile == Profile::Recovery {
+            // A lower timestamp is a source's offset, which its writer may replay after a recovery.
+            if self.simulation.scenario.profile == Profile::Recovery
+                && timestamp >= Timestamp::TIMELINE_START
+            {
                 self.check_repeatable(collection, timestamp, contents);
             }
             slices.extend(contents.build_slices(collection, range));
