@@ -119,7 +119,11 @@ def run_seeds(
     """Returns the seeds that fail with the bug `bug_name`, each with its message, lowest first."""
     variables = os.environ | {"PLANTED_BUG": bug_name}
     result = subprocess.run(
-        [simulator, *arguments], check=False, env=variables, capture_output=True, text=True
+        [simulator, *arguments],
+        check=False,
+        env=variables,
+        capture_output=True,
+        text=True,
     )
     failures = re.findall(
         r"^seed (\d+) failed at \S*: (.*)", result.stdout, re.MULTILINE
