@@ -127,18 +127,38 @@ impl Admission {
         charge: Option<Charge>,
         byte_count: usize,
     ) -> Result<Permit> {
+        self.admit_excluding(connection_key, charge, byte_count, &[])
+    }
+
+    /// Like `admit`, as if the distinct permits in `excluded` were not in flight.
+    pub fn admit_excluding(
+        &self,
+        connection_key: u64,
+        charge: Option<Charge>,
+        byte_count: usize,
+        excluded: &[&Permit],
+    ) -> Result<Permit> {
         let state = &mut *self.0.lock();
         // Large requests stop at half of the memory, which leaves the rest to small ones. Those of
         // one connection count twice against it, which leaves some to other connections.
         let is_large = byte_count > LARGE_REQUEST_BYTES;
         let max_bytes = if is_large { state.max_bytes / 2 } else { state.max_bytes };
         let own_bytes = state.large_bytes.get(&connection_key).filter(|_| is_large).unwrap_or(&0);
-        if byte_count > 0 && state.bytes_in_flight + own_bytes >= max_bytes {
+        let count_bytes = |permit: &&Permit| {
+            let is_in_own_bytes = is_large
+                && permit.byte_count > LARGE_REQUEST_BYTES
+                && permit.connection_key == connection_key;
+            permit.byte_count * if is_in_own_bytes { 2 } else { 1 }
+        };
+        let excluded_bytes: usize = excluded.iter().map(count_bytes).sum();
+        if byte_count > 0 && state.bytes_in_flight + own_bytes - excluded_bytes >= max_bytes {
             let message = format!("too many request bytes in flight: limit={max_bytes}");
             return Err(Error::overloaded(message, BUSY_RETRY_AFTER));
         }
         let acquire = |Charge { flow: Flow(class, key), cost }| {
-            let ticket = state.limiters[class as usize].try_acquire(state.now, key, cost);
+            let tickets = excluded.iter().filter_map(|permit| permit.ticket);
+            let tickets = tickets.filter_map(|(other, ticket)| (other == class).then_some(ticket));
+            let ticket = state.limiters[class as usize].try_acquire(state.now, key, cost, tickets);
             ticket
                 .map(|ticket| (class, ticket))
                 .ok_or_else(|| Error::overloaded(class.describe_excess(), BUSY_RETRY_AFTER))

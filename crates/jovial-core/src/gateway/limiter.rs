@@ -85,13 +85,24 @@ impl FairLimiter {
         self.capacity.set_round_trip(round_trip);
     }
 
-    /// Returns `None` if `key` has its share in flight.
-    pub fn try_acquire(&mut self, now: Monotonic, key: u64, cost: u64) -> Option<Ticket> {
+    /// Returns `None` if `key` has its share in flight, not counting the `excluded` tickets.
+    pub fn try_acquire(
+        &mut self,
+        now: Monotonic,
+        key: u64,
+        cost: u64,
+        excluded: impl IntoIterator<Item = Ticket>,
+    ) -> Option<Ticket> {
         // One large request takes at most the least extra share.
         let cost = cost.min(self.capacity.max_cost());
         self.advance_epoch(now);
-        let total: u64 = self.usage.iter().map(|usage| usage.total).sum();
-        let used_by_key: u64 = self.usage.iter().filter_map(|usage| usage.by_key.get(&key)).sum();
+        let mut total: u64 = self.usage.iter().map(|usage| usage.total).sum();
+        let mut used_by_key: u64 =
+            self.usage.iter().filter_map(|usage| usage.by_key.get(&key)).sum();
+        for ticket in excluded.into_iter().filter(|ticket| self.is_counted(ticket)) {
+            total -= ticket.cost;
+            used_by_key -= if ticket.key == key { ticket.cost } else { 0 };
+        }
         self.capacity.update_limits(now);
         let used_by_others = total - used_by_key;
         let others_work = self
@@ -130,11 +141,15 @@ impl FairLimiter {
             ticket.cost,
             ticket.sampled_from.map(|time| now.saturating_sub(time)),
         );
-        if ticket.epoch + 1 >= self.epoch {
+        if self.is_counted(&ticket) {
             let usage = &mut self.usage[ticket.epoch as usize % 2];
             usage.total -= ticket.cost;
             *usage.by_key.entry(ticket.key).or_default() -= ticket.cost;
         }
+    }
+
+    fn is_counted(&self, ticket: &Ticket) -> bool {
+        ticket.epoch + 1 >= self.epoch
     }
 
     fn advance_epoch(&mut self, now: Monotonic) {
@@ -154,7 +169,7 @@ mod tests {
     use super::*;
 
     fn fill_share(limiter: &mut FairLimiter, now: Monotonic, key: u64) -> Vec<Ticket> {
-        std::iter::from_fn(|| limiter.try_acquire(now, key, 1)).collect()
+        std::iter::from_fn(|| limiter.try_acquire(now, key, 1, [])).collect()
     }
 
     #[test]
@@ -162,7 +177,7 @@ mod tests {
         let now = Monotonic::ZERO;
         let mut limiter = FairLimiter::new(3200, now);
         for _ in 0..8000 {
-            let ticket = limiter.try_acquire(now, 2, 1).unwrap();
+            let ticket = limiter.try_acquire(now, 2, 1, []).unwrap();
             limiter.release(now, ticket);
         }
         assert_eq!(fill_share(&mut limiter, now + EPOCH_DURATION, 1).len(), 500);
@@ -180,7 +195,7 @@ mod tests {
     fn keep_busy_key_near_active_others() {
         let now = Monotonic::ZERO;
         let mut limiter = FairLimiter::new(3200, now);
-        let bystander = limiter.try_acquire(now, 2, 10).unwrap();
+        let bystander = limiter.try_acquire(now, 2, 10, []).unwrap();
         let tickets = fill_share(&mut limiter, now, 1);
         assert_eq!(tickets.len(), 110);
         tickets.into_iter().chain([bystander]).for_each(|ticket| limiter.release(now, ticket));
@@ -191,7 +206,7 @@ mod tests {
     fn admit_guaranteed_rate_while_requests_wait() {
         let now = Monotonic::ZERO;
         let mut limiter = FairLimiter::new(3200, now);
-        limiter.try_acquire(now, 2, 1).unwrap();
+        limiter.try_acquire(now, 2, 1, []).unwrap();
         fill_share(&mut limiter, now, 1);
         let admit = |millis| fill_share(&mut limiter, now + Duration::from_millis(millis), 1).len();
         assert_eq!((1..=50).map(admit).sum::<usize>(), 500);
@@ -209,7 +224,7 @@ mod tests {
                     limiter.release(now, ticket);
                 }
                 for (key, cost) in [(1, 12), (2, 1)] {
-                    let ticket = limiter.try_acquire(now, key, cost);
+                    let ticket = limiter.try_acquire(now, key, cost, []);
                     let ticket = ticket.unwrap_or_else(|| panic!("{round_trip_ms}: {millis}"));
                     in_flight.push_back((millis + 3 + 2 * round_trip_ms, ticket));
                 }
@@ -231,8 +246,8 @@ mod tests {
     fn admit_request_above_limit() {
         let now = Monotonic::ZERO;
         let mut limiter = FairLimiter::new(900, now);
-        assert!(limiter.try_acquire(now, 1, 5000).is_some());
-        assert!(limiter.try_acquire(now, 2, 1).is_some());
+        assert!(limiter.try_acquire(now, 1, 5000, []).is_some());
+        assert!(limiter.try_acquire(now, 2, 1, []).is_some());
     }
 
     #[test]

@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use super::access_set::Touch;
 use crate::Monotonic;
 use crate::catalog::CatalogView;
+use crate::partition::TransactionId;
 
 /// A tenant may write this far ahead of its rate.
 const BURST: Duration = Duration::from_secs(1);
@@ -25,6 +26,8 @@ const IDEMPOTENCY_TABLE_SUFFIX: &str = "/_idempotency";
 /// The stored bytes of the tenants with a storage quota, in each partition that the node leads.
 pub type TenantBytes = BTreeMap<GroupId, Vec<(TenantId, u64)>>;
 
+pub type PartId = (TransactionId, GroupId);
+
 #[derive(Default)]
 pub struct Quotas {
     catalog_version: u64,
@@ -32,15 +35,23 @@ pub struct Quotas {
     usage: FxHashMap<TenantId, Usage>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Usage {
     /// The time at which the tenant's past writes are paid for, at its write rate.
     paid_until: Monotonic,
+    /// The parts of one transaction that were charged since the write rate was last checked.
+    recent_parts: Vec<PartId>,
     /// Set from its first use until the tenant is under its storage quota again.
     allowance_bytes: Option<u64>,
 }
 
 impl Usage {
+    /// Returns whether `part` is a new part of the transaction that was charged last.
+    fn is_continued_by(&self, part: PartId) -> bool {
+        self.recent_parts.first().is_some_and(|(id, _)| *id == part.0)
+            && !self.recent_parts.contains(&part)
+    }
+
     fn check_rate(&self, now: Monotonic, tenant: &TenantEntry) -> Result<()> {
         let Some(limit) = tenant.quota.write_bytes_per_sec else { return Ok(()) };
         let delay = if limit == 0 { Some(BURST) } else { self.paid_until.checked_sub(now + BURST) };
@@ -59,7 +70,7 @@ impl Quotas {
         if std::mem::replace(&mut self.catalog_version, catalog.version()) != catalog.version() {
             let limited = catalog.iter_tenants().filter(|it| it.quota != Default::default());
             let carry_usage = |tenant: &TenantEntry| {
-                let mut usage = self.usage.get(&tenant.id).copied().unwrap_or_default();
+                let mut usage = self.usage.get(&tenant.id).cloned().unwrap_or_default();
                 usage.allowance_bytes.take_if(|_| !tenant.is_over_storage_quota);
                 (tenant.id, usage)
             };
@@ -69,12 +80,15 @@ impl Quotas {
     }
 
     /// Charges the rows of one request to their tenants, or refuses it and charges nothing.
+    ///
+    /// Consecutive parts of one transaction pass a tenant's write rate together, as one request does.
     pub fn charge_rows(
         &mut self,
         now: Monotonic,
         catalog: &CatalogView,
         tenant_bytes: &TenantBytes,
         touches: &[Touch<'_>],
+        part: Option<PartId>,
     ) -> Result<()> {
         let mut charged = BTreeMap::new();
         for touch in touches {
@@ -84,7 +98,7 @@ impl Quotas {
             else {
                 continue;
             };
-            let usage: &mut Usage = charged.entry(tenant.id).or_insert(*previous);
+            let usage: &mut Usage = charged.entry(tenant.id).or_insert_with(|| previous.clone());
             if let Some(limit) = tenant.quota.storage_bytes.filter(|_| tenant.is_over_storage_quota)
             {
                 let is_exempt = collection.name.ends_with(IDEMPOTENCY_TABLE_SUFFIX)
@@ -101,12 +115,16 @@ impl Quotas {
                     return Err(Error::overloaded(message, SPACE_RETRY_AFTER));
                 }
             }
-            previous.check_rate(now, tenant)?;
+            if !part.is_some_and(|part| previous.is_continued_by(part)) {
+                previous.check_rate(now, tenant)?;
+                usage.recent_parts.clear();
+            }
             if let Some(bytes_per_sec @ 1..) = tenant.quota.write_bytes_per_sec {
                 usage.paid_until = now.max(usage.paid_until)
                     + Duration::from_secs_f64(touch.row_bytes as f64 / bytes_per_sec as f64);
             }
         }
+        charged.values_mut().for_each(|usage| usage.recent_parts.extend(part));
         self.usage.extend(charged);
         Ok(())
     }

@@ -1,5 +1,9 @@
 //! Admits the data requests that this node leads or coordinates, from all gateways together.
+//!
+//! A node may coordinate a transaction and lead several of its parts. No limit counts those charges
+//! against each other: the transaction could be refused at every attempt, on an idle node.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jovial_proto::data::{DataRequest, Mutation};
@@ -12,7 +16,7 @@ use super::charge::{
     REQUEST_OVERHEAD_BYTES, estimate_data_memory, get_data_charge, get_part_charge,
     measure_encoded_bytes,
 };
-use super::quotas::{Quotas, TenantBytes};
+use super::quotas::{PartId, Quotas, TenantBytes};
 use crate::catalog::CatalogView;
 use crate::partition::{Transaction, TransactionId};
 use crate::storage::StorageCommand;
@@ -30,8 +34,11 @@ pub struct LeaderAdmission {
     /// The error that new rows get while the node's storage cannot take them.
     pub storage_refusal: Option<Error>,
     requests: FxHashMap<Caller, Permit>,
+    /// The key in `requests` of each transaction that this node coordinates, until `check_timeouts`
+    /// finds it released.
+    coordinated: FxHashMap<TransactionId, Caller>,
     /// With the time of admission.
-    parts: FxHashMap<(GroupId, TransactionId), (Permit, Monotonic)>,
+    parts: BTreeMap<PartId, (Permit, Monotonic)>,
     applied_write_count: u64,
 }
 
@@ -43,7 +50,8 @@ impl LeaderAdmission {
             tenant_bytes: TenantBytes::new(),
             storage_refusal: None,
             requests: FxHashMap::default(),
-            parts: FxHashMap::default(),
+            coordinated: FxHashMap::default(),
+            parts: BTreeMap::new(),
             applied_write_count: 0,
         }
     }
@@ -62,15 +70,18 @@ impl LeaderAdmission {
         let byte_count = caller.gateway.map_or(0, |_| estimate_data_memory(request, request_bytes));
         self.admission.set_time(now);
         let mut permit = self.admission.admit(key, charge, byte_count)?;
-        let is_coordinated =
-            matches!(request, DataRequest::Commit { parts, .. } if parts.len() > 1);
         let is_deferrable = matches!(request, DataRequest::Mutate { mutation, .. } if Mutation::is_deferrable(mutation));
-        if is_coordinated || is_deferrable {
+        if let DataRequest::Commit { attempt, parts } = request
+            && parts.len() > 1
+        {
+            permit.exclude_from_latency();
+            self.coordinated.insert(attempt.into(), caller);
+        } else if is_deferrable {
             permit.exclude_from_latency();
         } else if self.must_check_rows(catalog) {
             let mut touches = Vec::new();
             AccessSet(request).try_visit(|touch| collect_rows(&mut touches, touch))?;
-            self.check_rows(now, catalog, &touches)?;
+            self.check_rows(now, catalog, &touches, None)?;
         }
         self.requests.insert(caller, permit);
         Ok(())
@@ -84,22 +95,34 @@ impl LeaderAdmission {
         transaction: &Transaction,
     ) -> Result<()> {
         let (part, id) = (&transaction.part, transaction.id());
-        if self.parts.contains_key(&(part.partition, id)) {
+        if self.parts.contains_key(&(id, part.partition)) {
             return Ok(());
         }
         let part_bytes = measure_encoded_bytes(part);
         let charge = get_part_charge(catalog, part, part_bytes);
         self.admission.set_time(now);
         // A process has one lease, which here stands for its connection.
-        let permit =
-            self.admission.admit(!id.lease.0, Some(charge), part_bytes + REQUEST_OVERHEAD_BYTES)?;
+        let (key, byte_count) = (!id.lease.0, part_bytes + REQUEST_OVERHEAD_BYTES);
+        let permit = self.admission.admit_excluding(
+            key,
+            Some(charge),
+            byte_count,
+            &self.list_permits(id),
+        )?;
         if self.must_check_rows(catalog) {
             let mut touches = Vec::new();
             try_visit_part(part, &mut |touch| collect_rows(&mut touches, touch))?;
-            self.check_rows(now, catalog, &touches)?;
+            self.check_rows(now, catalog, &touches, Some((id, part.partition)))?;
         }
-        self.parts.insert((part.partition, id), (permit, now));
+        self.parts.insert((id, part.partition), (permit, now));
         Ok(())
+    }
+
+    /// Lists the permits of the coordinator and the parts of `id` on this node.
+    fn list_permits(&self, id: TransactionId) -> Vec<&Permit> {
+        let coordinator = self.coordinated.get(&id).and_then(|caller| self.requests.get(caller));
+        let parts = self.parts.range((id, GroupId(0))..).take_while(|((other, _), _)| *other == id);
+        parts.map(|(_, (permit, _))| permit).chain(coordinator).collect()
     }
 
     fn must_check_rows(&mut self, catalog: &CatalogView) -> bool {
@@ -111,10 +134,11 @@ impl LeaderAdmission {
         now: Monotonic,
         catalog: &CatalogView,
         touches: &[Touch<'_>],
+        part: Option<PartId>,
     ) -> Result<()> {
         match &self.storage_refusal {
             Some(error) if !touches.is_empty() => Err(error.clone()),
-            _ => self.quotas.charge_rows(now, catalog, &self.tenant_bytes, touches),
+            _ => self.quotas.charge_rows(now, catalog, &self.tenant_bytes, touches, part),
         }
     }
 
@@ -128,14 +152,15 @@ impl LeaderAdmission {
     }
 
     pub fn release_part(&mut self, partition: GroupId, id: TransactionId) {
-        self.parts.remove(&(partition, id));
+        self.parts.remove(&(id, partition));
     }
 
     /// `round_trip` is the network's, without queueing.
     pub fn check_timeouts(&mut self, now: Monotonic, round_trip: Duration) {
         self.admission.set_round_trip(round_trip);
+        self.coordinated.retain(|_, caller| self.requests.contains_key(caller));
         let expired =
-            self.parts.extract_if(|_, (_, admitted_at)| now >= *admitted_at + PART_TIMEOUT);
+            self.parts.extract_if(.., |_, (_, admitted_at)| now >= *admitted_at + PART_TIMEOUT);
         expired.for_each(|(_, (mut permit, _))| permit.exclude_from_latency());
     }
 

@@ -131,3 +131,94 @@ fn allow_bounded_retractions_and_outcomes_over_storage_quota() {
     assert!(!admit(ORDERS, 1, 1) && admit(KEYS, 1, 1));
     assert_eq!((0..100).filter(|_| admit(ORDERS, 100 << 10, -1)).count(), 30);
 }
+
+/// Returns the shares of a transaction that writes `value_bytes` to `ORDERS` on each partition.
+fn create_shares(sequence: u64, partition_count: u32, value_bytes: usize) -> Vec<Transaction> {
+    let create_partition_share = |index| {
+        let mut share = create_share(sequence, ORDERS, value_bytes, 1);
+        share.part.partition = GroupId(2 + index);
+        share
+    };
+    (0..partition_count).map(create_partition_share).collect()
+}
+
+/// Admits the coordinator and every part of a transaction on one node.
+fn admit_transaction(
+    admission: &mut LeaderAdmission,
+    catalog: &CatalogView,
+    shares: &[Transaction],
+) -> Result<()> {
+    let attempt = shares[0].attempt;
+    let parts = shares.iter().map(|share| share.part.clone()).collect();
+    let caller = Caller::new(ConnectionId(1), attempt.sequence);
+    admission.admit_request(NOW, catalog, caller, &DataRequest::Commit { attempt, parts })?;
+    shares.iter().try_for_each(|share| admission.admit_part(NOW, catalog, share))
+}
+
+#[test]
+fn count_charges_of_transaction_only_against_other_requests() {
+    let defaults = AdmissionLimits::default();
+    let (no_quota, write_rate) =
+        (Quota::default(), Quota { write_bytes_per_sec: Some(1000), storage_bytes: None });
+    // Each transaction's earlier charges reach a limit before its last part is admitted.
+    for (limits, quota, has_other_tenant, partition_count, value_bytes, expected_message) in [
+        (AdmissionLimits { min_cost: 16, ..defaults }, no_quota, true, 2, 1, "writes in flight"),
+        (defaults, no_quota, true, 2, 200 << 10, "writes in flight"),
+        (defaults, no_quota, true, 64, 1, "writes in flight"),
+        (defaults, no_quota, false, 16, 200 << 10, "writes in flight"),
+        (AdmissionLimits { max_bytes: 2 << 20, ..defaults }, no_quota, false, 2, 1 << 19, "bytes"),
+        (defaults, write_rate, false, 2, 2000, "write quota"),
+    ] {
+        let case =
+            format!("{limits:?} partition_count={partition_count} value_bytes={value_bytes}");
+        let (catalog, mut admission) = (create_catalog(quota), LeaderAdmission::new(limits));
+        if has_other_tenant {
+            assert!(admit_commit(&mut admission, &catalog, create_share(9, RIVAL, 1, 1)));
+            admission.release_request(create_caller(9));
+        }
+        let mut admit = |sequence| {
+            let shares = create_shares(sequence, partition_count, value_bytes);
+            admit_transaction(&mut admission, &catalog, &shares).map_err(|error| error.to_string())
+        };
+        assert_eq!(admit(1), Ok(()), "{case}");
+        let message = admit(2).expect_err(&case);
+        assert!(message.contains(expected_message), "{case}: {message}");
+    }
+}
+
+#[test]
+fn admit_part_after_its_coordinator_has_stopped_counting() {
+    let catalog = create_catalog(Quota::default());
+    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    let shares = create_shares(1, 3, 1);
+    admit_transaction(&mut admission, &catalog, &shares[..2]).unwrap();
+    let later = NOW + PART_TIMEOUT;
+    admission.admit_part(later, &catalog, &shares[2]).unwrap();
+    admission.release_request(Caller::new(ConnectionId(1), 1));
+    admission.check_timeouts(later, Duration::ZERO);
+    assert_eq!((admission.coordinated.len(), admission.parts.len()), (0, 1));
+}
+
+#[test]
+fn refuse_part_over_write_rate_after_part_without_rows() {
+    let catalog = create_catalog(Quota { write_bytes_per_sec: Some(1000), storage_bytes: None });
+    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    assert!(admit_commit(&mut admission, &catalog, create_share(1, ORDERS, 2000, 1)));
+    let mut shares = create_shares(2, 2, 1);
+    shares[0].part.writes.clear();
+    let error = admit_transaction(&mut admission, &catalog, &shares).unwrap_err();
+    assert!(error.to_string().contains("write quota"), "{error}");
+}
+
+#[test]
+fn refuse_resent_part_over_write_rate() {
+    let catalog = create_catalog(Quota { write_bytes_per_sec: Some(1000), storage_bytes: None });
+    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    let shares = create_shares(1, 2, 2000);
+    admit_transaction(&mut admission, &catalog, &shares).unwrap();
+    for share in &shares {
+        admission.release_part(share.part.partition, share.id());
+        let error = admission.admit_part(NOW, &catalog, share).unwrap_err();
+        assert!(error.to_string().contains("write quota"), "{error}");
+    }
+}
