@@ -315,6 +315,10 @@ impl Environment {
     }
 
     pub fn send_response(&mut self, id: ConnectionId, mut frame: ResponseFrame) {
+        if matches!(&frame.result, Err(Rejection::Failed(error)) if error.kind == ErrorKind::Overloaded)
+        {
+            self.invariants.record_coverage("requests refused as overloaded");
+        }
         let Some(arrival) = self.draw_frame_arrival(id) else { return };
         let connection = self.network.connections.get_mut(&id).expect("the connection is open");
         // These say that one send had no effect, which is not true of a send that has a copy.

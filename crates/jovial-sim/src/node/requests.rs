@@ -75,10 +75,6 @@ impl Node {
         let (connection, id) = (request.requester.connection, request.frame.id);
         environment.observe_request(self.id, &request.frame.request);
         if let Some(result) = self.route_request(environment, request).transpose() {
-            if matches!(&result, Err(Rejection::Failed(error)) if error.kind == ErrorKind::Overloaded)
-            {
-                environment.invariants.record_coverage("requests refused as overloaded");
-            }
             environment.send_response(connection, ResponseFrame { id, result });
         }
     }
