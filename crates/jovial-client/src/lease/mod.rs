@@ -22,6 +22,7 @@ use tokio::time::Instant;
 
 pub use self::election::{Election, Leadership};
 use self::heartbeat::{Heartbeat, HeartbeatThread};
+use crate::backoff::Backoff;
 use crate::retry::{Effect, Sequencer};
 use crate::transport::extract_response;
 use crate::{Client, Collection};
@@ -165,16 +166,17 @@ pub(crate) struct LeaseRegistry {
 
 impl Client {
     /// Opens a lease and starts to renew it. A process needs one, whatever its number of handles.
+    /// It never fails with `Fenced`.
     pub async fn open_lease(&self, options: LeaseOptions) -> Result<Lease> {
         let LeaseOptions { kind, name, cluster, address, duration, watchdog } = options;
         let host = nix::unistd::gethostname().unwrap_or_default().to_string_lossy().into_owned();
         let owner = Owner { kind, name, cluster, host, pid: std::process::id(), address };
-        let request = AuthorityRequest::OpenLease { token: crate::random::draw(), owner, duration };
         let thread =
             self.shared.leases.thread.get_or_init(|| HeartbeatThread::spawn(self.router()));
-        let sent_at = Instant::now();
+        let deadline = self.get_deadline();
         // A lease whose grant is lost is never used, and expires.
-        let response = thread.lane().call(Effect::Query, request, self.get_deadline()).await?;
+        let send = |request| thread.lane().call(Effect::Query, request, deadline);
+        let (response, sent_at) = request_grant(&owner, duration, deadline, send).await?;
         let grant = extract_response!(response, ControlResponse::Lease(grant) => grant)?;
         let heartbeat = Heartbeat::start(self, thread.lane(), &grant, sent_at, duration, watchdog);
         let record = heartbeat.record().clone();
@@ -189,6 +191,26 @@ impl Client {
         match latest.filter(|owner| owner.record.get_status().end.is_none()) {
             Some(owner) => Ok(Lease { client: self.clone(), owner }),
             None => self.open_lease(LeaseOptions::new(OwnerKind::Client, "reader")).await,
+        }
+    }
+}
+
+/// Returns the response to an `OpenLease`, and when it was first sent. If the grant is lost and the
+/// lease ends before a resend arrives, its token stays `Fenced`, so the next attempt has a new one.
+async fn request_grant<F: Future<Output = Result<ControlResponse>>>(
+    owner: &Owner,
+    duration: Duration,
+    deadline: Instant,
+    mut send: impl FnMut(AuthorityRequest) -> F,
+) -> Result<(ControlResponse, Instant)> {
+    let backoff = Backoff::default();
+    loop {
+        let (token, sent_at) = (crate::random::draw(), Instant::now());
+        match send(AuthorityRequest::OpenLease { token, owner: owner.clone(), duration }).await {
+            Err(error) if error.kind == ErrorKind::Fenced => {
+                backoff.wait_within(deadline, "the lease ended before its grant arrived").await?;
+            }
+            result => return Ok((result?, sent_at)),
         }
     }
 }
@@ -400,5 +422,46 @@ impl Drop for Ownership {
             }
             _ => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    const RESPONSE_DELAY: Duration = Duration::from_secs(2);
+
+    /// Opens a lease at an authority that answers the first `fenced_count` tokens with `Fenced`.
+    /// Returns the time from the start to the send of the granted request.
+    async fn open_after_fenced_tokens(fenced_count: usize) -> Result<Duration> {
+        let (kind, name, host) = (OwnerKind::Worker, "worker".to_owned(), String::new());
+        let owner = Owner { kind, name, cluster: None, host, pid: 1, address: None };
+        let (started_at, mut tokens) = (Instant::now(), BTreeSet::new());
+        let send = |request| {
+            let AuthorityRequest::OpenLease { token, .. } = request else { panic!("{request:?}") };
+            tokens.insert(token);
+            let is_fenced = tokens.len() <= fenced_count;
+            async move {
+                tokio::time::sleep(RESPONSE_DELAY).await;
+                let error = Error::new(ErrorKind::Fenced, "lease has ended");
+                if is_fenced { Err(error) } else { Ok(ControlResponse::Done) }
+            }
+        };
+        let deadline = started_at + 5 * RESPONSE_DELAY;
+        Ok(request_grant(&owner, Duration::from_secs(1), deadline, send).await?.1 - started_at)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn open_lease_with_new_token_after_fenced_response() {
+        let sent_after = open_after_fenced_tokens(2).await.unwrap();
+        assert!((2 * RESPONSE_DELAY..3 * RESPONSE_DELAY).contains(&sent_after), "{sent_after:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn report_unavailable_if_every_lease_ends_before_its_grant() {
+        let error = open_after_fenced_tokens(usize::MAX).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Unavailable);
     }
 }
