@@ -51,6 +51,21 @@ attempts with changing metadata, it saved metadata that was newer than the rows,
 | Take the timestamp from the description of the collections whose metadata keeps changing | Exact, but one change on any other partition between two descriptions fails the attempt, so success falls exponentially with the partitions |
 | A cache of the last 4 MiB of replaced metadata on each replica, outside the replicated state | Chosen. A lost entry costs one attempt |
 
+## Drops that a partition has not applied
+
+The catalog logs a drop before the collection's partition does. In simulation, a partition waited 2 s for a
+floor and went on committing meanwhile. A backup omitted the table, and a repeated drop returned `not_found`.
+
+| Option | Result |
+|---|---|
+| The catalog answers as if the collection existed until the partition reports the drop | A new leader has no reports, so the collection would reappear. Not built |
+| The catalog delays each answer until that report | Every lookup after a drop would wait for a report. Not built |
+| Each answer names the partitions that have not reported a drop that it reveals, and the client asks them | Chosen. It costs nothing when no drop is pending |
+
+The price is that a listing or a watch waits while such a partition is down. A partition can also report a drop
+whose timestamp is not yet published. So a backup, even of one tenant, asks every partition after its listing
+and before it takes its timestamp.
+
 ## Hidden collections
 
 A restore used to load visible tables with no retention, and wait until their partial states were compacted.

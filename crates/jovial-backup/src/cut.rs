@@ -126,6 +126,8 @@ impl CutBuilder<'_> {
     async fn hold_listed_collections(&mut self) -> Result<()> {
         let (version, entries) = self.lease.client().list_versioned_entries(self.tenant).await?;
         self.catalog_version = version;
+        // The listing omits dropped collections, so the cut must not precede their drops.
+        self.lease.client().wait_for_catalog_version(version).await?;
         self.hold_entries(&entries).await.map(drop)
     }
 

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use jovial_proto::control::{
-    CatalogMutation, CatalogRequest, CollectionChanges, CollectionEntry, ControlRequest,
-    ControlResponse, DEFAULT_RETENTION, MAX_CATALOG_BATCH, NewCollection, create_catalog_token,
-    split_collection_name,
+    CatalogMutation, CatalogRequest, CollectionChanges, CollectionEntry, CollectionPage,
+    ControlRequest, ControlResponse, DEFAULT_RETENTION, MAX_CATALOG_BATCH, NewCollection,
+    create_catalog_token, split_collection_name,
 };
 use jovial_proto::data::{CollectionDescription, DataRequest, DataResponse};
 use jovial_types::limits::MAX_TRANSACTION_COLLECTIONS;
@@ -14,7 +14,7 @@ use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, GroupId, Resu
 use rand::seq::IndexedRandom;
 use tokio::time::Instant;
 
-use crate::backoff::retry_transient;
+use crate::backoff::{Backoff, is_transient, retry_transient};
 use crate::client::LONG_POLL_WAIT;
 use crate::collection::require_all;
 use crate::retry::Effect;
@@ -114,7 +114,8 @@ impl Client {
     }
 
     /// Drops collections and frees their names. Their data stays readable under existing holds.
-    /// Batches are as for [`Self::create_collections`].
+    /// Batches are as for [`Self::create_collections`]. Once any call reports a collection as
+    /// dropped or missing, it accepts no write.
     pub async fn drop_collections(&self, collections: &[Collection]) -> Result<()> {
         let build = |batch: &[Collection]| {
             CatalogMutation::DropCollections(batch.iter().map(Collection::id).collect())
@@ -170,18 +171,34 @@ impl Client {
         let (version, entries, partitions) = extract_response!(response,
             ControlResponse::Collections { version, collections, affected_partitions, .. }
                 => (version, collections, affected_partitions))?;
-        self.wait_until_applied(partitions, version, deadline).await.map_err(mark_partial)?;
+        self.wait_until_applied(&partitions, version, deadline).await.map_err(mark_partial)?;
         Ok(entries)
+    }
+
+    /// Waits until every partition has applied `catalog_version`. A later [`Self::get_timestamp`]
+    /// is then at or above the timestamp of each drop up to that version.
+    pub async fn wait_for_catalog_version(&self, catalog_version: u64) -> Result<()> {
+        let (deadline, backoff) = (self.get_deadline(), Backoff::default());
+        let topology = loop {
+            match self.get_topology().await {
+                Err(error) if is_transient(&error) => {
+                    backoff.wait_within(deadline, &error.message).await?;
+                }
+                result => break result?,
+            }
+        };
+        let partitions = Vec::from_iter(topology.partitions().iter().map(|it| it.group));
+        self.wait_until_applied(&partitions, catalog_version, deadline).await
     }
 
     async fn wait_until_applied(
         &self,
-        partitions: Vec<GroupId>,
+        partitions: &[GroupId],
         catalog_version: u64,
         deadline: Instant,
     ) -> Result<()> {
         let mut confirmations = Vec::new();
-        for partition in partitions {
+        for &partition in partitions {
             let request = DataRequest::Describe {
                 partition,
                 collections: Vec::new(),
@@ -204,16 +221,52 @@ impl Client {
         let outcome_count = extract_response!(response,
             ControlResponse::Collections { outcome_count, .. } => outcome_count)?;
         let token = create_catalog_token(outcome_count, crate::random::draw());
-        let request = CatalogRequest::Mutate { token, mutation };
-        self.call_control(Effect::Idempotent, ControlRequest::Catalog(request), deadline).await
+        let ids = mutation.get_collection_ids().to_vec();
+        let request = ControlRequest::Catalog(CatalogRequest::Mutate { token, mutation });
+        let result = self.call_control(Effect::Idempotent, request, deadline).await;
+        if result.as_ref().is_err_and(|error| error.kind == ErrorKind::NotFound) {
+            // The error may reveal a drop, and a lookup waits until its partition has applied it.
+            match self.fetch_entries(&ids, deadline).await {
+                Err(error) if is_transient(&error) => return Err(error),
+                _ => {}
+            }
+        }
+        result
     }
 
+    /// Returns the response once the partitions have applied the drops that it reveals.
     pub(crate) async fn query_catalog(
         &self,
         request: CatalogRequest,
         deadline: Instant,
     ) -> Result<ControlResponse> {
-        self.call_control(Effect::Query, ControlRequest::Catalog(request), deadline).await
+        let response =
+            self.call_control(Effect::Query, ControlRequest::Catalog(request), deadline).await?;
+        self.wait_for_revealed_drops(&response, deadline).await?;
+        Ok(response)
+    }
+
+    async fn wait_for_revealed_drops(
+        &self,
+        response: &ControlResponse,
+        deadline: Instant,
+    ) -> Result<()> {
+        let (ControlResponse::Collections { version, affected_partitions, .. }
+        | ControlResponse::CollectionPage(CollectionPage {
+            version, affected_partitions, ..
+        })
+        | ControlResponse::CollectionChanges(CollectionChanges {
+            version,
+            affected_partitions,
+            ..
+        })) = response
+        else {
+            return Ok(());
+        };
+        self.wait_until_applied(affected_partitions, *version, deadline).await.map_err(|error| {
+            let message = format!("a partition has not confirmed a drop: {}", error.message);
+            Error { message, ..error }
+        })
     }
 
     /// Looks up `TENANT/NAME`. Fails with `NotFound`.
@@ -500,6 +553,9 @@ impl CatalogWatch {
             let request =
                 CatalogRequest::WatchCollections { tenant, version, max_wait: LONG_POLL_WAIT };
             let response = self.client.poll_control(ControlRequest::Catalog(request)).await?;
+            let client = &self.client;
+            retry_transient(|| client.wait_for_revealed_drops(&response, client.get_deadline()))
+                .await?;
             let changes = extract_response!(response, ControlResponse::CollectionChanges(changes) => changes)?;
             let change = if changes.is_reset {
                 self.reconcile_with_listing().await?

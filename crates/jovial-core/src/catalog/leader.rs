@@ -270,8 +270,9 @@ impl CatalogLeader {
                 context.reply(caller, Ok(ControlResponse::ClusterStatus(status.clone())));
             }
         }
-        let answer =
-            |request: &mut _, is_due| answer_query(state, &self.health, request, is_due).map(Ok);
+        let answer = |request: &mut _, is_due| {
+            answer_query(state, &self.health, &self.reports, request, is_due).map(Ok)
+        };
         let deadline = self.queries.poll(context, state.view.version(), answer);
         deadline.min(if is_maintaining { now + MAINTENANCE_INTERVAL } else { self.maintain_at })
     }
@@ -360,27 +361,41 @@ impl CatalogLeader {
 fn answer_query(
     state: &CatalogState,
     health: &ClusterHealth,
+    reports: &CollectionReports,
     request: &mut CatalogRequest,
     is_due: bool,
 ) -> Option<ControlResponse> {
     let view = &state.view;
     Some(match request {
         CatalogRequest::ResolveNames(names) => {
-            state.describe_entries(names.iter().map(|name| view.find_collection(name)), Vec::new())
+            let entries = Vec::from_iter(names.iter().map(|name| view.find_collection(name)));
+            let missing = names.iter().zip(&entries).filter(|(_, entry)| entry.is_none());
+            let dropped = missing.flat_map(|(name, _)| view.iter_dropped(name.as_str().into()));
+            let partitions = reports.list_partitions_with_pending_drops(dropped);
+            state.describe_entries(entries, partitions)
         }
         CatalogRequest::ResolveIds(ids) => {
-            state.describe_entries(ids.iter().map(|&id| view.get_collection(id)), Vec::new())
+            let entries = ids.iter().map(|&id| view.get_collection(id));
+            let partitions = reports.list_partitions_with_pending_drops(entries.clone().flatten());
+            state.describe_entries(entries, partitions)
         }
         CatalogRequest::ListCollections { tenant, after, limit } => {
             let entries = view.iter_names(tenant.as_deref(), after.as_deref());
-            create_page(view.version(), entries, (*limit as usize).clamp(1, MAX_CATALOG_BATCH))
+            let dropped = view.iter_tenant_dropped(tenant.as_deref()).filter(|it| !it.is_hidden);
+            let partitions = reports.list_partitions_with_pending_drops(dropped);
+            let limit = (*limit as usize).clamp(1, MAX_CATALOG_BATCH);
+            create_page(view.version(), entries, limit, partitions)
         }
         CatalogRequest::ListHiddenCollections { after } => {
             let entries = view.iter_hidden(after.as_deref().unwrap_or_default());
-            create_page(view.version(), entries, MAX_CATALOG_BATCH / 2)
+            let dropped = view.iter_tenant_dropped(None).filter(|it| it.is_hidden);
+            let partitions = reports.list_partitions_with_pending_drops(dropped);
+            create_page(view.version(), entries, MAX_CATALOG_BATCH / 2, partitions)
         }
         CatalogRequest::WatchCollections { tenant, version, .. } => {
-            let changes = state.get_collection_changes(tenant.as_deref(), *version);
+            let mut changes = state.get_collection_changes(tenant.as_deref(), *version);
+            let entries = changes.collections.iter().filter_map(|it| view.get_collection(it.id));
+            changes.affected_partitions = reports.list_partitions_with_pending_drops(entries);
             *version = changes.version;
             let is_ready = is_due || changes.is_reset || !changes.collections.is_empty();
             is_ready.then_some(ControlResponse::CollectionChanges(changes))?
@@ -437,10 +452,16 @@ fn create_page<'a>(
     version: u64,
     mut entries: impl Iterator<Item = &'a CollectionEntry>,
     limit: usize,
+    affected_partitions: Vec<GroupId>,
 ) -> ControlResponse {
     let collections = entries.by_ref().take(limit).cloned().collect();
     let has_more = entries.next().is_some();
-    ControlResponse::CollectionPage(CollectionPage { version, collections, has_more })
+    ControlResponse::CollectionPage(CollectionPage {
+        version,
+        collections,
+        has_more,
+        affected_partitions,
+    })
 }
 
 fn validate_request(request: &CatalogRequest) -> Result<()> {

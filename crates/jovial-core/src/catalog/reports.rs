@@ -101,6 +101,15 @@ impl CollectionReports {
                 .is_some_and(|it| it.binary_search(&entry.id).is_ok())
     }
 
+    /// Lists the partitions that have not reported the drop of a dropped one of `entries`.
+    pub fn list_partitions_with_pending_drops<'a>(
+        &self,
+        entries: impl Iterator<Item = &'a CollectionEntry>,
+    ) -> Vec<GroupId> {
+        let pending = entries.filter(|entry| entry.is_dropped && !self.is_drop_applied(entry));
+        Vec::from_iter(BTreeSet::from_iter(pending.map(|entry| entry.partition)))
+    }
+
     /// Adds the finished work to `maintenance`, and returns the actions that must follow it.
     pub fn take_actions(
         &mut self,

@@ -148,6 +148,17 @@ impl CatalogView {
         self.dropped_ids.range(range).map(|(_, collection)| &self.collections[collection])
     }
 
+    /// Iterates over the dropped collections of `tenant`, or of all, until they are removed.
+    pub(super) fn iter_tenant_dropped(
+        &self,
+        tenant: Option<&str>,
+    ) -> impl Iterator<Item = &CollectionEntry> {
+        let prefix = tenant.map_or(String::new(), |tenant| format!("{tenant}/"));
+        let dropped = self.dropped_ids.range((Arc::from(&*prefix), CollectionId(0))..);
+        let dropped = dropped.take_while(move |(name, _)| name.starts_with(&prefix));
+        dropped.map(|(_, collection)| &self.collections[collection])
+    }
+
     /// Returns the number of entries of `tenant`, with the dropped and hidden ones.
     pub(super) fn count_tenant(&self, tenant: TenantId) -> usize {
         self.tenant_sizes.get(&tenant).map_or(0, |size| size.entry_count)

@@ -27,7 +27,8 @@ pub fn get_token_outcome_count(token: IdempotencyToken) -> u64 {
     (token >> 64) as u64
 }
 
-/// Queries are linearizable, except `GetClusterStatus`.
+/// Queries are linearizable, except `GetClusterStatus`. A drop takes effect when its partition applies
+/// it, so a client uses a response only once its `affected_partitions` have applied its `version`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CatalogRequest {
     /// `token` is from [`create_catalog_token`]. If the catalog may have evicted its outcome, this
@@ -82,6 +83,25 @@ pub enum CatalogMutation {
     /// Returns `Collections`. Those that are moving stay in their partitions. A drop or a publication
     /// cancels a move too.
     CancelMoves(Vec<CollectionId>),
+}
+
+impl CatalogMutation {
+    /// Returns the existing collections that the mutation names.
+    pub fn get_collection_ids(&self) -> &[CollectionId] {
+        match self {
+            Self::DropCollections(collections)
+            | Self::SetRetention { collections, .. }
+            | Self::MoveCollections { collections, .. }
+            | Self::PublishCollections(collections)
+            | Self::CancelMoves(collections) => collections,
+            Self::CreateCollections { .. }
+            | Self::CreateHiddenCollections(_)
+            | Self::SetQuota { .. }
+            | Self::RegisterNode(_)
+            | Self::DrainNode { .. }
+            | Self::RemoveNode { .. } => &[],
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -159,6 +179,8 @@ pub struct CollectionPage {
     pub collections: Vec<CollectionEntry>,
     /// Another page follows the last name.
     pub has_more: bool,
+    /// The partitions that may still accept writes to a collection that the listing omits.
+    pub affected_partitions: Vec<GroupId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -168,6 +190,8 @@ pub struct CollectionChanges {
     pub is_reset: bool,
     /// The entries that were created, changed or dropped, in the order of the changes.
     pub collections: Vec<CollectionEntry>,
+    /// The partitions that may still accept writes to a dropped one of `collections`.
+    pub affected_partitions: Vec<GroupId>,
 }
 
 /// Splits `TENANT/NAME` at the first slash, and checks both parts with [`validate_name`].

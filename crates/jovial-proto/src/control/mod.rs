@@ -65,7 +65,8 @@ pub enum ControlResponse {
         version: u64,
         collections: Vec<Option<CollectionEntry>>,
         /// A mutation is complete when these have applied `version`. They include the partitions
-        /// of dropped collections whose names it reuses. Empty for a query.
+        /// of dropped collections whose names it reuses. For a query, they may still accept writes
+        /// to a collection that it reports as dropped or missing.
         affected_partitions: Vec<GroupId>,
         /// The number of mutations that have had an outcome. See [`create_catalog_token`].
         outcome_count: u64,

@@ -3,6 +3,7 @@
 mod catalog;
 #[path = "../common/mod.rs"]
 mod common;
+mod drops;
 mod examples;
 mod faults;
 mod frontiers;
