@@ -21,6 +21,19 @@ writer generation. Reads, listens, holds and preconditions all go through one ch
 A forced recovery is recognised by the jump in the term, in the leader's first entry. That entry waits for a floor, so the
 gap ends above every timestamp that the lost entries revealed.
 
+## Sources that are off the timeline
+
+A gap ends at the time of the replacement, so it misses offsets and a source that was ahead of the timeline. The simulator
+found the second case: a listen resumed at the predecessor's upper, above the successor's gap, and kept the old rows. So every
+listen on a source has a history version, which is the source's version floor, and each of its reads is checked against it.
+That costs one `Describe` at the start of a listen that has no version yet.
+
+| Option | Verdict |
+|---|---|
+| End the gap at the predecessor's upper | A restore and a recovery do not know the lost upper. An upper that is hours ahead, or closed, would make the successor unreadable |
+| Derive the version from the gaps | A source that is ahead gets no gap, and compaction removes gaps |
+| Treat a missing version as 0 at every timestamp | Programs without versions could never resume on a view or a reused name |
+
 ## Holds on times that are not computed
 
 The first rule refused an exact hold at or above the upper of any unwritten source. A failure test showed that this broke a

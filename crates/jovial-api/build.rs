@@ -22,8 +22,10 @@ const REQUIRED_FIELDS: &[(&str, &[&str])] = &[
     ("SetMetadataRequest", &["name", "metadata"]),
 ];
 
-/// The optional fields for which `null` is refused, since their absence changes what is written.
-const NON_NULL_FIELDS: &[&str] = &["diff", "key", "idempotency_key", "attempt_id"];
+/// The optional fields for which `null` is refused, since their absence changes what is written
+/// or checked.
+const NON_NULL_FIELDS: &[&str] =
+    &["diff", "key", "idempotency_key", "attempt_id", "history_version"];
 
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed={PROTO_DIRECTORY}");

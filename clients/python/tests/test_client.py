@@ -217,6 +217,19 @@ def test_write_table_that_replaces_cached_source(cluster: Cluster, table: str) -
         assert read_keys(second, name) == [b"key"]
 
 
+def test_resume_listen_only_with_current_history_version(client: jovial.Client, table: str) -> None:
+    assert next(client.listen(table)).history_version is None
+    view = f"{table}-view"
+    client.create_view(view, cluster="c1", op="union", inputs=[table])
+    batch = next(client.listen(view))
+    version = client.describe_collection(view).history_version
+    assert batch.history_version == version
+    resumed = client.listen(view, from_timestamp=batch.upper, history_version=version)
+    assert next(resumed).history_version == version
+    with pytest.raises(jovial.CompactedError):
+        next(client.listen(view, from_timestamp=batch.upper, history_version=version - 1))
+
+
 def test_commit_transactions_without_writes(client: jovial.Client, table: str) -> None:
     timestamp = commit_row(client, table, "key")
     assert client.transaction().commit() >= timestamp

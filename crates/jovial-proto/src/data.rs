@@ -189,6 +189,9 @@ pub struct CollectionDescription {
     pub writer: Option<(u64, LeaseId)>,
     /// The ranges `start..end` above `since` that were not computed or were lost.
     pub gaps: Vec<(Timestamp, Timestamp)>,
+    /// Rises whenever the timestamps of a source may have been given other updates: by a drop and a
+    /// create, a restore or a forced recovery. It is 0 for a table.
+    pub history_version: u64,
     /// The undecided transaction that keeps a table's upper back: its lease and its participants.
     pub undecided: Option<(LeaseId, Vec<GroupId>)>,
     /// The lowest hold: its owner and its timestamp.
@@ -201,20 +204,6 @@ pub struct CollectionDescription {
     pub metadata_changed_at: Timestamp,
     /// Every later change of the metadata is above this, and a later `dropped_at` at or above it.
     pub closed: Timestamp,
-}
-
-impl CollectionDescription {
-    /// Returns a number that rises whenever the offsets of a source may have been given other
-    /// updates: by a drop and a create, a restore or a forced recovery. It starts at 0.
-    pub fn history_version(&self) -> u64 {
-        find_history_version(&self.gaps)
-    }
-}
-
-/// Returns the end of the latest of `gaps` that was left while the source's upper was an offset.
-pub fn find_history_version(gaps: &[(Timestamp, Timestamp)]) -> u64 {
-    let gaps = gaps.iter().filter(|(start, _)| *start == Timestamp::TIMELINE_START);
-    gaps.map(|(_, end)| end.0).max().unwrap_or(0)
 }
 
 /// One hold set on one partition.

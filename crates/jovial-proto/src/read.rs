@@ -52,7 +52,7 @@ pub struct QueryOptions {
     pub can_split_counts: bool,
     /// Returns the sum of the stored updates at a time in a gap, which is not the contents.
     pub can_read_gaps: bool,
-    /// Refuses a read at or after an offset if a target's history version is above this.
+    /// Refuses the read if a target's history version is above this.
     pub history_version: Option<u64>,
 }
 

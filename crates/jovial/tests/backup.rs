@@ -339,19 +339,54 @@ async fn refuse_to_resume_from_an_offset_of_a_replaced_history() {
         let updates = [3, 7].map(|offset| (Timestamp(offset), build_rows("key"))).into();
         writer.compare_and_append(Timestamp::MIN, Timestamp(10), updates).await.unwrap();
         let lines = cluster.run(&["listen", name, "--at", "5", "--until", "5"]);
-        let version = lines.last().unwrap()["history_version"].as_u64().unwrap_or(0);
-        assert_eq!(client.describe_collection(&source).await.unwrap().history_version(), version);
+        let version = lines.last().unwrap()["history_version"].as_u64().unwrap();
+        assert_eq!(client.describe_collection(&source).await.unwrap().history_version, version);
         let resume = ["listen", name, "--after", "5", "--until", "9", "--history-version"];
         assert_eq!(
             cluster.run(&[&resume[..], &[&version.to_string()]].concat())[0]["timestamp"],
             7
         );
-        if let Some(history_version) = previous_version.replace(version) {
+        if let history_version @ Some(_) = previous_version.replace(version) {
             let options = ListenOptions { history_version, ..ListenOptions::default() };
             let (targets, start) = ([ReadTarget::all(&source)], ListenStart::After(Timestamp(5)));
             let mut listen = lease.listen_with(&targets, start, options).await.unwrap();
             assert_eq!(listen.next_batch().await.unwrap_err().kind, ErrorKind::Compacted);
         }
+        cluster.run(&["collection", "drop", name]);
+        cluster.run(replace);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_to_resume_from_a_replaced_history_ahead_of_the_timeline() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let lease = open_lease(cluster.addresses()).await;
+    let (client, name, backup) = (lease.client(), "acme/events", files.get_path("backup"));
+    let create = ["collection", "create", name, "--kind", "source", "--retention", "1h"];
+    cluster.run(&create);
+    cluster.run(&["backup", &backup]);
+    let upper = client.get_timestamp().await.unwrap() + std::time::Duration::from_secs(600);
+    let mut previous_version = None;
+    for replace in [&create[..], &["restore", &backup], &create] {
+        let source = client.resolve_current_collections(&[name]).await.unwrap().remove(0);
+        let writer = lease.open_writer(&source).await.unwrap();
+        writer.compare_and_append(Timestamp::MIN, upper.next(), Vec::new()).await.unwrap();
+        let targets = [ReadTarget::all(&source)];
+        let resume = async |history_version| {
+            let options = ListenOptions { history_version, ..ListenOptions::default() };
+            let start = ListenStart::resume_at(upper);
+            let mut listen = lease.listen_with(&targets, start, options).await?;
+            listen.next_batch().await.map(|batch| (batch.upper, listen.history_version()))
+        };
+        let snapshot = lease.listen(&targets, ListenStart::resume_at(Timestamp::MIN)).await;
+        let version = snapshot.unwrap().history_version();
+        assert!(version > previous_version, "{version:?} after {previous_version:?}");
+        assert_eq!(resume(version).await.unwrap(), (upper.next(), version));
+        assert_eq!(resume(None).await.unwrap(), (upper.next(), version));
+        if previous_version.is_some() {
+            assert_eq!(resume(previous_version).await.unwrap_err().kind, ErrorKind::Compacted);
+        }
+        previous_version = version;
         cluster.run(&["collection", "drop", name]);
         cluster.run(replace);
     }

@@ -115,6 +115,32 @@ async fn recompute_views_and_keep_timestamps_of_keys() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn refuse_listen_from_lost_upper_ahead_of_the_timeline() {
+    let mut fleet = start_fleet().await;
+    let client = fleet.client.clone();
+    let spec = CollectionSpec::source("t/ahead").with_retention(10 * TIMEOUT);
+    let source = client.create_collections(&[spec]).await.unwrap().remove(0);
+    let targets = [ReadTarget::all(&source)];
+    let kept_upper = client.get_timestamp().await.unwrap() + Duration::from_secs(600);
+    let (lost_upper, new_upper) = (kept_upper.next(), kept_upper.next().next());
+    let writer = fleet.lease.open_writer(&source).await.unwrap();
+    writer.compare_and_append(Timestamp::MIN, kept_upper, Vec::new()).await.unwrap();
+    kill_survivor(&mut fleet);
+    writer.compare_and_append(kept_upper, lost_upper, Vec::new()).await.unwrap();
+    let listen = fleet.lease.listen(&targets, ListenStart::resume_at(Timestamp::MIN)).await;
+    let history_version = listen.unwrap().history_version();
+    recover_from_survivor(&mut fleet);
+
+    let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "test")).await.unwrap();
+    let writer = lease.open_writer(&source).await.unwrap();
+    writer.compare_and_append(kept_upper, new_upper, Vec::new()).await.unwrap();
+    let options = ListenOptions { history_version, ..ListenOptions::default() };
+    let start = ListenStart::resume_at(lost_upper);
+    let mut listen = lease.listen_with(&targets, start, options).await.unwrap();
+    assert_eq!(listen.next_batch().await.unwrap_err().kind, ErrorKind::Compacted);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn refuse_listen_from_lost_offset() {
     let mut fleet = start_fleet().await;
     let client = fleet.client.clone();
@@ -132,7 +158,7 @@ async fn refuse_listen_from_lost_offset() {
     let (targets, start) = ([ReadTarget::all(&source)], ListenStart::resume_at(Timestamp(10)));
     let mut listen = lease.listen(&targets, start).await.unwrap();
     assert_eq!(listen.next_batch().await.unwrap_err().kind, ErrorKind::Compacted);
-    let history_version = client.describe_collection(&source).await.unwrap().history_version();
+    let history_version = Some(client.describe_collection(&source).await.unwrap().history_version);
     let options = ListenOptions { history_version, ..ListenOptions::default() };
     let mut listen = lease.listen_with(&targets, start, options).await.unwrap();
     assert_eq!(listen.next_batch().await.unwrap().upper, Timestamp(20));

@@ -137,13 +137,16 @@ class Client:
             yield from decode_rows(pages)
 
     def listen(
-        self, *targets: Target | str, from_timestamp: int | None = None, history_version: int = 0
+        self,
+        *targets: Target | str,
+        from_timestamp: int | None = None,
+        history_version: int | None = None,
     ) -> Generator[Batch, None, None]:
         """Yields the latest contents as the first batch, and then every later update once.
 
         With `from_timestamp`, such as an earlier batch's `upper`, yields only the updates at or
-        above it. Resumes through another session if one fails. An offset of a source also needs the
-        `history_version` that `describe_collection` gave before that offset was read.
+        above it. Resumes through another session if one fails. Pass that batch's `history_version`
+        too, so that a source whose history was replaced raises `CompactedError`.
         """
         encoded_targets = [encode_target(target) for target in targets]
         request = api.ListenRequest(
@@ -162,7 +165,9 @@ class Client:
                     updates.extend(decode_updates(response))
                     if response.HasField("upper"):
                         request.from_timestamp = response.upper
-                        yield Batch(updates, response.upper)
+                        if response.HasField("history_version"):
+                            request.history_version = history_version = response.history_version
+                        yield Batch(updates, response.upper, history_version)
                         updates = []
 
     def hold(

@@ -88,6 +88,8 @@ class Batch:
 
     updates: list[Update]
     upper: int
+    history_version: int | None = None
+    """Resume with it and `upper`. `None` if every target is a table."""
 
 
 @dataclass(frozen=True)

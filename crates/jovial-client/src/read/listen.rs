@@ -61,9 +61,10 @@ pub struct ListenOptions {
     /// Whether the listen holds its targets at what it has delivered, which is the default. With
     /// `false`, the caller must hold them, or a slow listen fails with `Compacted`.
     pub is_held: bool,
-    /// For a start `After` an offset of a source: the [`Listen::history_version`] under which that
-    /// offset was read. If the source's is higher, the listen fails with `Compacted`. 0 by default.
-    pub history_version: u64,
+    /// For a start `After` a timestamp: the [`Listen::history_version`] under which that timestamp
+    /// was read. If a source's is higher, the listen fails with `Compacted`. `None`, the default,
+    /// means 0 after an offset, and the current version after a time.
+    pub history_version: Option<u64>,
 }
 
 impl Default for ListenOptions {
@@ -72,7 +73,7 @@ impl Default for ListenOptions {
             progress_interval: Duration::from_millis(250),
             min_poll_interval: Duration::ZERO,
             is_held: true,
-            history_version: 0,
+            history_version: None,
         }
     }
 }
@@ -104,7 +105,7 @@ pub struct Listen {
     /// What ended the listen. Every later call returns it.
     error: Option<Error>,
     start_timestamp: Timestamp,
-    history_version: u64,
+    history_version: Option<u64>,
     /// The `upper` of the previous batch.
     upper: Timestamp,
     hold: Option<ReadHold>,
@@ -158,15 +159,18 @@ impl Lease {
             };
             hold = Some(held);
         }
-        let history_version = match start {
-            ListenStart::Snapshot(_) if start_timestamp < Timestamp::TIMELINE_START => {
-                let sources = client.describe_collections(&list_sources(&collections)).await?;
-                sources.iter().map(|source| source.history_version()).max().unwrap_or(0)
+        let sources = list_sources(&collections);
+        let history_version = match (start, options.history_version) {
+            _ if sources.is_empty() => None,
+            (ListenStart::After(_), Some(version)) => Some(version),
+            (ListenStart::After(offset), None) if offset < Timestamp::TIMELINE_START => Some(0),
+            // Versions are timestamps, so a later one of any source is above the highest.
+            _ => {
+                let descriptions = client.describe_collections(&sources).await?;
+                descriptions.iter().map(|source| source.history_version).max()
             }
-            _ => options.history_version,
         };
-        let query_options =
-            QueryOptions { history_version: Some(history_version), ..QueryOptions::default() };
+        let query_options = QueryOptions { history_version, ..QueryOptions::default() };
         let feeds = Pager::partition_targets(targets, Some(start_timestamp), query_options)?
             .into_iter()
             .map(Feed::new)
@@ -232,9 +236,9 @@ impl Listen {
         self.start_timestamp
     }
 
-    /// Returns the [`ListenOptions::history_version`] with which to resume from an upper that is an
-    /// offset, below [`Timestamp::TIMELINE_START`].
-    pub fn history_version(&self) -> u64 {
+    /// Returns the [`ListenOptions::history_version`] with which to resume from any upper of this
+    /// listen, or `None` if no target is a source.
+    pub fn history_version(&self) -> Option<u64> {
         self.history_version
     }
 

@@ -2,7 +2,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use jovial_proto::data::find_history_version;
 use jovial_types::{
     CollectionId, CollectionKind, Error, ErrorKind, GroupId, LeaseId, Result, Timestamp,
 };
@@ -34,6 +33,7 @@ pub struct Collection {
     /// While set, `since` stays where it is, so that the destination can copy the history.
     pub export: Option<Export>,
     /// The next metadata version and generation are above this, which a predecessor may have used.
+    /// It is also the history version of a source.
     pub version_floor: u64,
     /// When the collection got its name. `MAX` while a restore loads it, and `MIN` in version 1.
     pub created_at: Timestamp,
@@ -127,20 +127,24 @@ impl Collection {
         self.gaps.iter().fold(timestamp, skip_gap)
     }
 
-    /// Returns `compacted` if `position` is an offset of a history that has been replaced since the
-    /// reader learned `known_version`.
-    pub fn check_history_version(
-        &self,
-        id: CollectionId,
-        position: Timestamp,
-        known_version: u64,
-    ) -> Result<()> {
-        let current_version = find_history_version(&self.gaps);
-        if position >= Timestamp::TIMELINE_START || known_version >= current_version {
+    /// Returns a number that rises whenever a source's timestamps may have been given other updates.
+    /// Gaps cannot show that: the replaced history may have had offsets, or been ahead of the
+    /// timeline. A table's never is, so its version is 0.
+    pub fn get_history_version(&self) -> u64 {
+        match self.kind {
+            CollectionKind::Source => self.version_floor,
+            CollectionKind::Table => 0,
+        }
+    }
+
+    /// Returns `compacted` if the history has been replaced since the reader learned `known_version`.
+    pub fn check_history_version(&self, id: CollectionId, known_version: u64) -> Result<()> {
+        let current_version = self.get_history_version();
+        if known_version >= current_version {
             return Ok(());
         }
         let message = format!(
-            "source {id} was created again, restored or recovered, so a listen from an offset needs the history version under which that offset was read: timestamp={position}, history_version={known_version}, current_history_version={current_version}"
+            "source {id} was created again, restored or recovered after the listen's history version, so the listen must start with a new snapshot: history_version={known_version}, current_history_version={current_version}"
         );
         Err(Error::new(ErrorKind::Compacted, message))
     }

@@ -336,6 +336,7 @@ impl Partition {
                 metadata: metadata.metadata,
                 writer: state.writer,
                 gaps: state.gaps.clone(),
+                history_version: state.get_history_version(),
                 undecided: undecided
                     .map(|transaction| (transaction.id().lease, transaction.participants.clone())),
                 lowest_hold,

@@ -85,7 +85,7 @@ impl Session {
             since: description.since.0,
             upper: description.upper.0,
             retention_ms: description.retention.as_millis().try_into().unwrap_or(u64::MAX),
-            history_version: description.history_version(),
+            history_version: description.history_version,
             metadata: description.metadata,
             metadata_version: description.metadata_version,
         })

@@ -25,9 +25,13 @@ impl Page {
         api::ReadResponse { timestamp, rows, reservation, batches }
     }
 
-    pub fn into_listen_response(self, upper: Option<u64>) -> api::ListenResponse {
+    pub fn into_listen_response(
+        self,
+        upper: Option<u64>,
+        history_version: Option<u64>,
+    ) -> api::ListenResponse {
         let (batches, updates) = self.split(|update| update);
-        api::ListenResponse { updates, upper, batches }
+        api::ListenResponse { updates, upper, batches, history_version }
     }
 
     /// Returns the rows in the form that the caller asked for, and nothing in the other.

@@ -127,12 +127,13 @@ impl Session {
                     let batch = receive_batch(&lease, &mut listen).await?;
                     for chunk in &batch.updates {
                         for page in builder.add_chunk(chunk) {
-                            yield page.into_listen_response(None);
+                            yield page.into_listen_response(None, None);
                         }
                     }
                     if let Some(upper) = batch.get_progress().filter(|upper| *upper > sent_upper) {
                         sent_upper = upper;
-                        yield builder.take_page().into_listen_response(Some(upper.0));
+                        let page = builder.take_page();
+                        yield page.into_listen_response(Some(upper.0), listen.history_version());
                     }
                 }
             },

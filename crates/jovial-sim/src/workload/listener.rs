@@ -23,7 +23,7 @@ struct Mirror {
     contents: Vec<Contents>,
     /// `contents` has exactly the updates below this.
     upper: Timestamp,
-    history_version: u64,
+    history_version: Option<u64>,
 }
 
 impl Mirror {
@@ -38,7 +38,7 @@ impl Mirror {
             names,
             contents: vec![Contents::default(); count],
             upper: Timestamp::MIN,
-            history_version: 0,
+            history_version: None,
         }
     }
 
@@ -89,10 +89,10 @@ impl Mirror {
             ..Default::default()
         };
         let mut listen = lease.listen_with(&build_targets(&collections), start, options).await?;
+        self.history_version = listen.history_version();
         if self.upper > Timestamp::MIN {
             simulation.record_coverage("resumed listens");
         }
-        self.history_version = listen.history_version();
         let mut updates = Vec::new();
         loop {
             let batch = listen.next_batch().await?;

@@ -222,14 +222,16 @@ class Update(_message.Message):
     def __init__(self, collection: _Optional[str] = ..., key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., timestamp: _Optional[int] = ..., diff: _Optional[int] = ...) -> None: ...
 
 class ListenResponse(_message.Message):
-    __slots__ = ("updates", "upper", "batches")
+    __slots__ = ("updates", "upper", "batches", "history_version")
     UPDATES_FIELD_NUMBER: _ClassVar[int]
     UPPER_FIELD_NUMBER: _ClassVar[int]
     BATCHES_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_VERSION_FIELD_NUMBER: _ClassVar[int]
     updates: _containers.RepeatedCompositeFieldContainer[Update]
     upper: int
     batches: _containers.RepeatedCompositeFieldContainer[RowBatch]
-    def __init__(self, updates: _Optional[_Iterable[_Union[Update, _Mapping]]] = ..., upper: _Optional[int] = ..., batches: _Optional[_Iterable[_Union[RowBatch, _Mapping]]] = ...) -> None: ...
+    history_version: int
+    def __init__(self, updates: _Optional[_Iterable[_Union[Update, _Mapping]]] = ..., upper: _Optional[int] = ..., batches: _Optional[_Iterable[_Union[RowBatch, _Mapping]]] = ..., history_version: _Optional[int] = ...) -> None: ...
 
 class AcquireHoldRequest(_message.Message):
     __slots__ = ("collections", "timestamp", "freshness")

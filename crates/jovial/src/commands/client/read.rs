@@ -13,7 +13,6 @@ use jovial_client::{
     ReadChunk, ReadTarget, ReadTime, Scan, Timestamp,
 };
 use serde::Serialize;
-use serde_json::json;
 
 use super::{format_text, parse_timestamp};
 use crate::output::{Output, escape_control_characters, format_table};
@@ -203,12 +202,20 @@ pub struct ListenArguments {
     #[arg(long, value_name = "TIMESTAMP", value_parser = parse_timestamp)]
     #[arg(conflicts_with_all = ["at", "freshest"])]
     after: Option<Timestamp>,
-    /// With an offset as --after: the `history_version` that was printed with its upper
+    /// With --after: the `history_version` that was printed with its upper
     #[arg(long, value_name = "VERSION", requires = "after")]
     history_version: Option<u64>,
     /// Exit after the updates at this timestamp
     #[arg(long, value_name = "TIMESTAMP", value_parser = parse_timestamp)]
     until: Option<Timestamp>,
+}
+
+/// The line from which a listen can be resumed.
+#[derive(Serialize)]
+struct Progress {
+    upper: Timestamp,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    history_version: Option<u64>,
 }
 
 impl ListenArguments {
@@ -218,14 +225,11 @@ impl ListenArguments {
         let lease = client.open_lease(super::build_lease_options("listen")).await?;
         let start =
             self.after.map_or(ListenStart::Snapshot(self.time.get_read_time()), ListenStart::After);
-        let history_version = self.history_version.unwrap_or(0);
-        let options = ListenOptions { history_version, ..ListenOptions::default() };
+        let options =
+            ListenOptions { history_version: self.history_version, ..ListenOptions::default() };
         let mut listen = lease.listen_with(&targets, start, options).await?;
         let history_version = listen.history_version();
-        let print_upper = |upper: Timestamp| match history_version {
-            0 => output.print(&json!({"upper": upper}), ""),
-            _ => output.print(&json!({"upper": upper, "history_version": history_version}), ""),
-        };
+        let print_upper = |upper| output.print(&Progress { upper, history_version }, "");
         let end = self.until.map_or(Timestamp::MAX, Timestamp::next);
         let start_timestamp = listen.start_timestamp();
         // `--after` may be the last upper that the same command printed, which leaves nothing to do.

@@ -114,7 +114,7 @@ impl<'a> Window<'a> {
                 if !(query.options.can_read_gaps && state.since <= first) {
                     state.check_history(*id, first, last)?;
                 }
-                state.check_history_version(*id, first, known_version)
+                state.check_history_version(*id, known_version)
             })
             .map_err(Rejection::Failed)
     }
