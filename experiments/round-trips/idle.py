@@ -2,13 +2,15 @@
 """Times one committer on an idle store behind a delay, through `jovial commit` and `jovial frontiers`.
 
 With --zones, node N is in zone N modulo 3, the committer is in the first zone, and there is a watcher
-in each. Otherwise every link is delayed. Prints medians in round trips; "visible" is at the worst watcher.
+in each. Otherwise every link is delayed. Prints commit/visible medians in round trips, with
+"visible" at the worst watcher.
 """
 
 import argparse
 import asyncio
 import contextlib
 import json
+import selectors
 import statistics
 import tempfile
 import time
@@ -108,6 +110,13 @@ async def record_uppers(
         uppers[record["name"]].append((record["upper"], time.monotonic()))
 
 
+def format_medians(
+    latencies: Sequence[tuple[float, float]], round_trip_ms: float
+) -> str:
+    medians = (statistics.median(column) for column in zip(*latencies))
+    return "/".join(f"{secs * 1000 / round_trip_ms:.2f}" for secs in medians)
+
+
 async def measure_commits(options: argparse.Namespace) -> None:
     async with Cluster(options) as cluster:
         await cluster.start_store()
@@ -138,13 +147,12 @@ async def measure_commits(options: argparse.Namespace) -> None:
                 ]
                 latencies.append((acknowledged_at - sent_at, max(visible_at) - sent_at))
                 await asyncio.sleep(options.pause_ms / 1000)
-            commit, visible = (
-                statistics.median(column) * 1000 / options.round_trip_ms
-                for column in zip(*latencies)
+            by_table = (latencies[it :: len(TABLES)] for it in range(len(TABLES)))
+            overall, *others = (
+                format_medians(it, options.round_trip_ms)
+                for it in [latencies, *by_table]
             )
-            print(
-                f"table_count={table_count} commit={commit:.2f} visible={visible:.2f}"
-            )
+            print(f"table_count={table_count}: {overall}; by first table:", *others)
 
 
 def main() -> None:
@@ -156,7 +164,11 @@ def main() -> None:
     parser.add_argument("--pause-ms", type=float, default=50, help="between commits")
     parser.add_argument("--count", type=int, default=60, help="commits of each size")
     parser.add_argument("--port", type=int, default=7600, help="the first of 20 ports")
-    asyncio.run(measure_commits(parser.parse_args()))
+    # The timeout of `select` has microseconds, and that of `epoll` only milliseconds.
+    loop = asyncio.SelectorEventLoop(selectors.SelectSelector())
+    with asyncio.Runner(loop_factory=lambda: loop) as runner:
+        asyncio.set_event_loop(loop)
+        runner.run(measure_commits(parser.parse_args()))
 
 
 if __name__ == "__main__":
