@@ -110,11 +110,12 @@ async def record_uppers(
         uppers[record["name"]].append((record["upper"], time.monotonic()))
 
 
-def format_medians(
-    latencies: Sequence[tuple[float, float]], round_trip_ms: float
-) -> str:
-    medians = (statistics.median(column) for column in zip(*latencies))
-    return "/".join(f"{secs * 1000 / round_trip_ms:.2f}" for secs in medians)
+def format_medians(latencies: Sequence[Sequence[float]], round_trip_ms: float) -> str:
+    """Each of `latencies` has the seconds until the acknowledgement, and until each watcher's line."""
+    commit, *visible = (
+        statistics.median(column) * 1000 / round_trip_ms for column in zip(*latencies)
+    )
+    return f"{commit:.2f}/{max(visible):.2f}"
 
 
 async def measure_commits(options: argparse.Namespace) -> None:
@@ -131,7 +132,7 @@ async def measure_commits(options: argparse.Namespace) -> None:
             histories.append(uppers)
         await asyncio.sleep(3)
         for table_count in (1, 2):
-            latencies: list[tuple[float, float]] = []
+            latencies: list[list[float]] = []
             for index in range(options.count):
                 tables = (TABLES * 2)[index % len(TABLES) :][:table_count]
                 writes = [
@@ -145,7 +146,9 @@ async def measure_commits(options: argparse.Namespace) -> None:
                     await wait_until_visible(uppers, tables, timestamp)
                     for uppers in histories
                 ]
-                latencies.append((acknowledged_at - sent_at, max(visible_at) - sent_at))
+                latencies.append(
+                    [at - sent_at for at in (acknowledged_at, *visible_at)]
+                )
                 await asyncio.sleep(options.pause_ms / 1000)
             by_table = (latencies[it :: len(TABLES)] for it in range(len(TABLES)))
             overall, *others = (
