@@ -128,9 +128,11 @@ async fn run_simulation(seed: u64, selection: Selection, history: &History) -> S
         .await;
     let mut world = simulation.world();
     let Some(longest_commit_wait) = result else {
-        let cause = world.check_convergence().err().unwrap_or_else(|| world.last_obstacle.clone());
+        let (convergence, obstacle) = (world.check_convergence(), world.last_obstacle.clone());
         drop(world);
-        panic!("no progress after the faults: {cause}");
+        panic!(
+            "no progress after the faults: last_obstacle={obstacle}, convergence={convergence:?}"
+        );
     };
     Summary {
         trace_digest: world.get_trace_digest(),

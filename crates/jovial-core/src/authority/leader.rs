@@ -283,7 +283,7 @@ impl AuthorityLeader {
         let excess = advance.unwrap_or_default().saturating_sub(gap);
         let jump = if excess > JUMP_THRESHOLD { excess } else { Duration::ZERO };
         if !jump.is_zero() {
-            tracing::warn!(?jump, %present, "the timeline jumped forward, because wall clocks stepped");
+            tracing::warn!(?jump, %present, "the timeline jumped forward, because wall clocks stepped or most of its replicas restarted");
         }
         let callers = std::mem::take(&mut self.queued);
         self.queued_shares = FairShare::default();
