@@ -90,3 +90,5 @@ stale when it sees evidence of an earlier election.
   every voter, so the evidence is exact.
 - It also kept a replica stale that had voted before it learned of the group. Two of those blocked a first election for good.
   The rule is now that it has not voted since it created the first entry.
+- One seed in 100,000 still waited for an operator: a founder voted in the first election before it had the first entry, so
+  it looked wiped, and then another disk really was. A founder now withholds that vote until it has the entry.

@@ -110,3 +110,19 @@ fn elect_first_leader_after_founders_voted_without_first_entry() {
     cluster.run_for(10);
     assert_eq!(cluster.nodes[&3].commands, ["first"]);
 }
+
+#[test]
+fn withhold_first_vote_until_founder_has_first_entry() {
+    let mut cluster = Cluster::start(&[1, 2, 3]);
+    cluster.network.clear();
+    // Node 3 restarts while the group is not new, so it creates no first entry.
+    cluster.set_target(&[1, 2, 3], true);
+    (1..=2).for_each(|id| cluster.start_node(id, GroupLog::default(), None));
+    cluster.set_target(&[1, 2, 3], false);
+    cluster.start_node(3, GroupLog::default(), None);
+    cluster.run_for(2000);
+    assert_eq!(cluster.find_leader(), None);
+    cluster.set_target(&[1, 2, 3], true);
+    cluster.run_for(2000);
+    assert!(cluster.find_leader().is_some());
+}
