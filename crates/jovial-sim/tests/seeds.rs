@@ -2,23 +2,25 @@
 
 use jovial_sim::{Fault, Profile, Selection, Summary, run_seed};
 
+fn run_logged_seed(seed: u64, profile: Profile, fault: Option<Fault>) -> Summary {
+    println!("seed={seed}, profile={profile:?}, fault={fault:?}");
+    run_seed(seed, Selection { profile: Some(profile), fault })
+}
+
 fn run_seeds(profile: Profile, fault: Option<Fault>, seed_count: u64) -> Vec<Summary> {
-    let run = |seed| {
-        println!("seed={seed}, profile={profile:?}, fault={fault:?}");
-        run_seed(seed, Selection { profile: Some(profile), fault })
-    };
-    (0..seed_count).map(run).collect()
+    (0..seed_count).map(|seed| run_logged_seed(seed, profile, fault)).collect()
 }
 
 fn sum_counts(summaries: &[Summary], get_count: impl Fn(&Summary) -> u64) -> u64 {
     summaries.iter().map(get_count).sum()
 }
 
+fn is_covered(summaries: &[Summary], name: &str) -> bool {
+    summaries.iter().any(|summary| summary.counts.contains_key(name))
+}
+
 fn assert_covered(summaries: &[Summary], name: &str) {
-    assert!(
-        summaries.iter().any(|summary| summary.counts.contains_key(name)),
-        "no seed had {name}"
-    );
+    assert!(is_covered(summaries, name), "no seed had {name}");
 }
 
 fn assert_commits_survive(fault: Fault) {
@@ -45,7 +47,7 @@ fn replay_seed_exactly() {
 
 #[test]
 fn keep_promises_under_overlapping_faults() {
-    let summaries = run_seeds(Profile::Store, None, 40);
+    let mut summaries = run_seeds(Profile::Store, None, 40);
     assert!(sum_counts(&summaries, |summary| summary.coverage.indeterminate_writes) > 0);
     assert!(sum_counts(&summaries, |summary| summary.coverage.live_hold_intervals) > 0);
     assert!(sum_counts(&summaries, |summary| summary.coverage.calls_after_fence) > 0);
@@ -65,6 +67,10 @@ fn keep_promises_under_overlapping_faults() {
         "resumed listens",
         "staged transactions",
     ] {
+        // Some of these occur in few seeds, so further seeds run until each has occurred.
+        while !is_covered(&summaries, name) && summaries.len() < 400 {
+            summaries.push(run_logged_seed(summaries.len() as u64, Profile::Store, None));
+        }
         assert_covered(&summaries, name);
     }
 }
