@@ -53,3 +53,18 @@ budget and those to clients 65%, so the total can pass the budget by what the qu
 - **Clients on the data thread** save a quarter of the CPU: the nodes' threads then wake 20,000 times a second, not 36,000, or 10 times
   per commit, not 18. Larger machines keep their client thread, because the data thread bounds the peak. Choosing by
   load is the next thing to try. After it comes the `log` thread, whose 14,000 wake-ups a second are as many as in 0.3.0.
+
+## The budget on separate machines
+
+Three 8-core store machines and three client machines, with a round trip of 2 to 4 ms through tunnels that use the same
+cores. `brief.toml` without listens or read-then-write, alternated runs of 8 s, twice on each of three sets of machines.
+
+| Writes/s | Commit p50, ms | Visible p50 | Visible p99 |
+|---|---|---|---|
+| 16,000 | 12.0, 11.6, 12.5, 9.9, 11.3, 9.9 | 14.5, 14.9, 14.4, 12.1, 13.5, 12.5 | 27.4, 28.6, 27.7, 23.7, 24.3, 23.9 |
+| 11,200 | 10.8, 10.6, 10.5, 14.7, 8.2, 7.2 | 14.1, 13.7, 13.1, 19.9, 11.2, 10.5 | 28.3, 26.1, 24.5, 44.2, 21.2, 19.3 |
+| 8,000 | 10.9, 10.3, 10.4, 9.8, 10.1, 7.8 | 15.0, 16.1, 15.0, 17.4, 13.8, 12.0 | 25.7, 29.2, 27.5, 52.8, 23.2, 23.4 |
+
+The middle had the lower median in five of six pairs, by about 1 ms, so the default went from 2,000 to 1,500 a core. The
+hosts' noise is larger than that gain. In zones 22 ms apart, 8,000, 16,000 and no budget could not be told apart (commit p50
+30 to 34), and 4,000 was clearly worse (37, with a visible p99 of 79 and 129).

@@ -54,7 +54,7 @@ pub(crate) fn get_core_count() -> usize {
 
 /// A node's socket writes per second. More cost CPU and lengthen the tail: see `journal/write-scheduling.md`.
 pub(crate) fn create_write_budget() -> WriteBudget {
-    WriteBudget::new(2000 * get_core_count().clamp(2, 12) as u32)
+    WriteBudget::new((1500 * get_core_count()).clamp(4000, 24_000) as u32)
 }
 
 impl Default for StoreConfig {
