@@ -19,7 +19,7 @@ import jovial
 
 REPOSITORY = Path(__file__).resolve().parents[3]
 BINARY = Path(os.environ.get("JOVIAL_BINARY", REPOSITORY / "target/debug/jovial")).resolve()
-NODE_COUNT = 3
+STORE_COUNT = 3
 SESSION_COUNT = 2
 
 
@@ -52,7 +52,7 @@ def start_cluster(*options: str) -> Iterator[Cluster]:
         tempfile.TemporaryDirectory(dir="/dev/shm") as marker_directory,
     ):
         command = [str(BINARY), "up", "--json", "--data-dir", directory, *options]
-        command += ["--port", str(find_free_ports(NODE_COUNT + SESSION_COUNT)), "--clusters", "1"]
+        command += ["--port", str(find_free_ports(STORE_COUNT + SESSION_COUNT)), "--clusters", "1"]
         command += ["--sessions", str(SESSION_COUNT), "--", "--marker-dir", marker_directory]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
             try:
