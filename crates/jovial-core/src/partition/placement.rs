@@ -85,6 +85,12 @@ impl Partition {
             }
         }
         self.remove_collections(&removed, effects);
+        // A dropped table is readable at `dropped_at`, so the next latest read must be above that.
+        if self.rules == Rules::Current
+            && placements.iter().flat_map(|(_, placement)| placement).any(|it| it.is_dropped)
+        {
+            self.take_stamp();
+        }
     }
 
     fn apply_placement(

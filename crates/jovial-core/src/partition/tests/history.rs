@@ -255,3 +255,18 @@ fn keep_a_dropped_table_while_deletions_are_deferred() {
     fixture.advance_sinces(NOW + 200);
     assert_eq!(fixture.describe(TABLE), None);
 }
+
+#[test]
+fn close_timestamp_above_drop_that_follows_commit_in_one_entry() {
+    let mut fixture = Fixture::new();
+    let placement = Placement { is_dropped: true, ..create_placement(TABLE) };
+    let commands = vec![
+        Command::Transaction(create_write(1, "a")),
+        Command::ApplyCatalog { version: 2, placements: vec![(TABLE, Some(placement))] },
+    ];
+    let partition = &mut fixture.partition;
+    let entry = Entry::new(Timestamp(100), partition.closed(), commands);
+    partition.apply_entry(&entry, &mut Vec::new(), drop);
+    assert_eq!(partition.collections[&TABLE].dropped_at, Some(Timestamp(100)));
+    assert_eq!(partition.closed(), Timestamp(101));
+}
