@@ -96,8 +96,7 @@ impl Replica {
     /// It cannot tell a new group from one that a wiped disk forgot, so it stays recovering.
     pub fn bootstrap(&mut self, voters: &[NodeId]) {
         let core = &mut self.raft.core;
-        let is_blank = core.log.last().index == 0 && core.vote_floor.index == 0;
-        if is_blank && !core.is_corrupt() && !core.checkpoints.is_installing() {
+        if core.is_blank() && !core.checkpoints.is_installing() {
             core.advance_term(1);
             (core.identity.trust, self.bootstrap_term) = (Trust::Unverified, Some(core.term));
             core.log.append(Membership::from_voters(voters).to_entry(1, 1));

@@ -331,7 +331,7 @@ impl Raft {
         let is_open = is_later || (origin.term == self.core.term && self.core.vote.is_none());
         // A founder votes in the first election only after it has created the first entry. Its vote
         // is then evidence that its disk was not wiped: see `Replica::handle_message`.
-        let is_premature = request.last.index == 1 && self.core.log.last().index == 0;
+        let is_premature = request.last.index == 1 && self.core.is_blank();
         if request.last < self.core.vote_floor
             || is_premature
             || !(is_open || is_pre_vote)

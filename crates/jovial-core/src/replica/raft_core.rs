@@ -108,6 +108,11 @@ impl RaftCore {
         self.corruption != Corruption::None
     }
 
+    /// Returns whether the replica has never had an entry, and may create a new group's first one.
+    pub fn is_blank(&self) -> bool {
+        self.log.last().index == 0 && self.vote_floor.index == 0 && !self.is_corrupt()
+    }
+
     pub fn become_trusted(&mut self) {
         if !self.is_trusted() {
             tracing::debug!(group = %self.group, "the replica has recovered");
