@@ -219,7 +219,7 @@ impl AuthorityState {
     fn record_jump(&mut self, jump: Duration) {
         let (from, to) = (self.present - jump, self.present);
         let message = format!(
-            "the timeline jumped forward by {jump:?}, because wall clocks stepped or most of its replicas restarted: from={from}, to={to}"
+            "the timeline jumped forward by {jump:?}, because wall clocks stepped: from={from}, to={to}"
         );
         self.events.record_event(to, EventKind::Timeline, None, message);
         let previous = self.latest_jump.filter(|it| from < it.to + JUMP_THRESHOLD);
