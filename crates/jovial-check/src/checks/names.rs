@@ -20,6 +20,8 @@ struct Lifetime<'a> {
     commits: Vec<Sample<'a>>,
     /// The highest commit to an earlier collection of the name that preceded `creation`.
     predecessor_commit: Option<Sample<'a>>,
+    /// The highest commit to any collection that preceded `drop_start`, or 0.
+    timestamp_before_drop: u64,
 }
 
 pub struct Names<'a>(BTreeMap<u32, Lifetime<'a>>);
@@ -30,6 +32,7 @@ impl<'a> Names<'a> {
         if !names.0.is_empty() {
             operations.iter().for_each(|operation| names.add_operation(operation));
             names.link_predecessors();
+            names.date_drops();
             operations.iter().for_each(|operation| names.check_operation(operation, findings));
         }
         names
@@ -82,6 +85,14 @@ impl<'a> Names<'a> {
         }
     }
 
+    fn date_drops(&mut self) {
+        let commits = Staircase::new(self.0.values().flat_map(|it| it.commits.iter().copied()));
+        for lifetime in self.0.values_mut() {
+            let commit = commits.get_highest_before(lifetime.drop_start);
+            lifetime.timestamp_before_drop = commit.map_or(0, |commit| commit.value);
+        }
+    }
+
     fn check_operation(&self, operation: Operation<'_>, findings: &Findings) {
         let span = operation.span;
         let check_live = |collection: &u32| self.check_live(*collection, span, findings);
@@ -94,10 +105,18 @@ impl<'a> Names<'a> {
             }
             (Call::Append { collection, .. }, Reply::Done) => check_live(collection),
             (call, Reply::Read { timestamp, slices }) => {
-                if let Call::Read { collections, timestamp: None }
-                | Call::ReadFreshest { collections } = call
-                {
-                    collections.iter().for_each(check_live);
+                match call {
+                    Call::Read { collections, timestamp: None } => {
+                        collections.iter().for_each(check_live)
+                    }
+                    // A replaced leader may answer, with a timestamp from before the drop began.
+                    Call::ReadFreshest { collections } => collections
+                        .iter()
+                        .filter(|id| {
+                            self.0.get(id).is_some_and(|it| *timestamp >= it.timestamp_before_drop)
+                        })
+                        .for_each(check_live),
+                    _ => {}
                 }
                 slices.iter().for_each(|slice| check_time(slice.collection, *timestamp));
             }
@@ -146,6 +165,7 @@ fn find_creation(Operation { call, reply, span }: Operation<'_>) -> Option<(u32,
         drop: None,
         commits: Vec::new(),
         predecessor_commit: None,
+        timestamp_before_drop: 0,
     };
     Some((*collection, lifetime))
 }
