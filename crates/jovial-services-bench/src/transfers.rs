@@ -174,7 +174,7 @@ impl Caller {
                     continue;
                 }
             };
-            request.idempotency_key = Some(idempotency_key.clone());
+            request.idempotency_key = idempotency_key.clone();
             match self.sessions[self.current_index].commit(request).await.map(|r| r.into_inner()) {
                 Ok(response) => {
                     self.counts.recovered_commits += usize::from(response.is_duplicate);

@@ -59,7 +59,7 @@ async fn commit_key(session: &mut SessionStub, key: &str) -> api::CommitResponse
         api::Write { table: "t/input".into(), key: key.to_owned().into(), ..<_>::default() };
     let request = api::CommitRequest {
         writes: vec![write],
-        idempotency_key: Some(format!("t/{key}")),
+        idempotency_key: format!("t/{key}"),
         ..Default::default()
     };
     let commit = async {

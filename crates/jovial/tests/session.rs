@@ -23,7 +23,7 @@ async fn start_store() -> (Fleet, Collection) {
 fn create_commit(key: &str, value_bytes: usize) -> api::CommitRequest {
     let (table, value) = ("t/table".into(), vec![0; value_bytes].into());
     let writes = vec![api::Write { table, key: key.to_owned().into(), value, diff: None }];
-    api::CommitRequest { writes, idempotency_key: Some(format!("t/{key}")), ..Default::default() }
+    api::CommitRequest { writes, idempotency_key: format!("t/{key}"), ..Default::default() }
 }
 
 async fn read_key_ages(fleet: &Fleet) -> Option<Vec<u8>> {
@@ -43,7 +43,7 @@ async fn agree_on_outcome_when_commits_and_query_race() {
         // Half of the queries abort the attempt instead of the key.
         request.attempt_id = (index % 8 < 4).then(|| "attempt".into());
         let query = api::GetOutcomeRequest {
-            idempotency_key: request.idempotency_key.clone().unwrap(),
+            idempotency_key: request.idempotency_key.clone(),
             attempt_id: request.attempt_id.clone(),
         };
         let (first_result, second_result, outcome) =

@@ -157,7 +157,8 @@ impl<'a> PendingCommit<'a> {
     /// Returns the earlier commit if the part's idempotency key has one. The key is checked first,
     /// because that commit may be the reason why the rest of the part no longer applies.
     async fn add_part(&mut self, part: &api::CommitRequest) -> Result<Option<api::CommitResponse>> {
-        match (&part.idempotency_key, part.attempt_id.as_deref()) {
+        let key_text = Some(&part.idempotency_key).filter(|text| !text.is_empty());
+        match (key_text, part.attempt_id.as_deref()) {
             (None, None) => {}
             (None, Some(_)) => return Err(Error::invalid("attempt_id needs an idempotency_key")),
             (Some(_), _) if self.key.is_some() => {
