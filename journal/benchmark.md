@@ -85,4 +85,4 @@ Only the last was built. Real packet loss is left to the runs on separate machin
 - **The first alternated comparison with `baseline` was lost.** Its three runs passed the checker, but
   the script that summarized them failed on a report field that `baseline` lacks, and the reports were
   gone with the machine. The figures in `baseline.md` come from a loaded machine and do not compare.
-  A second one is in `docs/performance.md`: the later commit uses a quarter less CPU, and is 2 ms slower.
+  A second one is in `performance-0.3.0.md`: the later commit uses a quarter less CPU, and is 2 ms slower.
