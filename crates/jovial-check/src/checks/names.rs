@@ -20,8 +20,8 @@ struct Lifetime<'a> {
     commits: Vec<Sample<'a>>,
     /// The highest commit to an earlier collection of the name that preceded `creation`.
     predecessor_commit: Option<Sample<'a>>,
-    /// The highest commit to any collection that preceded `drop_start`, or 0.
-    timestamp_before_drop: u64,
+    /// The highest timestamp at which it is known to have been live.
+    live_timestamp: u64,
 }
 
 pub struct Names<'a>(BTreeMap<u32, Lifetime<'a>>);
@@ -70,6 +70,13 @@ impl<'a> Names<'a> {
                     }
                 }
             }
+            (_, Reply::Read { timestamp, slices }) => {
+                for slice in slices {
+                    if let Some(lifetime) = self.0.get_mut(&slice.collection) {
+                        lifetime.live_timestamp = lifetime.live_timestamp.max(*timestamp);
+                    }
+                }
+            }
             _ => {}
         }
     }
@@ -85,11 +92,12 @@ impl<'a> Names<'a> {
         }
     }
 
+    /// A drop takes effect above every commit that preceded its first call.
     fn date_drops(&mut self) {
         let commits = Staircase::new(self.0.values().flat_map(|it| it.commits.iter().copied()));
         for lifetime in self.0.values_mut() {
-            let commit = commits.get_highest_before(lifetime.drop_start);
-            lifetime.timestamp_before_drop = commit.map_or(0, |commit| commit.value);
+            let commit = commits.get_highest_before(lifetime.drop_start).map_or(0, |it| it.value);
+            lifetime.live_timestamp = lifetime.live_timestamp.max(commit);
         }
     }
 
@@ -109,11 +117,11 @@ impl<'a> Names<'a> {
                     Call::Read { collections, timestamp: None } => {
                         collections.iter().for_each(check_live)
                     }
-                    // A replaced leader may answer, with a timestamp from before the drop began.
+                    // A replaced leader may answer, with a timestamp below the collection's last.
                     Call::ReadFreshest { collections } => collections
                         .iter()
                         .filter(|id| {
-                            self.0.get(id).is_some_and(|it| *timestamp >= it.timestamp_before_drop)
+                            self.0.get(id).is_some_and(|it| *timestamp >= it.live_timestamp)
                         })
                         .for_each(check_live),
                     _ => {}
@@ -165,7 +173,7 @@ fn find_creation(Operation { call, reply, span }: Operation<'_>) -> Option<(u32,
         drop: None,
         commits: Vec::new(),
         predecessor_commit: None,
-        timestamp_before_drop: 0,
+        live_timestamp: 0,
     };
     Some((*collection, lifetime))
 }
