@@ -103,6 +103,14 @@ impl DataPlane {
         request: DataRequest,
     ) -> Result<(), Rejection> {
         trace_commit(hops::RECEIVED, &request);
+        // The clients of a node that is leaving must learn of the others in time.
+        if self.is_leaving()
+            && let Some(group) = get_partition(&request)
+            && let leader @ Some(node) = self.find_leader_node(group)
+            && node != self.node
+        {
+            return Err(Rejection::NotLeader { group, leader });
+        }
         if matches!(&request, DataRequest::Commit { parts, .. } if parts.len() > 1) {
             return self.start_coordinator(now, caller, request);
         }
@@ -113,10 +121,6 @@ impl DataPlane {
             self.probe_partition(now.monotonic, partition);
             return Err(Rejection::NotLeader { group: partition, leader: None });
         };
-        // The node is leaving, and its clients must learn of the others in time.
-        if leader != self.node && self.is_leaving() {
-            return Err(Rejection::NotLeader { group: partition, leader: Some(leader) });
-        }
         if self.deferral.should_defer(now.monotonic, caller, &request) {
             self.deferral.hold_request(now.monotonic, leader, caller, request);
             return Ok(());
