@@ -113,6 +113,10 @@ pub enum Input {
     PeerDisconnected {
         node: NodeId,
     },
+    /// Messages to or from `node` may have been lost, because a connection was closed or a dial failed.
+    PeerMessagesLost {
+        node: NodeId,
+    },
     /// A request that passed `data::validate_request`. It gets exactly one `Reply` or `Read`.
     DataRequest {
         caller: Caller,

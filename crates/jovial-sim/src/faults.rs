@@ -391,10 +391,11 @@ impl Injector {
                     .draw_transit(node, to)
                     .filter(|_| !environment.network.is_cut(node, to))
                 {
-                    environment.schedule(
-                        delay,
-                        Event::Peer { to, plane, input: Input::PeerDisconnected { node } },
-                    );
+                    for input in
+                        [Input::PeerMessagesLost { node }, Input::PeerDisconnected { node }]
+                    {
+                        environment.schedule(delay, Event::Peer { to, plane, input });
+                    }
                 }
             }
         }

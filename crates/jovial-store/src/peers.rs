@@ -141,8 +141,16 @@ impl PeerLinks {
         link.queued_bytes = link.connections.iter().fold(0, flush);
     }
 
+    /// Returns the hints for the plane.
+    pub fn handle_event(&mut self, event: LinkEvent) -> impl Iterator<Item = Input> + use<> {
+        let is_lossy =
+            matches!(event.change, LinkChange::Closed { .. } | LinkChange::DialFailed { .. });
+        let loss = is_lossy.then_some(Input::PeerMessagesLost { node: event.peer });
+        self.update_link(event).into_iter().chain(loss)
+    }
+
     /// Returns the hint for the plane, if the peer's process has probably ended.
-    pub fn handle_event(&mut self, LinkEvent { peer, change }: LinkEvent) -> Option<Input> {
+    fn update_link(&mut self, LinkEvent { peer, change }: LinkEvent) -> Option<Input> {
         let link = self.links.entry(peer).or_default();
         match change {
             LinkChange::Opened { id, sender, is_outgoing } => {

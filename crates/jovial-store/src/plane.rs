@@ -187,10 +187,10 @@ impl PlaneDriver {
                     request,
                 }
             }
-            Event::Link(event) => match self.peers.handle_event(event) {
-                Some(input) => input,
-                None => return,
-            },
+            Event::Link(event) => {
+                let hints = self.peers.handle_event(event);
+                return hints.for_each(|hint| plane.handle_input(now, hint, outputs));
+            }
             Event::Forward(to, message) => return self.peers.send(to, PlaneKind::Control, message),
             Event::Inspect(inspect) => return inspect(plane),
         };

@@ -244,6 +244,7 @@ impl Plane for ControlPlane {
                 self.shared.host.handle_disconnect(node);
                 self.requests.handle_disconnect(&self.shared.topology, node, outputs);
             }
+            Input::PeerMessagesLost { .. } => {}
             Input::Log(event) => self.shared.host.handle_log_event(event),
             Input::Storage(event) => self.shared.host.handle_storage_event(event),
             Input::BeginShutdown => self.shared.host.begin_shutdown(),

@@ -141,6 +141,13 @@ impl DataPlane {
         }
     }
 
+    /// Answers the requests that were forwarded to `leader`, so that their clients send them again.
+    pub(super) fn abandon_forwarded_requests(&mut self, leader: NodeId) {
+        for (_, request) in self.forwarded.pending.extract_if(|_, it| it.leader == leader) {
+            self.outbox.reject(request.caller, Rejection::Unknown);
+        }
+    }
+
     /// Answers the requests whose leader is replaced or unreachable, or whose reply is overdue.
     pub(super) fn check_forwarded_requests(&mut self, now: Monotonic) {
         let (mut leaders, mut probed) = (FxHashMap::default(), BTreeSet::new());

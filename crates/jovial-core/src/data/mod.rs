@@ -349,6 +349,7 @@ impl Plane for DataPlane {
                 self.replicas.handle_disconnect(node);
                 (self.next_check_at, self.next_follow_at) = (now.monotonic, now.monotonic);
             }
+            Input::PeerMessagesLost { node } => self.abandon_forwarded_requests(node),
             Input::ClientDisconnected { connection } => {
                 self.cancel_reservations((None, connection));
                 self.forward_disconnection(connection);
