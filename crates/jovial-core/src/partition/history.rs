@@ -82,6 +82,10 @@ impl Partition {
         }
         for (id, state) in self.collections.iter_mut() {
             state.version_floor = state.version_floor.max(end.0);
+            // Another leader may have given this version to other metadata.
+            if state.metadata_changed_at > self.confirmed {
+                state.metadata_version = state.get_next_version(state.metadata_version);
+            }
             match state.kind {
                 CollectionKind::Table => {
                     let upper =

@@ -270,3 +270,19 @@ fn close_timestamp_above_drop_that_follows_commit_in_one_entry() {
     assert_eq!(partition.collections[&TABLE].dropped_at, Some(Timestamp(100)));
     assert_eq!(partition.closed(), Timestamp(101));
 }
+
+#[test]
+fn renumber_metadata_that_a_forced_recovery_has_committed() {
+    let mut fixture = Fixture::new();
+    let set_metadata = |collection| Mutation::SetMetadata {
+        collection,
+        expected_version: 0,
+        metadata: "a".into(),
+    };
+    fixture.mutate_at(NOW, set_metadata(SOURCE));
+    fixture.confirmed = Some(Timestamp(NOW));
+    fixture.mutate_at(NOW + 100, set_metadata(TABLE));
+    fixture.apply(NOW + 500, Command::BeginTerm { term: 1 + FORCED_TERM_INCREMENT });
+    let versions = [SOURCE, TABLE].map(|id| fixture.describe(id).unwrap().metadata_version);
+    assert_eq!(versions, [1, NOW + 501]);
+}
