@@ -26,6 +26,32 @@ and mirrors. `docs/architecture.md` describes them. These points differ from the
 | The gateway still sends the decision | Each leader decides from the votes | Both reach the leader at `3d`, and the gateway's path already collects the acknowledgements that settle a commit |
 | A gateway forwards once and never retries | Retry at the gateway | Every answer keeps its meaning, and a client's retry to a near gateway costs almost nothing |
 
+## What each step gained
+
+Separate 8-core machines in three zones 22 ms apart, `brief.toml` with no read-then-write. The steps ran in different
+sittings, for 10 to 60 s, and the hosts' noise moves a median by about 3 ms.
+
+| Step | Commit p50 / p99, ms | Visible p50 / p99 |
+|---|---|---|
+| Release 0.3.0 | 85 / 130 | 95 / 156 |
+| Gateways, witnessed requests, publication by reports and mirrors | 54 / 70 | 58 / 79 |
+| Commits that followers complete | 32 / 59 | 41 / 61 |
+| The link scheduler and deferred appends | 28 to 33 / 55 to 61 | 39 to 42 / 57 to 62 |
+
+The four parts of the first step were built together, so their own gains are not known. The scheduler saves CPU, not time:
+see [write-scheduling.md](write-scheduling.md). A third of the commits enter at their leader, so the median is the 75th
+percentile of the others.
+
+## What failed afterwards
+
+| Fault | Cause | Fix |
+|---|---|---|
+| Commits stalled for 2.3 s when a gateway resumed after a freeze of 20 s, but not after 10 s | It forwarded requests on connections that its peers had closed, and waited for the reply timeout | The loss of a connection answers them at once. The stall is 0.36 s |
+| A client lost the store when all its nodes were replaced within seconds | Gateways hide the other nodes. A leaving node redirected clients, but not their commits on several partitions | It redirects those too |
+| A latest read returned a table just after its drop, in 2 of 150,000 seeds | The drop shared an entry with a commit, so no timestamp above it was closed | A drop takes a stamp |
+| A `Freshest` read returned a dropped table, from a replaced leader | That read confirms nothing, which is its purpose | Documented. The checker allows it only below the table's last timestamp |
+| With two zones cut off from each other, some commits wait for the whole cut | Not traced. Probably a gateway cannot reach a leader, or a coordinator one of its participants | None yet |
+
 ## The gateway that leads its partition
 
 It pays a second round trip, for the reports, and sets the p99. Three ideas to save it, none built:
