@@ -184,7 +184,7 @@ schedule, so read the message: two of these first seemed found, by the backup fa
 The first 300,000 seeds of the wider workload had about 25 failures, of few kinds: a listen that resumed on a re-created
 source, a drop that the catalog revealed before its partition applied it, a transaction that admission refused for its own
 charges, a worker that exited on `Fenced`, and founders that could not hold a first election. Later runs found a drop that
-closed no timestamp, and a metadata version that a forced recovery gave to other contents. Each kind occurred in 1 to 8 of
+closed no timestamp, and a metadata version that a forced recovery gave to other contents. Each kind occurred in 1 to 9 of
 300,000 seeds, so a few thousand would have shown none. Seeds 4,000,000 to 4,149,999 pass at `1273eaa`.
 
 Two checks are looser than the promises. The recovery profile exempts every offset from repeatability, where it could compare
