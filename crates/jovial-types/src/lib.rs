@@ -10,10 +10,12 @@ mod error;
 mod identifier;
 pub mod limits;
 mod rows;
+mod stored_version;
 mod timestamp;
 
 pub use collection::{CollectionKind, KeyRange};
 pub use error::{Error, ErrorKind, Result};
 pub use identifier::{CollectionId, Epoch, GroupId, LeaseId, NodeId, TenantId};
 pub use rows::{Row, Rows, RowsBuilder};
+pub use stored_version::{decode_stored, deserialize_since_version_3};
 pub use timestamp::Timestamp;

@@ -306,7 +306,7 @@ fn check_archive(archive: &Path) {
 
     assert_eq!(node.read_keys(&["acme/orders"]), ["flushed", "logged"]);
     let identity = std::fs::read_to_string(directory.path().join("node/identity")).unwrap();
-    assert!(identity.starts_with("jovial 3 "), "an earlier release would open the directory");
+    assert!(identity.starts_with("jovial 4 "), "an earlier release would open the directory");
     let history_timestamp = expected["history_timestamp"].to_string();
     let history = node.read_keys(&["acme/orders", "--at", &history_timestamp]);
     assert_eq!(history, ["flushed", "retracted"]);

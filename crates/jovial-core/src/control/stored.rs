@@ -1,10 +1,11 @@
 //! The versioned encoding of the control groups' log entries and checkpoints.
 //!
 //! Version 1 (up to release 0.3.0) is bare postcard. Later versions start with [`MAGIC`] and the
-//! version. The files in `golden/` pin every version. When their tests fail after a change to a
-//! type, wire types included, copy its old definition into that version's module.
+//! version. The files in `golden/` pin every released version. A field of version 3, in a wire type
+//! too, has [`jovial_types::deserialize_since_version_3`].
 
 use bytes::Bytes;
+use jovial_types::decode_stored;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -16,10 +17,11 @@ const MAGIC: [u8; 2] = [0x80, 0x00];
 pub(crate) enum StoredVersion {
     V1 = 1,
     V2 = 2,
+    V3 = 3,
 }
 
 impl StoredVersion {
-    pub const CURRENT: Self = Self::V2;
+    pub const CURRENT: Self = Self::V3;
 }
 
 /// A log entry or a checkpoint.
@@ -44,8 +46,9 @@ pub(crate) trait Stored: Serialize + DeserializeOwned {
 
     fn try_decode(data: &[u8]) -> Option<(StoredVersion, Self)> {
         match data.strip_prefix(&MAGIC) {
-            None => Some((StoredVersion::V1, postcard::from_bytes::<Self::V1>(data).ok()?.into())),
-            Some([2, body @ ..]) => Some((StoredVersion::V2, postcard::from_bytes(body).ok()?)),
+            None => Some((StoredVersion::V1, decode_stored::<Self::V1>(1, data)?.into())),
+            Some([2, body @ ..]) => Some((StoredVersion::V2, decode_stored(2, body)?)),
+            Some([3, body @ ..]) => Some((StoredVersion::V3, decode_stored(3, body)?)),
             Some(_) => None,
         }
     }

@@ -24,7 +24,7 @@ pub struct Entry {
 
 impl Entry {
     pub fn new(stamp: Timestamp, confirmed: Timestamp, commands: Vec<Command>) -> Self {
-        Self { stamp, confirmed, commands, rules: Rules::Current }
+        Self { stamp, confirmed, commands, rules: Rules::default() }
     }
 }
 

@@ -83,7 +83,7 @@ impl Partition {
             };
             let last_readable = upper.previous().min(self.closed);
             let mut retained_from = self.jumps.subtract(last_readable, state.retention);
-            if self.rules == Rules::Current {
+            if self.rules >= Rules::Version2 {
                 // A since that is readable tells callers where to start.
                 retained_from = state.skip_gaps(retained_from.max(state.since)).min(last_readable);
             }

@@ -167,7 +167,7 @@ impl Partition {
     }
 
     fn raise_closed(&mut self, timestamp: Timestamp) {
-        if self.rules == Rules::Current {
+        if self.rules >= Rules::Version2 {
             self.jumps.record_step(self.closed, timestamp);
         }
         self.closed = self.closed.max(timestamp);

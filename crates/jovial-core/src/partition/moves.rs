@@ -183,7 +183,7 @@ impl Partition {
             self.handovers.remove(&collection);
             effects.push(Effect::PlacementChanged(collection));
         }
-        if self.rules == Rules::Current {
+        if self.rules >= Rules::Version2 {
             let handover = Handover { started_at: self.closed, last_staged_write: Timestamp::MIN };
             self.handovers.entry(collection).or_insert(handover);
         }

@@ -99,13 +99,13 @@ impl Partition {
             Mutation::SetMetadata { collection, expected_version, metadata } => {
                 self.check_metadata_version(*collection, *expected_version)?;
                 let replaced = self.collections[collection].get_metadata_version();
-                if rules == Rules::Current {
+                if rules >= Rules::Version2 {
                     self.metadata_history.add_version(*collection, stamp, replaced);
                 }
                 let state = self.get_checked_mut(*collection);
                 state.metadata_version = state.get_next_version(state.metadata_version);
                 state.metadata = metadata.clone();
-                if rules == Rules::Current {
+                if rules >= Rules::Version2 {
                     state.metadata_changed_at = stamp;
                     return Ok(Outcome::MetadataVersion(state.metadata_version));
                 }
@@ -186,7 +186,7 @@ impl Partition {
                 return Err(refuse(ErrorKind::Conflict, message));
             }
         }
-        let sequence = if self.rules == Rules::Current { sequence } else { 0 };
+        let sequence = if self.rules >= Rules::Version2 { sequence } else { 0 };
         let open_writer = |(source, _): &(CollectionId, _)| {
             let state = self.get_checked_mut(*source);
             state.writer = Some((state.get_next_version(state.generation()), lease));
@@ -219,7 +219,7 @@ impl Partition {
             self.stages.check_complete(lease, source, *staged)?;
         }
         let gap_end = append.readable_from.filter(|from| *from > append.expected_upper);
-        let is_current = self.rules == Rules::Current;
+        let is_current = self.rules >= Rules::Version2;
         if let Some(gap_end) = gap_end.filter(|_| is_current) {
             self.check_gap(source, state, gap_end)?;
         }

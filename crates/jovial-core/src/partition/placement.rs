@@ -74,7 +74,7 @@ impl Partition {
             return;
         }
         self.catalog_version = version;
-        if self.rules == Rules::Current {
+        if self.rules >= Rules::Version2 {
             self.unrecorded_until.get_or_insert(self.closed.next());
         }
         let mut removed = Vec::new();
@@ -86,7 +86,7 @@ impl Partition {
         }
         self.remove_collections(&removed, effects);
         // A dropped table is readable at `dropped_at`, so the next latest read must be above that.
-        if self.rules == Rules::Current
+        if self.rules >= Rules::Version2
             && placements.iter().flat_map(|(_, placement)| placement).any(|it| it.is_dropped)
         {
             self.take_stamp();
@@ -136,7 +136,7 @@ impl Partition {
         if !placement.is_hidden {
             self.publish_collection(collection);
         }
-        if self.rules == Rules::Current && self.collections[&collection].export != export {
+        if self.rules >= Rules::Version2 && self.collections[&collection].export != export {
             self.end_move(collection, effects);
         }
         let state = self.collections.get_mut(&collection).expect("the collection exists by now");

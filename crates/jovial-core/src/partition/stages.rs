@@ -138,7 +138,7 @@ impl StageTable {
 impl Partition {
     pub(super) fn drop_stage(&mut self, stage: StageId, effects: &mut Vec<Effect>) {
         self.stages.drop_stages(effects, |id, _| id == stage);
-        if self.rules == Rules::Current && self.is_stage_claimed(stage) {
+        if self.rules >= Rules::Version2 && self.is_stage_claimed(stage) {
             self.dropped_claims.insert(stage);
         }
     }

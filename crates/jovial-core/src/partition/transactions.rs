@@ -117,7 +117,7 @@ impl Partition {
             );
             return Err(refuse(ErrorKind::Invalid, message));
         }
-        for read in part.preconditions.iter().filter(|_| self.rules == Rules::Current) {
+        for read in part.preconditions.iter().filter(|_| self.rules >= Rules::Version2) {
             let state = self.get_served(read.collection)?;
             state.check_history(read.collection, read.read_timestamp, stamp).map_err(|error| {
                 refuse(ErrorKind::Conflict, format!("precondition failed: {}", error.message))

@@ -1,31 +1,33 @@
 //! The stored form of entries and checkpoints: a version byte, and the value in `postcard`.
 //!
 //! `postcard` has no tags, so a stored enum may gain variants at its end, and any other change to a
-//! stored type needs a new version. That includes the wire types that commands embed. The tests
-//! compare both versions with golden files.
+//! stored type needs a new version. That includes the wire types that commands embed. A field of
+//! version 3 has [`jovial_types::deserialize_since_version_3`]. Golden files pin the released versions.
 
 #[cfg(test)]
 pub(super) mod tests;
 mod version_1;
 
 use bytes::Bytes;
-use jovial_types::Rows;
+use jovial_types::{Rows, decode_stored};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{Entry, Partition};
 use crate::replica::PayloadValidator;
 
-const CURRENT_VERSION: u8 = 2;
+const CURRENT_VERSION: u8 = 3;
 
 /// The rules by which an entry is applied. Every replica must get the result that the first one
 /// got, so an entry keeps the rules of the release that logged it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rules {
     /// Releases 0.1.0 to 0.3.0.
     Version1,
+    /// Release 0.4.0.
+    Version2,
     #[default]
-    Current,
+    Version3,
 }
 
 fn encode_versioned(value: &impl Serialize) -> Bytes {
@@ -43,8 +45,8 @@ where
     Current: DeserializeOwned,
 {
     match bytes.split_first()? {
-        (&CURRENT_VERSION, body) => postcard::from_bytes(body).ok(),
-        (1, body) => postcard::from_bytes::<Version1>(body).map(Into::into).ok(),
+        (&version @ 2..=CURRENT_VERSION, body) => decode_stored(version, body),
+        (1, body) => decode_stored::<Version1>(1, body).map(Into::into),
         _ => None,
     }
 }
@@ -74,7 +76,12 @@ impl Entry {
     }
 
     fn try_decode(bytes: &Bytes) -> Option<Self> {
-        Rows::share_buffer(bytes, || decode_versioned::<version_1::Entry, _>(bytes))
+        let mut entry: Self =
+            Rows::share_buffer(bytes, || decode_versioned::<version_1::Entry, _>(bytes))?;
+        if bytes[0] == 2 {
+            entry.rules = Rules::Version2;
+        }
+        Some(entry)
     }
 }
 

@@ -4,7 +4,7 @@
 //! Only until a version is released, write its file again after a change:
 //!
 //! ```sh
-//! export JOVIAL_GOLDEN_FILE=$PWD/crates/jovial-core/src/partition/stored/version_2.bin
+//! export JOVIAL_GOLDEN_FILE=$PWD/crates/jovial-core/src/partition/stored/version_3.bin
 //! rm $JOVIAL_GOLDEN_FILE && touch $JOVIAL_GOLDEN_FILE
 //! cargo test -p jovial-core --lib partition::tests -- --test-threads 1
 //! ```
@@ -51,10 +51,10 @@ fn replay_version_1_entries_to_the_migrated_checkpoints() {
 }
 
 #[test]
-fn replay_version_2_entries_to_the_same_checkpoints() {
+fn replay_version_2_entries_to_the_migrated_checkpoints() {
     for (before, entry, after) in list_steps(include_bytes!("version_2.bin")) {
-        assert_eq!((before[0], Entry::decode(&entry).encode()), (2, entry.clone()));
-        assert_eq!(replay_entry(&before, &entry), after);
+        assert_eq!((before[0], Entry::decode(&entry).rules), (2, Rules::Version2));
+        assert_eq!(replay_entry(&before, &entry), Partition::decode(&after).encode());
     }
 }
 
@@ -66,6 +66,6 @@ fn refuse_truncated_payloads_and_unknown_versions() {
         let is_valid = |payload: &Bytes| is_valid(jovial_types::GroupId(2), payload);
         assert!(is_valid(&payload));
         assert!((0..payload.len()).all(|length| !is_valid(&payload.slice(..length))));
-        assert!(!is_valid(&[&[3], &payload[1..]].concat().into()));
+        assert!(!is_valid(&[&[CURRENT_VERSION + 1], &payload[1..]].concat().into()));
     }
 }
