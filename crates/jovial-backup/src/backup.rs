@@ -18,7 +18,7 @@ use crate::archive::{
 };
 use crate::checksum::{Contents, scan_stored_rows};
 use crate::cut::{Cut, choose_cut};
-use crate::files::sync_parent_directory;
+use crate::files::create_directory_durably;
 use crate::idempotency::CommitTimestamps;
 use crate::import::read_import_progress;
 
@@ -37,10 +37,9 @@ pub async fn create_backup(
 ) -> Result<Backup> {
     let client = lease.client();
     let mut tenants = list_quotas(client, tenant).await?;
-    fs::create_dir_all(directory).await?;
+    create_directory_durably(directory).await?;
     let is_empty = fs::read_dir(directory).await?.next_entry().await?.is_none();
     ensure!(is_empty, "the backup directory {} is not empty", directory.display());
-    sync_parent_directory(directory).await?;
 
     let (mut cut, views) = choose_cut_with_views(lease, tenant).await?;
     let wall_clock = read_wall_clock();

@@ -1,14 +1,17 @@
 //! Writes a collection at one timestamp to a file.
 //!
 //! Rows go to `FILE.partial`, which becomes `FILE` when it is complete. `FILE.progress` records how
-//! much of it is durable, so a repeat continues from there while the timestamp is readable.
+//! much of it is durable, so a repeat continues from there while the timestamp is readable. A run keeps
+//! `FILE.partial` locked, and only the owner of that lock changes any of these files.
 
+use std::fs::TryLockError;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use fs_err::tokio::{self as fs, OpenOptions};
+use fs_err::tokio::{self as fs, File};
 use jovial_api::json::text;
 use jovial_client::{
     Collection, CollectionId, Error, ErrorKind, KeyRange, Lease, ReadTarget, ReadTime, Timestamp,
@@ -56,17 +59,56 @@ async fn read_progress(path: &Path) -> Result<Option<Progress>> {
 /// Exports `collection` at `time` to `path`, which must not exist.
 ///
 /// An interrupted export continues at its own timestamp, and fails with `compacted` if that is no
-/// longer readable.
+/// longer readable. Fails with `conflict` while another export to `path` is running.
 pub async fn export_collection(
     lease: &Lease,
     collection: &Collection,
     path: &Path,
     time: ReadTime,
 ) -> Result<ExportSummary> {
+    check_absent(path).await?;
+    let partial_path = add_suffix(path, ".partial");
+    let mut file = lock_partial_file(&partial_path).await?;
+    let result = complete_export(lease, collection, path, time, &mut file).await;
+    if result.is_err() && fs::metadata(&partial_path).await.is_ok_and(|it| it.len() == 0) {
+        // The export's own error is the one to report.
+        let _ = fs::remove_file(&partial_path).await;
+    }
+    result
+}
+
+async fn check_absent(path: &Path) -> Result<()> {
     if tokio::fs::try_exists(path).await? {
         let message = format!("{} exists", path.display());
         return Err(Error::new(ErrorKind::AlreadyExists, message).into());
     }
+    Ok(())
+}
+
+/// Opens or creates the file at `path`, with a lock that lasts until it is closed.
+async fn lock_partial_file(path: &Path) -> Result<File> {
+    let file = fs_err::OpenOptions::new().create(true).append(true).open(path)?;
+    let is_owner = match file.file().try_lock() {
+        // The previous owner may have renamed or removed the file since it was opened.
+        Ok(()) => fs::metadata(path).await.ok().map(|it| it.ino()) == Some(file.metadata()?.ino()),
+        Err(TryLockError::WouldBlock) => false,
+        Err(TryLockError::Error(error)) => {
+            return Err(error).with_context(|| format!("cannot lock {}", path.display()));
+        }
+    };
+    let message = format!("another export is writing {}", path.display());
+    ensure!(is_owner, Error::new(ErrorKind::Conflict, message));
+    Ok(File::from_std(file))
+}
+
+/// Completes `file`, which is the locked partial file of `path`, and renames it.
+async fn complete_export(
+    lease: &Lease,
+    collection: &Collection,
+    path: &Path,
+    time: ReadTime,
+    file: &mut File,
+) -> Result<ExportSummary> {
     let (partial_path, progress_path) =
         (add_suffix(path, ".partial"), add_suffix(path, ".progress"));
     let describe_resumption =
@@ -89,7 +131,8 @@ pub async fn export_collection(
     };
 
     let skipped_row_count = progress.contents.row_count;
-    write_rows(lease, collection, &mut progress, &partial_path, &progress_path).await?;
+    write_rows(lease, collection, &mut progress, file, &progress_path).await?;
+    check_absent(path).await?;
     if tokio::fs::try_exists(&progress_path).await? {
         fs::remove_file(&progress_path).await?;
     }
@@ -122,10 +165,9 @@ async fn write_rows(
     lease: &Lease,
     collection: &Collection,
     progress: &mut Progress,
-    partial_path: &Path,
+    file: &mut File,
     progress_path: &Path,
 ) -> Result<()> {
-    let mut file = OpenOptions::new().create(true).append(true).open(partial_path).await?;
     file.set_len(progress.byte_count).await?;
     let range = KeyRange { start: progress.next_key.clone(), end: None };
     let target = ReadTarget::range(collection, range);
@@ -135,7 +177,7 @@ async fn write_rows(
         for row in chunk.rows.iter() {
             if unrecorded_bytes >= PROGRESS_INTERVAL_BYTES && row.key != last_key {
                 file.write_all(&std::mem::take(&mut lines)).await?;
-                sync_file(&mut file).await?;
+                sync_file(file).await?;
                 progress.byte_count += std::mem::take(&mut unrecorded_bytes);
                 progress.next_key = Bytes::copy_from_slice(row.key);
                 write_atomically(progress_path, &serde_json::to_vec(progress)?).await?;
@@ -149,5 +191,5 @@ async fn write_rows(
         file.write_all(&lines).await?;
         lines.clear();
     }
-    Ok(sync_file(&mut file).await?)
+    Ok(sync_file(file).await?)
 }

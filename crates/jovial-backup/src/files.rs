@@ -18,6 +18,17 @@ pub(crate) async fn sync_parent_directory(path: &Path) -> io::Result<()> {
     File::open(path.parent().unwrap_or(&path)).await?.sync_all().await
 }
 
+/// Creates the directory `path` and its missing ancestors, and syncs the parent of each.
+pub(crate) async fn create_directory_durably(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    fs::create_dir_all(&path).await?;
+    for directory in path.ancestors().take(missing_count.max(1)) {
+        sync_parent_directory(directory).await?;
+    }
+    Ok(())
+}
+
 /// Syncs `file`, reporting any error of a write that was still in progress.
 pub(crate) async fn sync_file(file: &mut File) -> io::Result<()> {
     file.flush().await?;

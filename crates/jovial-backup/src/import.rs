@@ -1,15 +1,18 @@
 //! Adds the rows of a file to a table, exactly once.
 //!
 //! Each batch commits together with the import's row in the tenant's progress table, on condition
-//! that this row is unchanged. So neither a repeat nor a concurrent import adds a row twice.
+//! that no import of the same rows and label has committed meanwhile. So neither a repeat nor a
+//! concurrent import adds a row twice.
 
 use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use jovial_client::limits::MAX_KEY_BYTES;
 use jovial_client::{
-    Client, Collection, CollectionId, CollectionKind, CollectionSpec, Error, ErrorKind, Lease,
-    ReadTarget, ReadTime, Row, Rows, Snapshot, Timestamp, split_collection_name,
+    Client, Collection, CollectionId, CollectionKind, CollectionSpec, Error, ErrorKind, KeyRange,
+    Lease, ReadTarget, ReadTime, Row, Rows, Snapshot, Timestamp, Transaction,
+    split_collection_name,
 };
 use serde::Serialize;
 use sha2::{Digest, Sha256};
@@ -18,8 +21,12 @@ use crate::checksum::{Contents, scan_stored_rows};
 use crate::load::{mark_incomplete, retry_overloaded};
 use crate::row_file::read_batches;
 
-/// Has one row for each import: its table and the hash of its file, and the rows that are done.
-const PROGRESS_TABLE_NAME: &str = "_imports";
+/// Has one row for each import, whose value is the number of rows that are done. The key is
+/// `TABLE_ID/CHECKSUM/FILE_HASH/ROW_COUNT/LABEL`, or `TABLE_ID/FILE_HASH/LABEL` from release 0.4.0
+/// or earlier. Unlike the checksum, the hash depends on the order of the rows.
+pub(crate) const PROGRESS_TABLE_NAME: &str = "_imports";
+/// Leaves room in a key for the other parts.
+const MAX_LABEL_BYTES: usize = MAX_KEY_BYTES - 192;
 
 /// The result of an import.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -36,7 +43,8 @@ pub struct ImportSummary {
 /// Imports the file at `path` into the table `name`, which is created if it does not exist.
 ///
 /// The whole file is checked first, so bad input changes nothing. Rows then become visible batch by
-/// batch. A repeat with the same rows and `label` adds only those that are missing.
+/// batch. A repeat with the same rows and `label` adds only those that are missing. If it has
+/// them in another order than an unfinished import, it fails with `conflict`.
 pub async fn import_file(
     lease: &Lease,
     name: &str,
@@ -47,50 +55,89 @@ pub async fn import_file(
     split_collection_name(name)?;
     let is_file = fs_err::tokio::metadata(path).await?.is_file();
     ensure!(is_file, "{} is not a regular file, and an import reads it twice", path.display());
-    let (contents, file_hash) = inspect_file(path).await?;
+    ensure!(
+        label.len() <= MAX_LABEL_BYTES,
+        "the label is too long: label_bytes={}, limit={MAX_LABEL_BYTES}",
+        label.len()
+    );
+    let file = inspect_file(path).await?;
 
-    let table = client.ensure_collections(&[CollectionSpec::table(name)]).await?.remove(0);
-    let import = Import::open(lease, table, &format!("{file_hash}/{label}")).await?;
-    let progress = import.read_progress().await?;
-    let (mut timestamp, skipped_row_count) = (progress.timestamp(), decode_progress(&progress)?);
-
-    let (mut batches, mut current) = (read_batches(path), Contents::default());
-    let mut has_committed = false;
+    let specs = [CollectionSpec::table(name), get_progress_table_spec(name)?];
+    let mut has_changed = match client.resolve_current_collections(&[name, &specs[1].name]).await {
+        Err(error) if error.kind != ErrorKind::NotFound => return Err(error.into()),
+        result => result.is_err(),
+    };
+    let tables = client.ensure_collections(&specs).await?;
+    let import =
+        Import { lease, table: &tables[0], progress_table: &tables[1], file: &file, label };
     let commit_batches = async {
-        while let Some(rows) = batches.recv().await.transpose()? {
-            let first_row = current.row_count.max(skipped_row_count);
-            let new_rows: Rows =
-                rows.iter().skip((first_row - current.row_count) as usize).collect();
-            current.add_rows(&rows);
+        let progress = client.read(&import.list_progress_targets(), ReadTime::Latest).await?;
+        let (mut timestamp, skipped_row_count) =
+            (progress.timestamp(), import.decode_progress(&progress)?);
+        let (mut batches, mut first_row, mut end_row) = (read_batches(path), skipped_row_count, 0);
+        for expected_hash in &file.batch_hashes {
+            if first_row == file.contents.row_count {
+                break;
+            }
+            // The inspection parsed the file, so an error is a change too.
+            let rows = batches.recv().await.and_then(Result::ok);
+            let Some(rows) = rows.filter(|rows| compute_batch_hash(rows) == *expected_hash) else {
+                return Ok(Err(first_row));
+            };
+            let new_rows: Rows = rows.iter().skip((first_row - end_row) as usize).collect();
+            end_row += rows.iter().count() as u64;
             if !new_rows.is_empty() {
-                let commit =
-                    async || import.commit_batch(&new_rows, first_row, current.row_count).await;
+                let commit = async || import.commit_batch(&new_rows, first_row, end_row).await;
                 timestamp = retry_overloaded(commit).await?;
-                has_committed = true;
+                (first_row, has_changed) = (end_row, true);
             }
         }
-        ensure!(current == contents, "{} changed during the import", path.display());
-        Ok(())
+        anyhow::Ok(Ok(ImportSummary { timestamp, contents: file.contents, skipped_row_count }))
     };
-    let result = commit_batches.await;
-    result
-        .map_err(|error| if has_committed { mark_incomplete("import", &error) } else { error })?;
-    Ok(ImportSummary { timestamp, contents, skipped_row_count })
+    match commit_batches.await {
+        Ok(Ok(summary)) => Ok(summary),
+        Ok(Err(row_count)) => {
+            let message = format!(
+                "{} changed or became unreadable during the import, and the table has the first \
+                 {row_count} rows of its earlier contents; an import of a changed file would add \
+                 them again, so import only the rows that follow them",
+                path.display()
+            );
+            let kind = if has_changed { ErrorKind::Indeterminate } else { ErrorKind::Conflict };
+            Err(Error::new(kind, message).into())
+        }
+        Err(error) if has_changed => Err(mark_incomplete("import", &error)),
+        Err(error) => Err(error),
+    }
 }
 
-/// Returns the checksum of the rows, and a hash that also depends on their order.
-async fn inspect_file(path: &Path) -> Result<(Contents, String)> {
+/// A file whose rows are all valid.
+struct InspectedFile {
+    contents: Contents,
+    /// Depends on the order of the rows.
+    hash: String,
+    /// Of each batch, so that only inspected rows are committed.
+    batch_hashes: Vec<[u8; 32]>,
+}
+
+fn compute_batch_hash(rows: &Rows) -> [u8; 32] {
+    Sha256::digest(rows.as_bytes()).into()
+}
+
+async fn inspect_file(path: &Path) -> Result<InspectedFile> {
     let (mut batches, mut contents) = (read_batches(path), Contents::default());
-    let mut hasher = Sha256::new();
+    let (mut hasher, mut batch_hashes) = (Sha256::new(), Vec::new());
     while let Some(rows) = batches.recv().await.transpose()? {
         contents.add_rows(&rows);
         hasher.update(rows.as_bytes());
+        batch_hashes.push(compute_batch_hash(&rows));
     }
-    Ok((contents, format!("{:x}", hasher.finalize())))
+    Ok(InspectedFile { contents, hash: format!("{:x}", hasher.finalize()), batch_hashes })
 }
 
-fn decode_progress(snapshot: &Snapshot) -> jovial_client::Result<u64> {
-    snapshot.rows(0).next().map_or(Ok(0), |row| decode_row_count(row.value))
+fn get_progress_table_spec(table_name: &str) -> jovial_client::Result<CollectionSpec> {
+    let (tenant, _) = split_collection_name(table_name)?;
+    Ok(CollectionSpec::table(format!("{tenant}/{PROGRESS_TABLE_NAME}")))
 }
 
 fn decode_row_count(value: &[u8]) -> jovial_client::Result<u64> {
@@ -133,42 +180,85 @@ pub(crate) async fn restore_import_progress(
     imports: &BTreeMap<String, u64>,
 ) -> jovial_client::Result<()> {
     for (import_id, row_count) in imports {
-        let import = Import::open(lease, table.clone(), import_id).await?;
-        let (first_row, no_rows) =
-            (decode_progress(&import.read_progress().await?)?, Rows::default());
-        retry_overloaded(async || import.commit_batch(&no_rows, first_row, *row_count).await)
-            .await?;
+        let specs = [get_progress_table_spec(table.name())?];
+        let progress_table = lease.client().ensure_collections(&specs).await?.remove(0);
+        let key = format!("{}/{import_id}", table.id());
+        let targets = [ReadTarget::key(&progress_table, key.as_bytes())];
+        let replace = |snapshot: &Snapshot, transaction: &mut Transaction| {
+            replace_progress(snapshot, transaction, &progress_table, key.as_bytes(), *row_count)
+        };
+        retry_overloaded(async || lease.read_then_write(&targets, replace).await).await?;
     }
+    Ok(())
+}
+
+/// Makes `row_count` the only value of `key`, whose present rows the first target of `snapshot` has.
+fn replace_progress(
+    snapshot: &Snapshot,
+    transaction: &mut Transaction,
+    progress_table: &Collection,
+    key: &[u8],
+    row_count: u64,
+) -> jovial_client::Result<()> {
+    for row in snapshot.rows(0).filter(|row| row.key == key) {
+        let diff = row.diff.checked_neg().ok_or_else(|| {
+            Error::invalid(format!("malformed import progress: count={}", row.diff))
+        })?;
+        transaction.write(progress_table, key, row.value, diff);
+    }
+    transaction.write(progress_table, key, row_count.to_string().as_bytes(), 1);
     Ok(())
 }
 
 struct Import<'a> {
     lease: &'a Lease,
-    table: Collection,
-    progress_table: Collection,
-    progress_key: String,
+    table: &'a Collection,
+    progress_table: &'a Collection,
+    file: &'a InspectedFile,
+    label: &'a str,
 }
 
-impl<'a> Import<'a> {
-    /// `import_id` is the hash of the file and the label.
-    async fn open(
-        lease: &'a Lease,
-        table: Collection,
-        import_id: &str,
-    ) -> jovial_client::Result<Self> {
-        let (tenant, _) = split_collection_name(table.name())?;
-        let spec = CollectionSpec::table(format!("{tenant}/{PROGRESS_TABLE_NAME}"));
-        let progress_table = lease.client().ensure_collections(&[spec]).await?.remove(0);
-        let progress_key = format!("{}/{import_id}", table.id());
-        Ok(Self { lease, table, progress_table, progress_key })
+impl Import<'_> {
+    /// Returns the start of the keys of all imports of these rows.
+    fn get_key_prefix(&self) -> String {
+        format!("{}/{}", self.table.id(), self.file.contents.checksum)
     }
 
-    async fn read_progress(&self) -> jovial_client::Result<Snapshot> {
-        self.lease.client().read(&[self.get_progress_target()], ReadTime::Latest).await
+    /// Returns the imports of these rows, and then this import as an earlier release recorded it.
+    fn list_progress_targets(&self) -> [ReadTarget; 2] {
+        let prefix = self.get_key_prefix();
+        // `0` is the byte after `/`.
+        let range = KeyRange::new(format!("{prefix}/"), format!("{prefix}0"));
+        let legacy_key = format!("{}/{}/{}", self.table.id(), self.file.hash, self.label);
+        [
+            ReadTarget::range(self.progress_table, range),
+            ReadTarget::key(self.progress_table, legacy_key.as_bytes()),
+        ]
     }
 
-    fn get_progress_target(&self) -> ReadTarget {
-        ReadTarget::key(&self.progress_table, self.progress_key.as_bytes())
+    /// Returns the number of rows of the file that the table has.
+    fn decode_progress(&self, snapshot: &Snapshot) -> jovial_client::Result<u64> {
+        for row in snapshot.rows(0) {
+            let key = String::from_utf8_lossy(row.key);
+            let [_, _, hash, total, label] = key.splitn(5, '/').collect::<Vec<_>>()[..] else {
+                return Err(Error::invalid(format!("malformed import progress: key={key:?}")));
+            };
+            if label != self.label {
+                continue;
+            }
+            let row_count = decode_row_count(row.value)?;
+            if row_count == decode_row_count(total.as_bytes())? {
+                return Ok(self.file.contents.row_count);
+            } else if hash == self.file.hash {
+                return Ok(row_count);
+            }
+            let message = format!(
+                "an unfinished import has the same rows in another order, so repeat it with its \
+                 own file: imported_row_count={row_count}, file_row_count={total}"
+            );
+            return Err(Error::new(ErrorKind::Conflict, message));
+        }
+        snapshot.rows(1).next().map_or(Ok(0), |row| decode_row_count(row.value))
     }
 
     /// Commits `rows`, which are those from `first_row` up to `end_row` of the file.
@@ -178,25 +268,20 @@ impl<'a> Import<'a> {
         first_row: u64,
         end_row: u64,
     ) -> jovial_client::Result<Timestamp> {
-        let targets = [self.get_progress_target()];
+        let (targets, InspectedFile { contents, hash, .. }) =
+            (self.list_progress_targets(), self.file);
+        let key = format!("{}/{hash}/{}/{}", self.get_key_prefix(), contents.row_count, self.label);
         let commit = self.lease.read_then_write(&targets, |snapshot, transaction| {
-            let actual_row = decode_progress(snapshot)?;
+            let actual_row = self.decode_progress(snapshot)?;
             if actual_row != first_row {
                 let message = format!(
-                    "another import of this file is running: expected_row={first_row}, \
+                    "another import of these rows is running: expected_row={first_row}, \
                      actual_row={actual_row}"
                 );
                 return Err(Error::new(ErrorKind::Conflict, message));
             }
-            for row in snapshot.rows(0) {
-                let diff = row.diff.checked_neg().ok_or_else(|| {
-                    Error::invalid(format!("malformed import progress: count={}", row.diff))
-                })?;
-                transaction.write(&self.progress_table, row.key, row.value, diff);
-            }
-            let (key, value) = (self.progress_key.as_bytes(), end_row.to_string());
-            transaction.write(&self.progress_table, key, value.as_bytes(), 1);
-            transaction.write_rows(&self.table, rows);
+            replace_progress(snapshot, transaction, self.progress_table, key.as_bytes(), end_row)?;
+            transaction.write_rows(self.table, rows);
             Ok(())
         });
         Ok(commit.await?.0)

@@ -1,10 +1,11 @@
 //! The format of imports and exports: JSON Lines of `{"key", "value", "count"}`.
 
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use encoding_rs::{DecoderResult, UTF_8};
 use jovial_api::json::text;
 use jovial_client::limits::MAX_FRAME_BYTES;
 use jovial_client::{Row, Rows, RowsBuilder};
@@ -13,6 +14,8 @@ use tokio::sync::mpsc;
 
 use crate::checksum::Contents;
 use crate::load::BATCH_BYTES;
+
+const BUFFER_BYTES: usize = 64 << 10;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -43,7 +46,8 @@ pub(crate) fn read_batches(path: &Path) -> mpsc::Receiver<Result<Rows>> {
     std::thread::spawn(move || {
         let send_batch = |rows| sender.blocking_send(Ok(rows)).is_ok();
         let result = fs_err::File::open(&path).map_err(Into::into).and_then(|file| {
-            parse_lines(file, send_batch).with_context(|| path.display().to_string())
+            parse_lines(BufReader::with_capacity(BUFFER_BYTES, file), send_batch)
+                .with_context(|| path.display().to_string())
         });
         if let Err(error) = result {
             // The receiver may have failed first.
@@ -54,20 +58,39 @@ pub(crate) fn read_batches(path: &Path) -> mpsc::Receiver<Result<Rows>> {
 }
 
 /// Passes batches of rows to `send_batch` until it returns false. Accepts blank lines, CRLF and a
-/// byte-order mark.
-fn parse_lines(input: impl Read, mut send_batch: impl FnMut(Rows) -> bool) -> Result<()> {
-    let mut decoder = encoding_rs_io::DecodeReaderBytesBuilder::new();
-    let input = decoder.utf8_passthru(true).strip_bom(true).build(input);
-    let mut input = BufReader::with_capacity(64 << 10, input);
-    let (mut line, mut batch) = (Vec::new(), RowsBuilder::default());
-    for line_number in 1_u64.. {
-        line.clear();
-        if input.by_ref().take(MAX_FRAME_BYTES as u64).read_until(b'\n', &mut line)? == 0 {
-            break;
+/// byte-order mark, which may select UTF-16.
+fn parse_lines(mut input: impl BufRead, mut send_batch: impl FnMut(Rows) -> bool) -> Result<()> {
+    let (mut decoder, mut text) = (UTF_8.new_decoder(), String::with_capacity(BUFFER_BYTES));
+    let (mut line, mut line_number, mut batch) = (String::new(), 1_u64, RowsBuilder::default());
+    loop {
+        let bytes = input.fill_buf()?;
+        let is_last = bytes.is_empty();
+        text.clear();
+        let (result, byte_count) =
+            decoder.decode_to_string_without_replacement(bytes, &mut text, is_last);
+        input.consume(byte_count);
+        let is_malformed = matches!(result, DecoderResult::Malformed(..));
+        text.extend((is_last && !is_malformed).then_some('\n'));
+        for part in text.split_inclusive('\n') {
+            line.push_str(part);
+            ensure!(
+                line.len() < MAX_FRAME_BYTES,
+                "line {line_number}: the line is too long: limit_bytes={MAX_FRAME_BYTES}"
+            );
+            if !line.ends_with('\n') {
+                break;
+            }
+            parse_line(&line, &mut batch).with_context(|| format!("line {line_number}"))?;
+            line.clear();
+            line_number += 1;
+            if batch.byte_count() >= BATCH_BYTES && !send_batch(std::mem::take(&mut batch).finish())
+            {
+                return Ok(());
+            }
         }
-        parse_line(&line, &mut batch).with_context(|| format!("line {line_number}"))?;
-        if batch.byte_count() >= BATCH_BYTES && !send_batch(std::mem::take(&mut batch).finish()) {
-            return Ok(());
+        ensure!(!is_malformed, "line {line_number}: invalid {}", decoder.encoding().name());
+        if is_last {
+            break;
         }
     }
     if batch.byte_count() > 0 {
@@ -76,13 +99,17 @@ fn parse_lines(input: impl Read, mut send_batch: impl FnMut(Rows) -> bool) -> Re
     Ok(())
 }
 
-fn parse_line(line: &[u8], batch: &mut RowsBuilder) -> Result<()> {
-    ensure!(line.len() < MAX_FRAME_BYTES, "the line is too long: limit_bytes={MAX_FRAME_BYTES}");
+fn parse_line(line: &str, batch: &mut RowsBuilder) -> Result<()> {
     if line.trim_ascii().is_empty() {
         return Ok(());
     }
+    // The derived parser would also take an array for the fields in order.
+    ensure!(
+        line.trim_ascii_start().starts_with('{'),
+        "expected a JSON object with `key` and `value`"
+    );
     // The parser sees one line, so its own line number is always 1.
-    let Line { key, value, count } = serde_json::from_slice(line.trim_ascii_end())
+    let Line { key, value, count } = serde_json::from_str(line.trim_ascii_end())
         .map_err(|error| anyhow::anyhow!(error.to_string().replace("line 1 column", "column")))?;
     Row { key: &key, value: &value, diff: count }.validate()?;
     batch.push(&key, &value, count);
@@ -130,11 +157,22 @@ mod tests {
     }
 
     #[test]
+    fn refuse_malformed_text() {
+        let start = "\u{feff}\n{\"value\": \"\", \"key\": \"".encode_utf16();
+        let units = start.chain([0xd83d]).chain("\"}".encode_utf16());
+        let utf16: Vec<_> = units.flat_map(u16::to_le_bytes).collect();
+        assert_eq!(parse_text(&utf16).unwrap_err(), "line 2: invalid UTF-16LE");
+        let truncated = b"{\"key\": \"\", \"value\": \"\"}\xe5";
+        assert_eq!(parse_text(truncated).unwrap_err(), "line 1: invalid UTF-8");
+    }
+
+    #[test]
     fn name_the_line_and_the_cause_of_bad_input() {
         for (line, expected_cause) in [
             (r#"{"key": "k"}"#.into(), "missing field `value` at column 12"),
             (r#"{"key": "k", "value": "", "cuont": 2}"#.into(), "unknown field `cuont`"),
             (format!(r#"{{"key": "{}", "value": ""}}"#, "k".repeat(9000)), "key is too large"),
+            (r#"["key", "value"]"#.into(), "expected a JSON object"),
             ("x".repeat(MAX_FRAME_BYTES), "too long"),
         ] {
             let message = parse_text(format!("\n{line}\n").as_bytes()).unwrap_err();

@@ -7,9 +7,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use common::{TIMEOUT, TestCluster, create_command, run_command, wait_for, wait_until};
-use jovial_backup::{Backup, SavedCollection, create_backup};
+use jovial_backup::{Backup, SavedCollection, create_backup, import_file};
 use jovial_client::{
-    Client, ClientConfig, CollectionSpec, ErrorKind, Lease, LeaseOptions, ListenOptions,
+    Client, ClientConfig, CollectionSpec, Error, ErrorKind, Lease, LeaseOptions, ListenOptions,
     ListenStart, OwnerKind, ReadTarget, ReadTime, Row, Rows, Timestamp,
 };
 use serde_json::{Value, json};
@@ -622,4 +622,84 @@ fn resume_an_export_at_its_own_timestamp() {
     assert_eq!(get_contents(&summary), get_contents(&cluster.run(&["checksum", "--file", &rows])));
     assert!(std::fs::read(&exported).unwrap() == std::fs::read(&rows).unwrap());
     cluster.run_with_input(&export, "").expect_error("already_exists");
+}
+
+fn reverse_lines(path: &str) {
+    let text = std::fs::read_to_string(path).unwrap();
+    std::fs::write(path, text.lines().rev().collect::<Vec<_>>().join("\n")).unwrap();
+}
+
+#[test]
+fn import_the_same_rows_once_in_any_order() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let rows = files.write_rows("rows", 50_000);
+    let import = ["import", "acme/orders", &rows];
+    interrupt_load(&cluster, "acme", &import, || count_rows(&cluster, "acme/orders"));
+    reverse_lines(&rows);
+    let message = cluster.run_with_input(&import, "").expect_error("conflict");
+    assert!(message.contains("another order"), "{message}");
+    reverse_lines(&rows);
+    let expected = get_contents(&cluster.run(&import));
+    reverse_lines(&rows);
+    assert_eq!(cluster.run(&import)[0]["skipped_row_count"], 50_000);
+    assert_eq!(get_contents(&cluster.run(&["checksum", "acme/orders"])), expected);
+}
+
+#[test]
+fn continue_an_import_of_an_earlier_release() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let rows = files.write_rows("rows", 4);
+    cluster.run(&["import", "other/orders", &rows]);
+    let file_hash = cluster.read_keys("other/_imports")[0].split('/').nth(2).unwrap().to_owned();
+    cluster.run(&["collection", "create", "acme/orders", "acme/_imports"]);
+    let table_id = &cluster.run(&["collection", "show", "acme/orders"])[0]["id"];
+    cluster.commit_row("acme/_imports", &format!("{table_id}/{file_hash}/"), "3");
+    for expected_count in [3, 4] {
+        let summary = cluster.run(&["import", "acme/orders", &rows]);
+        assert_eq!(summary[0]["skipped_row_count"], expected_count);
+    }
+    assert_eq!(count_rows(&cluster, "acme/orders"), 1);
+}
+
+#[test]
+fn import_no_row_that_was_added_after_the_check() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let rows = files.write_rows("rows", 50_000);
+    cluster.run(&["tenant", "set-quota", "acme", "--write-rate", "200kB"]);
+    let import = cluster.spawn(&["import", "acme/orders", &rows]);
+    wait_until("the first batch", || count_rows(&cluster, "acme/orders") > 0);
+    let mut file = std::fs::OpenOptions::new().append(true).open(&rows).unwrap();
+    std::io::Write::write_all(&mut file, br#"{"key": "unchecked", "value": ""}"#).unwrap();
+    cluster.run(&["tenant", "set-quota", "acme", "--write-rate", "none"]);
+    let error = import.read_line();
+    let row_count = count_rows(&cluster, "acme/orders");
+    assert!(row_count < 50_000 && error["error"] == "indeterminate", "{row_count}: {error}");
+    assert!(error.to_string().contains(&format!("the first {row_count} rows")), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_an_import_that_created_its_table_as_indeterminate() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let (lease, rows) = (open_lease(cluster.addresses()).await, files.write_rows("rows", 1));
+    let import = ["import", "acme/orders", &rows, "--label", &"x".repeat(9000)];
+    cluster.run_with_input(&import, "").expect_error("invalid");
+    assert_eq!(cluster.run(&["collection", "list"]), Vec::<Value>::new());
+
+    // The catalog needs no lease, so the import fails at its first commit.
+    lease.clone().close().await.unwrap();
+    let error = import_file(&lease, "acme/orders", Path::new(&rows), "").await.unwrap_err();
+    assert_eq!(error.downcast::<Error>().unwrap().kind, ErrorKind::Indeterminate);
+    assert_eq!(cluster.run(&["collection", "list"]).len(), 2);
+}
+
+#[test]
+fn refuse_an_export_while_another_has_its_file() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    cluster.run(&["import", "acme/orders", &files.write_rows("rows", 4)]);
+    let export = ["export", "acme/orders", &files.get_path("exported")];
+    let partial_file = std::fs::File::create(files.get_path("exported.partial")).unwrap();
+    partial_file.lock().unwrap();
+    cluster.run_with_input(&export, "").expect_error("conflict");
+    partial_file.unlock().unwrap();
+    assert_eq!(cluster.run(&export)[0]["row_count"], 4);
 }
