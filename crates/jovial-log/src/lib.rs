@@ -2,7 +2,8 @@
 //!
 //! # Guarantees
 //!
-//! - [`Log::write`] stores its commands atomically, with one write and one `fdatasync`.
+//! - [`Log::write`] stores its commands atomically, with one write and one `fdatasync`. It then syncs
+//!   the watermark, so damage to a write that succeeded never passes for a torn write.
 //! - [`Log::open`] returns the result of every write that succeeded, or reports that it cannot be
 //!   sure: it then marks each replica as recovering, durably, before it returns.
 //! - Corrupt, misplaced and outdated bytes are never returned, nor taken for the end of the log.
@@ -25,7 +26,6 @@ mod recovery;
 mod replay;
 mod scrubber;
 mod segment;
-mod tail;
 mod version1;
 mod watermark;
 
@@ -33,7 +33,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_core::replica::{GroupLog, GroupWrite, LogCommand, Trust};
@@ -108,7 +107,7 @@ pub struct Log {
     digests: BTreeMap<GroupId, u64>,
     synced: SyncPoint,
     marker: Marker,
-    watermark: Arc<Watermark>,
+    watermark: Watermark,
     scrubber: Scrubber,
     /// The full segments that are still needed, the oldest first.
     sealed: VecDeque<Segment>,
@@ -145,7 +144,7 @@ impl Log {
         let found = recovered.identity.map(|identity| SyncPoint { identity, sequence });
         let trust = match marker.assess_log(found) {
             _ if recovered.is_truncated => Trust::Stale,
-            Trust::Unverified if recovered.has_unreadable_bytes || recovered.has_damaged_tail => {
+            Trust::Unverified if recovered.has_unreadable_bytes || recovered.is_end_unknown => {
                 Trust::Stale
             }
             trust => trust,
@@ -160,8 +159,8 @@ impl Log {
         let (damaged_files, free_files): (Vec<_>, _) =
             recovered.free_files.into_iter().partition(|file| file.is_damaged);
         let mut pool = SegmentPool::new(config, segment_bytes, free_files);
-        let watermark = Arc::new(Watermark::open(config)?);
-        let scrubber = Scrubber::start(watermark.clone(), config.scrub_interval);
+        let watermark = Watermark::open(config)?;
+        let scrubber = Scrubber::start(config.scrub_interval);
         let mut log = Log {
             groups: recovered.groups,
             digests: BTreeMap::new(),
@@ -190,17 +189,17 @@ impl Log {
             log.current.add_entries(*group, &group_log.entries);
         }
         log.sync_record(released)?;
-        log.watermark.sync()?;
         recovered.lost_paths.iter().for_each(|path| delete_damaged_file(path));
         Ok(OpenedLog { groups: log.groups.clone(), log, trust })
     }
 
-    /// Writes `commands` with one sync, then updates the sync marker. After an error, every call fails.
+    /// Writes `commands` as one record, then updates the sync marker and the watermark. After an
+    /// error, every call fails.
     pub fn write(&mut self, commands: &[LogCommand]) -> Result<(), LogError> {
         if std::mem::replace(&mut self.has_failed, true) {
             return Err(LogError::Closed);
         }
-        self.advance_scrub()?;
+        self.advance_scrub();
         self.record.start();
         // The margin lets most records end inside the allocated space. Without a spare file, the segment grows.
         let is_full = self.current.end_offset >= self.segment_bytes - self.segment_bytes / 32;
@@ -224,8 +223,8 @@ impl Log {
     }
 
     /// Marks a segment that the scrubber found damaged, and gives the scrubber its next one.
-    fn advance_scrub(&mut self) -> Result<(), LogError> {
-        if let Some(first_sequence) = self.scrubber.take_damaged_segment()?
+    fn advance_scrub(&mut self) {
+        if let Some(first_sequence) = self.scrubber.take_damaged_segment()
             && let Some(segment) = (self.sealed.iter_mut().chain([&mut self.current]))
                 .find(|segment| segment.sequences.start == first_sequence)
         {
@@ -236,7 +235,6 @@ impl Log {
         let sealed = self.sealed.iter().map(|segment| segment.to_scrub_target(true));
         let current = std::iter::once_with(|| self.current.to_scrub_target(false));
         self.scrubber.schedule(self.synced.sequence, sealed.chain(current));
-        Ok(())
     }
 
     /// Begins the first record of `current`. It repeats all state, so that only entries keep older segments in use.

@@ -1,9 +1,8 @@
 //! Reads the log back at start.
 //!
 //! Only the last record can be torn by a crash, because each is synced before the next is written.
-//! A record is therefore lost, and not torn, if a later one exists or the watermark names it, or if
-//! only one of its bytes is wrong. Replay continues after it, and the digests show which groups it
-//! mattered to.
+//! A record is therefore lost, and not torn, if a later one exists or the watermark names it. Replay
+//! continues after it, and the digests show which groups it mattered to.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::os::unix::fs::FileExt;
@@ -14,11 +13,12 @@ use jovial_types::GroupId;
 
 use crate::error::{IoContext, LogError, is_data_lost};
 use crate::pool::{SegmentFile, open_segment_files};
-use crate::record::{CheckedHeader, FORMAT_VERSION, HEADER_BYTES, Header, Record, find_records};
+use crate::record::{
+    CheckedHeader, FORMAT_VERSION, FileKey, HEADER_BYTES, Header, Record, find_records,
+};
 use crate::replay::Replay;
 use crate::segment::Segment;
-use crate::tail::has_damaged_record;
-use crate::watermark::read_watermark;
+use crate::watermark::{is_watermark_missing, read_watermark};
 use crate::{LogConfig, PAGE_BYTES, version1};
 
 #[derive(Default)]
@@ -31,8 +31,8 @@ pub struct RecoveredLog {
     pub is_truncated: bool,
     /// Some bytes could not be read, and may have been the newest records.
     pub has_unreadable_bytes: bool,
-    /// The record after the last valid one was written whole, and so may have been synced.
-    pub has_damaged_tail: bool,
+    /// The watermark is lost, and an acknowledged record may have followed the last valid one.
+    pub is_end_unknown: bool,
     /// The segments are damaged or outdated, so all of `groups` must be written again.
     pub needs_rewrite: bool,
     /// The oldest first.
@@ -61,6 +61,15 @@ fn read_prefix(file: &mut SegmentFile, limit_bytes: usize) -> Result<Vec<u8>, Lo
         }
     }
     Ok(contents)
+}
+
+/// Returns whether a write of the record `sequence` has left bytes at `offset`. The previous record
+/// was padded with zeros to the end of its page.
+fn has_partial_record(contents: &[u8], offset: usize, key: FileKey, sequence: u64) -> bool {
+    let padding = contents.get(offset..offset.next_multiple_of(PAGE_BYTES)).unwrap_or_default();
+    padding.iter().any(|byte| *byte != 0)
+        || CheckedHeader::parse(contents, offset, key)
+            .is_some_and(|checked| checked.header.sequence == sequence)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -129,14 +138,11 @@ pub fn recover_log(config: &LogConfig) -> Result<RecoveredLog, LogError> {
     let first_live_sequence = last.map_or(1, |header| header.first_live_sequence);
     let mut replay = Replay::new(first_live_sequence);
     let next_sequence = last.map_or(1, |header| header.sequence + 1);
+    let mut has_partial_tail = false;
     for (newest, mut file) in files {
         if newest.is_none_or(|header| header.sequence < first_live_sequence) {
-            let mut contents = read_prefix(&mut file, HEADER_BYTES)?;
-            let first = CheckedHeader::parse(&contents, 0, file.key);
-            if first.is_some_and(|first| first.header.sequence == next_sequence) {
-                contents = read_prefix(&mut file, usize::MAX)?;
-            }
-            recovered.has_damaged_tail |= has_damaged_record(&contents, 0, file.key, next_sequence);
+            let contents = read_prefix(&mut file, HEADER_BYTES)?;
+            has_partial_tail |= has_partial_record(&contents, 0, file.key, next_sequence);
             recovered.has_unreadable_bytes |= file.is_damaged;
             recovered.free_files.push(file);
             continue;
@@ -146,8 +152,7 @@ pub fn recover_log(config: &LogConfig) -> Result<RecoveredLog, LogError> {
         let mut records = format.find_records(&file, &contents);
         records.retain(|record| record.header.sequence >= first_live_sequence);
         if let Some(last) = records.last().filter(|it| it.header.sequence + 1 == next_sequence) {
-            recovered.has_damaged_tail |=
-                has_damaged_record(&contents, last.end, file.key, next_sequence);
+            has_partial_tail |= has_partial_record(&contents, last.end, file.key, next_sequence);
         }
         let first_sequence = records.first().map_or(0, |record| record.header.sequence);
         let mut segment = Segment::new(file, first_sequence);
@@ -171,8 +176,13 @@ pub fn recover_log(config: &LogConfig) -> Result<RecoveredLog, LogError> {
             "the end of the write-ahead log is corrupt or missing, and will be recovered from peers"
         );
     }
-    if recovered.has_damaged_tail {
-        tracing::error!(next_sequence, "the last record of the write-ahead log is corrupt");
+    if format == Format::Current && watermark.is_none() {
+        // A power loss while the watermark is written leaves the file, and no partial record.
+        recovered.is_end_unknown = has_partial_tail || is_watermark_missing(config);
+        tracing::error!(
+            has_partial_tail,
+            "the watermark of the write-ahead log is corrupt or missing"
+        );
     }
     recovered.needs_rewrite = is_damaged
         || recovered.is_truncated

@@ -1,4 +1,4 @@
-//! The thread that reads the live segments back from the disk, and syncs the watermark.
+//! The thread that reads the live segments back from the disk.
 //!
 //! The log has all its contents in memory, so it repairs what this finds without its peers.
 
@@ -7,7 +7,6 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -15,17 +14,16 @@ use std::time::{Duration, Instant};
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 
 use crate::PAGE_BYTES;
-use crate::error::{LogError, is_data_lost};
+use crate::error::is_data_lost;
 use crate::record::{FileKey, Record};
-use crate::watermark::Watermark;
 
 /// The pause between passes over the live segments.
 pub const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(20);
 /// A pass reads at most 8 MiB a second.
 const STEP_BYTES: usize = 256 << 10;
 const STEP_PAUSE: Duration = Duration::from_micros(31_250);
-/// After a power loss, the watermark is at most about this much behind the segments.
-const WATERMARK_SYNC_INTERVAL: Duration = Duration::from_secs(1);
+/// The wait after a failure to open a segment that says nothing about its contents.
+const OPEN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The synced part of a segment.
 pub struct ScrubTarget {
@@ -42,7 +40,7 @@ type Verdict = (u64, bool);
 
 pub struct Scrubber {
     targets: Option<Sender<ScrubTarget>>,
-    verdicts: Receiver<Result<Verdict, LogError>>,
+    verdicts: Receiver<Verdict>,
     thread: Option<JoinHandle<()>>,
     interval: Duration,
     /// When to verify the next segment, or `None` while one is being verified.
@@ -52,11 +50,10 @@ pub struct Scrubber {
 }
 
 impl Scrubber {
-    pub fn start(watermark: Arc<Watermark>, interval: Duration) -> io::Result<Self> {
+    pub fn start(interval: Duration) -> io::Result<Self> {
         let ((target_sender, targets), (verdict_sender, verdicts)) =
             (mpsc::channel(), mpsc::channel());
-        let mut worker =
-            Worker { targets, verdicts: verdict_sender, watermark, synced_at: Instant::now() };
+        let worker = Worker { targets, verdicts: verdict_sender };
         let thread = std::thread::Builder::new().name("log-scrub".into());
         Ok(Self {
             thread: Some(thread.spawn(move || while worker.run_step().is_some() {})?),
@@ -69,11 +66,10 @@ impl Scrubber {
     }
 
     /// Returns the first sequence of a segment that failed its check, if one has. Never blocks.
-    pub fn take_damaged_segment(&mut self) -> Result<Option<u64>, LogError> {
-        let Ok(verdict) = self.verdicts.try_recv() else { return Ok(None) };
-        let (first_sequence, is_intact) = verdict?;
+    pub fn take_damaged_segment(&mut self) -> Option<u64> {
+        let (first_sequence, is_intact) = self.verdicts.try_recv().ok()?;
         self.next_step_at = Some(Instant::now());
-        Ok((!is_intact).then_some(first_sequence))
+        (!is_intact).then_some(first_sequence)
     }
 
     /// Starts to verify the next of `segments`, which are in order, if it is time to. A pass ends
@@ -89,7 +85,6 @@ impl Scrubber {
         let remaining = self.remaining.get_or_insert(0..last_sequence + 1);
         if let Some(target) = segments.find(|target| remaining.contains(&target.sequences.start)) {
             remaining.start = target.sequences.start + 1;
-            // The thread ends early only after it has sent an error.
             drop(self.targets.as_ref().map(|sender| sender.send(target)));
         } else {
             (self.remaining, self.next_step_at) = (None, Some(Instant::now() + self.interval));
@@ -106,39 +101,29 @@ impl Drop for Scrubber {
 
 struct Worker {
     targets: Receiver<ScrubTarget>,
-    verdicts: Sender<Result<Verdict, LogError>>,
-    watermark: Arc<Watermark>,
-    synced_at: Instant,
+    verdicts: Sender<Verdict>,
 }
 
 impl Worker {
     /// Returns `None` when the thread must end, as the other methods do.
-    fn run_step(&mut self) -> Option<()> {
-        if let Some(target) = self.wait_for_target(WATERMARK_SYNC_INTERVAL)? {
-            let contents = self.read_from_disk(&target)?;
-            let is_intact = contents.is_ok_and(|contents| has_all_records(&contents, &target));
-            self.verdicts.send(Ok((target.sequences.start, is_intact))).ok()?;
-        }
-        Some(())
+    fn run_step(&self) -> Option<()> {
+        let target = self.targets.recv().ok()?;
+        let contents = self.read_from_disk(&target)?;
+        let is_intact = contents.is_ok_and(|contents| has_all_records(&contents, &target));
+        self.verdicts.send((target.sequences.start, is_intact)).ok()
     }
 
-    fn wait_for_target(&mut self, timeout: Duration) -> Option<Option<ScrubTarget>> {
-        if self.synced_at.elapsed() >= WATERMARK_SYNC_INTERVAL {
-            self.synced_at = Instant::now();
-            self.watermark.sync().map_err(|error| self.verdicts.send(Err(error))).ok()?;
-        }
-        match self.targets.recv_timeout(timeout) {
-            Err(RecvTimeoutError::Disconnected) => None,
-            target => Some(target.ok()),
-        }
+    /// No target arrives while one is being verified.
+    fn sleep_unless_stopped(&self, duration: Duration) -> Option<()> {
+        matches!(self.targets.recv_timeout(duration), Err(RecvTimeoutError::Timeout)).then_some(())
     }
 
-    fn read_from_disk(&mut self, target: &ScrubTarget) -> Option<io::Result<Vec<u8>>> {
+    fn read_from_disk(&self, target: &ScrubTarget) -> Option<io::Result<Vec<u8>>> {
         let file = loop {
             match File::open(&target.path) {
                 Ok(file) => break file,
                 Err(error) if is_data_lost(&error) => return Some(Err(error)),
-                Err(_) => self.wait_for_target(WATERMARK_SYNC_INTERVAL)?,
+                Err(_) => self.sleep_unless_stopped(OPEN_RETRY_INTERVAL)?,
             };
         };
         // The current segment's last page stays cached, or the next append would have to read it.
@@ -154,7 +139,7 @@ impl Worker {
             if let Err(error) = file.read_exact_at(step, (index * STEP_BYTES) as u64) {
                 return Some(Err(error));
             }
-            self.wait_for_target(STEP_PAUSE)?;
+            self.sleep_unless_stopped(STEP_PAUSE)?;
         }
         Some(Ok(contents))
     }

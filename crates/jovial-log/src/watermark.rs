@@ -1,8 +1,9 @@
 //! The watermark: a file beside the segments that names a record that was synced.
 //!
 //! The segments alone cannot show that their newest records are missing, or that an invalid last
-//! record was damaged after its sync and not torn before it. The watermark is written after each
-//! sync, so it is never ahead of the segments. The scrubber syncs it, off the path of commits.
+//! record was damaged after its sync and not torn before it. The watermark is synced after each
+//! record and before that record is acknowledged. So it is never ahead of the segments, and a record
+//! after it was never acknowledged.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -31,6 +32,11 @@ pub fn read_watermark(config: &LogConfig) -> Option<Header> {
     (checksum == expected && header.is_valid()).then_some(header)
 }
 
+/// Returns whether the file was deleted. It is created before the first record of the current format.
+pub fn is_watermark_missing(config: &LogConfig) -> bool {
+    !config.directory.join(FILE_NAME).exists()
+}
+
 pub struct Watermark {
     file: File,
     path: PathBuf,
@@ -50,7 +56,7 @@ impl Watermark {
         Ok(Self { file, path, key: config.get_file_key(FILE_NAME.as_ref()) })
     }
 
-    /// Names the record with `header`, which must be synced.
+    /// Durably names the record with `header`, which must be synced.
     pub fn write(&self, header: Header) -> Result<(), LogError> {
         let mut bytes = [0; WATERMARK_BYTES];
         let mut fields = &mut bytes[4..];
@@ -58,10 +64,17 @@ impl Watermark {
         fields.put_u64_le(header.first_live_sequence);
         let checksum = self.key.compute_checksum(0, &bytes[4..]);
         bytes[..4].copy_from_slice(&checksum.to_le_bytes());
-        self.file.write_all_at(&bytes, 0).with_path("write", &self.path)
-    }
-
-    pub fn sync(&self) -> Result<(), LogError> {
+        self.file.write_all_at(&bytes, 0).with_path("write", &self.path)?;
         self.file.sync_data().with_path("sync", &self.path)
     }
+}
+
+#[test]
+fn sync_before_a_write_returns() {
+    // This device accepts every write, and refuses every sync.
+    let path = PathBuf::from("/dev/null");
+    let file = File::options().write(true).open(&path).unwrap();
+    let watermark = Watermark { file, path, key: FileKey::new(1, 1, b"") };
+    let result = watermark.write(Header::default());
+    assert!(matches!(result, Err(LogError::Io { action: "sync", .. })), "{result:?}");
 }

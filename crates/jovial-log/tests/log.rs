@@ -209,16 +209,16 @@ fn torn_tail_is_dropped_and_the_disk_stays_trusted() {
 }
 
 /// Writes a last record, in a new segment if `is_first`, and undoes the watermark and the marker as
-/// a power loss does. Returns the segment, its previous contents and the bytes of the record.
+/// a power loss before its acknowledgement does. Returns the segment, its previous contents and the bytes of the record.
 fn write_until_power_loss(
     fixture: &mut Fixture,
     is_first: bool,
+    text: &str,
 ) -> (PathBuf, Vec<u8>, Range<usize>) {
     let mut log = fixture.open().log;
     fixture.append(&mut log, "first");
     let watermark_path = fixture.config.directory.join("watermark");
     let deadline = Instant::now() + Duration::from_secs(60);
-    let text = (0..300).map(|index| format!("{index},")).collect::<String>();
     let (watermark, path, old, start) = loop {
         assert!(Instant::now() < deadline);
         let watermark = fs::read(&watermark_path).unwrap();
@@ -243,29 +243,56 @@ fn write_until_power_loss(
 }
 
 #[test]
-fn tell_a_wrong_byte_from_a_torn_write_after_a_power_loss() {
-    for is_first in [false, true] {
+fn drop_any_torn_record_after_a_power_loss() {
+    let dense = (0..300).map(|index| format!("{index},")).collect::<String>();
+    let sparse = format!("{0}\x01{0}", "\0".repeat(1100));
+    for (is_first, text) in [(false, &dense), (true, &dense), (false, &sparse)] {
         let mut fixture = Fixture::new(0);
-        let (path, old, record) = write_until_power_loss(&mut fixture, is_first);
+        let (path, old, record) = write_until_power_loss(&mut fixture, is_first, text);
         let image = fixture.save_image("image");
-        let open_edited = |edit: &dyn Fn(&mut Vec<u8>)| {
-            fixture.restore_image(&image);
-            edit_file(&path, edit);
-            let trust = fixture.open().trust;
-            fixture.reboot();
-            trust
-        };
-        for offset in record.clone().take(52).step_by(3).chain(record.clone().step_by(199)) {
-            let trust = open_edited(&|bytes| bytes[offset] ^= offset as u8 | 1);
-            assert_eq!(trust, Trust::Stale, "is_first={is_first}, offset={offset}");
-        }
         for start in (record.start / 512 * 512..record.end).step_by(512) {
             for lost in [start..start + 512, start..old.len()] {
-                let trust =
-                    open_edited(&|bytes| bytes[lost.clone()].copy_from_slice(&old[lost.clone()]));
+                fixture.restore_image(&image);
+                edit_file(&path, |bytes| bytes[lost.clone()].copy_from_slice(&old[lost.clone()]));
+                let trust = fixture.open().trust;
                 assert_eq!(trust, Trust::Unverified, "is_first={is_first}, lost={lost:?}");
+                fixture.reboot();
             }
         }
+    }
+}
+
+#[test]
+fn detect_any_wrong_byte_of_an_acknowledged_record_after_a_power_loss() {
+    let mut fixture = Fixture::new(0);
+    fixture.append(&mut fixture.open().log, "acknowledged");
+    let (path, text_offset) = fixture.find_text("acknowledged").unwrap();
+    let image = fixture.save_image("image");
+    // The record's header is within these bytes.
+    for offset in (text_offset - 56..text_offset + 12).step_by(3) {
+        fixture.restore_image(&image);
+        fixture.reboot();
+        edit_file(&path, |bytes| bytes[offset] ^= offset as u8 | 1);
+        assert_eq!(fixture.open().trust, Trust::Stale, "offset={offset}");
+    }
+}
+
+#[test]
+fn distrust_an_end_that_no_watermark_confirms() {
+    let corrupt: fn(&Path) = |path| edit_file(path, |bytes| bytes[5] ^= 1);
+    let delete: fn(&Path) = |path| fs::remove_file(path).unwrap();
+    for (damage_watermark, is_record_damaged, expected) in [
+        (corrupt, false, Trust::Unverified),
+        (corrupt, true, Trust::Stale),
+        (delete, false, Trust::Stale),
+    ] {
+        let mut fixture = Fixture::new(0);
+        write_two_segments(&mut fixture);
+        damage_watermark(&fixture.config.directory.join("watermark"));
+        if is_record_damaged {
+            fixture.damage_text("acknowledged");
+        }
+        assert_eq!(fixture.open().trust, expected, "is_record_damaged={is_record_damaged}");
     }
 }
 
