@@ -60,7 +60,8 @@ impl Client {
     /// `AlreadyExists` if a name is taken.
     ///
     /// Up to 16,000 are created all or none. More are created in batches of that size, and a
-    /// failure after the first batch is `Indeterminate`.
+    /// failure after the first batch is `Indeterminate`. So is a call whose response is lost while
+    /// another process drops one of the collections.
     pub async fn create_collections(&self, specs: &[CollectionSpec]) -> Result<Vec<Collection>> {
         let build =
             |collections| CatalogMutation::CreateCollections { collections, allow_existing: false };
@@ -110,7 +111,14 @@ impl Client {
             |CollectionSpec { name, kind, retention }| NewCollection { name, kind, retention };
         let build =
             |batch: &[CollectionSpec]| build_mutation(batch.iter().cloned().map(convert).collect());
-        self.change_collections(specs, build).await
+        let collections = self.change_collections(specs, build).await?;
+        if collections.len() != specs.len() {
+            return Err(Error::new(
+                ErrorKind::Indeterminate,
+                "the catalog's response omits a collection",
+            ));
+        }
+        Ok(collections)
     }
 
     /// Drops collections and frees their names. Their data stays readable under existing holds.
@@ -167,11 +175,14 @@ impl Client {
         mutation: CatalogMutation,
     ) -> Result<Vec<Option<CollectionEntry>>> {
         let deadline = self.get_deadline();
+        let is_drop = matches!(mutation, CatalogMutation::DropCollections(_));
         let response = self.mutate_catalog(mutation, deadline).await?;
         let (version, entries, partitions) = extract_response!(response,
             ControlResponse::Collections { version, collections, affected_partitions, .. }
                 => (version, collections, affected_partitions))?;
-        self.wait_until_applied(&partitions, version, deadline).await.map_err(mark_partial)?;
+        self.wait_until_applied(&partitions, version, is_drop, deadline)
+            .await
+            .map_err(mark_partial)?;
         Ok(entries)
     }
 
@@ -188,13 +199,14 @@ impl Client {
             }
         };
         let partitions = Vec::from_iter(topology.partitions().iter().map(|it| it.group));
-        self.wait_until_applied(&partitions, catalog_version, deadline).await
+        self.wait_until_applied(&partitions, catalog_version, true, deadline).await
     }
 
     async fn wait_until_applied(
         &self,
         partitions: &[GroupId],
         catalog_version: u64,
+        waits_for_drops: bool,
         deadline: Instant,
     ) -> Result<()> {
         let mut confirmations = Vec::new();
@@ -203,6 +215,7 @@ impl Client {
                 partition,
                 collections: Vec::new(),
                 catalog_version,
+                waits_for_drops,
                 metadata_at: Timestamp::MAX,
             };
             confirmations
@@ -263,10 +276,12 @@ impl Client {
         else {
             return Ok(());
         };
-        self.wait_until_applied(affected_partitions, *version, deadline).await.map_err(|error| {
-            let message = format!("a partition has not confirmed a drop: {}", error.message);
-            Error { message, ..error }
-        })
+        self.wait_until_applied(affected_partitions, *version, true, deadline).await.map_err(
+            |error| {
+                let message = format!("a partition has not confirmed a drop: {}", error.message);
+                Error { message, ..error }
+            },
+        )
     }
 
     /// Looks up `TENANT/NAME`. Fails with `NotFound`.
@@ -360,11 +375,21 @@ impl Client {
     }
 
     /// Fills the name cache from the copies of the catalog on all nodes, so that a fleet that starts
-    /// together does not queue at the catalog's leader. What this misses is left to that leader.
+    /// together does not queue at the catalog's leader. A copy is used only if it has every change
+    /// that preceded the call. What this misses is left to that leader.
     async fn preload_names(&self, names: &[impl AsRef<str> + Sync]) {
+        let deadline = self.get_deadline();
         let missing =
             names.iter().map(AsRef::as_ref).filter(|name| self.shared.names.get(name).is_none());
         let missing: Vec<_> = missing.collect();
+        if missing.len() < PRELOAD_BATCH_SIZE {
+            return;
+        }
+        let Ok(ControlResponse::Collections { version, .. }) =
+            self.query_catalog(CatalogRequest::ResolveIds(Vec::new()), deadline).await
+        else {
+            return;
+        };
         for batch in missing.chunks(PRELOAD_BATCH_SIZE) {
             let topology = self.router().get_topology();
             let Some(group) =
@@ -376,10 +401,12 @@ impl Client {
             let request =
                 DataRequest::ResolveNames(batch.iter().map(|name| (*name).to_owned()).collect());
             let call = Call::new(group, Effect::Query, self.get_deadline());
-            let Ok(DataResponse::Entries(entries)) = self.call_data(call, request).await else {
+            let Ok(DataResponse::Entries { catalog_version, entries }) =
+                self.call_data(call, request).await
+            else {
                 return;
             };
-            for entry in entries.iter().flatten() {
+            for entry in entries.iter().flatten().filter(|_| catalog_version >= version) {
                 self.shared.names.adopt(entry);
             }
         }
@@ -490,6 +517,7 @@ impl Client {
                     partition,
                     collections: batch.clone(),
                     catalog_version: 0,
+                    waits_for_drops: false,
                     metadata_at,
                 };
                 let response =

@@ -43,7 +43,7 @@ const LOGGING_GRACE_PERIOD: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HoldMode {
     /// Fail with `Compacted`. The acquire also waits for a source that may still skip the timestamp,
-    /// so a hold that is granted is readable.
+    /// so a hold that is granted is readable. A timestamp far in the future is `Invalid`, as in a read.
     Exact,
     /// Hold the collection at its since, or at the end of the gap that has the timestamp.
     AtLeast,
@@ -218,9 +218,17 @@ impl ReadHold {
     /// its timestamp keeps that hold. One that is held above it fails with `Invalid`.
     pub async fn add(&self, sinces: &[(Collection, Timestamp)], mode: HoldMode) -> Result<()> {
         let (set, deadline) = (&self.0, self.0.lease.client().get_deadline());
+        if mode == HoldMode::Exact {
+            let targets = sinces.iter().map(|(collection, since)| (collection, *since)).collect();
+            set.lease.client().check_each_reachable(targets).await?;
+        }
         let mut has_unresolved_batch = set.lock_batches(deadline).await?;
-        set.send_releases(&mut has_unresolved_batch, deadline).await?;
-        let (collections, requested) = set.select_unheld(sinces)?;
+        let (collections, requested) = loop {
+            match set.select_unheld(sinces)? {
+                Some(unheld) => break unheld,
+                None => set.send_releases(&mut has_unresolved_batch, deadline).await?,
+            }
+        };
         set.resolve_earlier_batches(&mut has_unresolved_batch, deadline).await?;
         let mut acquisition = Acquisition { set, collections };
         *has_unresolved_batch = true;
@@ -378,14 +386,17 @@ impl HoldSet {
     }
 
     /// Returns the collections of `sinces` that are not held, each once, with its lowest timestamp.
+    /// Returns `None` if one has a pending release, which would undo the acquire if it came later.
     fn select_unheld(
         &self,
         sinces: &[(Collection, Timestamp)],
-    ) -> Result<(Vec<Collection>, Vec<Timestamp>)> {
+    ) -> Result<Option<(Vec<Collection>, Vec<Timestamp>)>> {
         let state = self.state.lock();
+        let released = FxHashSet::from_iter(state.pending_releases.iter().map(Collection::id));
         let mut unheld = Vec::with_capacity(sinces.len());
         for (collection, since) in sinces {
             match state.holds.get(&collection.id()) {
+                None if released.contains(&collection.id()) => return Ok(None),
                 None => unheld.push((collection.clone(), *since)),
                 Some(hold) if hold.since <= *since => {}
                 Some(hold) => {
@@ -398,7 +409,7 @@ impl HoldSet {
         }
         unheld.sort_unstable();
         unheld.dedup_by_key(|(collection, _)| collection.id());
-        Ok(unheld.into_iter().unzip())
+        Ok(Some(unheld.into_iter().unzip()))
     }
 
     /// Returns the timestamp at which each of `collections` is held.

@@ -21,12 +21,14 @@ pub enum DataRequest {
     /// Returns `Page`.
     Read(ReadRequest),
     /// Returns `Descriptions`, linearizably. Waits until the partition has applied the catalog
-    /// through `catalog_version`, so it also confirms a create, a drop or a change of retention.
+    /// through `catalog_version`, so it also confirms a create or a change of retention.
     /// The metadata is that of `metadata_at` if the leader still knows it, or else the current one.
     Describe {
         partition: GroupId,
         collections: Vec<CollectionId>,
         catalog_version: u64,
+        /// Also waits for the decision of every transaction that uses a dropped collection.
+        waits_for_drops: bool,
         metadata_at: Timestamp,
     },
     /// Returns `Holds`: a page of those on `collections`, or on every collection if it is empty.
@@ -59,8 +61,11 @@ pub enum DataResponse {
     Descriptions(Vec<Option<CollectionDescription>>),
     Holds(HoldPage),
     Reserved,
-    /// In the order requested.
-    Entries(Vec<Option<CollectionEntry>>),
+    /// In the order requested, as of `catalog_version`.
+    Entries {
+        catalog_version: u64,
+        entries: Vec<Option<CollectionEntry>>,
+    },
 }
 
 /// Identifies an attempt, so that it takes effect once however often it is sent.

@@ -124,6 +124,7 @@ async fn answer_requests_at_their_limits_and_refuse_ten_times_as_much() {
                 partition,
                 collections: repeat_id(count),
                 catalog_version: 0,
+                waits_for_drops: false,
                 metadata_at: Timestamp::MAX,
             })
         }),

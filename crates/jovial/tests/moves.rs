@@ -76,16 +76,18 @@ fn cancel_a_move_that_waits_for_a_staged_write() {
     }
 
     cluster.run(&["collection", "move", "a/also_busy", "--to", "9", "--no-wait"]);
-    let mut command = cluster.create_command(&["collection", "move", "a/busy", "--to", "9"]);
+    let mut command =
+        cluster.create_command(&["collection", "move", "a/busy", "a/idle", "--to", "9"]);
     let mover = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
     wait_until("the move to start", || {
         cluster.run(&["events"]).iter().any(|event| event.to_string().contains("a/busy"))
     });
-    cluster.run(&["collection", "move", "a/idle", "--to", "9"]);
+    wait_until("the idle table to move", || get_partition(&cluster, "a/idle") == 9);
     let lines = cluster.run(&["collection", "move", "--cancel", "a/busy", "a/also_busy"]);
     assert!(lines.iter().all(|line| line["partition"] == origin && line["moving_to"].is_null()));
     let message = String::from_utf8(mover.wait_with_output().unwrap().stderr).unwrap();
     assert!(message.contains("did not move to partition 9: cancelled"), "{message}");
+    assert!(message.contains("indeterminate"), "{message}");
 
     write(r#"{"table": "a/busy", "key": "last", "value": ""}]}"#);
     drop(input);

@@ -181,6 +181,7 @@ fn list_collection_requests(lease_token: LeaseToken, entry: &CollectionEntry) ->
             partition,
             collections: vec![collection],
             catalog_version: 0,
+            waits_for_drops: false,
             metadata_at: Timestamp::MAX,
         }),
         Request::Data(DataRequest::ListHolds {

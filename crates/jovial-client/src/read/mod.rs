@@ -6,19 +6,23 @@ mod refresh;
 mod time;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use jovial_proto::read::{QueryOptions, ReadChunk, ReadTime};
-use jovial_types::{Error, ErrorKind, KeyRange, Result, Row, Rows, Timestamp};
+use jovial_types::{CollectionKind, Error, ErrorKind, KeyRange, Result, Row, Rows, Timestamp};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 pub use self::listen::{Listen, ListenBatch, ListenOptions, ListenStart};
 use self::pager::Pager;
-use crate::{Client, Collection, HoldMode};
+use crate::backoff::retry_transient;
+use crate::{Client, Collection, HoldMode, ReadHold};
 
 /// How often a read picks a new timestamp because the previous one was compacted meanwhile.
 const MAX_TIMESTAMP_CHOICES: u32 = 3;
+/// How long a read waits for a source before it holds its targets. Sinces advance once a second.
+const MAX_UNHELD_WAIT: Duration = Duration::from_millis(500);
 
 type Page = Vec<ReadChunk>;
 
@@ -152,8 +156,8 @@ impl Client {
     /// Fails with `Compacted` below a target's since. At or above its upper, it waits for the
     /// upper, or fails with `Invalid` if the timestamp is far in the future. A dropped target fails
     /// with `NotFound`, unless `time` is `At` a timestamp that it still has. A read of more than
-    /// one page holds its targets until it ends, under the client's latest lease, or under one that
-    /// it opens.
+    /// one page, or one that waits for a source, holds its targets until it ends, under the client's
+    /// latest lease, or under one that it opens.
     pub async fn scan(&self, targets: &[ReadTarget], time: ReadTime) -> Result<Scan> {
         self.scan_with(targets, time, QueryOptions::default()).await
     }
@@ -229,16 +233,69 @@ impl Client {
         pager.advance(self, timestamp, deadline).await.map(drop)
     }
 
-    /// Fetches the first page of every partition.
     async fn start_scan(
+        &self,
+        targets: &[ReadTarget],
+        after: Option<Timestamp>,
+        time: ReadTime,
+        options: QueryOptions,
+        is_held: bool,
+        deadline: Instant,
+    ) -> Result<Scan> {
+        // While one target lags, compaction could pass the timestamp in the others.
+        let has_source = targets.iter().any(|it| it.collection.kind() == CollectionKind::Source);
+        let mut early_hold = None;
+        let hold_while_waiting = async {
+            if has_source && targets.len() > 1 && !is_held {
+                tokio::time::sleep(MAX_UNHELD_WAIT).await;
+                // A hold at the timestamp itself would keep a source's writer from skipping it.
+                let collections = list_collections(targets);
+                early_hold =
+                    Box::pin(self.hold_for_read(&collections, Timestamp::MIN, HoldMode::AtLeast))
+                        .await;
+            }
+            std::future::pending().await
+        };
+        let (timestamp, chunks, unfinished) = tokio::select! {
+            biased;
+            pages = self.fetch_first_pages(targets, after, time, options, deadline) => pages,
+            never = hold_while_waiting => never,
+        }?;
+        let later_pages = (!unfinished.is_empty()).then(|| {
+            let (sender, receiver) = mpsc::channel(1);
+            let hold_at = (!is_held && early_hold.is_none()).then_some(after.unwrap_or(timestamp));
+            let pages = self.clone().fetch_later_pages(unfinished, timestamp, hold_at, sender);
+            let task = async move {
+                let _hold = early_hold;
+                pages.await
+            };
+            (receiver, AbortOnDropHandle::new(self.router().runtime().spawn(task)))
+        });
+        Ok(Scan { timestamp, chunks, later_pages, error: None })
+    }
+
+    /// Returns `None` if the hold is refused. Each page is then still exact or refused.
+    async fn hold_for_read(
+        &self,
+        collections: &[Collection],
+        timestamp: Timestamp,
+        mode: HoldMode,
+    ) -> Option<ReadHold> {
+        let acquire = || async {
+            self.get_or_open_lease().await?.hold_all_at(collections, timestamp, mode).await
+        };
+        retry_transient(acquire).await.ok()
+    }
+
+    /// Returns the timestamp, the first page of every partition, and the pagers that have more.
+    async fn fetch_first_pages(
         &self,
         targets: &[ReadTarget],
         after: Option<Timestamp>,
         mut time: ReadTime,
         options: QueryOptions,
-        is_held: bool,
         deadline: Instant,
-    ) -> Result<Scan> {
+    ) -> Result<(Timestamp, VecDeque<ReadChunk>, Vec<Pager>)> {
         let mut unstarted = Pager::partition_targets(targets, after, options)?;
         let collections = || targets.iter().map(|target| &target.collection);
         if let Some(bound) =
@@ -281,13 +338,7 @@ impl Client {
             unfinished.extend(pagers);
         }
         unfinished.retain(|pager| !pager.is_complete_through(timestamp));
-        let later_pages = (!unfinished.is_empty()).then(|| {
-            let (sender, receiver) = mpsc::channel(1);
-            let hold_at = (!is_held).then_some(after.unwrap_or(timestamp));
-            let task = self.clone().fetch_later_pages(unfinished, timestamp, hold_at, sender);
-            (receiver, AbortOnDropHandle::new(self.router().runtime().spawn(task)))
-        });
-        Ok(Scan { timestamp, chunks, later_pages, error: None })
+        Ok((timestamp, chunks, unfinished))
     }
 
     async fn fetch_later_pages(
@@ -297,15 +348,13 @@ impl Client {
         hold_at: Option<Timestamp>,
         sender: mpsc::Sender<Result<Page>>,
     ) {
-        let collections = pagers.iter().flat_map(Pager::collections);
-        let sinces: Vec<_> =
-            collections.filter_map(|collection| Some((collection.clone(), hold_at?))).collect();
-        // Without the hold, each page is still exact or refused, so the pages do not wait for it.
+        let collections = Vec::from_iter(pagers.iter().flat_map(Pager::collections).cloned());
+        // The pages do not wait for the hold.
         let keep_hold = async {
-            let acquire = async {
-                self.get_or_open_lease().await?.acquire_holds(&sinces, HoldMode::Exact).await
+            let _hold = match hold_at {
+                Some(since) => self.hold_for_read(&collections, since, HoldMode::Exact).await,
+                None => None,
             };
-            let _hold = if sinces.is_empty() { None } else { acquire.await.ok() };
             std::future::pending().await
         };
         let fetch_pages = async {

@@ -63,20 +63,31 @@ impl Client {
         collections: impl IntoIterator<Item = &'a Collection>,
         timestamp: Timestamp,
     ) -> Result<()> {
+        let targets = collections.into_iter().map(|it| (it, timestamp)).collect();
+        self.check_each_reachable(targets).await
+    }
+
+    /// Like [`Self::check_reachable`], with a timestamp for each collection.
+    pub(crate) async fn check_each_reachable(
+        &self,
+        mut targets: Vec<(&Collection, Timestamp)>,
+    ) -> Result<()> {
         let allowed_lead = self.timeout().max(MIN_ALLOWED_LEAD);
-        if timestamp <= self.estimate_timestamp() + allowed_lead {
+        let limit = self.estimate_timestamp() + allowed_lead;
+        targets.retain(|(_, timestamp)| *timestamp > limit);
+        if targets.is_empty() {
             return Ok(());
         }
-        let collections: Vec<_> = collections.into_iter().cloned().collect();
         let present = Box::pin(self.get_timestamp()).await?;
-        if timestamp <= present + allowed_lead {
-            return Ok(());
-        }
+        targets.retain(|(_, timestamp)| *timestamp > present + allowed_lead);
+        let collections = Vec::from_iter(targets.iter().map(|(it, _)| (*it).clone()));
         let descriptions = Box::pin(self.describe_collections(&collections)).await?;
-        match collections.iter().zip(descriptions).find(|(_, state)| state.upper <= timestamp) {
+        match targets.into_iter().zip(descriptions).find(|((_, it), state)| state.upper <= *it) {
             None => Ok(()),
-            Some((collection, state)) if state.is_dropped => Err(collection.build_dropped_error()),
-            Some((collection, state)) => Err(Error::invalid(format!(
+            Some(((collection, _), state)) if state.is_dropped => {
+                Err(collection.build_dropped_error())
+            }
+            Some(((collection, timestamp), state)) => Err(Error::invalid(format!(
                 "the timestamp is in the future of {collection}; timestamps are microseconds since \
                  the Unix epoch: timestamp={timestamp}, upper={}, present={present}",
                 state.upper

@@ -31,8 +31,8 @@ impl Lease {
     /// The first snapshot may lack the last commits of other clients, which then cause a conflict.
     /// If `plan` writes nothing or fails on that snapshot, it is called again on the latest one.
     ///
-    /// Returns the commit timestamp, or the read timestamp if `plan` wrote nothing, and the value
-    /// of the last call to `plan`. An error from `plan` abandons the transaction.
+    /// Returns the commit timestamp, or the read timestamp if `plan` wrote and required nothing,
+    /// and the value of the last call to `plan`. An error from `plan` abandons the transaction.
     ///
     /// The timeout limits the repeats after conflicts. Each commit has the whole timeout to itself,
     /// so a slow `plan` does not make its outcome unknown. `plan` may outlast the retention.
@@ -78,7 +78,9 @@ impl Lease {
             let started_at = Instant::now();
             let result = monitor.run_plan(timestamp, || plan(&snapshot, &mut transaction));
             let is_slow = started_at.elapsed() >= PLAN_CHECK_INTERVAL;
-            let is_empty = transaction.rows.is_empty() && transaction.metadata_versions.is_empty();
+            let is_empty = transaction.rows.is_empty()
+                && transaction.preconditions.is_empty()
+                && transaction.metadata_versions.is_empty();
             // Only a precondition would show that the snapshot was current.
             if !is_latest && (is_empty || result.is_err()) {
                 (deadline, previous) = (deadline + started_at.elapsed(), Some(snapshot));

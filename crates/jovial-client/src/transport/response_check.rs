@@ -37,7 +37,7 @@ fn is_data_consistent(request: &DataRequest, response: &DataResponse) -> bool {
             // A response ends early if the metadata is large.
             descriptions.len() <= collections.len()
         }
-        (DataRequest::ResolveNames(names), DataResponse::Entries(entries)) => {
+        (DataRequest::ResolveNames(names), DataResponse::Entries { entries, .. }) => {
             entries.len() == names.len()
         }
         (
@@ -59,7 +59,8 @@ mod tests {
     fn refuse_wrong_entry_count() {
         let request = Request::Data(DataRequest::ResolveNames(vec!["a/t".into()]));
         for entry_count in 0..3 {
-            let response = Response::Data(DataResponse::Entries(vec![None; entry_count]));
+            let entries = vec![None; entry_count];
+            let response = Response::Data(DataResponse::Entries { catalog_version: 1, entries });
             assert_eq!(check_response(&request, &response).is_ok(), entry_count == 1);
         }
     }

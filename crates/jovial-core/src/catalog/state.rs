@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use jovial_proto::control::{
     Bootstrap, CatalogMutation, ClusterSecret, CollectionChanges, CollectionEntry, ControlResponse,
-    EventKind, IdempotencyToken, MAX_CATALOG_BATCH, TenantEntry, Topology, get_token_outcome_count,
+    EventKind, IdempotencyToken, MAX_CATALOG_BATCH, NewCollection, TenantEntry, Topology,
+    get_token_outcome_count,
 };
 use jovial_types::{CollectionId, Error, ErrorKind, GroupId, NodeId, Result, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -314,17 +315,15 @@ impl CatalogState {
         Ok(match mutation {
             CatalogMutation::CreateCollections { collections, .. }
             | CatalogMutation::CreateHiddenCollections(collections) => {
-                let created = created.filter_map(|id| get_entry(&CollectionId(id)));
-                let created: BTreeMap<&str, _> =
-                    created.map(|entry| (&*entry.name, entry)).collect();
-                let entries = collections.iter().map(|new| {
-                    let entry = created.get(&*new.name).copied();
-                    entry.or_else(|| self.view.find_collection(&new.name))
-                });
+                let entries = self.find_created(collections, created).ok_or_else(|| {
+                    let message = "an earlier send of this creation took effect, and one of its \
+                                   collections has been dropped since";
+                    Error::new(ErrorKind::Indeterminate, message)
+                })?;
                 let names = BTreeSet::from_iter(collections.iter().map(|new| &*new.name));
                 let dropped = names.into_iter().flat_map(|it| self.view.iter_dropped(it.into()));
-                let partitions = list_partitions(entries.clone().flatten().chain(dropped));
-                self.describe_entries(entries, partitions)
+                let partitions = list_partitions(entries.iter().copied().chain(dropped));
+                self.describe_entries(entries.into_iter().map(Some), partitions)
             }
             CatalogMutation::DropCollections(collections)
             | CatalogMutation::CancelMoves(collections)
@@ -341,6 +340,23 @@ impl CatalogState {
             | CatalogMutation::DrainNode { .. }
             | CatalogMutation::RemoveNode { .. } => ControlResponse::Done,
         })
+    }
+
+    /// Returns the entry of each of `collections` after a creation that issued the ids `created`, or
+    /// `None` if one is gone. The successor of a created collection belongs to another caller.
+    fn find_created(
+        &self,
+        collections: &[NewCollection],
+        created: Range<u32>,
+    ) -> Option<Vec<&CollectionEntry>> {
+        let created = created.map(|id| self.view.get_collection(CollectionId(id)));
+        let created: BTreeMap<&str, _> =
+            created.map(|entry| entry.map(|it| (&*it.name, it))).collect::<Option<_>>()?;
+        let find_entry = |new: &NewCollection| {
+            let entry = created.get(&*new.name).copied();
+            entry.or_else(|| self.view.find_collection(&new.name)).filter(|it| it.kind == new.kind)
+        };
+        collections.iter().map(find_entry).collect()
     }
 
     pub(super) fn describe_entries<'a>(

@@ -123,6 +123,19 @@ fn apply_a_retried_mutation_once() {
 }
 
 #[test]
+fn answer_a_retried_creation_with_no_other_collection() {
+    for allow_existing in [false, true] {
+        let mut catalog = TestCatalog::with_zones(&[""]);
+        let mutation = create_mutation(&["t/a", "t/b"], allow_existing);
+        let created = get_entries(catalog.mutate(mutation.clone()).unwrap());
+        catalog.drop_and_remove(created[0].id);
+        assert_eq!(catalog.resend(1, mutation.clone()).unwrap_err().kind, ErrorKind::Indeterminate);
+        catalog.create(&["t/a"]).unwrap();
+        assert_eq!(catalog.resend(1, mutation).unwrap_err().kind, ErrorKind::Indeterminate);
+    }
+}
+
+#[test]
 fn create_all_collections_or_none() {
     let mut catalog = TestCatalog::with_zones(&[""]);
     let existing = catalog.create(&["t/a"]).unwrap();

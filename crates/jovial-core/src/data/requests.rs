@@ -9,7 +9,7 @@ use jovial_proto::{Rejection, hops};
 use jovial_types::{Error, GroupId, NodeId, Timestamp};
 
 use super::floor_queue::Waiter;
-use super::leader::{Leader, Responder, StateLimits};
+use super::leader::{DescriptionQuery, Leader, Responder, StateLimits};
 use super::outbox::Outgoing;
 use super::validation::validate_share;
 use super::{
@@ -312,10 +312,15 @@ impl DataPlane {
                 self.outbox.send_when_published(now.monotonic, floor, reply);
             }
             DataRequest::ResolveNames(names) => {
-                let entries =
-                    names.iter().map(|name| self.link.catalog().find_collection(name).cloned());
-                self.outbox
-                    .send(Outgoing::Reply(caller, Ok(DataResponse::Entries(entries.collect()))));
+                let catalog = self.link.catalog();
+                // A recovering catalog may list collections that their partitions have dropped.
+                let is_usable = catalog.recovery_version().is_none();
+                let find_entry =
+                    |name: &String| catalog.find_collection(name).filter(|_| is_usable).cloned();
+                let entries = names.iter().map(find_entry).collect();
+                let response =
+                    DataResponse::Entries { catalog_version: catalog.version(), entries };
+                self.outbox.send(Outgoing::Reply(caller, Ok(response)));
             }
             DataRequest::Commit { attempt, mut parts } => {
                 let part = parts.swap_remove(0);
@@ -334,10 +339,12 @@ impl DataPlane {
             }
             DataRequest::Mutate { partition, attempt, mutation } => {
                 let is_deferred = self.deferral.deferred_callers.remove(&caller);
+                let may_skip_log = matches!(&mutation, Mutation::DowngradeHoldsUnlogged { sinces, .. }
+                    if self.partitions.get(&partition).is_some_and(|it| it.state.is_below_source_uppers(sinces)));
                 let leader = self.get_leader(partition)?;
                 let is_awaited = matches!(&mutation, Mutation::Append(append) if leader.reads.has_parked_on(append.collection));
                 let (command, responder) = match mutation {
-                    Mutation::DowngradeHoldsUnlogged { hold, sinces } => (
+                    Mutation::DowngradeHoldsUnlogged { hold, sinces } if may_skip_log => (
                         Command::AdmitDowngrade(attempt),
                         Responder::Downgrade(caller, (attempt.lease_token.lease, hold), sinces),
                     ),
@@ -362,13 +369,15 @@ impl DataPlane {
                 let reads = &mut self.get_leader(partition)?.reads;
                 reads.add_writer(now.monotonic, caller, source, above, max_wait);
             }
-            DataRequest::Describe { partition, collections, catalog_version, metadata_at } => {
-                self.get_leader(partition)?.catalog_sync.describe_at(
-                    catalog_version,
-                    caller,
-                    collections,
-                    metadata_at,
-                );
+            DataRequest::Describe {
+                partition,
+                collections,
+                catalog_version,
+                waits_for_drops,
+                metadata_at,
+            } => {
+                let query = DescriptionQuery { caller, collections, waits_for_drops, metadata_at };
+                self.get_leader(partition)?.catalog_sync.describe_at(catalog_version, query);
             }
             DataRequest::ListHolds { partition, collections, after } => {
                 let responder = Responder::Holds(caller, collections, after);

@@ -188,6 +188,7 @@ mod tests {
             partition: GroupId(2),
             collections,
             catalog_version: 0,
+            waits_for_drops: false,
             metadata_at: jovial_types::Timestamp::MAX,
         };
         let fill_share = |connection_key| {

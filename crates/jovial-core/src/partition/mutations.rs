@@ -47,6 +47,16 @@ impl Partition {
         }
     }
 
+    /// Returns whether no gap can cover one of `sinces`. Only such a downgrade may stay out of the
+    /// log, because every replica checks a gap against the holds.
+    pub fn is_below_source_uppers(&self, sinces: &CollectionTimes) -> bool {
+        sinces.iter().all(|(collection, since)| {
+            self.collections.get(collection).is_some_and(|state| {
+                state.kind == CollectionKind::Table || *since < state.source_upper
+            })
+        })
+    }
+
     /// Applies an admitted downgrade to this replica alone. The replicated state does not change.
     pub fn downgrade_unlogged(&mut self, id: HoldSetId, sinces: &CollectionTimes) -> Outcome {
         self.downgrade_holds(id, sinces, Durability::Unlogged)

@@ -8,7 +8,7 @@ use jovial_types::{CollectionId, CollectionKind, ErrorKind, GroupId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::attempts::AttemptResult;
-use super::undecided::{Undecided, iter_written};
+use super::undecided::{Undecided, iter_used, iter_written};
 use super::{
     Applied, Collection, Decision, Effect, Partition, RangeSet, Rules, Transaction, TransactionId,
     Vote, refuse,
@@ -259,6 +259,15 @@ impl Partition {
         of_lease
             .flat_map(|(_, undecided)| &undecided.transaction.part.staged_writes)
             .any(|(_, staged)| staged.stage == stage.stage)
+    }
+
+    /// Iterates over the undecided transactions, each with every dropped collection that it uses.
+    pub fn iter_undecided_on_dropped(&self) -> impl Iterator<Item = (TransactionId, CollectionId)> {
+        let is_dropped =
+            |id: &CollectionId| self.collections.get(id).is_some_and(Collection::is_dropped);
+        self.undecided().iter().flat_map(move |(id, undecided)| {
+            iter_used(&undecided.transaction.part).filter(is_dropped).map(|it| (*id, it))
+        })
     }
 
     /// Returns whether an undecided transaction writes or guards `collection`.

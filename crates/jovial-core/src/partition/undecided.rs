@@ -42,6 +42,12 @@ pub fn iter_written(part: &TransactionPart) -> impl Iterator<Item = CollectionId
     part.writes.iter().map(|(collection, _)| *collection).chain(staged)
 }
 
+/// Iterates over the collections that `part` writes or guards.
+pub fn iter_used(part: &TransactionPart) -> impl Iterator<Item = CollectionId> {
+    let read = part.preconditions.iter().map(|read| read.collection);
+    iter_written(part).chain(read).chain(part.metadata_versions.iter().map(|(id, _)| *id))
+}
+
 impl UndecidedTable {
     pub fn transactions(&self) -> &BTreeMap<TransactionId, Undecided> {
         &self.transactions

@@ -1,3 +1,4 @@
+use futures::FutureExt;
 use jovial_client::HoldMode;
 use jovial_cluster::Signal;
 
@@ -173,4 +174,52 @@ async fn grant_hold_on_new_source_only_at_readable_timestamp() {
     let (timestamp, _hold) = freshest.unwrap();
     assert_eq!(timestamp, readable_from);
     assert_eq!(fixture.read_keys(&collections[1], ReadTime::At(timestamp)).await.unwrap(), ["row"]);
+}
+
+#[tokio::test]
+async fn keep_hold_that_is_added_while_its_release_is_pending() {
+    let fixture = Fixture::start().await;
+    let tables = [fixture.create_table("a/first").await, fixture.create_table("a/second").await];
+    let (timestamp, hold) = fixture.lease.hold_timestamp(&tables, ReadTime::Latest).await.unwrap();
+    let sinces = tables.clone().map(|table| (table, timestamp));
+    // Each removal is polled once, so its release stays pending. The add sends the first release,
+    // and the second removal comes while it waits for the answer.
+    assert!(hold.remove(&tables[..1]).now_or_never().is_none());
+    let mut add = std::pin::pin!(hold.add(&sinces, HoldMode::Exact));
+    assert!(add.as_mut().now_or_never().is_none());
+    assert!(hold.remove(&tables[1..]).now_or_never().is_none());
+    add.await.unwrap();
+    hold.flush().await.unwrap();
+    assert_eq!((hold.list_sinces().len(), fixture.count_holds().await), (2, 2));
+}
+
+#[tokio::test]
+async fn refuse_exact_hold_in_far_future() {
+    let fixture = Fixture::start().await;
+    let table = fixture.create_table("a/table").await;
+    let nanoseconds = Timestamp(fixture.client.get_timestamp().await.unwrap().0 * 1000);
+    let result = fixture.lease.acquire_holds(&[(table, nanoseconds)], HoldMode::Exact).await;
+    assert_error_kind(result, ErrorKind::Invalid);
+}
+
+#[tokio::test]
+async fn check_gap_against_latest_downgrade() {
+    let fixture = Fixture::start().await;
+    for (downgrades, is_refused) in [([7, 20], true), ([15, 40], false)] {
+        let spec = CollectionSpec::source(format!("a/{is_refused}")).with_retention(10 * TIMEOUT);
+        let source = fixture.create(spec).await;
+        let writer = fixture.lease.open_writer(&source).await.unwrap();
+        writer.compare_and_append(Timestamp::MIN, Timestamp(10), Vec::new()).await.unwrap();
+        let sinces = [(source.clone(), Timestamp(5))];
+        let hold = fixture.lease.acquire_holds(&sinces, HoldMode::Exact).await.unwrap();
+        for since in downgrades {
+            hold.downgrade(&source, Timestamp(since));
+            hold.flush().await.unwrap();
+        }
+        let mut append = writer.begin_append();
+        append.set_readable_from(Timestamp(25));
+        let result = append.compare_and_append(Timestamp(10), Timestamp(50)).await;
+        let error_kind = result.err().map(|error| jovial_client::Error::from(error).kind);
+        assert_eq!(error_kind, is_refused.then_some(ErrorKind::Conflict));
+    }
 }

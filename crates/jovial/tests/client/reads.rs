@@ -286,3 +286,20 @@ async fn end_listen_of_fenced_lease() {
     within_timeout(async { while listen.next_batch().await.is_ok() {} }).await;
     assert_error_kind(listen.next_batch().await, ErrorKind::Fenced);
 }
+
+#[tokio::test]
+async fn hold_targets_while_read_waits_for_source() {
+    let fixture = Fixture::start().await;
+    let source = fixture.create(CollectionSpec::source("a/source")).await;
+    let specs = ["a/table", "a/unread"].map(CollectionSpec::table);
+    let tables = fixture.client.create_collections(&specs).await.unwrap();
+    let writer = fixture.lease.open_writer(&source).await.unwrap();
+    let timestamp = commit_key(&fixture.lease, &[&tables[0]], "key").await.unwrap();
+    let advance_source = async {
+        fixture.wait_until_since_above(&tables[1], timestamp).await;
+        Ok(writer.compare_and_append(Timestamp::MIN, timestamp.next(), Vec::new()).await?)
+    };
+    let targets = [ReadTarget::all(&tables[0]), ReadTarget::all(&source)];
+    let read = fixture.client.read(&targets, ReadTime::At(timestamp));
+    assert_eq!(tokio::try_join!(read, advance_source).unwrap().0.rows(0).count(), 1);
+}

@@ -258,3 +258,18 @@ async fn evict_stale_name_after_staged_commit_and_change_of_kind() {
         commit_staged_rows(&fixture.lease, &new).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn check_precondition_of_plan_that_writes_nothing() {
+    let fixture = Fixture::start().await;
+    let [read, guarded] = fixture.create_separate_tables().await;
+    let written_at = commit_key(&fixture.lease, &[&guarded], "key").await.unwrap();
+    let targets = [ReadTarget::all(&read)];
+    let mut read_timestamps = vec![written_at, written_at.previous(), written_at.previous()];
+    let plan = fixture.lease.read_then_write(&targets, |_, transaction| {
+        let read_timestamp = read_timestamps.pop().unwrap_or(written_at);
+        transaction.require_unchanged(&guarded, KeyRange::all(), read_timestamp);
+        Ok(read_timestamp)
+    });
+    assert_eq!(plan.await.unwrap().1, written_at);
+}

@@ -102,6 +102,7 @@ fn list_requests(
             partition,
             collections: collections.clone(),
             catalog_version: 1,
+            waits_for_drops: true,
             metadata_at: Timestamp::MAX,
         },
         DataRequest::ListHolds { partition, collections: collections.clone(), after: None },

@@ -1,10 +1,11 @@
 //! Logs the catalog's changes to a partition, and reports what the partition has finished.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use jovial_proto::control::CollectionEntry;
 use jovial_types::{CollectionId, GroupId, Timestamp};
 
+use super::DescriptionQuery;
 use super::proposals::{Proposals, Responder};
 use crate::Caller;
 use crate::catalog::CatalogView;
@@ -40,21 +41,18 @@ pub struct CatalogSync {
     /// The collections that the partition will have after the submitted commands.
     assigned: BTreeSet<CollectionId>,
     /// `Describe` requests, each with the catalog version that it waits for.
-    waiting: Vec<(u64, Caller, Vec<CollectionId>, Timestamp)>,
-    pub removed: BTreeSet<CollectionId>,
+    waiting: Vec<(u64, DescriptionQuery)>,
+    /// Each removed collection, with a closed timestamp that is above its drop.
+    pub removed: BTreeMap<CollectionId, Timestamp>,
+    /// The published timestamp at the leader's latest poll.
+    pub published: Timestamp,
     /// The version of the latest `FenceCatalog` that was submitted.
     fenced_version: u64,
 }
 
 impl CatalogSync {
-    pub fn describe_at(
-        &mut self,
-        version: u64,
-        caller: Caller,
-        collections: Vec<CollectionId>,
-        metadata_at: Timestamp,
-    ) {
-        self.waiting.push((version, caller, collections, metadata_at));
+    pub fn describe_at(&mut self, version: u64, query: DescriptionQuery) {
+        self.waiting.push((version, query));
     }
 
     pub fn follow_catalog(
@@ -74,16 +72,15 @@ impl CatalogSync {
             if std::mem::replace(&mut self.fenced_version, version) != version {
                 proposals.submit_after_floor(Command::FenceCatalog { version });
             }
-            (self.version, self.removed) = (None, BTreeSet::new());
+            (self.version, self.removed) = (None, BTreeMap::new());
             0
         } else {
             self.submit_changes(id, partition, catalog, changes, proposals);
             catalog.version()
         };
-        for (_, caller, collections, metadata_at) in
-            self.waiting.extract_if(.., |(version, ..)| *version <= submitted_version)
+        for (_, query) in self.waiting.extract_if(.., |(version, ..)| *version <= submitted_version)
         {
-            proposals.submit_barrier(Responder::Descriptions(caller, collections, metadata_at));
+            proposals.submit_barrier(Responder::Descriptions(query));
         }
     }
 
@@ -134,22 +131,29 @@ impl CatalogSync {
     }
 
     /// Returns what the partition `id` has done and `catalog` does not reflect yet.
+    ///
+    /// The catalog takes a reported drop as final, and lets its name be created again. So a drop is
+    /// reported only when no transaction can commit on the collection, and every later floor is above it.
     pub fn build_report(
         &mut self,
         id: GroupId,
         partition: &Partition,
         catalog: &CatalogView,
     ) -> CollectionReport {
-        self.removed.retain(|collection| catalog.get_collection(*collection).is_some());
+        self.removed.retain(|collection, _| catalog.get_collection(*collection).is_some());
         let incoming = catalog.iter_moving().filter(|entry| entry.moving_to == Some(id));
         let moves = incoming.map(|entry| (entry.id, entry.move_count));
-        let dropped = partition.collections().iter().filter(|(_, state)| state.is_dropped());
+        let in_use = BTreeSet::from_iter(partition.iter_undecided_on_dropped().map(|(_, it)| it));
+        let dropped = partition.collections().iter().filter(|(collection, state)| {
+            state.dropped_at.is_some_and(|it| it < self.published) && !in_use.contains(*collection)
+        });
+        let removed = self.removed.iter().filter(|(_, closed)| **closed <= self.published);
         let fenced_version =
             catalog.recovery_version().filter(|it| *it == partition.catalog_version());
         CollectionReport {
             catalog_version: partition.catalog_version(),
             dropped: dropped.map(|(collection, _)| *collection).collect(),
-            removed: self.removed.iter().copied().collect(),
+            removed: removed.map(|(collection, _)| *collection).collect(),
             imported: moves.filter(|(it, move_id)| partition.has_imported(*it, *move_id)).collect(),
             failed_moves: partition.failed_moves().clone(),
             copies: fenced_version.map(|_| partition.list_copies()),
@@ -158,6 +162,6 @@ impl CatalogSync {
 
     /// Removes and returns the callers that still wait for the catalog.
     pub fn take_waiting_callers(&mut self) -> impl Iterator<Item = Caller> {
-        self.waiting.drain(..).map(|(_, caller, ..)| caller)
+        self.waiting.drain(..).map(|(_, query)| query.caller)
     }
 }

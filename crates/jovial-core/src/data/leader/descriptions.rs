@@ -2,6 +2,7 @@
 //!
 //! Any node may have released a transaction that is still undecided here, and announced an upper
 //! above its proposal. So a query waits for those that were undecided when its barrier was applied.
+//! A query that confirms a drop waits in the same way for those that use a dropped collection.
 
 use std::time::Duration;
 
@@ -17,6 +18,15 @@ use crate::{Caller, Monotonic};
 /// Longer than the recovery of a transaction whose participants are available.
 const DECISION_TIMEOUT: Duration = Duration::from_millis(800);
 
+/// The caller and the fields of a `DataRequest::Describe`.
+#[derive(Debug)]
+pub struct DescriptionQuery {
+    pub caller: Caller,
+    pub collections: Vec<CollectionId>,
+    pub waits_for_drops: bool,
+    pub metadata_at: Timestamp,
+}
+
 #[derive(Debug)]
 struct WaitingQuery {
     caller: Caller,
@@ -31,18 +41,15 @@ struct WaitingQuery {
 pub struct WaitingDescriptions(Vec<WaitingQuery>);
 
 impl WaitingDescriptions {
-    pub fn add_query(
-        &mut self,
-        now: Monotonic,
-        partition: &Partition,
-        caller: Caller,
-        collections: Vec<CollectionId>,
-        metadata_at: Timestamp,
-    ) {
+    pub fn add_query(&mut self, now: Monotonic, partition: &Partition, query: DescriptionQuery) {
+        let DescriptionQuery { caller, collections, waits_for_drops, metadata_at } = query;
         let list_writers = |&table: &CollectionId| {
             partition.iter_undecided_writers(table).map(move |id| (id, table))
         };
-        let undecided = collections.iter().flat_map(list_writers).collect();
+        let mut undecided = Vec::from_iter(collections.iter().flat_map(list_writers));
+        if waits_for_drops {
+            undecided.extend(partition.iter_undecided_on_dropped());
+        }
         self.0.push(WaitingQuery {
             caller,
             collections,

@@ -16,6 +16,7 @@ use jovial_types::{CollectionId, GroupId, NodeId, Timestamp};
 use rustc_hash::FxHashMap;
 
 use self::catalog_sync::CatalogSync;
+pub use self::descriptions::DescriptionQuery;
 pub use self::moves::Exports;
 use self::moves::Imports;
 use self::proposals::Proposals;
@@ -66,6 +67,8 @@ pub struct Leader {
     last_report: PartitionReport,
     /// A move or a removal has finished, so the catalog should be told at once.
     pub has_finished_work: bool,
+    /// The catalog should be told again when this is published, since the report of a drop waits for that.
+    report_timestamp: Option<Timestamp>,
 }
 
 impl Leader {
@@ -85,6 +88,7 @@ impl Leader {
             load_counted_from: now,
             last_report: PartitionReport::default(),
             has_finished_work: false,
+            report_timestamp: None,
         }
     }
 
@@ -117,10 +121,13 @@ impl Leader {
                 self.reads.wake_readers(collection);
             }
             Effect::Removed(collection) => {
-                self.has_finished_work |= self.catalog_sync.removed.insert(collection)
+                self.catalog_sync.removed.entry(collection).or_insert(partition.closed());
+                self.report_timestamp = Some(partition.closed());
             }
             Effect::Arrived => self.proposals.recent_writes.forget_through(partition.closed()),
-            Effect::ReportChanged => self.has_finished_work = true,
+            Effect::ReportChanged => {
+                (self.has_finished_work, self.report_timestamp) = (true, Some(partition.closed()))
+            }
             Effect::Decided => self.proposals.retry_blocked(),
             Effect::SincesAdvanced | Effect::Storage(_) => {}
         }
@@ -141,6 +148,10 @@ impl Leader {
                 self.reads.serve_reads(context, self.id, partition, version, closed);
             self.proposals.close_timestamp(required_closed);
         }
+        self.catalog_sync.published = context.published;
+        self.has_finished_work |=
+            self.report_timestamp.take_if(|it| *it <= context.published).is_some();
+        self.proposals.close_timestamp(self.report_timestamp.unwrap_or_default());
         let description_deadline = self.proposals.descriptions.answer_queries(context, partition);
         if context.now >= self.next_maintenance_at {
             self.next_maintenance_at = context.now + MAINTENANCE_INTERVAL;

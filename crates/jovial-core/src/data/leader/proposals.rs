@@ -10,7 +10,7 @@ use jovial_types::{CollectionId, Error, ErrorKind, GroupId, NodeId, Timestamp};
 
 use super::Context;
 use super::closing::{CLOSING_MARGIN, StartBarrier, get_revealed_closed};
-use super::descriptions::WaitingDescriptions;
+use super::descriptions::{DescriptionQuery, WaitingDescriptions};
 use crate::data::PartitionResponse;
 use crate::data::outbox::{Outbox, Outgoing};
 use crate::partition::{
@@ -37,7 +37,7 @@ pub enum Responder {
     Downgrade(Caller, HoldSetId, CollectionTimes),
     Vote(NodeId, TransactionId),
     Decision(NodeId, TransactionId),
-    Descriptions(Caller, Vec<CollectionId>, Timestamp),
+    Descriptions(DescriptionQuery),
     Holds(Caller, Vec<CollectionId>, Option<HoldSetId>),
     Reserved(Caller),
 }
@@ -88,7 +88,7 @@ impl Responder {
             }
             Self::Outcome(caller)
             | Self::Downgrade(caller, ..)
-            | Self::Descriptions(caller, ..)
+            | Self::Descriptions(DescriptionQuery { caller, .. })
             | Self::Holds(caller, ..)
             | Self::Reserved(caller) => {
                 outbox.reject(caller, Rejection::NotLeader { group: partition, leader });
@@ -503,14 +503,8 @@ impl Proposals {
                     responder,
                     ignores_reservations: true,
                 });
-            } else if let Responder::Descriptions(caller, collections, metadata_at) = responder {
-                self.descriptions.add_query(
-                    context.now,
-                    partition,
-                    caller,
-                    collections,
-                    metadata_at,
-                );
+            } else if let Responder::Descriptions(query) = responder {
+                self.descriptions.add_query(context.now, partition, query);
             } else if let Some(answer) = responder.build_answer(id, partition, applied) {
                 context.outbox.send_when_published(context.now, partition.closed(), answer);
             }
@@ -521,10 +515,7 @@ impl Proposals {
         let waiting = self.queue.into_iter().chain(self.deferred).chain(self.awaiting_decision);
         let (callers, writers) = self.reservations.into_waiters();
         let turns = writers.chain(callers.map(Responder::Reserved));
-        let queries = self
-            .descriptions
-            .into_callers()
-            .map(|it| Responder::Descriptions(it, Vec::new(), Timestamp::MAX));
+        let queries = self.descriptions.into_callers().map(Responder::Outcome);
         let barriers =
             self.awaiting_floor.into_iter().map(|(.., responder)| responder).chain(queries);
         for responder in waiting.map(|proposal| proposal.responder).chain(turns).chain(barriers) {

@@ -52,18 +52,26 @@ pub async fn move_collections(client: &Client, output: Output, arguments: MoveAr
         entries = client.get_catalog_entries(&ids).await.map_err(report_unknown)?;
     }
     print_placements(output, &entries)?;
-    for (collection, entry) in collections.iter().zip(&entries) {
-        let Some(entry) = entry.as_ref().filter(|entry| !entry.is_dropped) else {
-            bail!(Error::new(ErrorKind::NotFound, format!("collection {collection} was dropped")));
-        };
-        if entry.partition != partition && entry.moving_to != Some(partition) {
-            let reason = find_reason(client, collection).await;
-            let reason = reason.as_deref().unwrap_or("see `jovial events`");
-            let message = format!("{collection} did not move to partition {partition}: {reason}");
-            bail!(Error::new(ErrorKind::Conflict, message));
-        }
+    let has_succeeded = |entry: &Option<CollectionEntry>| {
+        let is_placed =
+            |it: &CollectionEntry| it.partition == partition || it.moving_to == Some(partition);
+        entry.as_ref().is_some_and(|it| !it.is_dropped && is_placed(it))
+    };
+    let Some(index) = entries.iter().position(|entry| !has_succeeded(entry)) else { return Ok(()) };
+    let collection = &collections[index];
+    let mut error = if entries[index].as_ref().is_none_or(|entry| entry.is_dropped) {
+        Error::new(ErrorKind::NotFound, format!("collection {collection} was dropped"))
+    } else {
+        let reason = find_reason(client, collection).await;
+        let reason = reason.as_deref().unwrap_or("see `jovial events`");
+        let message = format!("{collection} did not move to partition {partition}: {reason}");
+        Error::new(ErrorKind::Conflict, message)
+    };
+    if entries.iter().any(has_succeeded) {
+        let message = format!("only some of the collections have moved: {}", error.message);
+        error = Error::new(ErrorKind::Indeterminate, message);
     }
-    Ok(())
+    bail!(error)
 }
 
 /// Returns the event that cancelled or abandoned the latest move of `collection`.
