@@ -23,9 +23,12 @@ const REQUIRED_FIELDS: &[(&str, &[&str])] = &[
 ];
 
 /// The optional fields for which `null` is refused, since their absence changes what is written
-/// or checked.
+/// or checked. They are omitted when they are absent.
 const NON_NULL_FIELDS: &[&str] =
-    &["diff", "key", "idempotency_key", "attempt_id", "history_version"];
+    &["diff", "key", "attempt_id", "history_version", "is_timestamp_inexact"];
+
+/// The field for which `""` is refused: protobuf would take an unset variable for no key.
+const NON_EMPTY_FIELD: &str = "jovial.v1.CommitRequest.idempotency_key";
 
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed={PROTO_DIRECTORY}");
@@ -57,7 +60,9 @@ fn list_serde_options(field: &FieldDescriptor) -> Vec<String> {
     });
     let is_non_null = field.supports_presence() && NON_NULL_FIELDS.contains(&field.name());
     let is_row_batch = field.kind().as_message().is_some_and(|kind| kind.name() == "RowBatch");
+    let is_non_empty = field.full_name() == NON_EMPTY_FIELD;
     let module = match field.kind() {
+        _ if is_non_empty => Some("idempotency_key".to_owned()),
         Kind::Bytes if field.is_list() => Some("text_list".to_owned()),
         Kind::Bytes if is_non_null => Some("non_null_text".to_owned()),
         Kind::Bytes if field.supports_presence() => Some("optional_text".to_owned()),
@@ -68,6 +73,7 @@ fn list_serde_options(field: &FieldDescriptor) -> Vec<String> {
     let options = [
         (!is_required).then(|| "default".to_owned()),
         is_non_null.then(|| r#"skip_serializing_if = "Option::is_none""#.to_owned()),
+        is_non_empty.then(|| r#"skip_serializing_if = "String::is_empty""#.to_owned()),
         is_row_batch.then(|| r#"skip_serializing_if = "Vec::is_empty""#.to_owned()),
         module.map(|module| format!(r#"with = "crate::json::{module}""#)),
     ];

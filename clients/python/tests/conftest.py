@@ -8,8 +8,9 @@ import signal
 import socket
 import subprocess
 import tempfile
+import time
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -21,6 +22,7 @@ REPOSITORY = Path(__file__).resolve().parents[3]
 BINARY = Path(os.environ.get("JOVIAL_BINARY", REPOSITORY / "target/debug/jovial")).resolve()
 STORE_COUNT = 3
 SESSION_COUNT = 2
+WAIT_TIMEOUT_SECS = 90
 
 
 @dataclass(frozen=True)
@@ -33,6 +35,13 @@ class Cluster:
         processes = json.loads((self.directory / "cluster.json").read_text())["processes"]
         (pid,) = [entry["pid"] for entry in processes if entry["address"] == self.sessions[index]]
         os.kill(pid, signal_number)
+
+
+def wait_until(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + WAIT_TIMEOUT_SECS
+    while not condition():
+        assert time.monotonic() < deadline, f"timed out: condition={condition}"
+        time.sleep(0.1)
 
 
 def find_free_ports(count: int) -> int:

@@ -1,15 +1,18 @@
 """The client against a live cluster."""
 
 import signal
+import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+import grpc
 import pytest
-from conftest import Cluster, start_cluster
+from conftest import BINARY, Cluster, start_cluster, wait_until
 
 import jovial
+from jovial.v1 import session_pb2 as api
 
 LARGE_ROW_COUNT = 10_000
 LARGE_VALUE = bytes(1000)
@@ -257,3 +260,44 @@ def test_continue_through_second_session(signal_number: signal.Signals) -> None:
         if signal_number == signal.SIGSTOP:
             cluster.signal_session(0, signal.SIGCONT)
         assert [(update.key, update.diff) for update in updates] == [(b"before", 1), (b"after", 1)]
+
+
+def test_answer_call_beside_most_listens() -> None:
+    with start_cluster() as cluster, jovial.Client(cluster.sessions[0]) as client:
+        client.create_collections("a/table")
+        listens = [client.listen("a/table") for _ in range(1024)]
+        for batches in listens:
+            next(batches)
+        assert client.describe_collection("a/table").name == "a/table"
+
+
+def test_answer_call_beside_throttled_streams(cluster: Cluster, table: str) -> None:
+    command = [str(BINARY), "tenant", "set-quota", table.partition("/")[0], "--write-rate", "1KiB"]
+    subprocess.check_call([*command, "--store", ",".join(cluster.store)])
+    request = api.CommitStreamRequest()
+    request.part.writes.add(table=table, value=bytes(500_000))
+    sent_counts = [0] * 4
+
+    def generate_requests(index: int) -> Iterator[api.CommitStreamRequest]:
+        while True:
+            sent_counts[index] += 1
+            yield request
+
+    def are_streams_blocked() -> bool:
+        previous_counts = list(sent_counts)
+        time.sleep(0.5)
+        return all(previous_counts) and sent_counts == previous_counts
+
+    with grpc.insecure_channel(cluster.sessions[0]) as channel:
+        method: Any = channel.stream_unary(
+            "/jovial.v1.Session/CommitStream", api.CommitStreamRequest.SerializeToString
+        )
+        streams = [method.future(generate_requests(index)) for index in range(len(sent_counts))]
+        wait_until(are_streams_blocked)
+        # Its request is larger than any room that the streams could have left in a shared window.
+        method = channel.unary_unary("/jovial.v1.Session/DescribeCollection")
+        with pytest.raises(grpc.RpcError) as failure:
+            method(api.DescribeCollectionRequest(name="n" * (2 << 20)).SerializeToString(), 8)
+        assert failure.value.code() == grpc.StatusCode.INVALID_ARGUMENT
+        for stream in streams:
+            stream.cancel()

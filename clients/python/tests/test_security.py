@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import resource
+import signal
 import ssl
 import subprocess
 import time
@@ -11,7 +12,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
-from conftest import BINARY, Cluster, start_cluster
+from conftest import BINARY, Cluster, find_free_ports, start_cluster, wait_until
 
 import jovial
 
@@ -153,3 +154,38 @@ def test_tenant_drops_view_through_session(tenant_client: jovial.Client) -> None
     tenant_client.drop_view("own/temporary")
     with pytest.raises(jovial.NotFoundError):
         tenant_client.drop_view("own/temporary")
+
+
+@pytest.mark.parametrize("role", ["worker", "controller:c1", "store"])
+def test_deny_service_role_every_call(secure_cluster: Cluster, tmp_path: Path, role: str) -> None:
+    directory = issue_credential(secure_cluster, role, tmp_path)
+    command = ["curl", "-s", "--cacert", f"{directory}/ca.crt", "--cert", f"{directory}/tls.crt"]
+    command += ["--key", f"{directory}/tls.key", "-d", "{}"]
+    output = subprocess.check_output([*command, f"https://{secure_cluster.sessions[0]}/v1/commit"])
+    assert json.loads(output)["error"] == "denied"
+
+
+def test_expire_idempotency_key_with_session_role(tmp_path: Path) -> None:
+    address = f"127.0.0.1:{find_free_ports(1)}"
+    with start_cluster("--tls") as cluster:
+        for index in range(len(cluster.sessions)):
+            cluster.signal_session(index, signal.SIGSTOP)
+        directory = issue_credential(cluster, "session", tmp_path, "--host", "127.0.0.1")
+        command = [str(BINARY), "session", "--listen", address, "--idempotency-retention", "1s"]
+        command += ["--store", ",".join(cluster.store), "--tls-dir", str(directory)]
+        with (
+            subprocess.Popen(command) as session,
+            contextlib.ExitStack() as stack,
+            jovial.Client(address, tls_directory=directory) as client,
+        ):
+            stack.callback(session.kill)
+            for index in range(len(cluster.sessions)):
+                stack.callback(cluster.signal_session, index, signal.SIGCONT)
+
+            def commit_key() -> bool:
+                with client.transaction("own/key") as transaction:
+                    pass
+                return not transaction.is_duplicate
+
+            assert commit_key()
+            wait_until(commit_key)

@@ -104,6 +104,21 @@ pub mod non_null_text {
     }
 }
 
+/// A key that may be absent, but not empty.
+pub mod idempotency_key {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(key: &str, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(key)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+        let message = "idempotency_key is empty: give TENANT/KEY, or omit the field";
+        let key = String::deserialize(deserializer)?;
+        if key.is_empty() { Err(Error::custom(message)) } else { Ok(key) }
+    }
+}
+
 pub mod text_list {
     use super::*;
 

@@ -240,7 +240,8 @@ impl Caller {
         loop {
             match self.sessions[self.current_index].get_outcome(request.clone()).await {
                 Ok(response) => {
-                    let api::GetOutcomeResponse { is_committed, timestamp } = response.into_inner();
+                    let api::GetOutcomeResponse { is_committed, timestamp, .. } =
+                        response.into_inner();
                     return Ok(is_committed.then_some(Timestamp(timestamp)));
                 }
                 Err(status) => self.fail_over(status).await?,

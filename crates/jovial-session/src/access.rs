@@ -20,6 +20,11 @@ impl Caller {
         }
     }
 
+    /// Refuses the roles that may use nothing, before they take any of the session's capacities.
+    pub fn authorize_connection(&self) -> Result<()> {
+        self.get_own_tenant().map(drop)
+    }
+
     /// Returns the caller's own tenant, or `None` if it may use all.
     fn get_own_tenant(&self) -> Result<Option<&str>> {
         match &self.0.role {

@@ -8,6 +8,8 @@ pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 pub const MAX_BUFFERED_REQUEST_BYTES: usize = 128 << 20;
 /// What a call counts toward `MAX_BUFFERED_REQUEST_BYTES` before it has sent anything.
 pub const CALL_OVERHEAD_BYTES: usize = 8 << 10;
+/// The most bytes of one HTTP/2 request that arrive before the call reads them.
+pub const STREAM_WINDOW_BYTES: usize = 1 << 20;
 /// The most bytes that commits and catalog changes keep beyond their request bytes: decoded entries,
 /// conditions and names.
 pub const MAX_WRITE_STATE_BYTES: usize = 256 << 20;

@@ -43,11 +43,15 @@ impl<T> Registry<T> {
         Ok(id)
     }
 
-    /// Returns whether `owner` has the handle.
-    pub fn renew_handle(&self, owner: &Caller, id: u64) -> bool {
+    /// Returns the handle if `owner` has it.
+    pub fn renew_handle(&self, owner: &Caller, id: u64) -> Option<T>
+    where
+        T: Clone,
+    {
         let mut entries = self.entries.lock();
-        let entry = entries.get_mut(&id).filter(|entry| entry.owner == *owner);
-        entry.map(|entry| entry.deadline = Instant::now() + self.timeout).is_some()
+        let entry = entries.get_mut(&id).filter(|entry| entry.owner == *owner)?;
+        entry.deadline = Instant::now() + self.timeout;
+        Some(entry.handle.clone())
     }
 
     pub fn remove_handle(&self, owner: &Caller, id: u64) -> Option<T> {
@@ -77,7 +81,7 @@ mod tests {
         let owner = Caller(Principal::local());
         let other = Caller(Principal { name: "other".into(), ..Principal::local() });
         let id = registry.insert_handle(&owner, "hold").unwrap();
-        assert!(!registry.renew_handle(&other, id));
+        assert_eq!(registry.renew_handle(&other, id), None);
         assert_eq!(registry.remove_handle(&other, id), None);
         assert_eq!(registry.remove_handle(&owner, id), Some("hold"));
     }

@@ -1,6 +1,7 @@
 //! The state that the calls share.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_client::{Client, Error, ErrorKind, Lease, LeaseState, ReadHold, Reservation, Result};
@@ -32,7 +33,7 @@ pub struct Session {
     pub client: Client,
     pub options: SessionOptions,
     pub shutdown: CancellationToken,
-    pub holds: Registry<(Lease, ReadHold, Permit)>,
+    pub holds: Registry<Arc<(Lease, ReadHold, Permit)>>,
     pub reservations: Registry<Reservation>,
     pub streams: Budget,
     pub listings: Budget,
@@ -81,7 +82,7 @@ impl Session {
 
     async fn expire_handles(&self) -> Infallible {
         loop {
-            self.holds.remove_expired(Instant::now(), |(lease, ..)| !has_ended(lease));
+            self.holds.remove_expired(Instant::now(), |hold| !has_ended(&hold.0));
             self.reservations.remove_expired(Instant::now(), |_| true);
             tokio::time::sleep(EXPIRY_INTERVAL).await;
         }
@@ -105,6 +106,21 @@ impl Session {
 
 fn has_ended(lease: &Lease) -> bool {
     matches!(lease.state(), LeaseState::Fenced | LeaseState::Closed)
+}
+
+/// Runs `call`, and fails once `lease` has run out. A session that is cut off from the store would
+/// otherwise be silent, and its caller could not tell that another session can serve it.
+pub async fn run_under_lease<T>(lease: &Lease, call: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        biased;
+        result = call => result,
+        state = lease.wait_for_state_change(LeaseState::Active) => Err(describe_lease_state(state)),
+    }
+}
+
+pub fn describe_lease_state(state: LeaseState) -> Error {
+    let message = format!("the session cannot renew its lease on the store: lease_state={state:?}");
+    Error::new(ErrorKind::Unavailable, message)
 }
 
 /// A caller has no lease of its own. To it, the end of the session's lease is a reason to retry.

@@ -4,10 +4,11 @@
 use std::path::Path;
 use std::time::Duration;
 
+use futures::StreamExt;
 use jovial_api as api;
 use jovial_client::{Collection, CollectionSpec, ReadTarget, ReadTime};
 use jovial_cluster::Signal;
-use jovial_services_bench::Fleet;
+use jovial_services_bench::{Fleet, SessionStub};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -322,4 +323,159 @@ async fn report_no_conflict_for_commit_without_conditions() {
     // The turn makes the precondition on the unused key conflict.
     let _reservation = fleet.lease.reserve(&[ReadTarget::all(&keys)]).await.unwrap();
     assert!(!session.commit(create_commit("second", 1)).await.unwrap().into_inner().is_duplicate);
+}
+
+async fn read_key_records(fleet: &Fleet) -> Vec<serde_json::Value> {
+    let table = fleet.client.resolve_collection("t/_idempotency").await.unwrap();
+    let snapshot = fleet.client.read(&[ReadTarget::all(&table)], ReadTime::Latest).await.unwrap();
+    snapshot.rows(0).map(|row| serde_json::from_slice(row.value).unwrap()).collect()
+}
+
+async fn poll_until(mut condition: impl AsyncFnMut() -> bool) {
+    let poll = async {
+        while !condition().await {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    timeout(TIMEOUT, poll).await.unwrap();
+}
+
+#[tokio::test]
+async fn refuse_stream_whose_abort_record_has_expired() {
+    let (mut fleet, table) = start_store().await;
+    // The first session is elected, and expires the keys. The second checks its stream rarely.
+    let (_, mut querier) = fleet.spawn_session(&["--idempotency-retention", "2s"]).await.unwrap();
+    querier.commit(create_commit("first", 1)).await.unwrap();
+    poll_until(async || read_key_ages(&fleet).await.is_some()).await;
+    let keys = fleet.client.resolve_collection("t/_idempotency").await.unwrap();
+    fleet.client.set_retention(&keys, 2 * TIMEOUT).await.unwrap();
+    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    let (sender, receiver) = futures::channel::mpsc::unbounded();
+    let send_part =
+        |part, is_last| sender.unbounded_send(api::CommitStreamRequest { part, is_last }).unwrap();
+    send_part(Some(create_commit("key", 1)), false);
+    // The session has read the key once it takes more bytes than the call's window.
+    let (has_read_key, wait_for_key) = tokio::sync::oneshot::channel();
+    for _ in 0..20 {
+        let part =
+            api::CommitRequest { idempotency_key: String::new(), ..create_commit("key", 500_000) };
+        send_part(Some(part), false);
+    }
+    let mut has_read_key = Some(has_read_key);
+    let requests = receiver.enumerate().map(move |(index, request)| {
+        has_read_key.take_if(|_| index == 20).map(|sender| sender.send(()));
+        request
+    });
+    let abort = async {
+        wait_for_key.await.unwrap();
+        let query = api::GetOutcomeRequest { idempotency_key: "t/key".into(), attempt_id: None };
+        assert!(!querier.get_outcome(query).await.unwrap().into_inner().is_committed);
+        poll_until(async || read_key_records(&fleet).await.is_empty()).await;
+        send_part(None, true);
+    };
+    let (result, ()) = tokio::join!(session.commit_stream(requests), abort);
+    let status = result.unwrap_err();
+    assert_eq!(status.metadata().get("jovial-error-kind").unwrap(), "fenced", "{status}");
+    let snapshot =
+        fleet.client.read(&[ReadTarget::key(&table, &b"key"[..])], ReadTime::Latest).await;
+    assert_eq!(snapshot.unwrap().rows(0).count(), 0);
+}
+
+#[tokio::test]
+async fn report_exact_or_flagged_timestamp_of_key_that_outlives_its_history() {
+    let (mut fleet, _) = start_store().await;
+    let (index, mut session) =
+        fleet.spawn_session(&["--idempotency-retention", "60s"]).await.unwrap();
+    let commit = async |session: &mut SessionStub, key| {
+        session.commit(create_commit(key, 1)).await.unwrap().into_inner()
+    };
+    let recorded = commit(&mut session, "recorded").await;
+    poll_until(async || read_key_records(&fleet).await[0]["v1"]["committed_at"].is_u64()).await;
+    fleet.cluster.services[index].kill();
+    // The record of a commit that precedes the end of the last session by less than a tick.
+    let keys = fleet.client.resolve_collection("t/_idempotency").await.unwrap();
+    let record = serde_json::json!({"v1": {
+        "is_committed": true, "read_timestamp": recorded.timestamp, "written_at": recorded.timestamp,
+    }});
+    let mut transaction = fleet.lease.begin_transaction();
+    transaction.write(&keys, b"unrecorded", record.to_string().as_bytes(), 1);
+    let timestamp = transaction.commit().await.unwrap();
+    fleet.client.set_retention(&keys, Duration::ZERO).await.unwrap();
+    poll_until(async || fleet.client.describe_collection(&keys).await.unwrap().since > timestamp)
+        .await;
+
+    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    assert_eq!(
+        commit(&mut session, "recorded").await,
+        api::CommitResponse { is_duplicate: true, ..recorded }
+    );
+    let repeat = commit(&mut session, "unrecorded").await;
+    assert!(
+        repeat.is_duplicate && repeat.is_timestamp_inexact() && repeat.timestamp >= timestamp.0
+    );
+}
+
+async fn acquire_hold(session: &mut SessionStub) -> api::RenewHoldRequest {
+    let request =
+        api::AcquireHoldRequest { collections: vec!["t/table".into()], ..Default::default() };
+    api::RenewHoldRequest { hold: session.acquire_hold(request).await.unwrap().into_inner().hold }
+}
+
+#[tokio::test]
+async fn refuse_renewal_of_hold_while_store_is_unreachable() {
+    let (mut fleet, _) = start_store().await;
+    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    let renewal = acquire_hold(&mut session).await;
+    session.renew_hold(renewal).await.unwrap();
+    fleet.cluster.nodes[0].send_signal(Signal::SIGSTOP);
+    poll_until(async || {
+        let Err(status) = session.renew_hold(renewal).await else { return false };
+        assert_eq!(status.metadata().get("jovial-error-kind").unwrap(), "unavailable", "{status}");
+        true
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn refuse_renewal_of_hold_on_dropped_table() {
+    let (mut fleet, table) = start_store().await;
+    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    let renewal = acquire_hold(&mut session).await;
+    fleet.client.drop_collections(&[table]).await.unwrap();
+    let status = session.renew_hold(renewal).await.unwrap_err();
+    assert!(status.message().contains("was dropped"), "{status}");
+}
+
+#[tokio::test]
+async fn count_large_rows_of_unread_listens() {
+    let (mut fleet, _) = start_store().await;
+    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    for index in 0..30 {
+        session.commit(create_commit(&index.to_string(), 1_000_000)).await.unwrap();
+    }
+    let table = fleet.client.resolve_collection("t/table").await.unwrap();
+    let targets = vec![api::Target { collection: "t/table".into(), ..Default::default() }];
+    let request = api::ListenRequest { targets, ..Default::default() };
+    // At the size of small rows, 30 listens take a third of the capacity.
+    let mut listens = Vec::new();
+    for _ in 0..30 {
+        listens.push(session.listen(request.clone()).await.unwrap().into_inner());
+    }
+    poll_until(async || {
+        fleet.client.list_holds(std::slice::from_ref(&table)).await.unwrap().len() < 30
+    })
+    .await;
+    let reads = listens.into_iter().map(async |mut listen| {
+        loop {
+            match listen.message().await {
+                Ok(message) if message.as_ref().unwrap().upper.is_none() => {}
+                result => {
+                    return result
+                        .is_err_and(|status| status.message().contains("max_unsent_response"));
+                }
+            }
+        }
+    });
+    let evictions = timeout(TIMEOUT, futures::future::join_all(reads)).await.unwrap();
+    assert!(evictions.contains(&true));
 }

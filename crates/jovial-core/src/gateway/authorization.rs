@@ -16,6 +16,8 @@ use super::tenants::TenantIndex;
 /// The tenant of the tables that sessions, controllers and workers coordinate through.
 const SYSTEM_TENANT: &str = "system";
 const VIEWS_TABLE: &str = "views";
+/// Has the ages by which sessions expire idempotency keys.
+const IDEMPOTENCY_TABLE: &str = "idempotency";
 /// Followed by the name of a compute cluster.
 const ASSIGNMENTS_TABLE_PREFIX: &str = "assignments.";
 
@@ -68,7 +70,10 @@ fn is_allowed(role: &Role, access: Access, name: &str, kind: CollectionKind) -> 
         Role::Tenant { tenant } => owner == tenant && !is_system,
         Role::Relay => false,
         _ if access == Access::Read => true,
-        Role::Session => !is_system || (name == VIEWS_TABLE && access != Access::Alter),
+        Role::Session => {
+            !is_system
+                || ([VIEWS_TABLE, IDEMPOTENCY_TABLE].contains(&name) && access != Access::Alter)
+        }
         // It completes the creation of a view that a crash interrupted.
         Role::Controller { .. } if access == Access::Publish => {
             !is_system && kind == CollectionKind::Source

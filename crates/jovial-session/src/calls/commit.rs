@@ -60,7 +60,22 @@ impl Session {
     ) -> Result<api::CommitResponse> {
         let mut requests = pin!(requests);
         let mut commit = PendingCommit::begin(self, caller, false).await?;
-        while let Some(api::CommitStreamRequest { part, is_last }) = requests.try_next().await? {
+        // The stream may outlast the history in which its key is checked, so the check follows it.
+        let key_check_interval = self.options.idempotency_retention / 2;
+        let mut key_check = pin!(tokio::time::sleep(key_check_interval));
+        loop {
+            let request = tokio::select! {
+                biased;
+                () = &mut key_check => {
+                    if let Some(duplicate) = commit.read_key_state().await? {
+                        return Ok(duplicate);
+                    }
+                    key_check.set(tokio::time::sleep(key_check_interval));
+                    continue;
+                }
+                request = requests.try_next() => request?,
+            };
+            let Some(api::CommitStreamRequest { part, is_last }) = request else { break };
             if let Some(part) = part {
                 let _permit = self.take_part_memory(caller, &part)?;
                 if let Some(duplicate) = commit.add_part(&part).await? {
@@ -68,7 +83,6 @@ impl Session {
                 }
             }
             if is_last {
-                // The stream may have outlasted the history in which the key is checked.
                 let has_conditions = commit.precondition_count + commit.metadata_version_count > 0;
                 return match commit.read_key_state().await? {
                     Some(duplicate) => Ok(duplicate),
@@ -93,11 +107,13 @@ impl Session {
             let (text, attempt_id) = (&request.idempotency_key, request.attempt_id.as_deref());
             IdempotencyKey::resolve(self, caller, text, attempt_id).await?.decide_outcome().await
         });
-        let timestamp = decide.await.map_err(translate_fenced)?;
-        Ok(api::GetOutcomeResponse {
-            is_committed: timestamp.is_some(),
-            timestamp: timestamp.unwrap_or_default().0,
-        })
+        let commit = decide.await.map_err(translate_fenced)?;
+        Ok(commit.map_or_else(Default::default, |commit| api::GetOutcomeResponse {
+            is_committed: true,
+            timestamp: commit.timestamp.0,
+            attempt_id: commit.attempt_id,
+            is_timestamp_inexact: commit.is_timestamp_inexact.then_some(true),
+        }))
     }
 
     /// Takes the memory of the decoded entries of `part`, which is far above their encoded size.
@@ -264,7 +280,7 @@ impl<'a> PendingCommit<'a> {
     /// Reads the idempotency key again, if there is one. Returns its earlier commit.
     async fn read_key_state(&mut self) -> Result<Option<api::CommitResponse>> {
         let Some((key, read_timestamp)) = &mut self.key else { return Ok(None) };
-        let state = key.read_state().await?;
+        let state = key.read_state_since(*read_timestamp).await?;
         if let KeyState::Unused(timestamp) = state {
             *read_timestamp = timestamp;
         }
@@ -282,7 +298,7 @@ impl<'a> PendingCommit<'a> {
         };
         match (result, self.key) {
             (Ok(timestamp), _) => {
-                Ok(api::CommitResponse { timestamp: timestamp.0, is_duplicate: false })
+                Ok(api::CommitResponse { timestamp: timestamp.0, ..Default::default() })
             }
             (Err(error), Some((key, _)))
                 if matches!(error.kind, ErrorKind::Conflict | ErrorKind::Compacted) =>
@@ -338,9 +354,12 @@ fn write_batch(
 fn get_earlier_commit(state: KeyState) -> Result<Option<api::CommitResponse>> {
     match state {
         KeyState::Unused(_) => Ok(None),
-        KeyState::Committed(timestamp) => {
-            Ok(Some(api::CommitResponse { timestamp: timestamp.0, is_duplicate: true }))
-        }
+        KeyState::Committed(commit) => Ok(Some(api::CommitResponse {
+            timestamp: commit.timestamp.0,
+            is_duplicate: true,
+            attempt_id: commit.attempt_id,
+            is_timestamp_inexact: commit.is_timestamp_inexact.then_some(true),
+        })),
         KeyState::Aborted => Err(Error::new(
             ErrorKind::Fenced,
             "GetOutcome has reported the idempotency_key, or its attempt_id, as not committed: \

@@ -1,12 +1,14 @@
 //! `AcquireHold`, `RenewHold` and `ReleaseHold`.
 
+use std::sync::Arc;
+
 use jovial_api as api;
-use jovial_client::{Error, ErrorKind, Result};
+use jovial_client::{Error, ErrorKind, LeaseState, ReadHold, Result};
 
 use super::{check_entry_count, to_read_time};
 use crate::access::Caller;
 use crate::limits::{CALLER_TIMEOUT, MAX_TARGETS, TARGET_OVERHEAD_BYTES};
-use crate::session::{Session, translate_fenced};
+use crate::session::{Session, describe_lease_state, run_under_lease, translate_fenced};
 
 impl Session {
     pub async fn acquire_hold(
@@ -23,24 +25,53 @@ impl Session {
         let (timestamp, hold) =
             lease.hold_timestamp(&collections, time).await.map_err(translate_fenced)?;
         Ok(api::AcquireHoldResponse {
-            hold: self.holds.insert_handle(caller, (lease, hold, permit))?,
+            hold: self.holds.insert_handle(caller, Arc::new((lease, hold, permit)))?,
             timestamp: timestamp.0,
             timeout_ms: CALLER_TIMEOUT.as_millis() as u32,
         })
     }
 
+    /// Succeeds only while the held timestamp is readable in every collection. The timeout restarts
+    /// in any case, since the lease may return, and a drop leaves the other collections held.
     pub async fn renew_hold(
         &self,
         caller: &Caller,
         request: api::RenewHoldRequest,
     ) -> Result<api::RenewHoldResponse> {
-        if self.holds.renew_handle(caller, request.hold) {
-            return Ok(api::RenewHoldResponse {});
+        let handle = self.holds.renew_handle(caller, request.hold).ok_or_else(|| {
+            let message = "the hold has expired or belongs to another session";
+            Error::new(ErrorKind::NotFound, format!("{message}: hold={}", request.hold))
+        })?;
+        let (lease, hold, _) = &*handle;
+        run_under_lease(lease, self.check_readable(caller, hold)).await?;
+        match lease.state() {
+            LeaseState::Active => Ok(api::RenewHoldResponse {}),
+            state => Err(describe_lease_state(state)),
         }
-        Err(Error::new(
-            ErrorKind::NotFound,
-            format!("the hold has expired or belongs to another session: hold={}", request.hold),
-        ))
+    }
+
+    /// A read names its collections, so it cannot reach one that is held and dropped.
+    async fn check_readable(&self, caller: &Caller, hold: &ReadHold) -> Result<()> {
+        let (collections, timestamps): (Vec<_>, Vec<_>) = hold.list_sinces().into_iter().unzip();
+        let _permit =
+            self.read_state.take_units(caller, collections.len() * TARGET_OVERHEAD_BYTES)?;
+        let descriptions = self.client.describe_collections(&collections).await?;
+        for ((collection, timestamp), entry) in collections.iter().zip(timestamps).zip(descriptions)
+        {
+            if entry.is_dropped {
+                let message = format!("the held collection {collection} was dropped");
+                return Err(Error::new(ErrorKind::NotFound, message));
+            }
+            // A hold at 0 protects the first time that becomes readable.
+            let mut gaps = entry.gaps.iter();
+            let is_in_gap = gaps.any(|(start, end)| (start..end).contains(&&timestamp));
+            if timestamp.0 > 0 && (timestamp < entry.since || is_in_gap) {
+                let message =
+                    format!("{collection} has lost the held timestamp: timestamp={timestamp}");
+                return Err(Error::new(ErrorKind::Compacted, message));
+            }
+        }
+        Ok(())
     }
 
     /// Succeeds if the hold is already gone.

@@ -1,12 +1,14 @@
 //! `Read` and `Listen`.
 
 use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::{StreamExt, TryStreamExt};
 use jovial_api as api;
 use jovial_client::{
-    Collection, Error, ErrorKind, Lease, LeaseState, Listen, ListenBatch, ListenOptions,
-    ListenStart, ReadTarget, ReadTime, Result, Timestamp,
+    Collection, Error, ListenOptions, ListenStart, ReadChunk, ReadTarget, ReadTime, Result,
+    Timestamp,
 };
 
 use super::page::{Page, PageBuilder};
@@ -20,13 +22,15 @@ use crate::limits::{
     MAX_STREAMS, MAX_TARGETS, PAGE_BYTES, PARTITIONS_PER_STREAM, TARGET_OVERHEAD_BYTES,
     TENANT_SHARE_DIVISOR,
 };
-use crate::session::{Session, translate_fenced};
+use crate::session::{Session, run_under_lease, translate_fenced};
 
 const TARGET_COPY_COUNT: usize = 3;
 /// The pages per partition that a long read has in flight.
 const SCAN_PAGE_COUNT: usize = 3;
 /// The pages per partition that a listen fetches ahead of a caller who does not read.
 const PREFETCH_PAGE_COUNT: usize = 6;
+/// The pages of one partition in all the buffers between the store and a caller who does not read.
+const BUFFERED_PAGE_COUNT: usize = 10;
 /// No more partitions are counted, so that any one call fits in a tenant's share.
 const MAX_COUNTED_PARTITIONS: usize = 16;
 
@@ -63,24 +67,23 @@ impl Session {
 
         let mut builder = PageBuilder::new(targets, request.as_batches);
 
-        // Each item is a page and whether it is the last.
+        // Each item is a page and, unless it is the last, the excess bytes of its chunk.
         let mut pages = Box::pin(async_stream::try_stream! {
             let _permit = permit;
             while let Some(chunk) = scan.next_chunk().await? {
                 for page in builder.add_chunk(&chunk) {
-                    yield (page, false);
+                    yield (page, Some(count_excess_bytes(&chunk)));
                 }
             }
-            yield (builder.take_page(), true);
+            yield (builder.take_page(), None);
         });
         let to_response = move |page: Page| page.into_read_response(timestamp.0, reservation);
         let first: Result<_> = pages.next().await.expect("a read has at least one page");
-        let (page, is_last) = first?;
+        let (page, excess_bytes) = first?;
         let first = futures::stream::iter([Ok(to_response(page))]);
-        if is_last {
-            return Ok(first.boxed());
-        }
-        let page_permit = self.scan_pages.take_units(caller, SCAN_PAGE_COUNT * page_bytes)?;
+        let Some(excess_bytes) = excess_bytes else { return Ok(first.boxed()) };
+        let page_permit =
+            self.scan_pages.take_units(caller, SCAN_PAGE_COUNT * page_bytes + excess_bytes)?;
         let responses = first.chain(pages.map_ok(move |(page, _)| {
             let _permit = &page_permit;
             to_response(page)
@@ -113,19 +116,22 @@ impl Session {
             ListenOptions { history_version: request.history_version, ..ListenOptions::default() };
         let mut listen =
             lease.listen_with(&targets, start, options).await.map_err(translate_fenced)?;
-        let prefetch_bytes = PREFETCH_PAGE_COUNT * count_page_bytes(&targets);
+        let min_prefetch_bytes = PREFETCH_PAGE_COUNT * count_page_bytes(&targets);
+        let prefetch_bytes = Arc::new(AtomicUsize::new(min_prefetch_bytes));
         Ok(self.spawn_stream(
             caller,
             stream_permit,
-            Some(prefetch_bytes),
+            Some(prefetch_bytes.clone()),
             async_stream::try_stream! {
                 let _permit = permit;
                 // The start is not progress, and during a snapshot there is none.
                 let mut sent_upper = listen.start_timestamp();
                 let mut builder = PageBuilder::new(targets, as_batches);
                 loop {
-                    let batch = receive_batch(&lease, &mut listen).await?;
+                    let batch = run_under_lease(&lease, listen.next_batch()).await?;
                     for chunk in &batch.updates {
+                        let byte_count = min_prefetch_bytes + count_excess_bytes(chunk);
+                        prefetch_bytes.fetch_max(byte_count, Ordering::Relaxed);
                         for page in builder.add_chunk(chunk) {
                             yield page.into_listen_response(None, None);
                         }
@@ -147,17 +153,10 @@ impl Session {
     }
 }
 
-/// Fails once `lease` has run out. A session that is cut off from the store would otherwise be
-/// silent, and its caller could not tell that another session has the updates.
-async fn receive_batch(lease: &Lease, listen: &mut Listen) -> Result<ListenBatch> {
-    tokio::select! {
-        biased;
-        batch = listen.next_batch() => batch,
-        state = lease.wait_for_state_change(LeaseState::Active) => Err(Error::new(
-            ErrorKind::Unavailable,
-            format!("the session cannot renew its lease on the store: lease_state={state:?}"),
-        )),
-    }
+/// A page has at least one row, so it can exceed `PAGE_BYTES`. Returns the memory that this adds to
+/// a stream whose pages are like `chunk`.
+fn count_excess_bytes(chunk: &ReadChunk) -> usize {
+    BUFFERED_PAGE_COUNT * chunk.rows.byte_count().saturating_sub(PAGE_BYTES)
 }
 
 /// Returns the size of one page from each partition of `targets`.

@@ -1,6 +1,8 @@
 //! Response streams that cannot pin history for a caller who has stopped reading.
 
 use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::stream::BoxStream;
@@ -31,7 +33,7 @@ impl Session {
         &self,
         caller: &Caller,
         permit: Permit,
-        prefetch_bytes: Option<usize>,
+        prefetch_bytes: Option<Arc<AtomicUsize>>,
         source: impl Stream<Item = Result<T>> + Send + 'static,
     ) -> ResponseStream<T> {
         let (sender, mut receiver) = mpsc::channel(1);
@@ -39,10 +41,11 @@ impl Session {
         let forward = async move {
             let mut source = pin!(source);
             while let Some(message) = source.try_next().await.map_err(translate_fenced)? {
+                let byte_count = prefetch_bytes.as_ref().map(|bytes| bytes.load(Ordering::Relaxed));
                 tokio::select! {
                     biased;
                     _ = sender.send(message) => {}
-                    error = wait_for_interruption(&backlog, &caller, prefetch_bytes) => return Err(error),
+                    error = wait_for_interruption(&backlog, &caller, byte_count) => return Err(error),
                 }
             }
             Ok(())

@@ -1,9 +1,10 @@
-//! The removal of expired keys, by one elected session.
+//! The removal of expired keys, and the other periodic work of one elected session.
 
 use std::collections::HashSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures::StreamExt;
 use jovial_client::{
     Client, Collection, CollectionKind, CollectionSpec, Error, ErrorKind, KeyRange, Lease,
     ReadTarget, ReadTime, Result, Row, Timestamp,
@@ -12,7 +13,8 @@ use jovial_reconciler::{SYSTEM_TENANT, ensure_table};
 use tokio::sync::watch;
 
 use super::age::{AgeIndex, get_tick_interval};
-use super::{Record, TABLE_NAME, get_history_retention};
+use super::timestamps::TimestampWriter;
+use super::{MAX_BATCH_KEYS, MAX_CONCURRENT_TABLES, Record, TABLE_NAME, get_history_retention};
 
 /// The session that wins this role removes the expired keys.
 const EXPIRY_ROLE: &str = "session/idempotency";
@@ -20,8 +22,6 @@ const EXPIRY_ROLE: &str = "session/idempotency";
 /// The table of the system tenant, and the row in it, that pass the [`AgeIndex`] to a successor.
 const AGE_TABLE_NAME: &str = "idempotency";
 const AGE_ROW_KEY: &[u8] = b"ages.v1";
-
-const MAX_EXPIRY_BATCH: usize = 1000;
 
 /// Campaigns among the sessions, and while elected removes the keys older than `retention`.
 pub async fn expire_keys(lease: &Lease, retention: Duration) -> Result<Infallible> {
@@ -33,7 +33,16 @@ pub async fn expire_keys(lease: &Lease, retention: Duration) -> Result<Infallibl
             () = leadership.wait_until_ended() => {}
             never = advance_cutoff(&leadership, retention, cutoff_sender) => match never {},
             () = retract_keys_at_each_cutoff(&leadership, cutoff_receiver) => {}
+            never = write_timestamps_at_each_tick(&leadership, retention) => match never {},
         }
+    }
+}
+
+async fn write_timestamps_at_each_tick(lease: &Lease, retention: Duration) -> Infallible {
+    let mut writer = TimestampWriter::default();
+    loop {
+        writer.update_tables(lease, list_key_tables(lease.client()).await, retention).await;
+        tokio::time::sleep(get_tick_interval(retention)).await;
     }
 }
 
@@ -111,11 +120,13 @@ async fn record_tick(
 async fn retract_keys_at_each_cutoff(lease: &Lease, mut cutoffs: watch::Receiver<Timestamp>) {
     while cutoffs.changed().await.is_ok() {
         let cutoff = *cutoffs.borrow_and_update();
-        for table in list_key_tables(lease.client()).await {
+        let tables = futures::stream::iter(list_key_tables(lease.client()).await);
+        let retract = |table: Collection| async move {
             if let Err(error) = retract_old_keys(lease, &table, cutoff).await {
                 tracing::warn!(table = table.name(), %error, "cannot expire idempotency keys");
             }
-        }
+        };
+        tables.for_each_concurrent(MAX_CONCURRENT_TABLES, retract).await;
     }
 }
 
@@ -130,13 +141,17 @@ async fn list_key_tables(client: &Client) -> Vec<Collection> {
 
 /// Retracts the rows that were committed at or below `cutoff`.
 async fn retract_old_keys(lease: &Lease, table: &Collection, cutoff: Timestamp) -> Result<()> {
+    let created_at = lease.client().describe_collection(table).await?.created_at;
+    // The update that adds `committed_at` does not make a key more recent. That of a restore does.
+    let has_own_timestamp = |row: &Row<'_>| matches!(Record::decode(row.value), Ok(Record::V1 { committed_at: Some(time), .. }) if time > created_at);
     let mut scan = lease.client().scan(&[ReadTarget::all(table)], ReadTime::Latest).await?;
     while let Some(chunk) = scan.next_chunk().await? {
         let candidates = chunk.rows.iter().filter(|row| {
             Record::decode(row.value).is_ok_and(|it| it.estimate_commit_timestamp() <= cutoff)
         });
-        for rows in candidates.collect::<Vec<_>>().chunks(MAX_EXPIRY_BATCH) {
-            let recent_indexes = find_updated_rows(lease.client(), table, rows, cutoff).await?;
+        for rows in candidates.collect::<Vec<_>>().chunks(MAX_BATCH_KEYS) {
+            let mut recent_indexes = find_updated_rows(lease.client(), table, rows, cutoff).await?;
+            recent_indexes.retain(|index| !has_own_timestamp(&rows[*index as usize]));
             if recent_indexes.len() == rows.len() {
                 continue;
             }

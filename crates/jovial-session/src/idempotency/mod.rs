@@ -9,11 +9,13 @@
 //! one attempt writes its abort record under `KEY \0 ATTEMPT_ID` instead. Only the commits of that
 //! attempt depend on that row, so the key stays usable.
 //!
-//! The row cannot contain its own commit timestamp. That is the timestamp of the row's update, and
-//! the table retains its history for longer than its keys. A backup copies it into the row.
+//! The transaction cannot write its own commit timestamp. That is the timestamp of the row's update,
+//! and the table retains its history for longer than its keys. The elected session and a backup copy
+//! it into the row.
 
 mod age;
 mod expiry;
+mod timestamps;
 
 use std::time::Duration;
 
@@ -31,13 +33,18 @@ use crate::session::Session;
 /// The name of the table within each tenant.
 pub const TABLE_NAME: &str = "_idempotency";
 
+/// The most keys that one transaction of the elected session changes.
+const MAX_BATCH_KEYS: usize = 1000;
+/// The elected session works on this many tables at once, so that a slow one does not stop the rest.
+const MAX_CONCURRENT_TABLES: usize = 8;
+
 /// Returns the retention of a table whose keys are kept for `key_retention`.
 fn get_history_retention(key_retention: Duration) -> Duration {
     key_retention.saturating_mul(2)
 }
 
 /// The value of a key's row. The tag is the format's version.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 enum Record {
     #[serde(rename = "v1")]
     V1 {
@@ -45,7 +52,10 @@ enum Record {
         read_timestamp: Timestamp,
         /// The writer's estimate of the commit timestamp.
         written_at: Timestamp,
-        /// The commit timestamp, in a row that was restored from a backup.
+        /// The attempt that committed, if it had a name.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        attempt_id: Option<String>,
+        /// The commit timestamp, once it has been copied from the history.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         committed_at: Option<Timestamp>,
     },
@@ -58,17 +68,26 @@ impl Record {
     }
 
     /// Returns the commit timestamp, to within the duration of the commit.
-    fn estimate_commit_timestamp(self) -> Timestamp {
-        let Self::V1 { read_timestamp, written_at, committed_at, .. } = self;
+    fn estimate_commit_timestamp(&self) -> Timestamp {
+        let Self::V1 { read_timestamp, written_at, committed_at, .. } = *self;
         committed_at.unwrap_or(written_at.max(read_timestamp.next()))
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+/// The transaction that has committed with a key.
+#[derive(Clone, Debug)]
+pub struct KeyCommit {
+    pub timestamp: Timestamp,
+    /// Whether `timestamp` is only a time at which the transaction is visible.
+    pub is_timestamp_inexact: bool,
+    pub attempt_id: Option<String>,
+}
+
+#[derive(Clone, Debug)]
 pub enum KeyState {
     /// The key had no row at this timestamp.
     Unused(Timestamp),
-    Committed(Timestamp),
+    Committed(KeyCommit),
     Aborted,
 }
 
@@ -76,6 +95,7 @@ pub struct IdempotencyKey {
     lease: Lease,
     /// The key's row, and then the attempt's if there is one.
     targets: Vec<ReadTarget>,
+    attempt_id: Option<String>,
 }
 
 impl IdempotencyKey {
@@ -99,7 +119,8 @@ impl IdempotencyKey {
         let table = ensure_table(&session.client, spec).await?;
         let row_keys = [Some(key.to_owned()), attempt_id.map(|id| format!("{key}\0{id}"))];
         let targets = row_keys.iter().flatten().map(|key| ReadTarget::key(&table, key.as_bytes()));
-        Ok(Self { targets: targets.collect(), lease: session.get_lease().await? })
+        let (lease, attempt_id) = (session.get_lease().await?, attempt_id.map(str::to_owned));
+        Ok(Self { targets: targets.collect(), lease, attempt_id })
     }
 
     pub async fn read_state(&self) -> Result<KeyState> {
@@ -108,9 +129,28 @@ impl IdempotencyKey {
             None => Ok(KeyState::Unused(snapshot.timestamp())),
             Some(Record::V1 { is_committed: false, .. }) => Ok(KeyState::Aborted),
             Some(record) => {
-                let timestamp = self.find_commit_timestamp(record, snapshot.timestamp());
-                timestamp.await.map(KeyState::Committed)
+                self.find_commit(record, snapshot.timestamp()).await.map(KeyState::Committed)
             }
+        }
+    }
+
+    /// Like [`Self::read_state`], for a commit in flight that read the key as unused at
+    /// `read_timestamp`. A record that has been written and has expired since then still aborts it.
+    pub async fn read_state_since(&self, read_timestamp: Timestamp) -> Result<KeyState> {
+        let state = self.read_state().await?;
+        let KeyState::Unused(timestamp) = state else { return Ok(state) };
+        let read_first_chunk = async {
+            let (client, time) = (self.lease.client(), ReadTime::At(timestamp));
+            client.scan_updates(&self.targets, read_timestamp, time).await?.next_chunk().await
+        };
+        match read_first_chunk.await {
+            Ok(None) => Ok(state),
+            Ok(Some(_)) => Ok(KeyState::Aborted),
+            Err(error) if error.kind == ErrorKind::Compacted => Err(Error::new(
+                ErrorKind::Unavailable,
+                format!("the commit has outlasted the history of its key: {}", error.message),
+            )),
+            Err(error) => Err(error),
         }
     }
 
@@ -120,15 +160,22 @@ impl IdempotencyKey {
         rows.find(|row| row.diff > 0).map(|row| Record::decode(row.value)).transpose()
     }
 
-    /// Returns the timestamp of the update that wrote `record`, which is present at `through`.
+    /// Returns the commit that wrote `record`, which is present at `through`.
     ///
-    /// If that history is gone, a key of this store is far past its retention, and the result is
-    /// `through`, at which the transaction is visible too. For a key from a backup that has no
-    /// `committed_at`, it is an estimate, at which nothing restored is readable.
-    async fn find_commit_timestamp(&self, record: Record, through: Timestamp) -> Result<Timestamp> {
-        let Record::V1 { read_timestamp, committed_at: None, .. } = record else {
-            return Ok(record.estimate_commit_timestamp());
+    /// If neither the record nor the history has its timestamp, that is inexact. For a key of this
+    /// store it is `through`. For a key from a backup, it is an estimate, at which nothing restored
+    /// is readable.
+    async fn find_commit(&self, record: Record, through: Timestamp) -> Result<KeyCommit> {
+        let estimate = record.estimate_commit_timestamp();
+        let Record::V1 { read_timestamp, committed_at, attempt_id, .. } = record;
+        let build_commit = |timestamp, is_timestamp_inexact| KeyCommit {
+            timestamp,
+            is_timestamp_inexact,
+            attempt_id,
         };
+        if let Some(timestamp) = committed_at {
+            return Ok(build_commit(timestamp, false));
+        }
         let read_first_chunk = async {
             let (client, targets) = (self.lease.client(), &self.targets[..1]);
             // The update is intact even if a forced recovery has lost later ones.
@@ -139,13 +186,13 @@ impl IdempotencyKey {
             scan.next_chunk().await
         };
         match read_first_chunk.await {
-            Ok(Some(chunk)) => Ok(chunk.timestamp),
+            Ok(Some(chunk)) => Ok(build_commit(chunk.timestamp, false)),
             Err(error) if error.kind != ErrorKind::Compacted => Err(error),
             _ => {
                 let table = &self.targets[0].collection;
                 let description = self.lease.client().describe_collection(table).await?;
                 let is_restored = read_timestamp < description.created_at;
-                Ok(if is_restored { record.estimate_commit_timestamp() } else { through })
+                Ok(build_commit(if is_restored { estimate } else { through }, true))
             }
         }
     }
@@ -166,17 +213,19 @@ impl IdempotencyKey {
     ) {
         let target = &self.targets[if is_committed { 0 } else { self.targets.len() - 1 }];
         let written_at = self.lease.client().estimate_timestamp();
-        let record = Record::V1 { is_committed, read_timestamp, written_at, committed_at: None };
-        let value = serde_json::to_vec(&record).expect("a record has only integers");
+        let attempt_id = self.attempt_id.clone().filter(|_| is_committed);
+        let record =
+            Record::V1 { is_committed, read_timestamp, written_at, committed_at: None, attempt_id };
+        let value = serde_json::to_vec(&record).expect("a record has no map");
         transaction.write(&target.collection, &target.range.start, &value, 1);
     }
 
-    /// Returns the commit timestamp if the key has committed. Otherwise aborts the attempt, or the
+    /// Returns the key's commit if it has one. Otherwise aborts the attempt, or the
     /// key if there is no attempt.
-    pub async fn decide_outcome(&self) -> Result<Option<Timestamp>> {
+    pub async fn decide_outcome(&self) -> Result<Option<KeyCommit>> {
         loop {
             match self.read_state().await? {
-                KeyState::Committed(timestamp) => return Ok(Some(timestamp)),
+                KeyState::Committed(commit) => return Ok(Some(commit)),
                 KeyState::Aborted => return Ok(None),
                 KeyState::Unused(_) => {}
             }

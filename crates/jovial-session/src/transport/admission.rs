@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::header;
+use axum::http::{Version, header};
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use jovial_client::{Error, ErrorKind, Result};
@@ -18,7 +18,12 @@ use crate::access::Caller;
 use crate::budget::{Budget, Permit};
 use crate::limits::{
     CALL_OVERHEAD_BYTES, MAX_BUFFERED_REQUEST_BYTES, MAX_MESSAGE_BYTES, REQUEST_IDLE_TIMEOUT,
+    STREAM_WINDOW_BYTES,
 };
+
+/// The ends of the paths of the calls that read their request at their own pace.
+const STREAMED_REQUEST_PATHS: [&str; 3] =
+    ["/CommitStream", "/commit-stream", "/ServerReflectionInfo"];
 
 pub fn limit_requests(router: Router) -> Router {
     let budget = Arc::new(Budget::new("max_buffered_request_bytes", MAX_BUFFERED_REQUEST_BYTES));
@@ -70,7 +75,10 @@ async fn serve_within_budget(
     }
     let caller =
         request.extensions().get::<Caller>().expect("each connection has a caller").clone();
-    let permit = budget.take_units(&caller, CALL_OVERHEAD_BYTES)?;
+    let has_window = request.version() == Version::HTTP_2
+        && STREAMED_REQUEST_PATHS.iter().any(|path| request.uri().path().ends_with(path));
+    let window_bytes = if has_window { STREAM_WINDOW_BYTES } else { 0 };
+    let permit = budget.take_units(&caller, CALL_OVERHEAD_BYTES + window_bytes)?;
     let account = Arc::new(Mutex::new(Account { budget, caller, permit, failure: None }));
     let body_account = Arc::clone(&account);
     let request = request.map(|body| {

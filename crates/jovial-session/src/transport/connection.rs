@@ -24,15 +24,21 @@ use super::admission::get_error_encoder;
 use crate::access::Caller;
 use crate::backlog::{Backlog, BacklogGuard};
 use crate::budget::Budget;
+use crate::limits::{MAX_BUFFERED_REQUEST_BYTES, MAX_STREAMS, STREAM_WINDOW_BYTES};
 use crate::metrics::METRICS;
 use crate::session::Session;
 
 /// The time for the first byte and the TLS handshake.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a connection above its tenant's share stays open, to receive that error.
+/// How long a connection that is refused for its role or its tenant's share stays open, to receive
+/// that error.
 const REFUSAL_TIMEOUT: Duration = Duration::from_millis(500);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(20);
-const MAX_CALLS_PER_CONNECTION: u32 = 1024;
+/// Leaves room beside the most listens, since a client queues further calls until one ends.
+const MAX_CALLS_PER_CONNECTION: u32 = 2 * MAX_STREAMS as u32;
+/// Each call that can stop reading its request is charged for its window. So together they cannot
+/// fill this window, which would block every call of the connection.
+const CONNECTION_WINDOW_BYTES: usize = MAX_BUFFERED_REQUEST_BYTES + STREAM_WINDOW_BYTES;
 /// The next frame of a response is not produced while this much of it is unsent.
 const SEND_BUFFER_BYTES: usize = 64 << 10;
 /// The memory of a response frame, apart from its contents.
@@ -58,7 +64,8 @@ impl ConnectionServer {
         let (stream, principal) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         let _connection_count = GaugeShare::new(&METRICS.connections, 1);
         let caller = Caller(principal);
-        let permit = self.budget.take_units(&caller, 1);
+        let permit =
+            caller.authorize_connection().and_then(|()| self.budget.take_units(&caller, 1));
         let router = match permit.as_ref().map_err(Clone::clone) {
             Ok(_) => self.router.clone(),
             Err(error) => Router::new()
@@ -83,7 +90,7 @@ impl ConnectionServer {
             result = watcher.watch(connection) => result,
             () = eviction.cancelled() => Err("its responses were not read".into()),
             () = tokio::time::sleep(REFUSAL_TIMEOUT), if permit.is_err() => {
-                Err("its tenant has too many connections".into())
+                Err("its role or its tenant's share does not allow it".into())
             }
         }
     }
@@ -96,6 +103,8 @@ fn configure_protocols() -> auto::Builder<TokioExecutor> {
         .http2()
         .timer(TokioTimer::new())
         .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES as u32)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES as u32)
         .max_send_buf_size(SEND_BUFFER_BYTES)
         .max_concurrent_streams(MAX_CALLS_PER_CONNECTION);
     builder

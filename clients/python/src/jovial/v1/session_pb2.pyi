@@ -120,12 +120,16 @@ class CommitStreamRequest(_message.Message):
     def __init__(self, part: _Optional[_Union[CommitRequest, _Mapping]] = ..., is_last: _Optional[bool] = ...) -> None: ...
 
 class CommitResponse(_message.Message):
-    __slots__ = ("timestamp", "is_duplicate")
+    __slots__ = ("timestamp", "is_duplicate", "attempt_id", "is_timestamp_inexact")
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     IS_DUPLICATE_FIELD_NUMBER: _ClassVar[int]
+    ATTEMPT_ID_FIELD_NUMBER: _ClassVar[int]
+    IS_TIMESTAMP_INEXACT_FIELD_NUMBER: _ClassVar[int]
     timestamp: int
     is_duplicate: bool
-    def __init__(self, timestamp: _Optional[int] = ..., is_duplicate: _Optional[bool] = ...) -> None: ...
+    attempt_id: str
+    is_timestamp_inexact: bool
+    def __init__(self, timestamp: _Optional[int] = ..., is_duplicate: _Optional[bool] = ..., attempt_id: _Optional[str] = ..., is_timestamp_inexact: _Optional[bool] = ...) -> None: ...
 
 class GetOutcomeRequest(_message.Message):
     __slots__ = ("idempotency_key", "attempt_id")
@@ -136,12 +140,16 @@ class GetOutcomeRequest(_message.Message):
     def __init__(self, idempotency_key: _Optional[str] = ..., attempt_id: _Optional[str] = ...) -> None: ...
 
 class GetOutcomeResponse(_message.Message):
-    __slots__ = ("is_committed", "timestamp")
+    __slots__ = ("is_committed", "timestamp", "attempt_id", "is_timestamp_inexact")
     IS_COMMITTED_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    ATTEMPT_ID_FIELD_NUMBER: _ClassVar[int]
+    IS_TIMESTAMP_INEXACT_FIELD_NUMBER: _ClassVar[int]
     is_committed: bool
     timestamp: int
-    def __init__(self, is_committed: _Optional[bool] = ..., timestamp: _Optional[int] = ...) -> None: ...
+    attempt_id: str
+    is_timestamp_inexact: bool
+    def __init__(self, is_committed: _Optional[bool] = ..., timestamp: _Optional[int] = ..., attempt_id: _Optional[str] = ..., is_timestamp_inexact: _Optional[bool] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
     __slots__ = ("targets", "timestamp", "freshness", "reserve", "as_batches")
