@@ -68,8 +68,9 @@ impl ConnectionServer {
             caller.authorize_connection().and_then(|()| self.budget.take_units(&caller, 1));
         let router = match permit.as_ref().map_err(Clone::clone) {
             Ok(_) => self.router.clone(),
-            Err(error) => Router::new()
-                .fallback(async move |request: Request| get_error_encoder(&request)(error)),
+            Err(error) => {
+                Router::new().fallback(async move |request| refuse_call(request, error).await)
+            }
         };
         let eviction = CancellationToken::new();
         let account = Arc::new(ResponseAccount {
@@ -94,6 +95,15 @@ impl ConnectionServer {
             }
         }
     }
+}
+
+/// Discards a short body first, since some HTTP/2 clients fail on a response that precedes its end.
+async fn refuse_call(request: Request, error: jovial_client::Error) -> Response {
+    let encode_error = get_error_encoder(&request);
+    let mut body = request.into_body();
+    let discard = async { while let Some(Ok(_)) = body.frame().await {} };
+    let _ = tokio::time::timeout(REFUSAL_TIMEOUT / 2, discard).await;
+    encode_error(error)
 }
 
 fn configure_protocols() -> auto::Builder<TokioExecutor> {
