@@ -96,7 +96,12 @@ pub(crate) async fn scan_stored_rows(
     timestamp: Timestamp,
     can_read_gaps: bool,
 ) -> Result<Scan> {
-    let options = QueryOptions { can_split_counts: true, can_read_gaps, history_version: None };
+    let options = QueryOptions {
+        can_split_counts: true,
+        can_read_gaps,
+        history_version: Some(u64::MAX),
+        ..QueryOptions::default()
+    };
     client.scan_with(&[ReadTarget::all(collection)], ReadTime::At(timestamp), options).await
 }
 

@@ -5,6 +5,7 @@ use std::str::FromStr;
 use differential_dataflow::operators::CountTotal;
 use differential_dataflow::{AsCollection, VecCollection};
 use jovial_types::{Error, Result};
+use timely::dataflow::operators::OkErr;
 use timely::dataflow::operators::vec::Map;
 
 use crate::decimal::{Decimal, format_decimal, parse_decimal};
@@ -14,7 +15,7 @@ pub(crate) type KeyValue = (Vec<u8>, Vec<u8>);
 pub(crate) type Diff = CheckedInteger;
 pub(crate) type Relation<'scope> = VecCollection<'scope, u64, KeyValue, Diff>;
 
-/// The row count of a key, the count of its rows that are not numbers, and the sum of the others.
+/// The count of a key's numbers, the number of its distinct other values, and the sum of the numbers.
 type Accumulator = (Diff, Diff, Decimal);
 
 /// The memory that the joins of one dataflow may fill with rows between two advances of its upper.
@@ -79,12 +80,30 @@ impl Operator {
         output.expect("a view has at least one input")
     }
 
-    /// Accumulates in the difference, so the state is one entry per key and not one per row.
+    /// Accumulates in the difference, so the state is one entry per key, and one per row that is not
+    /// a number. Those are counted apart, or a negative count of one value would cancel another.
     fn aggregate(self, input: Relation<'_>) -> Relation<'_> {
-        let accumulators = input.inner.map(move |((key, value), timestamp, diff)| {
-            (key, timestamp, self.create_accumulator(&value, diff))
-        });
-        let totals = accumulators.as_collection().count_total();
+        let (numbers, malformed_rows) =
+            input.inner.ok_err(move |((key, value), timestamp, diff)| {
+                match if self == Self::Sum {
+                    parse_decimal(&value)
+                } else {
+                    Some(Decimal::default())
+                } {
+                    Some((integer, fraction)) => Ok((
+                        key,
+                        timestamp,
+                        (diff, Diff::default(), (integer * diff, fraction * diff)),
+                    )),
+                    None => Err(((key, value), timestamp, diff)),
+                }
+            });
+        let malformed_values = malformed_rows.as_collection().count_total().inner.map(
+            |(((key, _), _), timestamp, diff)| {
+                (key, timestamp, (Diff::default(), Diff::new(diff as i64), Decimal::default()))
+            },
+        );
+        let totals = numbers.as_collection().concat(malformed_values.as_collection()).count_total();
         let output = totals.inner.map(move |((key, total), timestamp, diff)| {
             match self.format_total(total) {
                 Some(text) => ((key, text.into_bytes()), timestamp, Diff::new(diff as i64)),
@@ -92,15 +111,6 @@ impl Operator {
             }
         });
         output.as_collection()
-    }
-
-    fn create_accumulator(self, value: &[u8], diff: Diff) -> Accumulator {
-        let number =
-            if self == Self::Sum { parse_decimal(value) } else { Some(Decimal::default()) };
-        match number {
-            Some((integer, fraction)) => (diff, Diff::default(), (integer * diff, fraction * diff)),
-            None => (diff, diff, Decimal::default()),
-        }
     }
 
     /// Returns `None` after an overflow.

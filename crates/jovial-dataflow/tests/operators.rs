@@ -104,6 +104,15 @@ fn report_nan_until_malformed_number_is_retracted() {
 }
 
 #[test]
+fn report_nan_when_counts_of_malformed_values_cancel() {
+    let updates: &[_] = &[(0, "5", 1), (0, "n/a", 1), (0, "N/A", -1)];
+    assert_eq!(compute_output(Operator::Sum, 1, &[updates]), Ok(vec![("NaN".to_owned(), 1)]));
+    let corrections: &[_] = &[(0, "n/a", -1), (0, "N/A", 1)];
+    let actual = compute_output(Operator::Sum, 1, &[updates, corrections]);
+    assert_eq!(actual, Ok(vec![("5".to_owned(), 1)]));
+}
+
+#[test]
 fn escape_separators_in_joined_values() {
     let mut dataflow = OperatorDataflow::new(Operator::Join, 3);
     for (input_index, value) in ["a,b", r"c\", ""].into_iter().enumerate() {

@@ -54,6 +54,12 @@ pub struct QueryOptions {
     pub can_read_gaps: bool,
     /// Refuses the read if a target's history version is above this.
     pub history_version: Option<u64>,
+    /// The read belongs to a listen, which ends at the drop of a target. Its polls deliver the
+    /// readable updates up to the drop, and then fail with `NotFound`.
+    pub is_listen: bool,
+    /// Reads a source that is ahead of the timeline only up to the present, as a table is read. No
+    /// drop or forced recovery can then replace a timestamp that the read has returned.
+    pub stops_at_present: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

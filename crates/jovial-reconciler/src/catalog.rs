@@ -2,20 +2,25 @@
 //!
 //! A view is a source and a definition, which no transaction can change together. It exists while
 //! it has both. A creation makes the source hidden, commits the definition and publishes the source;
-//! a drop drops the source and retracts the definition. After a crash before the last step of
-//! either, the next creation or drop of any view completes it. Controllers lack the rights to do so.
+//! a drop marks the definition, drops the source and retracts the definition. After a crash that
+//! follows the first commit of either, the next creation or drop of any view completes it.
+//! Controllers lack the rights to do so.
+//!
+//! The mark commits only if the view has no reader, and a reader's definition only if the view has
+//! no mark, so one of two concurrent calls fails.
 
 use std::collections::BTreeSet;
 use std::slice;
 
 use jovial_client::{
     Client, Collection, CollectionId, CollectionKind, CollectionSpec, Error, ErrorKind, HoldMode,
-    Lease, ReadHold, ReadTarget, ReadTime, Result, Timestamp, validate_name,
+    Lease, ReadHold, ReadTarget, ReadTime, Result, Snapshot, Timestamp, Transaction, validate_name,
 };
 use serde::de::DeserializeOwned;
 
 use crate::definition::{
-    decode_records, encode_record, get_assignments_table_spec, get_views_table_spec,
+    DefinitionRecord, decode_records, encode_record, get_assignments_table_spec,
+    get_views_table_spec,
 };
 use crate::{Assignment, CollectionReference, ViewDefinition, Workload};
 
@@ -49,12 +54,19 @@ pub async fn create_views(
 ) -> Result<Vec<ViewDefinition>> {
     let client = lease.client();
     specs.iter().try_for_each(|spec| validate_spec(workload, spec))?;
-    let existing = repair_views(lease).await?;
+    repair_views(lease).await?;
     let mut inputs = Vec::new();
     for spec in specs {
         inputs.push(client.resolve_current_collections(&spec.inputs).await?);
     }
-    check_depth(&existing, inputs.iter().flatten())?;
+    // A view that is dropped before this read has no definition in it, and fails the next check.
+    let existing: Vec<ViewDefinition> = read_records(client, &get_views_table_spec().name).await?;
+    let distinct_inputs = Vec::from_iter(BTreeSet::from_iter(inputs.iter().flatten().cloned()));
+    check_inputs(client, &distinct_inputs).await?;
+    check_depth(&existing, distinct_inputs.iter())?;
+    let mut upstream: Vec<_> = existing.into_iter().map(|view| view.output).collect();
+    upstream
+        .retain(|output| distinct_inputs.binary_search_by_key(&output.id, Collection::id).is_ok());
     let created_at = client.get_timestamp().await?;
     let sources: Vec<_> = specs.iter().map(|spec| CollectionSpec::source(&spec.name)).collect();
     let outputs = client.create_hidden_collections(&sources).await?;
@@ -70,44 +82,96 @@ pub async fn create_views(
         });
     }
     let complete = async {
-        define_views(lease, &definitions).await?;
-        client.publish_collections(&outputs).await
+        define_readers(lease, &definitions, &upstream).await?;
+        client.publish_collections(&outputs).await.map_err(|error| match error.kind {
+            ErrorKind::NotFound => {
+                Error::new(ErrorKind::Conflict, "another call is creating the view")
+            }
+            _ => error,
+        })
     };
     let Err(error) = complete.await else { return Ok(definitions) };
     let mut is_undone = true;
     for output in outputs.chunks(1) {
         is_undone &= ignore_not_found(client.drop_collections(output).await).is_ok();
     }
-    Err(match error.kind {
-        _ if !is_undone => {
-            Error::new(ErrorKind::Indeterminate, format!("the view may exist: {}", error.message))
+    if is_undone {
+        return Err(error);
+    }
+    Err(Error::new(ErrorKind::Indeterminate, format!("the view may exist: {}", error.message)))
+}
+
+/// Fails if one of `inputs` is dropped, or has offsets, which never reach a view's timestamps.
+async fn check_inputs(client: &Client, inputs: &[Collection]) -> Result<()> {
+    for (input, description) in inputs.iter().zip(client.describe_collections(inputs).await?) {
+        let upper = description.upper;
+        if description.is_dropped {
+            return Err(Error::new(ErrorKind::NotFound, format!("collection {input} was dropped")));
         }
-        ErrorKind::NotFound => Error::new(ErrorKind::Conflict, "another call is creating the view"),
-        _ => error,
-    })
+        if upper > Timestamp::MIN && upper < Timestamp::TIMELINE_START {
+            return Err(Error::invalid(format!(
+                "a view needs inputs whose timestamps are times, and source {input} has offsets: \
+                 upper={upper}"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Like [`define_views`], but fails with `not_found` if a drop of one of the views `upstream` has begun.
+async fn define_readers(
+    lease: &Lease,
+    definitions: &[ViewDefinition],
+    upstream: &[CollectionReference],
+) -> Result<()> {
+    if upstream.is_empty() {
+        return define_views(lease, definitions).await;
+    }
+    let table = ensure_table(lease.client(), get_views_table_spec()).await?;
+    let targets = if upstream.len() > MAX_INPUT_COUNT {
+        vec![ReadTarget::all(&table)]
+    } else {
+        upstream.iter().map(|view| ReadTarget::key(&table, view.name.as_bytes())).collect()
+    };
+    let plan = |snapshot: &Snapshot, transaction: &mut Transaction| {
+        let rows = (0..targets.len()).flat_map(|index| snapshot.rows(index));
+        let records = decode_records::<DefinitionRecord>(rows).into_iter();
+        let intact_ids: BTreeSet<_> =
+            records.filter(|it| !it.is_dropping).map(|it| it.view.output.id).collect();
+        if let Some(view) = upstream.iter().find(|view| !intact_ids.contains(&view.id)) {
+            return Err(Error::new(ErrorKind::NotFound, format!("view {} was dropped", view.name)));
+        }
+        write_definitions(transaction, &table, definitions);
+        Ok(())
+    };
+    lease.read_then_write(&targets, plan).await.map(drop)
+}
+
+fn write_definitions(transaction: &mut Transaction, table: &Collection, views: &[ViewDefinition]) {
+    for view in views {
+        transaction.write(table, view.output.name.as_bytes(), &encode_record(view), 1);
+    }
 }
 
 /// Writes `definitions` in one transaction. Their outputs must exist and have no definition yet.
 pub async fn define_views(lease: &Lease, definitions: &[ViewDefinition]) -> Result<()> {
     let table = ensure_table(lease.client(), get_views_table_spec()).await?;
     let mut transaction = lease.begin_transaction();
-    for definition in definitions {
-        transaction.write(&table, definition.output.name.as_bytes(), &encode_record(definition), 1);
-    }
+    write_definitions(&mut transaction, &table, definitions);
     transaction.commit().await.map(drop)
 }
 
-/// Publishes the hidden outputs that have a definition, and retracts the definitions whose outputs
-/// are dropped. Returns the definitions that it found, including those.
+/// Publishes the hidden outputs that have a definition, and completes the drops that have begun.
+/// Returns the definitions that it found, including those.
 async fn repair_views(lease: &Lease) -> Result<Vec<ViewDefinition>> {
     let client = lease.client();
-    let definitions: Vec<ViewDefinition> =
-        read_records(client, &get_views_table_spec().name).await?;
-    let ids: Vec<_> = definitions.iter().map(|view| view.output.id).collect();
+    let records: Vec<DefinitionRecord> = read_records(client, &get_views_table_spec().name).await?;
+    let ids: Vec<_> = records.iter().map(|record| record.view.output.id).collect();
     let mut hidden_ids = Vec::new();
-    for (view, entry) in definitions.iter().zip(client.get_catalog_entries(&ids).await?) {
+    for (record, entry) in records.iter().zip(client.get_catalog_entries(&ids).await?) {
         match entry.filter(|entry| !entry.is_dropped) {
-            None => retract_definition(lease, &view.output).await?,
+            None => retract_definition(lease, &record.view.output).await?,
+            Some(_) if record.is_dropping => complete_drop(lease, &record.view.output).await?,
             Some(entry) if entry.is_hidden => hidden_ids.push(entry.id),
             Some(_) => {}
         }
@@ -118,7 +182,7 @@ async fn repair_views(lease: &Lease) -> Result<Vec<ViewDefinition>> {
         // An output's creator may have dropped it meanwhile.
         ignore_not_found(client.publish_collections(&outputs).await)?;
     }
-    Ok(definitions)
+    Ok(records.into_iter().map(|record| record.view).collect())
 }
 
 async fn retract_definition(lease: &Lease, output: &CollectionReference) -> Result<()> {
@@ -175,16 +239,50 @@ pub async fn drop_view(lease: &Lease, name: &str) -> Result<()> {
         }
         return Err(Error::new(ErrorKind::NotFound, format!("view does not exist: name={name:?}")));
     };
-    let reader_count = views.iter().filter(|view| view.inputs.contains(output)).count();
-    if reader_count > 0 {
-        return Err(Error::new(
-            ErrorKind::Conflict,
-            format!("drop the views that read {name:?} first: reader_count={reader_count}"),
-        ));
-    }
-    client.drop_collections(&client.resolve_collection_ids(&[output.id]).await?).await?;
+    mark_definition(lease, output).await?;
+    complete_drop(lease, output).await.map_err(|error| {
+        let message = format!("the next creation or drop of a view completes the drop: {error}");
+        Error::new(ErrorKind::Indeterminate, message)
+    })
+}
+
+/// Begins the drop of the view `output`. Fails with `conflict` if another view reads it.
+async fn mark_definition(lease: &Lease, output: &CollectionReference) -> Result<()> {
+    let table = ensure_table(lease.client(), get_views_table_spec()).await?;
+    let plan = |snapshot: &Snapshot, transaction: &mut Transaction| {
+        let mut reader_count = 0;
+        for row in snapshot.rows(0) {
+            let record = decode_records::<DefinitionRecord>([row]).pop();
+            let Some(record) = record.filter(|record| !record.is_dropping) else { continue };
+            reader_count += usize::from(record.view.inputs.contains(output));
+            if record.view.output == *output {
+                let marked = DefinitionRecord { is_dropping: true, ..record };
+                transaction.write(&table, row.key, row.value, -row.diff);
+                transaction.write(&table, row.key, &encode_record(&marked), 1);
+            }
+        }
+        if reader_count > 0 {
+            let name = &output.name;
+            return Err(Error::new(
+                ErrorKind::Conflict,
+                format!("drop the views that read {name:?} first: reader_count={reader_count}"),
+            ));
+        }
+        Ok(())
+    };
+    lease.read_then_write(&[ReadTarget::all(&table)], plan).await.map(drop)
+}
+
+/// Drops the source of a view whose definition is marked, and retracts the definition.
+async fn complete_drop(lease: &Lease, output: &CollectionReference) -> Result<()> {
+    let client = lease.client();
+    let drop_source = async {
+        client.drop_collections(&client.resolve_collection_ids(&[output.id]).await?).await
+    };
+    // Another call may have completed the drop.
+    ignore_not_found(drop_source.await)?;
     if let Err(error) = retract_definition(lease, output).await {
-        tracing::warn!(view = name, %error, "leaving a dropped view's definition to a later call");
+        tracing::warn!(view = output.name, %error, "leaving a dropped view's definition to a later call");
     }
     Ok(())
 }

@@ -47,15 +47,30 @@ pub struct ViewDefinition {
 }
 
 impl ViewDefinition {
+    /// Iterates over the inputs, and then the output.
+    pub(crate) fn iter_collections(&self) -> impl Iterator<Item = &CollectionReference> {
+        self.inputs.iter().chain([&self.output])
+    }
+
     /// Returns the output and the inputs.
     pub(crate) async fn resolve_collections(
         &self,
         client: &Client,
     ) -> Result<(Collection, Vec<Collection>)> {
-        let ids: Vec<_> = self.inputs.iter().chain([&self.output]).map(|input| input.id).collect();
+        let ids: Vec<_> = self.iter_collections().map(|collection| collection.id).collect();
         let mut inputs = client.resolve_collection_ids(&ids).await?;
         Ok((inputs.pop().expect("each identifier has a collection"), inputs))
     }
+}
+
+/// A row of the table of views. Readers that only need the definition decode that alone.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DefinitionRecord {
+    #[serde(flatten)]
+    pub view: ViewDefinition,
+    /// A drop has found that no view reads this one, and none may from then on.
+    #[serde(default)]
+    pub is_dropping: bool,
 }
 
 /// A controller's command to a worker.

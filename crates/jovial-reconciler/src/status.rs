@@ -92,8 +92,7 @@ async fn list_view_problems(client: &Client, views: &[&ViewDefinition]) -> Resul
     let by_id: BTreeMap<_, _> = collections.iter().map(|entry| (entry.id(), entry)).collect();
     let (mut problems, mut intact_views, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
     for view in views {
-        let mut references = view.inputs.iter().chain([&view.output]);
-        if let Some(dropped) = references.find(|reference| !by_id.contains_key(&reference.id)) {
+        if let Some(dropped) = view.iter_collections().find(|it| !by_id.contains_key(&it.id)) {
             let (name, dropped) = (&view.output.name, &dropped.name);
             problems.push(format!("view {name} has stopped, because {dropped} was dropped"));
         } else {
@@ -103,6 +102,15 @@ async fn list_view_problems(client: &Client, views: &[&ViewDefinition]) -> Resul
     }
     let (present, descriptions) =
         tokio::try_join!(client.get_timestamp(), client.describe_collections(&outputs))?;
+    for (view, description) in intact_views.iter().zip(&descriptions) {
+        if description.upper > present + STALE_VIEW_LAG {
+            problems.push(format!(
+                "view {} is ahead of the present, so it would not follow a drop or a recovery of an \
+                 input. Drop it and create it again",
+                view.output.name
+            ));
+        }
+    }
     let get_lag = |view: &ViewDefinition, upper: Timestamp| {
         present.duration_since(upper.max(view.created_at))
     };

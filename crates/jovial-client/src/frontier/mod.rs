@@ -1,6 +1,7 @@
 //! A cache of uppers and sinces that the store keeps current.
 
 mod cache;
+mod drops;
 mod subscriber;
 
 use std::sync::Arc;
@@ -116,7 +117,8 @@ impl FrontierWatch {
         self.shared.updated.notify_waiters();
     }
 
-    /// Waits until the upper of `collection` is above `timestamp`, and returns it.
+    /// Waits until the upper of `collection` is above `timestamp`, and returns it. Fails with
+    /// `NotFound` if the collection is dropped before that.
     pub async fn wait_for_upper(
         &self,
         collection: &Collection,
@@ -129,6 +131,13 @@ impl FrontierWatch {
                 cache.is_dropped(collection.id()).then(|| Err(collection.build_dropped_error()))
             }
         });
+        let upper = async {
+            tokio::select! {
+                biased;
+                upper = upper => upper,
+                error = self.client.wait_for_drop(std::slice::from_ref(collection)) => Err(error),
+            }
+        };
         tokio::time::timeout(self.client.timeout(), upper).await.unwrap_or_else(|_| {
             let upper = self.get_upper(collection);
             let message =

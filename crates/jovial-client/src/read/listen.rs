@@ -65,6 +65,10 @@ pub struct ListenOptions {
     /// was read. If a source's is higher, the listen fails with `Compacted`. `None`, the default,
     /// means 0 after an offset, and the current version after a time.
     pub history_version: Option<u64>,
+    /// Whether a source that is closed or ahead of the timeline is followed only up to the present,
+    /// so that the upper never passes its drop or a forced recovery. A listen with a table among its
+    /// targets always does so. `false` by default.
+    pub stops_at_present: bool,
 }
 
 impl Default for ListenOptions {
@@ -74,6 +78,7 @@ impl Default for ListenOptions {
             min_poll_interval: Duration::ZERO,
             is_held: true,
             history_version: None,
+            stops_at_present: false,
         }
     }
 }
@@ -170,7 +175,12 @@ impl Lease {
                 descriptions.iter().map(|source| source.history_version).max()
             }
         };
-        let query_options = QueryOptions { history_version, ..QueryOptions::default() };
+        let query_options = QueryOptions {
+            history_version,
+            is_listen: true,
+            stops_at_present: options.stops_at_present || sources.len() < collections.len(),
+            ..QueryOptions::default()
+        };
         let feeds = Pager::partition_targets(targets, Some(start_timestamp), query_options)?
             .into_iter()
             .map(Feed::new)
@@ -304,9 +314,18 @@ struct Feed {
 }
 
 struct PendingRequest {
-    is_long_poll: bool,
+    kind: RequestKind,
     /// `None` after the targets were found to have moved, and were resolved again.
     page: BoxFuture<'static, Result<Option<ReadPage>>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RequestKind {
+    Read,
+    /// It is replaced when another feed's update waits for this one.
+    LongPoll,
+    /// It ends only with an error, and is replaced when the feed has room again.
+    DropCheck,
 }
 
 impl Feed {
@@ -362,8 +381,14 @@ impl Merger {
                     client.get_deadline(),
                 )
             };
-            deliver_snapshot(crate::backoff::retry_transient(start_scan).await?, &self.sender)
-                .await?;
+            let collections = list_collections(&targets);
+            // One partition may wait for a stalled source after the others have answered.
+            let scan = tokio::select! {
+                biased;
+                scan = crate::backoff::retry_transient(start_scan) => scan?,
+                error = self.client.wait_for_drop(&collections) => return Err(error),
+            };
+            deliver_snapshot(scan, &self.sender).await?;
         }
         loop {
             let batch = self.take_batch();
@@ -452,8 +477,20 @@ impl Merger {
     fn ensure_request(&mut self, index: usize) {
         let blocked = self.find_blocked_updates(self.feeds[index].get_upper());
         let feed = &mut self.feeds[index];
-        let is_replaceable = |request: &PendingRequest| request.is_long_poll && blocked.is_some();
-        if feed.is_full() || !feed.request.as_ref().is_none_or(is_replaceable) {
+        let is_full = feed.is_full();
+        let is_replaceable = |request: &PendingRequest| match request.kind {
+            RequestKind::Read => false,
+            RequestKind::LongPoll => blocked.is_some(),
+            RequestKind::DropCheck => !is_full,
+        };
+        if !feed.request.as_ref().is_none_or(is_replaceable) {
+            return;
+        }
+        if is_full {
+            let (client, collections) =
+                (self.client.clone(), Vec::from_iter(feed.pager.collections().cloned()));
+            let page = async move { Err(client.wait_for_drop(&collections).await) }.boxed();
+            feed.request = Some(PendingRequest { kind: RequestKind::DropCheck, page });
             return;
         }
         let has_sources =
@@ -490,7 +527,8 @@ impl Merger {
             }
             Ok(page)
         };
-        feed.request = Some(PendingRequest { is_long_poll, page: page.boxed() });
+        let kind = if is_long_poll { RequestKind::LongPoll } else { RequestKind::Read };
+        feed.request = Some(PendingRequest { kind, page: page.boxed() });
     }
 }
 

@@ -11,6 +11,8 @@ use jovial_proto::data::{HoldDescription, HoldPage};
 use jovial_types::{CollectionId, LeaseId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::Partition;
+
 /// The number of holds after which a page of a listing ends. It has whole sets.
 const PAGE_HOLD_COUNT: usize = 32_768;
 
@@ -114,6 +116,13 @@ impl MergeCursor {
             self.0 += 1;
             index
         })
+    }
+}
+
+impl Partition {
+    pub fn has_hold_at(&self, collection: CollectionId, timestamp: Timestamp) -> bool {
+        let sets = self.holds.describe_sets(collection);
+        sets.iter().any(|set| set.sinces[0].1 == timestamp)
     }
 }
 

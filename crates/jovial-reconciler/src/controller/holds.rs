@@ -1,8 +1,8 @@
 //! Holds on the inputs of a cluster's views.
 //!
-//! A view resumes from its inputs at `upper - 1`, so each input is held at the lowest such
-//! timestamp among the views that read it. A view with a dropped input or output cannot resume,
-//! and holds nothing. An error about one collection does not delay the holds on the others.
+//! A view resumes from its inputs at `upper - 1`, or at its creation, so each input is held at the
+//! lowest such timestamp among the views that read it. A view with a dropped input or output cannot
+//! resume, and holds nothing. An error about one collection does not delay the holds on the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::slice;
@@ -30,13 +30,8 @@ struct HeldView {
     output: Collection,
     inputs: Vec<Collection>,
     upper: Timestamp,
+    created_at: Timestamp,
     discovered_at: Instant,
-}
-
-impl HeldView {
-    fn iter_collection_ids(&self) -> impl Iterator<Item = CollectionId> {
-        self.inputs.iter().chain([&self.output]).map(Collection::id)
-    }
 }
 
 pub(super) struct InputHolds {
@@ -45,6 +40,9 @@ pub(super) struct InputHolds {
     /// By output. `None` for a view that has a dropped collection.
     views: BTreeMap<CollectionId, Option<HeldView>>,
     hold: Option<ReadHold>,
+    /// The timestamps that `hold` was last asked for. The store may have granted higher ones.
+    requested_sinces: BTreeMap<Collection, Timestamp>,
+    dropped_outputs: BTreeSet<CollectionId>,
     drops_checked_at: Instant,
 }
 
@@ -57,6 +55,8 @@ impl InputHolds {
             frontiers,
             views: BTreeMap::new(),
             hold: None,
+            requested_sinces: BTreeMap::new(),
+            dropped_outputs: BTreeSet::new(),
             drops_checked_at: Instant::now(),
         }
     }
@@ -67,17 +67,22 @@ impl InputHolds {
         self.track_views(definitions).await?;
         if self.drops_checked_at.elapsed() > DROP_CHECK_INTERVAL {
             self.drops_checked_at = Instant::now();
-            tolerate_failure(self.release_stopped_views().await)?;
+            tolerate_failure(self.release_stopped_views(definitions).await)?;
         }
         let mut sinces = BTreeMap::<Collection, Timestamp>::new();
         for view in self.views.values_mut().flatten() {
             view.upper = view.upper.max(self.frontiers.get_upper(&view.output));
             for input in &view.inputs {
                 let since = sinces.entry(input.clone()).or_insert(Timestamp::MAX);
-                *since = view.upper.previous().min(*since);
+                *since = view.upper.previous().max(view.created_at).min(*since);
             }
         }
         tolerate_failure(self.update_hold(sinces).await).map(|_| ())
+    }
+
+    /// Returns the outputs that have a definition, and were dropped before the latest check.
+    pub fn dropped_outputs(&self) -> &BTreeSet<CollectionId> {
+        &self.dropped_outputs
     }
 
     /// Returns how far the slowest view is behind. An upper of 0 counts from the view's discovery.
@@ -101,16 +106,17 @@ impl InputHolds {
         let client = self.lease.client();
         let added = definitions.iter().filter(|view| !self.views.contains_key(&view.output.id));
         let resolved = join_all(added.map(|view| async move {
-            (view.output.id, ignore_not_found(view.resolve_collections(client).await))
+            (view, ignore_not_found(view.resolve_collections(client).await))
         }));
         let mut added = Vec::new();
-        for (id, result) in resolved.await {
+        for (definition, result) in resolved.await {
             let Some(collections) = tolerate_failure(result)? else { continue };
             let view = collections.map(|(output, inputs)| {
                 added.push(output.clone());
-                HeldView { output, inputs, upper: Timestamp::MIN, discovered_at: Instant::now() }
+                let (created_at, discovered_at) = (definition.created_at, Instant::now());
+                HeldView { output, inputs, upper: Timestamp::MIN, created_at, discovered_at }
             });
-            self.views.insert(id, view);
+            self.views.insert(definition.output.id, view);
         }
         if !added.is_empty() {
             self.frontiers.add_collections(&added);
@@ -119,13 +125,16 @@ impl InputHolds {
     }
 
     /// Stops tracking the views that have a dropped input or output.
-    async fn release_stopped_views(&mut self) -> Result<()> {
-        let ids = self.views.values().flatten().flat_map(HeldView::iter_collection_ids);
-        let live_ids = select_live_ids(self.lease.client(), ids).await?;
-        for entry in self.views.values_mut() {
-            let is_stopped =
-                |view: &mut HeldView| view.iter_collection_ids().any(|id| !live_ids.contains(&id));
-            if let Some(view) = entry.take_if(is_stopped) {
+    async fn release_stopped_views(&mut self, definitions: &[ViewDefinition]) -> Result<()> {
+        let ids = definitions.iter().flat_map(ViewDefinition::iter_collections).map(|it| it.id);
+        let live_ids =
+            select_live_ids(self.lease.client(), Vec::from_iter(ids).into_iter()).await?;
+        let outputs = definitions.iter().map(|view| view.output.id);
+        self.dropped_outputs = outputs.filter(|output| !live_ids.contains(output)).collect();
+        for definition in definitions {
+            if definition.iter_collections().any(|it| !live_ids.contains(&it.id))
+                && let Some(view) = self.views.get_mut(&definition.output.id).and_then(Option::take)
+            {
                 let name = view.output.name();
                 tracing::warn!(view = name, "releasing a view that has a dropped collection");
                 self.frontiers.remove_collections(slice::from_ref(&view.output));
@@ -139,6 +148,26 @@ impl InputHolds {
             Some(hold) => hold,
             None => self.hold.insert(self.lease.acquire_holds(&[], HoldMode::AtLeast).await?),
         };
+        let is_lowered = |(input, since): &(Collection, Timestamp)| {
+            self.requested_sinces.get(input).is_some_and(|requested| since < requested)
+        };
+        let lowered: Vec<_> = sinces.clone().into_iter().filter(is_lowered).collect();
+        // A hold cannot be lowered, so it is acquired again below, while another set covers it.
+        let mut covering_hold = None;
+        if !lowered.is_empty() {
+            let result = self.lease.acquire_holds(&lowered, HoldMode::AtLeast).await;
+            covering_hold = tolerate_failure(result)?;
+        }
+        let mut requested_sinces = sinces.clone();
+        if covering_hold.is_some() {
+            let inputs: Vec<_> = lowered.into_iter().map(|(input, _)| input).collect();
+            tolerate_failure(hold.remove(&inputs).await)?;
+        } else {
+            for (input, _) in lowered {
+                requested_sinces.insert(input.clone(), self.requested_sinces[&input]);
+            }
+        }
+        self.requested_sinces = requested_sinces;
         hold.downgrade_each(|input| sinces.get(input).copied().unwrap_or_default());
         let held = hold.list_sinces().into_iter().map(|(input, _)| input);
         let unused: Vec<_> = held.filter(|input| !sinces.contains_key(input)).collect();

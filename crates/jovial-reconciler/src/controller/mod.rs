@@ -10,13 +10,13 @@
 mod holds;
 mod placement;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use jovial_client::{
-    Client, Collection, ErrorKind, Leadership, Lease, LeaseId, Member, OwnerKind, ReadTarget,
-    Result, Snapshot, Transaction, validate_name,
+    Client, Collection, CollectionId, ErrorKind, Leadership, Lease, LeaseId, Member, OwnerKind,
+    ReadTarget, Result, Snapshot, Transaction, validate_name,
 };
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -50,6 +50,7 @@ pub async fn run_controller(
             cluster: &options.cluster,
             workload: &*workload,
             views: watch::Sender::default(),
+            dropped_outputs: watch::Sender::default(),
             members: watch::Sender::default(),
         };
         controller.run(shutdown)
@@ -63,6 +64,8 @@ struct Controller<'a> {
     workload: &'a dyn Workload,
     /// The cluster's views, or `None` until they are read.
     views: watch::Sender<Option<Arc<[ViewDefinition]>>>,
+    /// The outputs of those `views` that were dropped as collections, and are not assigned.
+    dropped_outputs: watch::Sender<BTreeSet<CollectionId>>,
     /// The cluster's processes that are not leaving, or `None` until they are read.
     members: watch::Sender<Option<Vec<Member>>>,
 }
@@ -107,6 +110,9 @@ impl Controller<'_> {
         loop {
             let views = changes.borrow_and_update().clone().unwrap_or_default();
             holds.reconcile(&views).await?;
+            if *self.dropped_outputs.borrow() != *holds.dropped_outputs() {
+                self.dropped_outputs.send_replace(holds.dropped_outputs().clone());
+            }
             view_count.set_value(views.len());
             METRICS.view_lag_seconds.set(holds.get_view_lag().as_secs_f64());
             let _ = tokio::time::timeout(holds::DOWNGRADE_INTERVAL, changes.changed()).await;
@@ -154,10 +160,14 @@ impl Controller<'_> {
     async fn maintain_assignments(&self, leadership: &Leadership) -> Result<Infallible> {
         let (mut view_changes, mut member_changes) =
             (self.views.subscribe(), self.members.subscribe());
+        let mut drop_changes = self.dropped_outputs.subscribe();
         loop {
+            let dropped_outputs = drop_changes.borrow_and_update().clone();
             let views = view_changes.borrow_and_update().clone();
             let members = member_changes.borrow_and_update().clone();
             if let (Some(views), Some(members)) = (views, members) {
+                let mut views = views.to_vec();
+                views.retain(|view| !dropped_outputs.contains(&view.output.id));
                 let workers = members.iter().filter(|member| member.kind == OwnerKind::Worker);
                 let workers: Vec<_> = workers.map(|member| member.lease).collect();
                 if let Err(error) = self.write_assignments(leadership, &views, &workers).await {
@@ -171,6 +181,7 @@ impl Controller<'_> {
             }
             tokio::select! {
                 _ = view_changes.changed() => {}
+                _ = drop_changes.changed() => {}
                 _ = member_changes.changed() => {}
             }
         }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use jovial_client::{
-    Client, Collection, Lease, Listen, ListenBatch, ListenOptions, ListenStart, ReadHold,
-    ReadTarget, ReadTime, Result, Timestamp,
+    Client, Collection, Error, ErrorKind, HoldMode, Lease, Listen, ListenBatch, ListenOptions,
+    ListenStart, ReadHold, ReadTarget, ReadTime, Result, Timestamp,
 };
 use tokio::time::Instant;
 
@@ -37,19 +37,25 @@ pub(super) struct ViewInputs {
 }
 
 impl ViewInputs {
-    /// Starts with the contents of `collections` at `time`, for the view `output`.
+    /// Starts with the contents of `collections` at `timestamp`, or else at the latest time, for the
+    /// view `output`. The first batch waits for that one timestamp, however far an input lags.
     pub async fn open(
         lease: &Lease,
         collections: &[Collection],
-        time: ReadTime,
+        timestamp: Option<Timestamp>,
         output: &Collection,
     ) -> Result<Self> {
-        let (snapshot_timestamp, hold) = lease.hold_timestamp(collections, time).await?;
+        let (snapshot_timestamp, hold) = match timestamp {
+            Some(timestamp) => (timestamp, hold_inputs(lease, collections, timestamp).await?),
+            None => hold_latest_timestamp(lease, collections).await?,
+        };
         let targets: Vec<_> = collections.iter().map(ReadTarget::all).collect();
         let start = ListenStart::Snapshot(ReadTime::At(snapshot_timestamp));
         let options = ListenOptions {
             progress_interval: PROGRESS_INTERVAL,
             is_held: false,
+            // An upper ahead of the present could not be taken back after a drop or a recovery.
+            stops_at_present: true,
             ..ListenOptions::default()
         };
         Ok(Self {
@@ -101,6 +107,26 @@ impl ViewInputs {
         let interval = self.append_latency * BATCH_INTERVAL_PER_APPEND_LATENCY;
         self.listen.set_min_poll_interval(interval.min(MAX_BATCH_INTERVAL));
     }
+}
+
+async fn hold_inputs(lease: &Lease, inputs: &[Collection], since: Timestamp) -> Result<ReadHold> {
+    let sinces: Vec<_> = inputs.iter().map(|input| (input.clone(), since)).collect();
+    lease.acquire_holds(&sinces, HoldMode::AtLeast).await
+}
+
+/// Fails with `compacted` if the present is in a gap of an input.
+async fn hold_latest_timestamp(
+    lease: &Lease,
+    inputs: &[Collection],
+) -> Result<(Timestamp, ReadHold)> {
+    let latest = lease.client().get_timestamp().await?;
+    let hold = hold_inputs(lease, inputs, latest).await?;
+    let granted = hold.list_sinces().into_iter().map(|(_, since)| since).fold(latest, Ord::max);
+    if granted > latest && granted > lease.client().get_timestamp().await? {
+        let message = format!("an input has a gap at the present: gap_end={granted}");
+        return Err(Error::new(ErrorKind::Compacted, message));
+    }
+    Ok((granted, hold))
 }
 
 /// Asks for the next timestamp only when polled, so never while the view appends.

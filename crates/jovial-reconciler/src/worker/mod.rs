@@ -7,6 +7,7 @@
 mod dataflow_thread;
 mod inputs;
 mod output;
+mod split_points;
 mod view;
 
 use std::collections::BTreeMap;

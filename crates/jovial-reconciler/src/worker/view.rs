@@ -8,25 +8,29 @@
 //!
 //! While the view cannot be computed at all, because of an overflow, a dropped input or an upstream
 //! view in that state, the task *refuses reads*: it extends a gap to the present, and tries to
-//! recompute with a backoff.
+//! recompute with a backoff. A gap is permanent, so no transient error leaves one.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jovial_client::{Error, ErrorKind, Lease, ReadTime, Result, Timestamp};
-use tokio::sync::watch;
+use jovial_client::{Client, Error, ErrorKind, Lease, Result, Timestamp};
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tracing::Instrument;
 
 use super::dataflow_thread::DataflowThread;
 use super::inputs::{PROGRESS_INTERVAL, ViewInputs};
 use super::output::{ViewOutput, has_contents};
+use super::split_points::SplitPoints;
+use crate::catalog::select_live_ids;
 use crate::metrics::{GaugeShare, METRICS};
-use crate::{Assignment, Workload};
+use crate::{Assignment, ViewDefinition, Workload};
 
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(10);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
+/// A view that appends nothing for this long checks whether one of its collections was dropped.
+const DROP_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 struct ViewTask {
     lease: Lease,
@@ -38,6 +42,7 @@ struct ViewTask {
     unresumable_upper: Option<Timestamp>,
     /// Whether the latest run started at the latest timestamp, and has appended nothing yet.
     is_recomputing: bool,
+    split_points: SplitPoints,
 }
 
 /// Maintains the view whenever it is assigned to `lease`, and after that until it is superseded.
@@ -54,6 +59,7 @@ pub(super) async fn maintain_view(
         initial_upper: None,
         unresumable_upper: None,
         is_recomputing: false,
+        split_points: SplitPoints::default(),
     };
     task.restart_while_assigned().instrument(span).await;
 }
@@ -64,7 +70,13 @@ impl ViewTask {
         let mut delay = MIN_RESTART_DELAY;
         while self.assignment.wait_for(|assignment| assignment.worker == worker).await.is_ok() {
             let started_at = Instant::now();
-            let Err(error) = self.run_dataflow().await;
+            let (client, view) =
+                (self.lease.client().clone(), self.assignment.borrow().view.clone());
+            let progress = Notify::new();
+            let error = tokio::select! {
+                Err(error) = self.run_dataflow(&view, &progress) => error,
+                error = wait_for_drop(&client, &view, &progress) => error,
+            };
             match error.kind {
                 ErrorKind::Fenced => tracing::info!(%error, "superseded"),
                 _ => {
@@ -77,8 +89,10 @@ impl ViewTask {
                     self.unresumable_upper = self.initial_upper;
                     self.is_recomputing
                 }
-                kind => matches!(kind, ErrorKind::Invalid | ErrorKind::NotFound),
+                ErrorKind::Invalid => !self.split_points.divide_failed_batch(),
+                kind => kind == ErrorKind::NotFound,
             };
+            self.split_points.end_batch();
             if started_at.elapsed() > MAX_RESTART_DELAY && !self.is_recomputing {
                 delay = MIN_RESTART_DELAY;
             }
@@ -107,9 +121,13 @@ impl ViewTask {
         }
     }
 
-    async fn run_dataflow(&mut self) -> Result<Infallible> {
+    /// Notifies `progress` after each batch.
+    async fn run_dataflow(
+        &mut self,
+        view: &ViewDefinition,
+        progress: &Notify,
+    ) -> Result<Infallible> {
         let _running = GaugeShare::new(&METRICS.running_views, 1);
-        let view = self.assignment.borrow().view.clone();
         let client = self.lease.client();
         let (source, collections) = view.resolve_collections(client).await?;
         let mut dataflow = DataflowThread::start(Arc::clone(&self.workload), view.clone()).await?;
@@ -123,11 +141,10 @@ impl ViewTask {
             gap_ends.fold(initial_upper.previous().max(view.created_at), Ord::max);
         self.is_recomputing = self.initial_upper == self.unresumable_upper
             || (initial_upper > Timestamp::MIN && !has_contents(&description));
-        let time =
-            if self.is_recomputing { ReadTime::Latest } else { ReadTime::At(first_timestamp) };
-        let mut inputs = ViewInputs::open(&self.lease, &collections, time, &source).await?;
+        let timestamp = (!self.is_recomputing).then_some(first_timestamp);
+        let mut inputs = ViewInputs::open(&self.lease, &collections, timestamp, &source).await?;
         let snapshot_timestamp = inputs.snapshot_timestamp();
-        let (updates, upper) = loop {
+        let (updates, mut upper) = loop {
             let (updates, upper) = dataflow.process_batch(inputs.next_batch().await?).await?;
             if upper > snapshot_timestamp {
                 break (updates, upper);
@@ -148,10 +165,31 @@ impl ViewTask {
         output.append_updates(updates, upper).await?;
         self.is_recomputing = false;
         loop {
-            let (updates, upper) = dataflow.process_batch(inputs.next_batch().await?).await?;
-            let started_at = Instant::now();
-            output.append_updates(updates, upper).await?;
-            inputs.record_append_latency(started_at.elapsed());
+            for batch in self.split_points.split_batch(upper, inputs.next_batch().await?) {
+                self.split_points.begin_batch(upper, &batch);
+                let updates;
+                (updates, upper) = dataflow.process_batch(batch).await?;
+                let started_at = Instant::now();
+                output.append_updates(updates, upper).await?;
+                inputs.record_append_latency(started_at.elapsed());
+                self.split_points.end_batch();
+                progress.notify_one();
+            }
+        }
+    }
+}
+
+/// Returns `not_found` once `view` makes no `progress` and has a dropped collection. Its listen
+/// cannot report that while the view computes, or repeats an append that the store refuses.
+async fn wait_for_drop(client: &Client, view: &ViewDefinition, progress: &Notify) -> Error {
+    loop {
+        if tokio::time::timeout(DROP_CHECK_INTERVAL, progress.notified()).await.is_err()
+            && let Ok(live_ids) =
+                select_live_ids(client, view.iter_collections().map(|it| it.id)).await
+            && let Some(dropped) = view.iter_collections().find(|it| !live_ids.contains(&it.id))
+        {
+            let message = format!("collection {} was dropped", dropped.name);
+            return Error::new(ErrorKind::NotFound, message);
         }
     }
 }

@@ -291,6 +291,7 @@ impl FrontiersArguments {
         let collections = super::resolve_distinct(client, &self.names).await?;
         tokio::select! {
             result = self.print_changes(client, &collections, output) => result,
+            error = client.wait_for_drop(&collections) => Err(error.into()),
             () = stop => Ok(()),
         }
     }

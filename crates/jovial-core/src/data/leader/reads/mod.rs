@@ -1,7 +1,7 @@
 //! Decides when, and at which timestamp, each read is served.
 //!
 //! A read is served at `t` only if `since <= t < upper` for every target, and, if any target is a
-//! table, `t` is published. Both hold on a deposed leader too, so serving needs no quorum.
+//! table or the read stops at the present, `t` is published. Both hold on a deposed leader too, so serving needs no quorum.
 //! `revealed_closed` is the leader's closed timestamp, which is published and may be ahead of the log.
 
 mod writers;
@@ -60,6 +60,8 @@ struct Window<'a> {
     /// Like `table_upper`, but capped by what is published.
     revealed_upper: Timestamp,
     last_write: Timestamp,
+    /// The first target that is dropped.
+    dropped: Option<CollectionId>,
 }
 
 impl<'a> Window<'a> {
@@ -71,11 +73,15 @@ impl<'a> Window<'a> {
         let (mut since, mut last_write) = (Timestamp::MIN, Timestamp::MIN);
         let (mut source_upper, mut table_upper, mut revealed_upper) =
             (Timestamp::MAX, Timestamp::MAX, Timestamp::MAX);
-        let mut targets = Vec::with_capacity(query.targets.len());
+        let (mut targets, mut dropped) = (Vec::with_capacity(query.targets.len()), None);
         for target in &query.targets {
             let state = partition.get_served(target.collection).map_err(Rejection::Refused)?;
             match state.kind {
-                CollectionKind::Source => source_upper = source_upper.min(state.source_upper),
+                CollectionKind::Source => {
+                    let last = state.dropped_at.filter(|_| query.options.is_listen);
+                    let end = last.map_or(Timestamp::MAX, Timestamp::next);
+                    source_upper = source_upper.min(state.source_upper).min(end);
+                }
                 CollectionKind::Table => {
                     let closed = partition.closed().max(revealed_closed);
                     let upper = partition.get_table_upper(target.collection, state, closed);
@@ -84,25 +90,49 @@ impl<'a> Window<'a> {
                 }
             }
             (since, last_write) = (since.max(state.since), last_write.max(state.last_write));
+            dropped = dropped.or(state.is_dropped().then_some(target.collection));
             targets.push((target.collection, state));
         }
-        Ok(Self { targets, since, source_upper, table_upper, revealed_upper, last_write })
+        if query.options.stops_at_present {
+            revealed_upper = revealed_upper.min(revealed_closed.next());
+        }
+        Ok(Self { targets, since, source_upper, table_upper, revealed_upper, last_write, dropped })
     }
 
-    /// Refuses a time that a dropped target will never reach.
-    fn check_reachable(&self, timestamp: Timestamp) -> Result<(), Rejection> {
-        let is_past_end = |state: &Collection| match (state.dropped_at, state.kind) {
-            (None, _) => false,
-            (Some(dropped_at), CollectionKind::Table) => timestamp > dropped_at,
-            (Some(_), CollectionKind::Source) => timestamp >= state.source_upper,
+    /// Returns the earliest last write above `after`, if each one is that of a source and lies
+    /// beyond `present` and the window. A poll would find such a source written at any time.
+    fn find_future_write(&self, after: Timestamp, present: Timestamp) -> Option<Timestamp> {
+        let written = self.targets.iter().filter(|(_, state)| state.last_write > after);
+        let get_future_write = |(_, state): &(_, &Collection)| {
+            let is_future = state.kind == CollectionKind::Source
+                && state.last_write > present
+                && state.last_write >= self.revealed_upper;
+            is_future.then_some(state.last_write)
         };
-        let dropped = self.targets.iter().find(|(_, state)| is_past_end(state));
-        dropped.map_or(Ok(()), |(id, _)| {
-            Err(Rejection::Failed(Error::new(
-                ErrorKind::NotFound,
-                format!("collection {id} was dropped"),
-            )))
-        })
+        written.map(get_future_write).min().flatten()
+    }
+
+    /// Refuses a time that a dropped target will never reach, or at which its name may stand for a
+    /// successor. A source that was ahead keeps its times after the drop for a reader that gives a
+    /// history version or holds `timestamp`.
+    fn check_reachable(
+        &self,
+        partition: &Partition,
+        query: &Query,
+        timestamp: Timestamp,
+    ) -> Result<(), Rejection> {
+        let is_past_end = |(id, state): &&(CollectionId, &Collection)| match state.dropped_at {
+            None => false,
+            Some(dropped_at) if state.kind == CollectionKind::Table => timestamp > dropped_at,
+            Some(_) if timestamp >= state.source_upper => true,
+            Some(dropped_at) => {
+                timestamp > dropped_at
+                    && query.options.history_version.is_none()
+                    && !partition.has_hold_at(*id, timestamp)
+            }
+        };
+        let dropped = self.targets.iter().find(is_past_end);
+        dropped.map_or(Ok(()), |(id, _)| Err(build_dropped_rejection(*id)))
     }
 
     fn check_history(&self, query: &Query, last: Timestamp) -> Result<(), Rejection> {
@@ -120,11 +150,15 @@ impl<'a> Window<'a> {
     }
 }
 
+fn build_dropped_rejection(id: CollectionId) -> Rejection {
+    Rejection::Failed(Error::new(ErrorKind::NotFound, format!("collection {id} was dropped")))
+}
+
 impl WaitingRead {
     fn choose_step(
         &self,
         partition: &Partition,
-        published: Timestamp,
+        context: &Context<'_>,
         revealed_closed: Timestamp,
         is_expired: bool,
     ) -> Result<Step, Rejection> {
@@ -140,19 +174,30 @@ impl WaitingRead {
             (ReadTime::Freshest, Some(after)) => freshest.max(after.next()),
         };
         // A dropped collection must not pass for the present one of the same name.
-        let is_current =
-            self.time == ReadTime::Latest || (self.time, after) == (ReadTime::Freshest, None);
-        window.check_reachable(if is_current { Timestamp::MAX } else { timestamp })?;
+        let options = self.query.options;
+        let is_current = !matches!(self.time, ReadTime::At(_)) && !options.is_listen;
+        // A listen with a dropped target does not wait for a source, which may have stalled.
+        let is_final = is_current || (options.is_listen && timestamp >= window.source_upper);
+        if let Some(id) = window.dropped.filter(|_| is_final) {
+            return Err(build_dropped_rejection(id));
+        }
+        window.check_reachable(partition, &self.query, timestamp)?;
         window.check_history(&self.query, timestamp)?;
         // The latest time orders later operations, so it is published even if no target is a table.
         // Its floor is closed too, or a deposed leader could serve a source that has been dropped.
         let is_readable = timestamp < window.source_upper.min(window.revealed_upper)
             && (self.time != ReadTime::Latest
-                || (timestamp <= published && self.floor <= revealed_closed));
+                || (timestamp <= context.published && self.floor <= revealed_closed));
         let long_poll_after = after.filter(|_| self.time == ReadTime::Freshest);
+        let can_wait = !is_expired && window.dropped.is_none();
+        if let Some(after) = long_poll_after.filter(|_| can_wait)
+            && let Some(write) = window.find_future_write(after, context.current_timestamp)
+        {
+            return Ok(Step::AwaitClosed(write));
+        }
         Ok(match (long_poll_after, is_readable) {
             (Some(after), false) if is_expired => Step::ReportProgress(after),
-            (Some(after), _) if window.last_write <= after && !is_expired => Step::AwaitWrite,
+            (Some(after), _) if window.last_write <= after && can_wait => Step::AwaitWrite,
             (_, true) if after.is_some_and(|after| window.last_write <= after) => {
                 Step::ReportProgress(timestamp)
             }
@@ -295,7 +340,7 @@ impl Reads {
         }
         for read in std::mem::take(&mut self.active) {
             let is_expired = context.now >= read.deadline;
-            let step = read.choose_step(partition, context.published, revealed_closed, is_expired);
+            let step = read.choose_step(partition, context, revealed_closed, is_expired);
             if let Ok(Step::AwaitClosed(timestamp)) = step
                 && timestamp <= context.current_timestamp
             {
@@ -367,6 +412,9 @@ impl Reads {
             match (partition.get_served(source), awaited.filter(|it| *it > writer.above)) {
                 (Err(refusal), _) => {
                     context.outbox.reject(writer.caller, Rejection::Refused(refusal))
+                }
+                (Ok(state), _) if state.is_dropped() => {
+                    context.outbox.reject(writer.caller, build_dropped_rejection(source))
                 }
                 (Ok(_), Some(timestamp)) => writer.answer(context.outbox, timestamp),
                 (Ok(_), None) => self.writers.insert(writer),

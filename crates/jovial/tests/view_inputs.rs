@@ -1,0 +1,400 @@
+//! Views and listens whose inputs are closed, ahead of the timeline, stalled or dropped.
+
+use std::path::Path;
+use std::slice;
+use std::sync::Arc;
+use std::time::Duration;
+
+use jovial_api as api;
+use jovial_client::{
+    Collection, CollectionSpec, ErrorKind, GroupId, HoldMode, Listen, ListenStart, ReadHold,
+    ReadTarget, ReadTime, Result, Row, Rows, Timestamp, WriteHandle,
+};
+use jovial_cluster::Signal;
+use jovial_proto::control::CatalogMutation;
+use jovial_services::{
+    CancellationToken, OperatorWorkload, ProcessOptions, ViewDefinition, ViewSpec, create_views,
+    define_views, drop_view, list_assignments, list_views, run_worker,
+};
+use jovial_services_bench::Fleet;
+
+const TIMEOUT: Duration = Duration::from_secs(90);
+const HOUR: Duration = Duration::from_secs(3600);
+
+struct Fixture {
+    fleet: Fleet,
+    /// The table `t/table`.
+    table: Collection,
+}
+
+async fn within_timeout<T>(future: impl Future<Output = T>) -> T {
+    tokio::time::timeout(TIMEOUT, future).await.expect("timed out")
+}
+
+async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
+    within_timeout(async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    })
+    .await;
+}
+
+fn build_rows(value: &str, diff: i64) -> Rows {
+    Rows::from_iter([Row { key: b"key", value: value.as_bytes(), diff }])
+}
+
+fn build_spec(name: &str, plan: &str, inputs: &[&str]) -> ViewSpec {
+    let inputs = inputs.iter().map(ToString::to_string).collect();
+    ViewSpec { name: name.into(), cluster: "c1".into(), plan: plan.into(), inputs }
+}
+
+/// Returns the last upper of `listen`, and the kind of the error that ends it.
+async fn receive_until_error(mut listen: Listen) -> (Timestamp, ErrorKind) {
+    let mut upper = Timestamp::MIN;
+    within_timeout(async {
+        loop {
+            match listen.next_batch().await {
+                Ok(batch) => upper = batch.upper,
+                Err(error) => return (upper, error.kind),
+            }
+        }
+    })
+    .await
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let mut fleet = Fleet::start(Path::new(env!("CARGO_BIN_EXE_jovial")), 3).await.unwrap();
+        fleet.client = fleet.client.with_timeout(TIMEOUT);
+        fleet.lease = fleet.lease.with_timeout(TIMEOUT);
+        let specs = [CollectionSpec::table("t/table")];
+        let table = fleet.client.create_collections(&specs).await.unwrap().remove(0);
+        Self { fleet, table }
+    }
+
+    /// Starts a controller and a worker, and returns the worker's index.
+    fn start_cluster(&mut self) -> usize {
+        self.fleet.spawn_controller("c1", &[]).unwrap();
+        self.fleet.spawn_worker("c1").unwrap()
+    }
+
+    async fn get_timestamp(&self) -> Timestamp {
+        self.fleet.client.get_timestamp().await.unwrap()
+    }
+
+    /// Creates a source that has one row with `value` from the present to `upper`.
+    async fn load_source(&self, name: &str, value: &str, upper: Timestamp) -> WriteHandle {
+        let specs = [CollectionSpec::source(name)];
+        let source = self.fleet.client.create_collections(&specs).await.unwrap().remove(0);
+        let writer = self.fleet.lease.open_writer(&source).await.unwrap();
+        let timestamp = self.get_timestamp().await.min(upper.previous());
+        let updates = vec![(timestamp, build_rows(value, 1))];
+        writer.compare_and_append(Timestamp::MIN, upper, updates).await.unwrap();
+        writer
+    }
+
+    /// Moves `source` off the partition of the table.
+    async fn separate_source(&self, source: &Collection) {
+        let is_first = self.table.partition() == GroupId::FIRST_PARTITION;
+        let partition = GroupId(GroupId::FIRST_PARTITION.0 + u32::from(is_first));
+        let (client, ids) = (&self.fleet.client, [source.id()]);
+        let mutation = CatalogMutation::MoveCollections { collections: ids.to_vec(), partition };
+        client.change_catalog(mutation).await.unwrap();
+        let resolve = async || client.resolve_collection_ids(&ids).await.unwrap();
+        wait_until(async || resolve().await[0].partition() == partition).await;
+    }
+
+    async fn hold_collection(&self, collection: &Collection) -> ReadHold {
+        let sinces = [(collection.clone(), Timestamp::MIN)];
+        self.fleet.lease.acquire_holds(&sinces, HoldMode::AtLeast).await.unwrap()
+    }
+
+    async fn drop_collection(&self, collection: &Collection) {
+        self.fleet.client.drop_collections(slice::from_ref(collection)).await.unwrap();
+    }
+
+    async fn commit_rows(&self, rows: &Rows) -> Timestamp {
+        let mut transaction = self.fleet.lease.begin_transaction();
+        transaction.write_rows(&self.table, rows);
+        transaction.commit().await.unwrap()
+    }
+
+    async fn create_view(&self, name: &str, plan: &str, inputs: &[&str]) -> Collection {
+        let spec = build_spec(name, plan, inputs);
+        create_views(&self.fleet.lease, &OperatorWorkload, &[spec]).await.unwrap();
+        let view = self.fleet.client.resolve_collection(name).await.unwrap();
+        self.fleet.client.set_retention(&view, HOUR).await.unwrap();
+        view
+    }
+
+    async fn read_values(&self, collection: &Collection, time: ReadTime) -> Result<Vec<String>> {
+        let snapshot = self.fleet.client.read(&[ReadTarget::all(collection)], time).await?;
+        Ok(snapshot.rows(0).map(|row| String::from_utf8_lossy(row.value).into()).collect())
+    }
+
+    async fn assert_refused(&self, view: &Collection) {
+        let error = self.read_values(view, ReadTime::Latest).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Compacted, "{error}");
+    }
+
+    /// Listens to the table and `source`, and receives the snapshot.
+    async fn start_listen(&self, source: &Collection) -> Listen {
+        let targets = [ReadTarget::all(&self.table), ReadTarget::all(source)];
+        let start = ListenStart::Snapshot(ReadTime::Freshest);
+        let mut listen = self.fleet.lease.listen(&targets, start).await.unwrap();
+        while within_timeout(listen.next_batch()).await.unwrap().get_progress().is_none() {}
+        listen
+    }
+}
+
+#[tokio::test]
+async fn refuse_views_and_end_listen_after_drop_of_closed_source() {
+    let mut fixture = Fixture::start().await;
+    fixture.start_cluster();
+    let source = fixture.load_source("t/source", "old", Timestamp::MAX).await.source().clone();
+    let _hold = fixture.hold_collection(&source).await;
+    let views = [
+        fixture.create_view("t/alone", "union", &["t/source"]).await,
+        fixture.create_view("t/with_table", "union", &["t/source", "t/table"]).await,
+        fixture.create_view("t/downstream", "union", &["t/alone"]).await,
+    ];
+    for view in &views {
+        assert_eq!(fixture.read_values(view, ReadTime::Latest).await.unwrap(), ["old"]);
+    }
+    let listen = fixture.start_listen(&source).await;
+
+    fixture.drop_collection(&source).await;
+    let dropped_at = fixture.get_timestamp().await;
+    for view in &views {
+        fixture.assert_refused(view).await;
+    }
+    let (upper, kind) = receive_until_error(listen).await;
+    assert!(upper <= dropped_at.next(), "upper={upper}, dropped_at={dropped_at}");
+    assert_eq!(kind, ErrorKind::NotFound);
+    let client = &fixture.fleet.client;
+    let error = within_timeout(client.wait_for_reader(&source, Timestamp::MIN)).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::NotFound, "{error}");
+}
+
+#[tokio::test]
+async fn report_drop_of_held_table_to_frontier_watch_and_read_of_updates() {
+    let fixture = Fixture::start().await;
+    let (client, tables) = (&fixture.fleet.client, slice::from_ref(&fixture.table));
+    let (start, _hold) =
+        fixture.fleet.lease.hold_timestamp(tables, ReadTime::Latest).await.unwrap();
+    let watch = client.watch_frontiers(tables, <_>::default());
+    fixture.commit_rows(&build_rows("v", 1)).await;
+    fixture.drop_collection(&fixture.table).await;
+
+    let targets = [ReadTarget::all(&fixture.table)];
+    let scan = client.scan_updates(&targets, start, ReadTime::Freshest).await;
+    assert_eq!(scan.unwrap_err().kind, ErrorKind::NotFound);
+    let upper = watch.wait_for_upper(&fixture.table, fixture.get_timestamp().await).await;
+    assert_eq!(upper.unwrap_err().kind, ErrorKind::NotFound);
+}
+
+#[tokio::test]
+async fn read_successor_of_closed_source_through_session_that_cached_its_name() {
+    let mut fixture = Fixture::start().await;
+    let (_, mut session) = fixture.fleet.spawn_session(&[]).await.unwrap();
+    let mut read_value = async |timestamp: Timestamp| {
+        let targets = vec![api::Target { collection: "t/source".into(), ..<_>::default() }];
+        let request = api::ReadRequest { targets, timestamp: Some(timestamp.0), ..<_>::default() };
+        let mut pages = session.read(request).await.unwrap().into_inner();
+        pages.message().await.unwrap().unwrap().rows.remove(0).value
+    };
+    let mut holds = Vec::new();
+    for value in ["old", "new"] {
+        let source = fixture.load_source("t/source", value, Timestamp::MAX).await.source().clone();
+        holds.push(fixture.hold_collection(&source).await);
+        assert_eq!(read_value(fixture.get_timestamp().await).await, value);
+        fixture.drop_collection(&source).await;
+    }
+}
+
+#[tokio::test]
+async fn follow_table_beside_source_with_future_update() {
+    let mut fixture = Fixture::start().await;
+    fixture.start_cluster();
+    let future = fixture.get_timestamp().await + HOUR;
+    let writer = fixture.load_source("t/source", "present", future).await;
+    fixture.separate_source(writer.source()).await;
+    let updates = vec![(future, build_rows("future", 1))];
+    writer.compare_and_append(future, future.next(), updates).await.unwrap();
+    let view = fixture.create_view("t/view", "union", &["t/source", "t/table"]).await;
+    let mut listen = fixture.start_listen(writer.source()).await;
+    // The second progress follows a poll of the source.
+    for _ in 0..2 {
+        within_timeout(listen.next_batch()).await.unwrap();
+    }
+
+    let timestamp = fixture.commit_rows(&build_rows("commit", 1)).await;
+    while within_timeout(listen.next_batch()).await.unwrap().upper <= timestamp {}
+    assert_eq!(fixture.read_values(&view, ReadTime::Latest).await.unwrap(), ["commit", "present"]);
+}
+
+#[tokio::test]
+async fn report_drop_of_table_that_waits_for_stalled_source() {
+    for is_separate in [false, true] {
+        let mut fixture = Fixture::start().await;
+        fixture.start_cluster();
+        let _table_hold = fixture.hold_collection(&fixture.table).await;
+        let writer = fixture
+            .load_source("t/source", "v", fixture.get_timestamp().await + Duration::from_secs(1))
+            .await;
+        let _source_hold = fixture.hold_collection(writer.source()).await;
+        if is_separate {
+            fixture.separate_source(writer.source()).await;
+        }
+        let view = fixture.create_view("t/view", "union", &["t/source", "t/table"]).await;
+        let listen = fixture.start_listen(writer.source()).await;
+        wait_until(async || fixture.get_timestamp().await > writer.upper()).await;
+        // More than a listen buffers for one partition.
+        let timestamp = fixture.commit_rows(&build_rows(&"v".repeat(300_000), 1)).await;
+        listen.request_progress(timestamp);
+        fixture.read_values(&fixture.table, ReadTime::At(timestamp)).await.unwrap();
+
+        fixture.drop_collection(&fixture.table).await;
+        assert_eq!(receive_until_error(listen).await.1, ErrorKind::NotFound);
+        fixture.assert_refused(&view).await;
+    }
+}
+
+#[tokio::test]
+async fn compact_closed_source_under_its_view_and_unassign_dropped_view() {
+    let mut fixture = Fixture::start().await;
+    fixture.start_cluster();
+    let source = fixture.load_source("t/source", "v", Timestamp::MAX).await.source().clone();
+    let view = fixture.create_view("t/view", "count", &["t/source"]).await;
+    assert_eq!(fixture.read_values(&view, ReadTime::Latest).await.unwrap(), ["1"]);
+    let (client, computed_at) = (&fixture.fleet.client, fixture.get_timestamp().await);
+    wait_until(async || client.describe_collection(&source).await.unwrap().since > computed_at)
+        .await;
+
+    fixture.drop_collection(&view).await;
+    wait_until(async || list_assignments(client, "c1").await.unwrap().is_empty()).await;
+}
+
+#[tokio::test]
+async fn keep_every_timestamp_of_catch_up_before_overflow() {
+    let mut fixture = Fixture::start().await;
+    let worker = fixture.start_cluster();
+    let _hold = fixture.hold_collection(&fixture.table).await;
+    let view = fixture.create_view("t/view", "union", &["t/table", "t/table"]).await;
+    fixture.read_values(&view, ReadTime::Latest).await.unwrap();
+    fixture.fleet.cluster.services[worker].send_signal(Signal::SIGKILL);
+    let mut commits = Vec::new();
+    for index in 0..40 {
+        commits.push(fixture.commit_rows(&build_rows(&index.to_string(), 1)).await);
+    }
+    let overflow = fixture.commit_rows(&build_rows("overflow", i64::MAX)).await;
+    fixture.fleet.spawn_worker("c1").unwrap();
+
+    fixture.assert_refused(&view).await;
+    commits.push(overflow.previous());
+    for (index, timestamp) in commits.into_iter().enumerate() {
+        let values = fixture.read_values(&view, ReadTime::At(timestamp)).await.unwrap();
+        assert_eq!(values.len(), 40.min(index + 1));
+    }
+}
+
+#[tokio::test]
+async fn refuse_either_drop_of_view_or_concurrent_creation_of_its_reader() {
+    let fixture = Fixture::start().await;
+    let lease = &fixture.fleet.lease;
+    for index in 0..10 {
+        let upstream = fixture.create_view(&format!("t/view{index}"), "count", &["t/table"]).await;
+        let specs = [build_spec(&format!("t/reader{index}"), "union", &[upstream.name()])];
+        let (creation, drop) = tokio::join!(
+            create_views(lease, &OperatorWorkload, &specs),
+            drop_view(lease, upstream.name())
+        );
+        let kinds = [creation.err(), drop.err()].map(|error| error.map(|error| error.kind));
+        assert!(
+            matches!(kinds, [None, Some(ErrorKind::Conflict)] | [Some(ErrorKind::NotFound), None]),
+            "kinds={kinds:?}"
+        );
+    }
+    assert_eq!(fixture.fleet.client.list_hidden_collections(None).await, Ok(vec![]));
+}
+
+#[tokio::test]
+async fn refuse_view_of_source_with_offsets() {
+    let fixture = Fixture::start().await;
+    fixture.load_source("t/offsets", "v", Timestamp(10)).await;
+    let specs = [build_spec("t/view", "count", &["t/offsets"])];
+    let error = create_views(&fixture.fleet.lease, &OperatorWorkload, &specs).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Invalid, "{error}");
+}
+
+#[tokio::test]
+async fn lower_hold_of_controller_for_view_that_resumes_earlier() {
+    let mut fixture = Fixture::start().await;
+    let worker = fixture.start_cluster();
+    let (client, lease) = (fixture.fleet.client.clone(), fixture.fleet.lease.clone());
+    client.set_retention(&fixture.table, HOUR).await.unwrap();
+    let view = fixture.create_view("t/view", "count", &["t/table"]).await;
+    fixture.read_values(&view, ReadTime::Latest).await.unwrap();
+    let first = list_views(&client).await.unwrap().remove(0);
+    let list_sinces = async || {
+        let sets = client.list_holds(slice::from_ref(&fixture.table)).await.unwrap();
+        Vec::from_iter(sets.iter().map(|set| set.sinces[0].1))
+    };
+    wait_until(async || {
+        let sinces = list_sinces().await;
+        sinces.len() == 2 && sinces.iter().all(|since| *since > first.created_at)
+    })
+    .await;
+    fixture.fleet.cluster.services[worker].send_signal(Signal::SIGKILL);
+
+    let specs = [CollectionSpec::source("t/second")];
+    let output = client.create_hidden_collections(&specs).await.unwrap().remove(0);
+    let second = ViewDefinition { output: (&output).into(), ..first.clone() };
+    define_views(&lease, &[second]).await.unwrap();
+    wait_until(async || list_sinces().await.contains(&first.created_at)).await;
+}
+
+#[tokio::test]
+async fn recompute_view_whose_input_lags_beyond_the_timeout() {
+    const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+    let mut fixture = Fixture::start().await;
+    let writer = fixture.load_source("t/source", "v", fixture.get_timestamp().await).await;
+    let (client, source) = (fixture.fleet.client.clone(), writer.source());
+    client.set_retention(source, Duration::ZERO).await.unwrap();
+    let upstream = fixture.create_view("t/upstream", "union", &["t/source"]).await;
+    client.set_retention(&upstream, Duration::ZERO).await.unwrap();
+    let specs =
+        [ViewSpec { cluster: "c2".into(), ..build_spec("t/view", "count", &["t/upstream"]) }];
+    let views = create_views(&fixture.fleet.lease, &OperatorWorkload, &specs).await.unwrap();
+    let view = client.resolve_collection("t/view").await.unwrap();
+    fixture.start_cluster();
+    let append_late = async {
+        loop {
+            let upper =
+                writer.upper().max(client.get_timestamp().await.unwrap() - CALL_TIMEOUT * 3 / 2);
+            writer.compare_and_append(writer.upper(), upper, Vec::new()).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let recompute = async {
+        let describe = async |collection| client.describe_collection(collection).await.unwrap();
+        wait_until(async || describe(&upstream).await.since > views[0].created_at).await;
+        fixture.fleet.spawn_controller("c2", &[]).unwrap();
+        let options = ProcessOptions {
+            cluster: "c2".into(),
+            name: "worker".into(),
+            lease_duration: 3 * CALL_TIMEOUT,
+        };
+        let (client, shutdown) = (client.with_timeout(CALL_TIMEOUT), CancellationToken::new());
+        tokio::select! {
+            result = run_worker(&client, &options, Arc::new(OperatorWorkload), &shutdown) => panic!("{result:?}"),
+            () = wait_until(async || describe(&view).await.upper > Timestamp::MIN) => {}
+        }
+    };
+    tokio::select! {
+        () = append_late => {}
+        () = recompute => {}
+    }
+    assert_eq!(fixture.read_values(&view, ReadTime::Freshest).await.unwrap(), ["1"]);
+}
