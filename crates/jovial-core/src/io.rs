@@ -14,6 +14,7 @@ use crate::data::{DataMessage, PartitionRequest};
 use crate::frontier::FrontierUpdate;
 use crate::gateway::Permit;
 use crate::replica::{LogCommand, LogEvent, ReplicaMessage};
+use crate::routing::RoutingMessage;
 use crate::storage::{StorageCommand, StorageEvent};
 use crate::timeline::TimelineMessage;
 use crate::{Monotonic, Now};
@@ -73,15 +74,26 @@ pub enum PeerMessage {
     Timeline(TimelineMessage),
     Control(ControlMessage),
     Data(DataMessage),
+    Routing(RoutingMessage),
 }
 
 impl PeerMessage {
     /// Returns whether the message may wait up to 50 ms for another one to the same node.
     pub fn is_deferrable(&self) -> bool {
-        match self {
+        match self.get_contents() {
             Self::Timeline(message) => message.is_deferrable(),
             Self::Data(message) => message.is_deferrable(),
+            // A ping that takes a detour would be deferred twice in each direction.
+            Self::Routing(_) => !matches!(self, Self::Routing(RoutingMessage::Envelope(_))),
             _ => false,
+        }
+    }
+
+    /// Returns the message inside an envelope, or else this one.
+    pub fn get_contents(&self) -> &Self {
+        match self {
+            Self::Routing(RoutingMessage::Envelope(envelope)) => &envelope.message,
+            _ => self,
         }
     }
 
@@ -89,7 +101,7 @@ impl PeerMessage {
     /// say that it had no effect, which would be false if another copy had one.
     pub fn is_at_most_once(&self) -> bool {
         matches!(
-            self,
+            self.get_contents(),
             Self::Control(ControlMessage::Forward(_))
                 | Self::Data(
                     DataMessage::Forward(_)

@@ -13,6 +13,7 @@ pub mod gateway;
 mod io;
 mod partition;
 pub mod replica;
+mod routing;
 pub mod storage;
 mod time;
 pub mod timeline;

@@ -38,6 +38,8 @@ pub enum Fault {
     Pause,
     /// The node is cut off from all others, in one direction or in both.
     Isolate,
+    /// The link between the node and one other is cut, in one direction or in both.
+    CutLink,
     StallSync,
     /// The node's wall clock steps by up to an hour.
     StepClock,
@@ -92,6 +94,7 @@ impl Fault {
         Self::Shutdown,
         Self::Pause,
         Self::Isolate,
+        Self::CutLink,
         Self::StallSync,
         Self::StepClock,
         Self::WipeDisk,
@@ -117,7 +120,7 @@ impl Fault {
         Self::MuteTimeline,
     ];
     /// The faults that must cause no outage when they come one at a time.
-    pub(crate) const OF_ONE_NODE: &[Self] = Self::ALL.split_at(9).0;
+    pub(crate) const OF_ONE_NODE: &[Self] = Self::ALL.split_at(10).0;
     /// The faults that only delay.
     pub(crate) const OF_TIMING: &[Self] =
         &[Self::SlowNode, Self::StepClock, Self::LossyNetwork, Self::ResetClients];
@@ -303,6 +306,13 @@ impl Injector {
                     simulation.world().environment.stall_connections(filter, until);
                 }
                 self.cut_links(until, |from, to| (is_mute && from == id) || (is_deaf && to == id))
+                    .await;
+            }
+            Fault::CutLink => {
+                let others = Vec::from_iter(self.list_nodes().into_iter().filter(|it| *it != id));
+                let (other, is_mutual) = (simulation.choose(&others), simulation.draw_bool(0.5));
+                let is_cut = |from, to| from == id && Some(to) == other;
+                self.cut_links(until, |from, to| is_cut(from, to) || is_mutual && is_cut(to, from))
                     .await;
             }
             Fault::Partition if simulation.draw_bool(0.5) => {

@@ -47,7 +47,7 @@ impl MessageClass {
     ];
 
     fn of(plane: PlaneKind, message: &PeerMessage) -> Self {
-        match (plane, message) {
+        match (plane, message.get_contents()) {
             (PlaneKind::Control, PeerMessage::Replica(_)) => Self::ControlReplication,
             (PlaneKind::Data, PeerMessage::Replica(_)) => Self::DataReplication,
             (_, PeerMessage::Timeline(_)) => Self::Timeline,

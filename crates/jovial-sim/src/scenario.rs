@@ -118,7 +118,7 @@ impl Scenario {
                 match profile {
                     Profile::Replica => &[3, 4, 5, 6],
                     Profile::Recovery => &[3],
-                    _ => &[3, 3, 3, 4, 5],
+                    _ => &[3, 3, 3, 3, 4, 5, 6, 7],
                 },
             ),
             faults: selection.fault.map_or(faults, |fault| vec![fault]),

@@ -12,14 +12,11 @@ use std::task::Poll;
 use jovial_core::control::{ControlOutput, ControlPlane};
 use jovial_core::data::DataPlane;
 use jovial_core::replica::LogCommand;
-use jovial_core::{
-    Caller, ConnectionId, Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind,
-};
+use jovial_core::{Caller, ConnectionId, Input, Monotonic, Now, Output, Plane, PlaneKind};
 use jovial_link::{WriteBudget, WriteClass};
 use jovial_proto::control::ControlRequest;
 use jovial_proto::data::DataRequest;
 use jovial_proto::{Rejection, Response};
-use jovial_types::NodeId;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
@@ -59,8 +56,6 @@ pub enum Event {
     DataRequest(Responder, DataRequest),
     ControlRequest(Responder, ControlRequest),
     Link(LinkEvent),
-    /// A message from the data plane for the control plane of another node.
-    Forward(NodeId, PeerMessage),
     Inspect(Inspection),
 }
 
@@ -191,7 +186,6 @@ impl PlaneDriver {
                 let hints = self.peers.handle_event(event);
                 return hints.for_each(|hint| plane.handle_input(now, hint, outputs));
             }
-            Event::Forward(to, message) => return self.peers.send(to, PlaneKind::Control, message),
             Event::Inspect(inspect) => return inspect(plane),
         };
         plane.handle_input(now, input, outputs);
@@ -209,11 +203,6 @@ impl PlaneDriver {
         match output {
             Output::Send { to, plane, message } if to == member.dialer.node => {
                 member.planes.send_input(plane, Input::Peer { from: to, message });
-            }
-            Output::Send { to, plane: PlaneKind::Control, message }
-                if self.kind == PlaneKind::Data =>
-            {
-                member.planes.control.push(Event::Forward(to, message));
             }
             Output::Send { to, plane, message } => self.peers.send(to, plane, message),
             Output::Reply { caller, result } => {

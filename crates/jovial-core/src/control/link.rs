@@ -103,6 +103,11 @@ impl ControlLink {
         &self.catalog
     }
 
+    /// Returns the newest topology, which is known before the catalog is.
+    pub fn topology(&self) -> &Topology {
+        &self.topology
+    }
+
     /// Returns `None` if the catalog's version has not changed since the previous call.
     pub fn take_catalog_changes(&mut self) -> Option<CatalogChanges> {
         self.catalog_changes.take()

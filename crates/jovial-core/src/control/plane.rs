@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use jovial_proto::Rejection;
 use jovial_proto::control::{
     AuthorityRequest, Bootstrap, ControlRequest, ControlResponse, Topology,
 };
@@ -18,6 +19,7 @@ use crate::gateway::{AdmissionLimits, ControlForward, ControlRequests};
 use crate::replica::{
     GroupStatus, NodeConfig, PayloadValidator, ReplicaEvent, ReplicaHost, RestoredState,
 };
+use crate::routing::Routes;
 use crate::{Caller, Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind};
 
 /// Keeps out of the logs what the authority or the catalog could not apply.
@@ -53,6 +55,7 @@ pub struct ControlPlane {
     shared: Shared,
     groups: Groups,
     requests: ControlRequests,
+    routes: Routes,
 }
 
 /// The fields that a [`Context`] borrows.
@@ -103,6 +106,7 @@ impl ControlPlane {
             shared,
             groups: Groups { rebuild_delay: DEFAULT_REBUILD_DELAY, ..Groups::default() },
             requests: ControlRequests::new(config.node, config.seed),
+            routes: Routes::new(config.node, PlaneKind::Control, now.monotonic),
         }
     }
 
@@ -167,6 +171,11 @@ impl ControlPlane {
         let Shared { host, topology, .. } = &self.shared;
         match self.requests.find_target(host, topology, group).filter(|_| caller.gateway.is_none())
         {
+            Some(target) if self.routes.is_unreachable(target) => {
+                self.requests.skip_node(topology, group, target);
+                let result = Err(Rejection::NotLeader { group, leader: None });
+                return outputs.push(Output::Reply { caller, result });
+            }
             Some(target) => {
                 let source = (caller, principal);
                 return self.requests.forward_request(
@@ -178,7 +187,7 @@ impl ControlPlane {
                 );
             }
             None if caller.gateway.is_none() && host.get_leader(group).is_none() => {
-                self.requests.skip_own_node(topology, group)
+                self.requests.skip_node(topology, group, self.shared.node)
             }
             None => {}
         }
@@ -227,24 +236,22 @@ impl ControlPlane {
                     message,
                 );
             }
-            PeerMessage::Data(_) => {}
+            PeerMessage::Data(_) | PeerMessage::Routing(_) => {}
         }
     }
 }
 
 impl Plane for ControlPlane {
     fn handle_input(&mut self, now: Now, input: Input, outputs: &mut Vec<Output>) {
+        let Some(input) = self.routes.filter_input(input) else { return };
         let start = outputs.len();
         match input {
             Input::Peer { from, message } => self.handle_message(now, from, message, outputs),
             Input::ControlRequest { caller, principal, request } => {
                 self.route_request(now, (caller, principal), request, outputs)
             }
-            Input::PeerDisconnected { node } => {
-                self.shared.host.handle_disconnect(node);
-                self.requests.handle_disconnect(&self.shared.topology, node, outputs);
-            }
-            Input::PeerMessagesLost { .. } => {}
+            Input::PeerDisconnected { node } => self.shared.host.handle_disconnect(node),
+            Input::PeerMessagesLost { .. } => unreachable!("the routes report losses"),
             Input::Log(event) => self.shared.host.handle_log_event(event),
             Input::Storage(event) => self.shared.host.handle_storage_event(event),
             Input::BeginShutdown => self.shared.host.begin_shutdown(),
@@ -257,6 +264,13 @@ impl Plane for ControlPlane {
 
     fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {
         let (start, mut events) = (outputs.len(), Vec::new());
+        for node in self.routes.poll(now.monotonic, &self.shared.topology) {
+            self.requests.handle_lost_messages(
+                (&self.routes, &self.shared.topology),
+                node,
+                outputs,
+            );
+        }
         loop {
             let host_deadline = self.shared.host.poll(now.monotonic, outputs, &mut events);
             let context = &mut self.shared.create_context(now, outputs);
@@ -270,6 +284,7 @@ impl Plane for ControlPlane {
                 let request_deadline =
                     self.requests.check_timeouts(now.monotonic, host, topology, outputs);
                 self.requests.route_replies(now.monotonic, &mut outputs[start..]);
+                self.routes.route_outputs(outputs);
                 return host_deadline.min(leader_deadline).min(request_deadline);
             }
         }

@@ -15,13 +15,12 @@ use super::outbox::Outgoing;
 use super::requests::needs_floor;
 use super::{DataMessage, DataPlane, Forward};
 use crate::partition::TransactionId;
+use crate::routing::REPLY_TIMEOUT;
 use crate::{Caller, ConnectionId, Monotonic};
 
 /// After this long without a reply, a gateway with no replica of the partition looks for its leader.
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(60);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(400);
-/// After this long, beyond the wait of a long poll, the request or its reply counts as lost.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_POLL_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
@@ -158,7 +157,7 @@ impl DataPlane {
                 *leaders.entry(partition).or_insert_with(|| self.find_leader_node(partition));
             // A leader that hands over still answers, and its answers are definite.
             let is_abandoned = leader != Some(request.leader)
-                && (now >= request.probe_at || !self.replicas.is_reachable(request.leader));
+                && (now >= request.probe_at || !self.is_reachable(request.leader));
             if is_abandoned || now >= request.deadline {
                 self.outbox.reject(caller, Rejection::Unknown);
                 return false;

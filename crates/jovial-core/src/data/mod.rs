@@ -47,6 +47,7 @@ use crate::frontier::Mirror;
 use crate::gateway::{AdmissionLimits, Deferral, LeaderAdmission};
 use crate::partition::{PAYLOAD_VALIDATOR, Partition};
 use crate::replica::{NodeConfig, ReplicaEvent, ReplicaHost, RestoredState};
+use crate::routing::Routes;
 use crate::transaction::{Coordinator, CoordinatorAction, VoteTable};
 use crate::{ConnectionId, Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind};
 
@@ -79,6 +80,7 @@ pub struct DataPlane {
     votes: VoteTable,
     mirror: Mirror,
     router: Router,
+    routes: Routes,
     coordinator: Coordinator,
     coordinator_actions: Vec<CoordinatorAction>,
     exports: Exports,
@@ -126,6 +128,7 @@ impl DataPlane {
             votes: VoteTable::default(),
             mirror: Mirror::new(config.node, config.seed),
             router: Router::default(),
+            routes: Routes::new(config.node, PlaneKind::Data, now.monotonic),
             coordinator: Coordinator::default(),
             coordinator_actions: Vec::new(),
             exports: Exports::default(),
@@ -334,6 +337,7 @@ impl DataPlane {
 
 impl Plane for DataPlane {
     fn handle_input(&mut self, now: Now, input: Input, outputs: &mut Vec<Output>) {
+        let Some(input) = self.routes.filter_input(input) else { return };
         match input {
             Input::Peer { from, message } => match message {
                 PeerMessage::Replica(message) => self.replicas.handle_message(from, message),
@@ -344,12 +348,13 @@ impl Plane for DataPlane {
                     self.link.handle_control_message(now, from, message, outputs)
                 }
                 PeerMessage::Data(message) => self.handle_data_message(now, from, message, outputs),
+                PeerMessage::Routing(_) => unreachable!("the routes take their own messages"),
             },
             Input::PeerDisconnected { node } => {
                 self.replicas.handle_disconnect(node);
                 (self.next_check_at, self.next_follow_at) = (now.monotonic, now.monotonic);
             }
-            Input::PeerMessagesLost { node } => self.abandon_forwarded_requests(node),
+            Input::PeerMessagesLost { .. } => unreachable!("the routes report losses"),
             Input::ClientDisconnected { connection } => {
                 self.cancel_reservations((None, connection));
                 self.forward_disconnection(connection);
@@ -380,6 +385,9 @@ impl Plane for DataPlane {
     }
 
     fn poll(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {
+        for node in self.routes.poll(now.monotonic, self.link.topology()) {
+            self.abandon_forwarded_requests(node);
+        }
         self.admission.set_time(now.monotonic);
         let deferral_deadline = self.send_overdue_requests(now);
         let mut replica_deadline = self.poll_replicas(now, outputs);
@@ -430,6 +438,7 @@ impl Plane for DataPlane {
                 self.next_follow_at,
                 self.next_report_at,
             ];
+            self.routes.route_outputs(outputs);
             return deadlines.into_iter().fold(Monotonic::MAX, Monotonic::min);
         }
     }

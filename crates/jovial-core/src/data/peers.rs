@@ -147,10 +147,14 @@ impl DataPlane {
             local_hint,
             get_preferred(),
         ];
-        candidates
-            .into_iter()
-            .flatten()
-            .find(|node| *node == self.node || self.replicas.is_reachable(*node))
+        candidates.into_iter().flatten().find(|node| self.is_reachable(*node))
+    }
+
+    /// Returns whether `node` is presumed to answer, directly or through a detour.
+    pub(super) fn is_reachable(&self, node: NodeId) -> bool {
+        node == self.node
+            || self.replicas.is_reachable(node) && !self.routes.is_suspected(node)
+            || self.routes.has_detour(node)
     }
 
     pub(super) fn get_target_replicas(&self, partition: GroupId) -> &[NodeId] {
@@ -165,7 +169,7 @@ impl DataPlane {
         partition: GroupId,
     ) -> impl Iterator<Item = (NodeId, Duration)> {
         let nodes = self.get_target_replicas(partition).iter().copied();
-        nodes.filter(|node| *node != self.node && self.replicas.is_reachable(*node)).map(|node| {
+        nodes.filter(|node| *node != self.node && self.is_reachable(*node)).map(|node| {
             let round_trip = self.replicas.get_round_trip(node);
             (node, round_trip.unwrap_or_else(|| self.link.timeline().get_round_trip()))
         })

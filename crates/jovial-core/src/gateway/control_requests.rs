@@ -19,10 +19,8 @@ use super::admission::{Admission, AdmissionLimits, Permit, get_connection_key};
 use super::charge::{estimate_control_memory, get_catalog_charge, measure_encoded_bytes};
 use crate::control::ControlMessage;
 use crate::replica::ReplicaHost;
+use crate::routing::{REPLY_TIMEOUT, Routes};
 use crate::{Caller, ConnectionId, Monotonic, Output, PlaneKind};
-
-/// After this long, beyond the wait of a long poll, the request or its reply counts as lost.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A request that its gateway has authorized for `principal`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -166,19 +164,22 @@ impl ControlRequests {
         self.routes.entry(group).and_modify(|route| route.hint = Some(leader));
     }
 
-    /// Is called when a request for `group` is refused here, so that the next one tries another voter.
-    pub fn skip_own_node(&mut self, topology: &Topology, group: GroupId) {
-        self.routes.entry(group).and_modify(|route| route.skip_node(topology, group, self.node));
+    /// Is called when `node` cannot serve a request for `group`, so that the next one tries another voter.
+    pub fn skip_node(&mut self, topology: &Topology, group: GroupId, node: NodeId) {
+        self.routes.entry(group).and_modify(|route| route.skip_node(topology, group, node));
     }
 
-    pub fn handle_disconnect(
+    /// Answers the requests that were forwarded to `node`, whose messages may have been lost.
+    pub(crate) fn handle_lost_messages(
         &mut self,
-        topology: &Topology,
+        (routes, topology): (&Routes, &Topology),
         node: NodeId,
         outputs: &mut Vec<Output>,
     ) {
         for (group, route) in self.routes.iter_mut().filter(|(_, it)| it.target == Some(node)) {
-            route.skip_node(topology, *group, node);
+            if routes.is_unreachable(node) {
+                route.skip_node(topology, *group, node);
+            }
             route.set_target(None, outputs);
         }
     }

@@ -12,5 +12,6 @@ mod grey;
 mod holds;
 mod leases;
 mod load;
+mod routing;
 mod store;
 mod subscribers;

@@ -1,0 +1,249 @@
+//! Carries a plane's messages around links that fail.
+//!
+//! Each link that is in use is pinged. While one is *suspected*, messages for the node at its end take
+//! a *detour*, through any node that passes on pings. Raft's messages take none: a follower that is cut
+//! off from its leader only falls behind.
+//!
+//! A message is never duplicated, and passes at most one other node.
+
+mod link_monitor;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use jovial_link::RunningClock;
+use jovial_proto::control::Topology;
+use jovial_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+use self::link_monitor::{LinkMonitor, PING_INTERVAL};
+use crate::{Input, Monotonic, Output, PeerMessage, PlaneKind};
+
+/// After this long, beyond the wait of a long poll, a forwarded request or its reply counts as lost.
+pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+/// The nodes that each ping of a suspected link tries as its detour.
+const CANDIDATES_PER_PING: usize = 2;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RoutingMessage {
+    Envelope(Box<Envelope>),
+    /// Its `Pong` returns by the same path.
+    Ping(usize),
+    Pong(usize),
+}
+
+/// A message that passes through planes other than its sender and its recipient.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Envelope {
+    origin: NodeId,
+    destination: NodeId,
+    plane: PlaneKind,
+    pub(crate) message: PeerMessage,
+}
+
+impl From<Envelope> for PeerMessage {
+    fn from(envelope: Envelope) -> Self {
+        Self::Routing(RoutingMessage::Envelope(Box::new(envelope)))
+    }
+}
+
+/// One plane's routes to other nodes. The plane passes every input through it, and then every output.
+#[derive(Debug)]
+pub(crate) struct Routes {
+    node: NodeId,
+    plane: PlaneKind,
+    links: BTreeMap<NodeId, LinkMonitor>,
+    clock: RunningClock,
+    /// Messages whose next hop is chosen.
+    outgoing: Vec<Output>,
+    /// The nodes that this plane may have lost messages to or from.
+    losses: Vec<NodeId>,
+}
+
+impl Routes {
+    pub fn new(node: NodeId, plane: PlaneKind, now: Monotonic) -> Self {
+        Self {
+            node,
+            plane,
+            links: BTreeMap::new(),
+            clock: RunningClock::new(PING_INTERVAL, now),
+            outgoing: Vec::new(),
+            losses: Vec::new(),
+        }
+    }
+
+    /// Returns whether the direct link to `node` fails.
+    pub fn is_suspected(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(LinkMonitor::is_suspected)
+    }
+
+    /// Returns whether `node` answers through a detour, although its direct link fails.
+    pub fn has_detour(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.get_detour().is_some())
+    }
+
+    /// Returns whether no path to `node` works.
+    pub fn is_unreachable(&self, node: NodeId) -> bool {
+        self.is_suspected(node) && !self.has_detour(node)
+    }
+
+    /// Returns the input for the plane, if `input` has one. Losses are left to [`Self::poll`].
+    pub fn filter_input(&mut self, input: Input) -> Option<Input> {
+        match input {
+            Input::Peer { from, message: PeerMessage::Routing(message) } => {
+                self.handle_message((from, from), message)
+            }
+            // The dials of a link with a detour keep failing, and lose nothing.
+            Input::PeerMessagesLost { node } => {
+                self.losses.extend((!self.has_detour(node)).then_some(node));
+                None
+            }
+            Input::PeerDisconnected { node } => {
+                let now = self.clock.running_time();
+                if self.get_link(node).suspect(now) {
+                    self.losses.push(node);
+                }
+                Some(input)
+            }
+            input => Some(input),
+        }
+    }
+
+    /// `via` is the last hop of `message`, which is `from` on a direct link.
+    fn handle_message(
+        &mut self,
+        (from, via): (NodeId, NodeId),
+        message: RoutingMessage,
+    ) -> Option<Input> {
+        let now = self.clock.running_time();
+        match message {
+            RoutingMessage::Envelope(envelope) => return self.handle_envelope(via, *envelope),
+            RoutingMessage::Ping(number) => {
+                self.send_through(via, from, RoutingMessage::Pong(number))
+            }
+            RoutingMessage::Pong(number) if via == from => {
+                self.get_link(from).record_pong(now, number)
+            }
+            RoutingMessage::Pong(_) => {
+                if self.get_link(from).record_detour(now, via) {
+                    tracing::info!(peer = %from, %via, plane = ?self.plane, "routing around a link");
+                    self.losses.push(from);
+                }
+            }
+        }
+        None
+    }
+
+    fn handle_envelope(&mut self, via: NodeId, envelope: Envelope) -> Option<Input> {
+        let Envelope { origin, destination, plane, .. } = envelope;
+        if destination != self.node {
+            let (to, plane, message) = match origin == self.node {
+                true => self.route_message(destination, plane, envelope.message),
+                false => (destination, self.plane, envelope.into()),
+            };
+            self.outgoing.push(Output::Send { to, plane, message });
+            return None;
+        }
+        if let PeerMessage::Routing(message) = envelope.message {
+            return self.handle_message((origin, via), message);
+        }
+        if via != self.node {
+            // The origin has seen this path work in both directions, so the answer takes it too.
+            let now = self.clock.running_time();
+            self.get_link(origin).suspect(now);
+            self.get_link(origin).record_detour(now, via);
+        }
+        if plane != self.plane {
+            self.outgoing.push(Output::Send { to: self.node, plane, message: envelope.into() });
+            return None;
+        }
+        Some(Input::Peer { from: origin, message: envelope.message })
+    }
+
+    fn get_link(&mut self, node: NodeId) -> &mut LinkMonitor {
+        self.links.entry(node).or_insert_with(|| LinkMonitor::new(self.clock.running_time()))
+    }
+
+    /// Checks the links, and returns the nodes that the plane may have lost messages to or from. Call it
+    /// at the start of each poll.
+    pub fn poll(&mut self, now: Monotonic, topology: &Topology) -> Vec<NodeId> {
+        let (now, mut pings) = (self.clock.advance(now), Vec::new());
+        for (node, link) in &mut self.links {
+            if link.check_timeouts(now) {
+                tracing::debug!(peer = %node, plane = ?self.plane, "suspecting a link");
+                self.losses.push(*node);
+            }
+            // A removed node stays suspected, since a route may still name it.
+            if link.is_ping_due(now) && (link.is_used || topology.get_node(*node).is_some()) {
+                pings.push((*node, link.begin_ping(now)));
+            }
+        }
+        for (peer, number) in pings {
+            for via in self.list_ping_paths(peer, topology) {
+                self.send_through(via, peer, RoutingMessage::Ping(number));
+            }
+        }
+        std::mem::take(&mut self.losses)
+    }
+
+    /// Returns the first hop of each path on which `peer` is pinged.
+    fn list_ping_paths(&mut self, peer: NodeId, topology: &Topology) -> Vec<NodeId> {
+        let mut paths = Vec::from_iter([peer].into_iter().chain(self.links[&peer].get_detour()));
+        if self.is_unreachable(peer) {
+            let nodes = topology.nodes.iter().map(|entry| entry.id);
+            let candidates = Vec::from_iter(
+                nodes.filter(|node| *node != self.node && !self.is_suspected(*node)),
+            );
+            let start = self.links[&peer].ping_count() * CANDIDATES_PER_PING;
+            let indexes = start..start + candidates.len().min(CANDIDATES_PER_PING);
+            paths.extend(indexes.map(|index| candidates[index % candidates.len()]));
+        }
+        paths
+    }
+
+    /// Sends `message` to `destination` through `via`, or directly if they are equal.
+    fn send_through(&mut self, via: NodeId, destination: NodeId, message: RoutingMessage) {
+        let (mut message, plane) = (PeerMessage::Routing(message), self.plane);
+        if via != destination {
+            message = Envelope { origin: self.node, destination, plane, message }.into();
+        }
+        self.outgoing.push(Output::Send { to: via, plane, message });
+    }
+
+    /// Returns the next hop of a message from this node, and what to send to it.
+    fn route_message(
+        &mut self,
+        destination: NodeId,
+        plane: PlaneKind,
+        message: PeerMessage,
+    ) -> (NodeId, PlaneKind, PeerMessage) {
+        let origin = self.node;
+        // Only the messages between data planes take their links.
+        if (self.plane, plane) == (PlaneKind::Data, PlaneKind::Control) {
+            return (origin, plane, Envelope { origin, destination, plane, message }.into());
+        }
+        let link = self.get_link(destination);
+        link.is_used = true;
+        match link.get_detour().filter(|_| !matches!(message, PeerMessage::Replica(_))) {
+            Some(via) => (via, self.plane, Envelope { origin, destination, plane, message }.into()),
+            None => (destination, plane, message),
+        }
+    }
+
+    /// Addresses each message of `outputs` to its next hop, and adds the pings and the messages that pass
+    /// through. Call it once at the end of each poll, with all outputs since the previous one.
+    pub fn route_outputs(&mut self, outputs: &mut Vec<Output>) {
+        for output in outputs.iter_mut() {
+            if let Output::Send { to, plane, message } = output
+                && *to != self.node
+            {
+                let placeholder = PeerMessage::Routing(RoutingMessage::Ping(0));
+                let original = std::mem::replace(message, placeholder);
+                (*to, *plane, *message) = self.route_message(*to, *plane, original);
+            }
+        }
+        outputs.append(&mut self.outgoing);
+    }
+}

@@ -1,0 +1,190 @@
+//! Routes on a network whose links can be cut.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use jovial_proto::Rejection;
+use jovial_proto::control::{
+    AuthorityRequest, Bootstrap, ControlRequest, MembershipFilter, NodeAddress, Topology,
+};
+use jovial_proto::data::DataRequest;
+use jovial_types::{GroupId, NodeId, Timestamp};
+
+use super::Routes;
+use crate::catalog::create_initial_topology;
+use crate::control::ControlPlane;
+use crate::data::{DataMessage, DataPlane, PartitionResponse};
+use crate::replica::{NodeConfig, RestoredState};
+use crate::{Caller, ConnectionId, Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind};
+
+const STEP: Duration = Duration::from_millis(10);
+
+/// Node `id` is in zone `id % zone_count`.
+fn build_topology(node_count: u32, zone_count: u32) -> Topology {
+    let build_address =
+        |id: u32| NodeAddress { address: format!("n{id}:1"), zone: (id % zone_count).to_string() };
+    let nodes = (1..=node_count).map(build_address).collect();
+    create_initial_topology(&Bootstrap { nodes, ..Bootstrap::default() })
+}
+
+struct Network {
+    topology: Topology,
+    now: Monotonic,
+    routes: Vec<Routes>,
+    is_cut: fn(u32, u32) -> bool,
+    in_flight: Vec<(NodeId, NodeId, PeerMessage)>,
+    /// The origin and the destination of each delivered message.
+    deliveries: Vec<(NodeId, NodeId)>,
+    /// Each node with one that it may have lost messages to or from.
+    losses: BTreeSet<(NodeId, NodeId)>,
+}
+
+impl Network {
+    /// Returns a network whose failure detectors are warm.
+    fn new(node_count: u32, zone_count: u32) -> Self {
+        let create_routes = |id| Routes::new(NodeId(id), PlaneKind::Data, Monotonic::ZERO);
+        let mut network = Self {
+            topology: build_topology(node_count, zone_count),
+            now: Monotonic::ZERO,
+            routes: (1..=node_count).map(create_routes).collect(),
+            is_cut: |_, _| false,
+            in_flight: Vec::new(),
+            deliveries: Vec::new(),
+            losses: BTreeSet::new(),
+        };
+        (0..50).for_each(|_| drop(network.exchange_messages()));
+        network
+    }
+
+    fn list_pairs(&self) -> Vec<(NodeId, NodeId)> {
+        let nodes = self.topology.nodes.iter().map(|entry| entry.id);
+        let pairs = nodes.clone().flat_map(|from| nodes.clone().map(move |to| (from, to)));
+        pairs.filter(|(from, to)| from != to).collect()
+    }
+
+    /// Passes each message over one link, and then sends one from each origin of `pairs`.
+    fn step(&mut self, pairs: &[(NodeId, NodeId)]) {
+        self.now += STEP;
+        for (from, to, message) in std::mem::take(&mut self.in_flight) {
+            if !(self.is_cut)(from.0, to.0)
+                && let Some(Input::Peer { from: origin, .. }) =
+                    self.routes[to.0 as usize - 1].filter_input(Input::Peer { from, message })
+            {
+                self.deliveries.push((origin, to));
+            }
+        }
+        for (routes, node) in self.routes.iter_mut().zip((1..).map(NodeId)) {
+            let losses = routes.poll(self.now, &self.topology);
+            self.losses.extend(losses.into_iter().map(|other| (node, other)));
+            let message = PeerMessage::Data(DataMessage::ClientDisconnected(ConnectionId(1)));
+            let build_output = |&(_, to): &(NodeId, NodeId)| Output::Send {
+                to,
+                plane: PlaneKind::Data,
+                message: message.clone(),
+            };
+            let mut outputs = pairs.iter().filter(|it| it.0 == node).map(build_output).collect();
+            routes.route_outputs(&mut outputs);
+            for output in outputs {
+                let Output::Send { to, message, .. } = output else { unreachable!() };
+                self.in_flight.push((node, to, message));
+            }
+        }
+    }
+
+    /// Sends a message between every two nodes. Returns the pairs whose message has not arrived within
+    /// two hops.
+    fn exchange_messages(&mut self) -> Vec<(NodeId, NodeId)> {
+        let mut pairs = self.list_pairs();
+        self.step(&pairs);
+        (0..2).for_each(|_| self.step(&[]));
+        let deliveries = std::mem::take(&mut self.deliveries);
+        let distinct = BTreeSet::from_iter(deliveries.iter().copied());
+        assert_eq!(distinct.len(), deliveries.len(), "a message was duplicated");
+        pairs.retain(|pair| !distinct.contains(pair));
+        pairs
+    }
+
+    /// Cuts links for 1.2 s. Returns the pairs that have lost messages, and those that still do.
+    fn cut_links(&mut self, is_cut: fn(u32, u32) -> bool) -> [Vec<(NodeId, NodeId)>; 2] {
+        self.is_cut = is_cut;
+        let affected = (0..40).flat_map(|_| self.exchange_messages()).collect();
+        [affected, self.exchange_messages()]
+    }
+
+    fn assert_losses_reported(&self, pairs: impl Iterator<Item = (NodeId, NodeId)>) {
+        for (from, to) in pairs {
+            assert!(self.losses.contains(&(from, to)), "from={from}, to={to}");
+        }
+    }
+}
+
+#[test]
+fn route_around_cut_between_two_zones() {
+    let cuts: [fn(u32, u32) -> bool; 2] =
+        [|from, to| from % 3 + to % 3 == 1, |from, to| (from % 3, to % 3) == (0, 1)];
+    for (node_count, is_cut) in [3, 5, 12].into_iter().flat_map(|count| cuts.map(|it| (count, it)))
+    {
+        let mut network = Network::new(node_count, 3);
+        let [affected, remaining] = network.cut_links(is_cut);
+        assert!(!affected.is_empty() && remaining.is_empty(), "remaining={remaining:?}");
+        network.assert_losses_reported(affected.into_iter());
+        assert_eq!(network.cut_links(|_, _| false), [[], []]);
+        assert!(network.routes.iter().all(|it| (1..=12).all(|id| !it.is_suspected(NodeId(id)))));
+    }
+}
+
+#[test]
+fn keep_silent_node_unreachable_after_its_removal() {
+    const SILENT: NodeId = NodeId(6);
+    let mut network = Network::new(6, 3);
+    let [_, remaining] = network.cut_links(|from, to| [from, to].contains(&SILENT.0));
+    assert!(remaining.iter().all(|(from, to)| [*from, *to].contains(&SILENT)), "{remaining:?}");
+    network.topology = build_topology(5, 3);
+    (0..1000).for_each(|_| network.step(&[]));
+    assert!(network.routes[..5].iter().all(|routes| routes.is_unreachable(SILENT)));
+}
+
+const NOW: Now = Now { monotonic: Monotonic::ZERO, wall: Timestamp::MIN };
+const CALLER: Caller = Caller::new(ConnectionId(1), 1);
+
+/// Asserts that `request`, which `plane` forwards to node 1, is answered as soon as that link closes.
+fn assert_answered_on_loss(plane: &mut impl Plane, request: Input) {
+    let mut list_replies = |input| {
+        let mut outputs = Vec::new();
+        plane.handle_input(NOW, input, &mut outputs);
+        plane.poll(NOW, &mut outputs);
+        let get_rejection = |output| match output {
+            Output::Reply { caller, result } => Some((caller, result.err())),
+            _ => None,
+        };
+        Vec::from_iter(outputs.into_iter().filter_map(get_rejection))
+    };
+    assert_eq!(list_replies(request), []);
+    assert_eq!(list_replies(Input::PeerMessagesLost { node: NodeId(2) }), []);
+    let replies = list_replies(Input::PeerMessagesLost { node: NodeId(1) });
+    assert_eq!(replies, [(CALLER, Some(Rejection::Unknown))]);
+}
+
+#[test]
+fn answer_forwarded_control_request_when_its_link_closes() {
+    let (config, topology) = (NodeConfig::new(NodeId(4), 1), build_topology(4, 1));
+    let mut plane = ControlPlane::new(&config, NOW, RestoredState::default(), topology, None);
+    let request = ControlRequest::Authority(AuthorityRequest::WatchMembership {
+        filter: MembershipFilter::default(),
+        version: 0,
+        max_wait: Duration::ZERO,
+    });
+    let input = Input::ControlRequest { caller: CALLER, principal: "test".into(), request };
+    assert_answered_on_loss(&mut plane, input);
+}
+
+#[test]
+fn answer_forwarded_data_request_when_its_link_closes() {
+    let (config, partition) = (NodeConfig::new(NodeId(4), 1), GroupId::FIRST_PARTITION);
+    let mut plane = DataPlane::new(&config, NOW, RestoredState::default(), build_topology(4, 1));
+    let response = PartitionResponse::IsLeader { term: 1 };
+    let message = PeerMessage::Data(DataMessage::Response { partition, response });
+    plane.handle_input(NOW, Input::Peer { from: NodeId(1), message }, &mut Vec::new());
+    let request = DataRequest::ListHolds { partition, collections: Vec::new(), after: None };
+    assert_answered_on_loss(&mut plane, Input::DataRequest { caller: CALLER, request });
+}
