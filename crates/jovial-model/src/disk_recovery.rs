@@ -1,7 +1,7 @@
 //! A Raft group whose voters reboot, and come back with old or empty disks.
 //!
 //! Properties: a term has one leader, and a committed entry is never lost or replaced. They hold
-//! if only one voter loses writes, or if all that do know it. A message and its response are one
+//! if all voters that lose writes, except one, know it. A message and its response are one
 //! step, but a candidate or leader may act on the response arbitrarily late.
 
 use self::Rule::*;
@@ -17,6 +17,8 @@ enum Rule {
     OutvoteRecoveringVoter,
     /// It is large enough to outvote all voters that know of their loss.
     OutvoteEveryStaleVoter,
+    /// It outvotes an unverified voter in addition to those.
+    OutvoteUnverifiedBesideStaleVoter,
     /// A voter does not repeat its vote for a candidate, which may have forgotten leading the term.
     VoteOncePerTerm,
     /// A leader forgets what an earlier incarnation acknowledged.
@@ -112,7 +114,12 @@ impl Group {
             others.filter_map(|it| it.trust).chain([self.nodes[candidate].trust]).collect();
         let count = |trust| trusts.iter().filter(|it| **it == trust).count();
         let stale_count = count(Trust::Stale) * usize::from(rules.has(OutvoteEveryStaleVoter));
-        let discount = stale_count.max(usize::from(rules.has(OutvoteRecoveringVoter)));
+        let has_unverified = count(Trust::Unverified) > 0
+            && (stale_count == 0 || rules.has(OutvoteUnverifiedBesideStaleVoter));
+        let discount = match rules.has(OutvoteRecoveringVoter) {
+            true => (stale_count + usize::from(has_unverified)).max(1),
+            false => stale_count,
+        };
         let majority = self.nodes.len() / 2 + 1;
         count(Trust::Trusted) >= majority || trusts.len() >= majority + discount
     }
@@ -163,12 +170,15 @@ impl Group {
     fn send_heartbeat(&mut self, leader: usize, commit: usize, index: usize, rules: Rules<Rule>) {
         self.follow_term(index, self.nodes[leader].term);
         let mut progress = self.nodes[index].progress[leader];
-        let is_rejoined = progress.rejoin_index.is_some_and(|rejoin_index| {
-            (rejoin_index <= commit || !rules.has(CommitRejoinEntry))
-                && rejoin_index <= progress.matched
+        let rejoin_index = progress.rejoin_index.filter(|rejoin_index| {
+            (*rejoin_index <= commit || !rules.has(CommitRejoinEntry))
+                && !(progress.is_earlier_incarnation && rules.has(AddressIncarnation))
         });
-        if is_rejoined && !(progress.is_earlier_incarnation && rules.has(AddressIncarnation)) {
-            self.nodes[index].trust = Trust::Trusted;
+        let node = &mut self.nodes[index];
+        match rejoin_index {
+            Some(rejoin_index) if rejoin_index <= progress.matched => node.trust = Trust::Trusted,
+            Some(_) => node.trust = node.trust.min(Trust::Unverified),
+            None => {}
         }
         if std::mem::take(&mut progress.is_earlier_incarnation) && rules.has(ResetProgress) {
             progress = Progress::default();
@@ -322,12 +332,14 @@ const ROLLBACK: Scenario =
 const POWER_LOSS: Scenario =
     Scenario { voter_count: 3, budget: Budget { power_losses: 1, rollbacks: 1, ..NO_FAULT } };
 const TWO_WIPES: Scenario = Scenario { voter_count: 3, budget: Budget { wipes: 2, ..NO_FAULT } };
+const WIPE_AND_ROLLBACK: Scenario =
+    Scenario { voter_count: 3, budget: Budget { wipes: 1, rollbacks: 1, ..NO_FAULT } };
 const FIVE_VOTERS: Scenario =
     Scenario { voter_count: 5, budget: Budget { rollbacks: 1, ..NO_FAULT } };
 
 #[test]
 fn keep_committed_entries_with_three_voters() {
-    [ROLLBACK, POWER_LOSS, TWO_WIPES].into_iter().for_each(assert_safe);
+    [ROLLBACK, POWER_LOSS, TWO_WIPES, WIPE_AND_ROLLBACK].into_iter().for_each(assert_safe);
 }
 
 #[test]
@@ -342,8 +354,8 @@ fn keep_committed_entries_with_five_voters_and_two_wipes() {
 }
 
 #[test]
-fn fail_with_a_wipe_and_an_unnoticed_rollback_together() {
-    let budget = Budget { wipes: 1, rollbacks: 1, ..NO_FAULT };
+fn fail_with_two_unnoticed_rollbacks_together() {
+    let budget = Budget { rollbacks: 2, ..NO_FAULT };
     assert_violated(Scenario { voter_count: 3, budget }, Property::NoAcknowledgedLoss);
 }
 
@@ -353,6 +365,7 @@ fn fail_without_each_rule() {
         (ROLLBACK, Property::NoAcknowledgedLoss, &[OutvoteRecoveringVoter, CommitRejoinEntry]),
         (ROLLBACK, Property::SingleLeader, &[VoteOncePerTerm]),
         (TWO_WIPES, Property::NoAcknowledgedLoss, &[OutvoteEveryStaleVoter]),
+        (WIPE_AND_ROLLBACK, Property::NoAcknowledgedLoss, &[OutvoteUnverifiedBesideStaleVoter]),
         (TWO_WIPES, Property::SingleLeader, &[ResetProgress, AddressIncarnation]),
         (FIVE_VOTERS, Property::NoAcknowledgedLoss, &[OutvoteRecoveringVoter, CommitRejoinEntry]),
     ]);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use jovial_types::{GroupId, NodeId};
+use jovial_types::{GroupId, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::control::{Bootstrap, NodeAddress};
@@ -18,7 +18,7 @@ pub enum AdminRequest {
     PrepareInitialize { cluster_id: u64 },
     /// Makes a prepared node a founding member. Returns `Done`.
     Initialize(Bootstrap),
-    /// Declares that the node's recovering replicas have lost nothing. Returns their `Groups`.
+    /// Declares that the node's unverified replicas have lost nothing. Returns their `Groups`.
     VouchForDisk,
     /// Makes the node the only voter of each of these groups that has no leader, which discards
     /// the entries that its replica lacks. Returns the `Groups` that it changed.
@@ -57,6 +57,8 @@ pub struct NodeStatus {
     /// A random number that is drawn at each start of the process.
     pub instance_id: u64,
     pub uptime: Duration,
+    /// The node's system clock.
+    pub wall_clock: Timestamp,
     /// User and system time of the process.
     pub cpu_time: Duration,
     pub rss_bytes: u64,
@@ -103,6 +105,8 @@ pub struct ReplicaStatus {
     pub last_entry: (u64, u64),
     /// The disk may have lost writes, and the replica has not caught up since.
     pub is_recovering: bool,
+    /// It is recovering, and is empty or known to have lost writes.
+    pub is_stale: bool,
     /// The storage engine has lost some of the replica's data. Its log is intact.
     pub is_corrupt: bool,
     /// A peer's snapshot is about to replace the replica's data.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use jovial_core::data::DataPlane;
-use jovial_core::replica::GroupStatus;
+use jovial_core::replica::{GroupStatus, Trust};
 use jovial_types::{GroupId, NodeId};
 use rand::Rng;
 
@@ -73,9 +73,33 @@ impl World {
         members.filter(|member| !is_intact(member)).map(|(_, node)| node).collect()
     }
 
+    /// Acts as the operator where one lost disk and a reboot have stopped a group: vouches for the
+    /// rebooted disks, which must lose nothing.
+    pub fn vouch_for_rebooted_disks(&mut self) {
+        let is_stopped = |node: &Node| !node.is_retired && node.get_process_id().is_none();
+        if self.environment.scenario.has_overlapping_disk_loss
+            || self.nodes.values().any(is_stopped)
+        {
+            return;
+        }
+        let statuses = self.collect_statuses();
+        for group in Vec::from_iter(self.list_groups().map(|(group, _)| group)) {
+            let replicas = statuses.range((group, NodeId(0))..=(group, NodeId(u32::MAX)));
+            let newest = replicas.clone().map(|(_, status)| status).max_by_key(|it| it.last_entry);
+            let has_stale_member = newest.iter().flat_map(|status| &status.members).any(|member| {
+                statuses.get(&(group, member.node)).is_some_and(|it| it.trust == Trust::Stale)
+            });
+            if has_stale_member && replicas.clone().all(|(_, status)| status.leader.is_none()) {
+                for host in self.nodes.values_mut().filter_map(|node| node.get_host(group)) {
+                    host.vouch_for_replica(group);
+                }
+            }
+        }
+    }
+
     /// Acts as the operator where a partition cannot elect by itself: it has lost several disks, or
-    /// an initial voter before its first election. Vouches for every disk, or forces the partition
-    /// onto the replica with the most complete log.
+    /// an initial voter before its first election. Vouches for every disk if none is stale, or
+    /// forces the partition onto the replica with the most complete log.
     pub fn recover_partitions(&mut self) {
         let statuses = self.collect_statuses();
         let is_vouching = self.environment.random.random_bool(0.3);
@@ -86,17 +110,21 @@ impl World {
             let is_stuck = (has_lost_founder
                 || self.environment.scenario.has_overlapping_disk_loss)
                 && replicas.clone().all(|(_, status)| status.leader.is_none());
+            let is_vouching =
+                is_vouching && replicas.clone().all(|(_, it)| it.trust != Trust::Stale);
             let usable = replicas.filter(|(_, status)| is_stuck && !status.members.is_empty());
             let Some(((_, best_node), _)) = usable.max_by_key(|(_, status)| status.last_entry)
             else {
                 continue;
             };
             self.environment.invariants.ledger.borrow_mut().is_loss_accepted = true;
-            for (id, host) in
-                self.nodes.iter_mut().filter_map(|(id, node)| Some((id, node.get_data_host()?)))
+            for (id, host) in self
+                .nodes
+                .iter_mut()
+                .filter_map(|(id, node)| Some((id, node.get_host(placement.group)?)))
             {
                 if is_vouching {
-                    host.vouch_for_disk();
+                    host.vouch_for_replica(placement.group);
                 } else if id == best_node {
                     host.force_sole_voter(placement.group);
                 }

@@ -87,6 +87,7 @@ async fn run_recovery(simulation: Simulation) {
     simulation.sleep(simulation.scenario.fault_phase).await;
     loop {
         simulation.sleep(OPERATOR_DELAY).await;
+        simulation.world().vouch_for_rebooted_disks();
         simulation.world().recover_partitions();
     }
 }

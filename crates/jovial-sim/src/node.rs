@@ -261,8 +261,8 @@ impl Node {
         process.planes.get_mut(&kind).expect("it has both planes").0.host().force_sole_voter(group)
     }
 
-    pub fn get_data_host(&mut self) -> Option<&mut ReplicaHost> {
-        Some(self.process.as_mut()?.planes.get_mut(&PlaneKind::Data)?.0.host())
+    pub fn get_host(&mut self, group: GroupId) -> Option<&mut ReplicaHost> {
+        Some(self.process.as_mut()?.planes.get_mut(&PlaneKind::for_group(group))?.0.host())
     }
 
     pub fn get_data_plane<P: HostedPlane>(&mut self) -> Option<&mut P> {

@@ -108,7 +108,8 @@ pub async fn get_node_status(node: &Arc<Node>) -> NodeStatus {
             Some(format!("a plane did not answer within {INSPECTION_TIMEOUT:?}"));
         let _ = tokio::time::timeout(INSPECTION_TIMEOUT, add_replicas(member, &mut status)).await;
     }
-    NodeStatus { uptime: node.clock.read_monotonic(), ..status }
+    let now = node.clock.read();
+    NodeStatus { uptime: now.monotonic, wall_clock: now.wall, ..status }
 }
 
 async fn add_replicas(member: &Member, status: &mut NodeStatus) {
@@ -181,6 +182,7 @@ fn convert_replica(status: GroupStatus) -> ReplicaStatus {
         applied_index: status.applied_index,
         last_entry: (status.last_entry.term, status.last_entry.index),
         is_recovering: status.trust != Trust::Trusted,
+        is_stale: status.trust == Trust::Stale,
         is_corrupt: status.is_corrupt,
         is_repairing: status.is_repairing,
         voters: voters.map(|member| member.node).collect(),

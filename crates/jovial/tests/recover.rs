@@ -65,6 +65,23 @@ fn vouch_for_rebooted_majority() {
 }
 
 #[test]
+fn refuse_to_vouch_for_a_wiped_disk() {
+    let mut cluster = create_stopped_cluster();
+    std::fs::remove_dir_all(cluster.get_data_directory(0)).unwrap();
+    restart_node(&mut cluster, 1);
+    restart_node(&mut cluster, 0);
+    wait_until("the wiped node to have a stale replica of every group", || {
+        let list_replicas = |index| cluster.get_node_status(index).unwrap().replicas;
+        list_replicas(0).iter().filter(|it| it.is_stale).count() == list_replicas(1).len()
+    });
+    let vouch = ["recover", "vouch", &cluster.addresses()[0], "--accept-risk"];
+    let message = cluster.run_with_input(&vouch, "").expect_error("invalid");
+    assert!(message.contains("known to have lost writes"), "{message}");
+    restart_node(&mut cluster, 2);
+    assert_serves(&cluster);
+}
+
+#[test]
 fn rebuild_from_last_disk() {
     let mut cluster = create_stopped_cluster();
     restart_node(&mut cluster, 2);

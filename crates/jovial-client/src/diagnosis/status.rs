@@ -365,9 +365,13 @@ impl GroupReport {
         let recovering = join_values(&self.recovering_voters);
         let has_majority = self.healthy_voters.len() > self.voters.len() / 2;
         Some(match self.failures_survivable {
-            None if has_majority || missing.is_empty() => {
+            None if has_majority || (missing.is_empty() && recovering.is_empty()) => {
                 "unavailable until a leader is elected".into()
             }
+            None if missing.is_empty() => format!(
+                "unavailable until a leader is elected. The disk of node {recovering} may have lost \
+                 writes: if this lasts, see `jovial recover --help`"
+            ),
             None if recovering.is_empty() => format!("unavailable, waiting for node {missing}"),
             None => format!(
                 "unavailable, waiting for node {missing}, because the disk of node {recovering} may have \

@@ -43,5 +43,5 @@ pub(crate) fn skip_counter(value: u64, now: jovial_types::Timestamp) -> u64 {
 /// Returns whether an operator forced a quorum between the two terms. The terms are in the log, so
 /// a crash cannot separate the forcing from the recovery that must follow it.
 pub(crate) fn is_forced_term(previous_term: u64, term: u64) -> bool {
-    term >= previous_term + crate::replica::FORCED_TERM_INCREMENT
+    term >= previous_term + crate::replica::MIN_FORCED_TERM_INCREMENT
 }

@@ -8,6 +8,7 @@ use jovial_types::{CollectionId, CollectionKind, LeaseId, Timestamp};
 
 use super::{Collection, Effect, Partition, Placement, Rules};
 use crate::control::is_forced_term;
+use crate::replica::FORCED_TERM_INCREMENT;
 
 impl Partition {
     /// Returns the state of a collection that the catalog has created.
@@ -60,7 +61,15 @@ impl Partition {
     /// Returns whether a forced recovery precedes `term`, and `begin_term` has yet to mark its gaps.
     /// Nothing may be read until then.
     pub fn has_unmarked_loss(&self, term: u64) -> bool {
-        is_forced_term(self.term, term)
+        self.is_term_forced(term, Rules::Version3)
+    }
+
+    /// Stored version 1 has no term, so its first one may include the recoveries of that release.
+    fn is_term_forced(&self, term: u64, rules: Rules) -> bool {
+        match self.term {
+            0 if rules >= Rules::Version3 => term >= FORCED_TERM_INCREMENT,
+            previous_term => is_forced_term(previous_term, term),
+        }
     }
 
     /// After a forced recovery, records that the history from `confirmed` to the current timestamp
@@ -69,7 +78,9 @@ impl Partition {
         if self.term == 0 {
             self.unrecorded_until = Some(self.closed.next());
         }
-        if !is_forced_term(std::mem::replace(&mut self.term, term), term) {
+        let is_forced = self.is_term_forced(term, self.rules);
+        self.term = term;
+        if !is_forced {
             return;
         }
         let lagging_tables = self.list_lagging_tables(|_| false);

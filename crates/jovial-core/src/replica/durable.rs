@@ -75,7 +75,8 @@ pub struct ReplicaState {
     /// The last entry that was discarded. The log continues at `truncated.index + 1`.
     pub truncated: Position,
     pub trust: Trust,
-    /// A committed entry that an earlier replica on this node had. No shorter log gets a vote.
+    /// An entry at or after all that this node has acknowledged and no longer has. No shorter log
+    /// gets a vote, not even its own.
     pub vote_floor: Position,
     /// The replica was destroyed, and only this state remains.
     pub is_removed: bool,

@@ -2,7 +2,7 @@
 
 use jovial_types::NodeId;
 
-use super::durable::Position;
+use super::durable::{Position, Trust};
 use super::message::{
     Append, AppendResponse, Body, Heartbeat, HeartbeatResponse, Notice, Origin, VoteRequest,
 };
@@ -59,8 +59,13 @@ impl Follower {
         {
             core.replicated_index = heartbeat.replicated_index;
             core.log.commit_through(heartbeat.commit);
-            if heartbeat.is_rejoined {
-                core.become_trusted();
+            match heartbeat.rejoin_index {
+                Some(index) if index <= heartbeat.commit => core.become_trusted(),
+                Some(index) if core.identity.trust == Trust::Stale => {
+                    core.vote_floor = core.vote_floor.max(Position { term: core.term, index });
+                    core.identity.trust = Trust::Unverified;
+                }
+                _ => {}
             }
         }
         let (sender, is_corrupt) = (core.identity, core.is_corrupt());

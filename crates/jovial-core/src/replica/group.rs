@@ -19,7 +19,10 @@ use super::repair::{Repair, get_required_index, handle_snapshot_request};
 use crate::storage::{Checkpoint, SnapshotId, StorageCommand, StorageEvent};
 
 /// Added to the term in a forced recovery, so that no election of the lost voters has reached it.
-pub(crate) const FORCED_TERM_INCREMENT: u64 = 1 << 20;
+/// It is above every term of releases up to 0.4.0, which added [`MIN_FORCED_TERM_INCREMENT`].
+pub(crate) const FORCED_TERM_INCREMENT: u64 = 1 << 32;
+/// The least that any release has added to the term in a forced recovery.
+pub(crate) const MIN_FORCED_TERM_INCREMENT: u64 = 1 << 20;
 
 /// Added to the term of a vouched replica. If the operator is wrong, a forgotten term is then not
 /// used again, so replicas that diverge notice it.
@@ -143,6 +146,8 @@ impl Replica {
         // recreated on a wiped disk. It must not pass for a rebooted one.
         let raft = &mut self.raft;
         self.bootstrap_term.take_if(|term| raft.core.vote.is_some() && raft.core.term > *term);
+        // A committed rejoin entry has made up for the loss.
+        self.bootstrap_term.take_if(|_| raft.core.vote_floor.index > 0);
         if self.bootstrap_term.is_some() && !raft.core.is_trusted() && body.implies_past_election()
         {
             raft.core.identity.trust = Trust::Stale;
@@ -418,13 +423,30 @@ impl Replica {
     }
 
     /// Trusts the disk on an operator's word, if the group waits for that. Returns whether it did.
+    /// A stale replica is known to have lost writes, so no word is accepted for it.
     pub fn accept_vouching(&mut self) -> bool {
-        let is_stuck = !self.raft.core.is_trusted() && self.raft.get_leader().is_none();
+        let core = &self.raft.core;
+        let is_stuck = core.identity.trust == Trust::Unverified && self.raft.get_leader().is_none();
         if is_stuck {
-            self.raft.become_follower(self.raft.core.term + VOUCHED_TERM_INCREMENT);
+            // If the operator is wrong, a catalog must neither issue a lost id again nor make a
+            // partition delete a collection, so it recovers as after a forced quorum.
+            let increment = match core.group {
+                GroupId::CATALOG => FORCED_TERM_INCREMENT,
+                _ => VOUCHED_TERM_INCREMENT,
+            };
+            self.raft.become_follower(core.term + increment);
             self.raft.core.become_trusted();
         }
         is_stuck
+    }
+
+    /// Returns whether a forced recovery has left this replica the only voter of a group that
+    /// should have more. An unknown target counts as a larger one.
+    pub fn is_sole_survivor(&self) -> bool {
+        let RaftCore { term, membership, target, .. } = &self.raft.core;
+        *term >= MIN_FORCED_TERM_INCREMENT
+            && membership.voters.len() == 1
+            && target.voters.len() != 1
     }
 
     /// Declares the whole local log committed, and this replica the only voter. Refuses if the group has a leader.

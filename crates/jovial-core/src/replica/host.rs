@@ -330,11 +330,22 @@ impl ReplicaHost {
         }
     }
 
-    /// Declares, on an operator's word, that the recovering local replicas of groups without a
+    /// Declares, on an operator's word, that the unverified local replicas of groups without a
     /// leader have lost nothing. Returns their groups. If one has, acknowledged writes may be lost.
     pub fn vouch_for_disk(&mut self) -> Vec<GroupId> {
         let replicas = self.replicas.activate_all();
         replicas.filter_map(|it| it.accept_vouching().then_some(it.raft.core.group)).collect()
+    }
+
+    /// Like `vouch_for_disk`, for one group.
+    pub fn vouch_for_replica(&mut self, group: GroupId) -> bool {
+        self.replicas.activate(group).is_some_and(Replica::accept_vouching)
+    }
+
+    /// Returns whether writes to `group` must wait, because they would be committed on the one disk
+    /// that a forced recovery has left.
+    pub fn is_sole_survivor(&self, group: GroupId) -> bool {
+        self.replicas.by_group.get(&group).is_some_and(|replica| replica.is_sole_survivor())
     }
 
     /// Makes the local replica the only voter of `group`, after a permanent loss of quorum. The

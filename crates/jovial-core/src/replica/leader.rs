@@ -230,7 +230,9 @@ impl Leader {
             let heartbeat = Heartbeat {
                 recipient: progress.identity.map(|identity| identity.incarnation),
                 commit,
-                is_rejoined: progress.rejoin_index.is_some_and(|index| index <= commit),
+                rejoin_index: progress
+                    .rejoin_index
+                    .filter(|index| *index <= core.log.commit().index),
                 replicated_index: core.replicated_index,
                 sequence: self.sequence,
             };

@@ -72,11 +72,12 @@ pub struct AppendResponse {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
-    /// The incarnation that `commit` and `is_rejoined` are true of.
+    /// The incarnation that `commit` and `rejoin_index` are true of.
     pub recipient: Option<Incarnation>,
     pub commit: u64,
-    /// The recipient has synced its rejoin entry, and that is committed.
-    pub is_rejoined: bool,
+    /// The index of the recipient's rejoin entry, once that is committed. The recipient has synced
+    /// it if `commit` has reached it.
+    pub rejoin_index: Option<u64>,
     /// Every member has the log up to this index.
     pub replicated_index: u64,
     pub sequence: u64,
@@ -153,11 +154,10 @@ impl GroupMessage {
             Body::VoteRequest(request) => is_past(request.last) && is_past(request.commit),
             Body::VoteResponse(response) => is_past(response.commit),
             Body::NotMember { applied, .. } => is_past(*applied),
-            Body::Notice(_)
-            | Body::Heartbeat(_)
-            | Body::HeartbeatResponse(_)
-            | Body::TimeoutNow
-            | Body::Resign => true,
+            Body::Heartbeat(heartbeat) => heartbeat
+                .rejoin_index
+                .is_none_or(|index| is_past(Position { term: self.term, index })),
+            Body::Notice(_) | Body::HeartbeatResponse(_) | Body::TimeoutNow | Body::Resign => true,
         };
         is_body_valid && self.term <= MAX_TERM_OR_INDEX
     }

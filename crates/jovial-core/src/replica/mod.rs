@@ -17,8 +17,8 @@
 //!
 //! - An entry is delivered as [`ReplicaEvent::Committed`] only after a quorum has synced it, and
 //!   every replica delivers the same entries in the same order.
-//! - That holds if only one voter of a group has lost writes, or if all that have are marked
-//!   [`Trust::Stale`]. In the second case the group may have to wait for an operator.
+//! - That holds if all voters of a group that have lost writes, except one, are marked
+//!   [`Trust::Stale`], and that one is not trusted. The group may have to wait for an operator.
 //! - The outputs are a function of the inputs and of [`NodeConfig::seed`].
 //!
 //! # Commits on followers
@@ -37,7 +37,9 @@
 //!    when that changes, and a replica ignores votes and commit indexes meant for another one.
 //! 3. When a leader meets a recovering incarnation, it appends a *rejoin entry*. The replica is
 //!    trusted once that entry is committed and it has synced it. A vote that it forgot is then
-//!    harmless: that candidate lacks the rejoin entry, so the entry's quorum refuses it.
+//!    harmless: that candidate lacks the rejoin entry, so the entry's quorum refuses it. A stale
+//!    replica that is still catching up takes the committed entry as its `vote_floor`. It then
+//!    votes as if it had forgotten nothing, and counts as [`Trust::Unverified`].
 
 mod archive;
 mod candidate;
@@ -69,7 +71,7 @@ pub use durable::{
     Entry, EntryKind, GroupLog, GroupWrite, LogCommand, LogEvent, Position, ReplicaState,
     RestoredState, Trust,
 };
-pub(crate) use group::FORCED_TERM_INCREMENT;
+pub(crate) use group::{FORCED_TERM_INCREMENT, MIN_FORCED_TERM_INCREMENT};
 pub use host::ReplicaHost;
 pub use interface::{
     GroupStatus, GroupTarget, MemberStatus, NodeConfig, NotLeader, PayloadValidator, ReplicaEvent,

@@ -88,18 +88,23 @@ fn has_trusted_majority(
 }
 
 /// Returns whether `supporters` intersect every majority of `voters` in a replica that has
-/// forgotten nothing: 3 of 3, or 4 of 5. The stale supporters are discounted; if none is known to
-/// be stale, one is assumed to be. A sole voter cannot be outvoted, so it is believed unless stale.
+/// forgotten nothing: 3 of 3, or 4 of 5. The stale supporters are discounted, and so is one of the
+/// unverified ones, which may have been rolled back. A sole voter cannot be outvoted, so it is
+/// believed unless stale.
 fn has_recovery_quorum(
     voters: &[NodeId],
     supporters: impl Iterator<Item = (NodeId, Trust)>,
 ) -> bool {
-    let (mut supporter_count, mut stale_count) = (0, 0);
+    let (mut supporter_count, mut stale_count, mut has_unverified) = (0, 0, false);
     for (_, trust) in supporters.filter(|(node, _)| voters.contains(node)) {
         supporter_count += 1;
         stale_count += usize::from(trust == Trust::Stale);
+        has_unverified |= trust == Trust::Unverified;
     }
-    let discounted_count = stale_count.max(usize::from(voters.len() > 1));
+    let discounted_count = match voters.len() {
+        1 => stale_count,
+        _ => (stale_count + usize::from(has_unverified)).max(1),
+    };
     !voters.is_empty() && supporter_count >= voters.len().div_ceil(2) + discounted_count
 }
 
@@ -119,16 +124,19 @@ mod tests {
     fn three_voters_need_two_trusted_or_all() {
         assert!(is_quorum(3, &[Trusted, Trusted]));
         assert!(!is_quorum(3, &[Trusted, Unverified]));
-        assert!(is_quorum(3, &[Unverified, Unverified, Stale]));
+        assert!(is_quorum(3, &[Unverified, Unverified, Unverified]));
+        assert!(!is_quorum(3, &[Trusted, Unverified, Stale]));
         assert!(!is_quorum(3, &[Trusted, Stale, Stale]));
     }
 
     #[test]
     fn five_voters_need_three_trusted_or_four() {
         assert!(!is_quorum(5, &[Trusted, Trusted, Unverified]));
-        assert!(is_quorum(5, &[Unverified, Unverified, Unverified, Stale]));
+        assert!(is_quorum(5, &[Unverified, Unverified, Unverified, Unverified]));
+        assert!(!is_quorum(5, &[Unverified, Unverified, Unverified, Stale]));
+        assert!(is_quorum(5, &[Unverified, Unverified, Unverified, Unverified, Stale]));
         assert!(!is_quorum(5, &[Trusted, Trusted, Stale, Stale]));
-        assert!(is_quorum(5, &[Unverified, Trusted, Trusted, Stale, Stale]));
+        assert!(!is_quorum(5, &[Unverified, Trusted, Trusted, Stale, Stale]));
     }
 
     #[test]

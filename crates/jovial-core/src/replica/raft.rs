@@ -260,7 +260,7 @@ impl Raft {
         let commit = self.core.log.commit().index;
         let is_current =
             self.core.log.pending_memberships().iter().all(|pending| pending.index > commit);
-        if self.core.is_voter() && is_current {
+        if self.core.is_voter() && is_current && self.core.log.last() >= self.core.vote_floor {
             self.role = Role::Candidate(Candidate::new(&mut self.core, kind));
             // Votes wait for syncs, and a repeated campaign would discard them. A pre-vote costs nothing.
             self.timer = ElectionTimer::new(if kind == VoteKind::PreVote {

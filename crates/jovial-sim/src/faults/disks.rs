@@ -79,7 +79,9 @@ impl Injector {
             return;
         }
         self.state.borrow_mut().recovering.insert(id);
-        self.state.borrow_mut().has_exclusive_loss = !may_overlap;
+        // Beside a loss that is known, one more may go unnoticed.
+        let is_last_loss = !may_overlap || (other_count == 1 && simulation.draw_bool(0.5));
+        self.state.borrow_mut().has_exclusive_loss = is_last_loss;
         let image =
             self.state.borrow().images.get(&id).and_then(|images| simulation.choose(images));
         // The seeds of a wiped node may have an old topology.
@@ -91,7 +93,10 @@ impl Injector {
             node.trust = Trust::Stale;
             match image.filter(|_| fault == Fault::RollBackDisk) {
                 None => node.disk = Disk::new(topology),
-                Some(image) if may_overlap => node.disk = image.with_topology(topology),
+                Some(image) if may_overlap => {
+                    let trust = if is_last_loss { Trust::Unverified } else { Trust::Stale };
+                    (node.disk, node.trust) = (image.with_topology(topology), trust)
+                }
                 Some(image) if is_log_only => node.disk.roll_back_log(&image),
                 Some(image) if is_noticed => node.disk = image,
                 Some(image) => (node.disk, node.trust) = (image, Trust::Unverified),

@@ -29,7 +29,7 @@ pub struct Node {
     pub process: Option<Process>,
     pub wall_origin: Timestamp,
     topology: Topology,
-    logs: BTreeMap<GroupId, GroupLog>,
+    pub logs: BTreeMap<GroupId, GroupLog>,
     checkpoints: BTreeMap<GroupId, Checkpoint>,
 }
 

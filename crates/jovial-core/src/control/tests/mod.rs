@@ -303,6 +303,33 @@ fn skip_what_a_lost_majority_issued() {
 }
 
 #[test]
+fn skip_what_a_wrongly_vouched_catalog_lost() {
+    let mut cluster = Cluster::start(3);
+    let (stopped, vouched) = (NodeId(1), NodeId(2));
+    cluster.isolated.insert(NodeId(3));
+    cluster.run_for(2 * SECOND);
+    let mut image = cluster.nodes[&vouched].logs[&GroupId::CATALOG].clone();
+    cluster.create_table("t/lost");
+    cluster.run_for(SECOND);
+    let lost = cluster.get_process(stopped).link.catalog().find_collection("t/lost").unwrap().id;
+    cluster.stop_node(stopped);
+    image.state.trust = crate::replica::Trust::Unverified;
+    cluster.nodes.get_mut(&vouched).unwrap().logs.insert(GroupId::CATALOG, image);
+    cluster.restart_node(vouched);
+    cluster.isolated.clear();
+    cluster.run_for(2 * SECOND);
+
+    assert!(cluster.get_process(vouched).plane.host_mut().vouch_for_replica(GroupId::CATALOG));
+    cluster.run_until(|it| it.get_process(vouched).link.catalog().recovery_version().is_some());
+    cluster.restart_node(stopped);
+    cluster.create_table("t/new");
+    cluster.run_for(SECOND);
+    assert!(
+        cluster.get_process(vouched).link.catalog().find_collection("t/new").unwrap().id > lost
+    );
+}
+
+#[test]
 fn report_a_step_of_every_clock() {
     let mut cluster = Cluster::start(3);
     let get_jump = |cluster: &mut Cluster| {

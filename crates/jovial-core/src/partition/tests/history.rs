@@ -1,7 +1,7 @@
 //! Names that are used again, restores, forced recoveries, jumps of the timeline and moves.
 
 use super::*;
-use crate::replica::FORCED_TERM_INCREMENT;
+use crate::replica::{FORCED_TERM_INCREMENT, MIN_FORCED_TERM_INCREMENT};
 
 /// A time in 2027.
 const NOW: u64 = 1_800_000_000_000_000;
@@ -136,6 +136,19 @@ fn refuse_what_a_forced_recovery_may_have_lost() {
     let late = CollectionId(9);
     fixture.apply_placement(NOW + 503, late, create_placement(late));
     assert!(!fixture.is_readable(late, NOW + 499));
+}
+
+#[test]
+fn keep_history_when_the_first_term_includes_a_recovery_of_stored_version_1() {
+    let old_term = 7 + 3 * MIN_FORCED_TERM_INCREMENT;
+    for (term, is_forced) in [(old_term, false), (old_term + FORCED_TERM_INCREMENT, true)] {
+        let mut fixture = Fixture::new();
+        fixture.apply(NOW, Command::Barrier);
+        assert_eq!(fixture.partition.term, 0);
+        assert_eq!(fixture.partition.has_unmarked_loss(term), is_forced);
+        fixture.apply(NOW + 500, Command::BeginTerm { term });
+        assert_eq!(fixture.is_readable(TABLE, NOW + 250), !is_forced);
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod cluster;
 mod commit;
 mod corruption;
+mod disks;
 mod failover;
 mod malformed;
 mod membership;

@@ -1,6 +1,6 @@
 //! `jovial recover`. Each command says what it risks, and acts only when that is accepted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -8,7 +8,8 @@ use clap::Subcommand;
 use jovial_client::Client;
 use jovial_cluster::AdminClient;
 use jovial_proto::admin::{AdminRequest, AdminResponse, NodeStatus, ReplicaStatus};
-use jovial_proto::control::Topology;
+use jovial_proto::control::{ControlRequest, ControlResponse, Topology};
+use jovial_proto::{Request, Response};
 use jovial_types::{Error, ErrorKind, GroupId};
 use serde_json::json;
 
@@ -61,7 +62,19 @@ async fn vouch_for_disk(
     let client = create_admin_client(options)?;
     let replicas = client.get_node_status(address).await?.replicas;
     let stuck = replicas.iter().filter(|replica| replica.is_recovering && replica.leader.is_none());
-    let mut groups: Vec<_> = stuck.map(|replica| replica.group).collect();
+    let list_stuck = |is_stale| {
+        Vec::from_iter(stuck.clone().filter(|it| it.is_stale == is_stale).map(|it| it.group))
+    };
+    let (mut groups, stale_groups) = (list_stuck(false), list_stuck(true));
+    let stale_text = format!(
+        "{address} is known to have lost writes or to have no copy of groups {}, so a vouch does \
+         not apply to those. Start their other voters, vouch for the ones that merely rebooted, or \
+         run `jovial recover quorum`",
+        format_groups(&stale_groups)
+    );
+    if groups.is_empty() && !stale_groups.is_empty() {
+        bail!(Error::invalid(format!("nothing was changed. {stale_text}")));
+    }
     if !groups.is_empty() {
         if !is_risk_accepted {
             bail!(Error::invalid(format!(
@@ -75,11 +88,14 @@ async fn vouch_for_disk(
         }
         groups = request_repair(&client, address, AdminRequest::VouchForDisk).await?;
     }
-    let text = match &groups[..] {
+    let mut text = match &groups[..] {
         [] => format!("No replica on {address} waits for a vouch."),
         groups => format!("{address} now votes in groups {}.", format_groups(groups)),
     };
-    Ok(options.output().print(&json!({"groups": groups}), text)?)
+    if !stale_groups.is_empty() {
+        text += &format!(" {stale_text}.");
+    }
+    Ok(options.output().print(&json!({"groups": groups, "stale_groups": stale_groups}), text)?)
 }
 
 async fn recover_quorum(is_risk_accepted: bool, options: &GlobalOptions) -> Result<()> {
@@ -88,7 +104,7 @@ async fn recover_quorum(is_risk_accepted: bool, options: &GlobalOptions) -> Resu
     for _ in 0..MAX_PLAN_COUNT {
         // A rebuilt catalog may know of other groups than the topology that was saved.
         let topology = Client::connect(options.client_config()?).await?.get_topology().await?;
-        let plan = plan_recovery(&client, &topology).await?;
+        let plan = plan_recovery(&client, &options.get_store_addresses(), topology).await?;
         if plan.survivors.is_empty() {
             if !plan.unrecoverable.is_empty() {
                 bail!(Error::new(
@@ -120,7 +136,10 @@ async fn recover_quorum(is_risk_accepted: bool, options: &GlobalOptions) -> Resu
             let groups =
                 request_repair(&client, &address, AdminRequest::ForceSoleVoter(groups)).await?;
             if !groups.is_empty() {
-                let text = format!("Rebuilding groups {} from {address}.", format_groups(&groups));
+                let text = format!(
+                    "Rebuilding groups {} from {address}. They accept writes once a second node has a copy.",
+                    format_groups(&groups)
+                );
                 options.output().print(&json!({"address": address, "groups": groups}), text)?;
                 is_changed = true;
             }
@@ -200,14 +219,25 @@ fn choose_survivor(statuses: &[NodeStatus], group: GroupId) -> Option<&str> {
 }
 
 /// Waits until each group either serves or has been leaderless for `OBSERVATION_PERIOD`.
-async fn plan_recovery(client: &AdminClient, topology: &Topology) -> Result<Plan> {
+async fn plan_recovery(
+    client: &AdminClient,
+    seeds: &[String],
+    mut topology: Topology,
+) -> Result<Plan> {
     let started_at = Instant::now();
     let mut leaderless_since = BTreeMap::new();
     loop {
-        let (statuses, now) = (get_all_statuses(client, topology).await?, Instant::now());
+        let is_topology_agreed = update_topology(client, seeds, &mut topology).await;
+        let (statuses, now) = (get_all_statuses(client, &topology).await?, Instant::now());
         let (mut plan, mut undecided) = (Plan::default(), Vec::new());
         for group in topology.groups.iter().map(|placement| placement.group) {
-            let condition = assess_group(&statuses, group);
+            let condition = match assess_group(&statuses, group) {
+                // A rebuilt catalog takes the topology of its node, which must be the newest.
+                GroupCondition::Leaderless if group == GroupId::CATALOG && !is_topology_agreed => {
+                    GroupCondition::Recovering
+                }
+                condition => condition,
+            };
             if condition != GroupCondition::Leaderless {
                 leaderless_since.remove(&group);
                 undecided.extend((condition == GroupCondition::Recovering).then_some(group));
@@ -227,13 +257,42 @@ async fn plan_recovery(client: &AdminClient, topology: &Topology) -> Result<Plan
             bail!(Error::new(
                 ErrorKind::Unavailable,
                 format!(
-                    "groups {} do not serve yet, because a node is starting or a replica is being \
-                     rebuilt: repeat this command later",
+                    "groups {} do not serve yet, because a node is starting, a node cannot reach \
+                     the others or a replica is being rebuilt: repeat this command later",
                     format_groups(&undecided)
                 )
             ));
         }
         tokio::time::sleep(OBSERVATION_PERIOD / 20).await;
+    }
+}
+
+/// Replaces `topology` with the newest that its nodes or `seeds` have, since a node that was down
+/// does not know those that joined meanwhile. Returns whether each node that answered has that one.
+async fn update_topology(client: &AdminClient, seeds: &[String], topology: &mut Topology) -> bool {
+    loop {
+        let members = BTreeSet::from_iter(topology.nodes.iter().map(|entry| &entry.address));
+        let addresses = BTreeSet::from_iter(members.iter().copied().chain(seeds));
+        let requests = addresses.into_iter().map(async |address| {
+            let request = Request::Control(ControlRequest::GetTopology);
+            match client.send_cluster_request(Some(topology.cluster_id), address, request).await {
+                Ok(Ok(Response::Control(ControlResponse::Topology(answer)))) => {
+                    Some((members.contains(address), answer))
+                }
+                _ => None,
+            }
+        });
+        let answers = futures::future::join_all(requests).await.into_iter().flatten();
+        let (newer, others): (Vec<_>, Vec<_>) =
+            answers.partition(|(_, answer)| answer.version > topology.version);
+        match newer.into_iter().max_by_key(|(_, answer)| answer.version) {
+            Some((_, newest)) => *topology = newest,
+            None => {
+                return others
+                    .iter()
+                    .all(|(is_member, it)| !is_member || it.version == topology.version);
+            }
+        }
     }
 }
 
