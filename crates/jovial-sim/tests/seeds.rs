@@ -54,6 +54,7 @@ fn keep_promises_under_overlapping_faults() {
     assert!(sum_counts(&summaries, |summary| summary.coverage.frontier_changes) > 0);
     for name in [
         "backups",
+        "commits during a re-creation",
         "membership changes",
         "moves",
         "mutations that reached a node after their lease's end",

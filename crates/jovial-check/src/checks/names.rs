@@ -18,7 +18,7 @@ struct Lifetime<'a> {
     drop: Option<Span<'a>>,
     /// Its acknowledged commits.
     commits: Vec<Sample<'a>>,
-    /// The highest commit to an earlier collection of the name that preceded `creation`.
+    /// The highest commit to an earlier collection of the name, whenever it was acknowledged.
     predecessor_commit: Option<Sample<'a>>,
     /// The highest timestamp at which it is known to have been live.
     live_timestamp: u64,
@@ -83,12 +83,11 @@ impl<'a> Names<'a> {
 
     /// Ids ascend, so a name's earlier collections come first.
     fn link_predecessors(&mut self) {
-        let mut commits_by_name = BTreeMap::<&str, Vec<Sample<'a>>>::new();
+        let mut highest_by_name = BTreeMap::<&str, Option<Sample<'a>>>::new();
         for lifetime in self.0.values_mut() {
-            let commits = commits_by_name.entry(lifetime.name).or_default();
-            let earlier = Staircase::new(commits.iter().copied());
-            lifetime.predecessor_commit = earlier.get_highest_before(lifetime.creation.start);
-            commits.extend(&lifetime.commits);
+            let highest = highest_by_name.entry(lifetime.name).or_default();
+            lifetime.predecessor_commit = *highest;
+            *highest = lifetime.commits.iter().copied().chain(*highest).max_by_key(|it| it.value);
         }
     }
 
@@ -148,7 +147,7 @@ impl<'a> Names<'a> {
     fn check_time(&self, collection: u32, timestamp: u64, span: Span<'_>, findings: &Findings) {
         if let Some(Lifetime { name, predecessor_commit: Some(commit), .. }) =
             self.0.get(&collection)
-            && timestamp < commit.value
+            && timestamp <= commit.value
         {
             report_violation!(
                 findings,

@@ -429,6 +429,15 @@ fn detect_read_of_successor_at_timestamp_of_predecessor() {
 }
 
 #[test]
+fn detect_commit_to_predecessor_in_history_of_successor() {
+    assert_detected([149, 150], ExactOrRefused, "earlier collection", |history, timestamp| {
+        history.recreate_table();
+        history.commit(45..99, 1, &[(1, build_row(2, "slow"))], timestamp);
+        history.read(90..95, 2, 150, &[]);
+    });
+}
+
+#[test]
 fn detect_precondition_on_successor_at_timestamp_of_predecessor() {
     assert_detected([150, 99], ExactOrRefused, "earlier collection", |history, read_timestamp| {
         history.recreate_table();

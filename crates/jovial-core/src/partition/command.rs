@@ -130,7 +130,7 @@ pub struct Transaction {
     pub part: TransactionPart,
     /// Every participant, or none if this partition is the only one.
     pub participants: Vec<GroupId>,
-    /// Whether any part has a precondition. It then never waits for a guard, so none deadlocks.
+    /// Whether any part has a precondition. With several participants, it then never waits for a guard.
     pub is_conditional: bool,
     /// The leader's finding that a precondition fails. Only the leader keeps the recent writes;
     /// it can check for all replicas because it knows every entry that precedes this one.

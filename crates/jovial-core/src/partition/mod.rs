@@ -95,6 +95,9 @@ pub struct Partition {
     dropped_claims: BTreeSet<StageId>,
     /// While `closed` is below this, a dropped collection stays as if it were held.
     deletions_deferred_until: Timestamp,
+    /// The collections whose drop waits for the undecided transactions that use them.
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    pending_drops: BTreeSet<CollectionId>,
     #[serde(skip)]
     metadata_history: MetadataHistory,
     /// Those of the entry that is being applied.

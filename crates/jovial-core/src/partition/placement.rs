@@ -55,7 +55,7 @@ impl Partition {
                 name: state.name.clone(),
                 kind: state.kind,
                 retention: state.retention,
-                is_dropped: state.is_dropped(),
+                is_dropped: state.is_dropped() || self.pending_drops.contains(id),
                 is_hidden: state.is_hidden(),
                 move_count,
                 state: copy_state,
@@ -144,10 +144,31 @@ impl Partition {
         if let PlacementRole::Owner(_) = placement.role {
             (state.name, state.move_count) = (placement.name.clone(), placement.move_count);
         }
-        if placement.is_dropped {
-            state.dropped_at.get_or_insert(self.closed);
-            self.index_dropped_table(collection);
-            effects.extend([Effect::PlacementChanged(collection), Effect::ReportChanged]);
+        if !placement.is_dropped {
+            return;
+        }
+        // A transaction that has a yes vote here may commit at any later timestamp.
+        if self.rules >= Rules::Version3 && self.has_undecided_on(collection) {
+            self.pending_drops.insert(collection);
+        } else {
+            self.drop_collection(collection, effects);
+        }
+    }
+
+    fn drop_collection(&mut self, collection: CollectionId, effects: &mut Vec<Effect>) {
+        let state = self.collections.get_mut(&collection).expect("a dropped collection exists");
+        state.dropped_at.get_or_insert(self.closed);
+        self.index_dropped_table(collection);
+        effects.extend([Effect::PlacementChanged(collection), Effect::ReportChanged]);
+    }
+
+    /// Applies each pending drop whose transactions are all decided.
+    pub(super) fn finish_pending_drops(&mut self, effects: &mut Vec<Effect>) {
+        let pending = self.pending_drops.iter().copied();
+        for collection in Vec::from_iter(pending.filter(|it| !self.has_undecided_on(*it))) {
+            self.pending_drops.remove(&collection);
+            self.drop_collection(collection, effects);
+            self.take_stamp();
         }
     }
 
@@ -176,6 +197,7 @@ impl Partition {
         self.stages.drop_stages(effects, |_, staged_on| removed.contains(&staged_on));
         for collection in removed {
             self.frozen.remove(&collection);
+            self.pending_drops.remove(&collection);
             self.end_move(collection, effects);
             self.dropped_tables.remove(&collection);
             effects.push(Effect::Storage(StorageCommand::DropCollection { collection }));

@@ -63,7 +63,10 @@ impl Partition {
         if let Some(result) = self.attempts.begin_attempt(&transaction.attempt) {
             return convert(result);
         }
-        if !transaction.is_conditional && self.find_guarded_table(&transaction.part).is_some() {
+        // A transaction waits only if it has no guard on another partition, so none deadlocks.
+        let can_wait = !transaction.is_conditional
+            || (self.rules >= Rules::Version3 && !is_distributed && transaction.conflict.is_none());
+        if can_wait && self.find_guarded_table(&transaction.part).is_some() {
             return Applied::Blocked;
         }
         let stamp = self
@@ -107,6 +110,12 @@ impl Partition {
         for (collection, expected_version) in &part.metadata_versions {
             self.check_metadata_version(*collection, *expected_version)?;
         }
+        // A new vote would delay the drop.
+        if !transaction.participants.is_empty()
+            && iter_used(part).any(|it| self.pending_drops.contains(&it))
+        {
+            return Err(Refusal::Aborted);
+        }
         if !transaction.is_conditional {
             return Ok(());
         }
@@ -128,13 +137,16 @@ impl Partition {
         let writers = tables.into_iter().flat_map(|table| self.undecided.iter_writers(table));
         let writers = BTreeMap::from_iter(writers.map(|it| (it.proposal, &it.transaction.part)));
         let overwritten = writers.values().find_map(|other| ranges.find_written_table(other));
-        if let Some(table) = overwritten.or_else(|| self.find_guarded_table(part)) {
+        let guarded = self.find_guarded_table(part);
+        if let Some(table) = overwritten.or(guarded.filter(|_| self.rules < Rules::Version3)) {
             return Err(refuse(
                 ErrorKind::Conflict,
                 format!("an undecided transaction uses the same keys of table {table}"),
             ));
         }
-        transaction.conflict.as_deref().cloned().map_or(Ok(()), Err)
+        // A guard changes nothing that this transaction has read, so its client tries again.
+        let refusal = transaction.conflict.as_deref().cloned();
+        refusal.or(guarded.map(|_| Refusal::Aborted)).map_or(Ok(()), Err)
     }
 
     fn write_transaction(
@@ -190,6 +202,7 @@ impl Partition {
             }
         };
         let _ = self.attempts.record_result(id, result);
+        self.finish_pending_drops(effects);
         effects.push(Effect::Decided);
     }
 
@@ -261,10 +274,13 @@ impl Partition {
             .any(|(_, staged)| staged.stage == stage.stage)
     }
 
-    /// Iterates over the undecided transactions, each with every dropped collection that it uses.
+    /// Iterates over the undecided transactions, each with every collection that it uses and that
+    /// the catalog has dropped.
     pub fn iter_undecided_on_dropped(&self) -> impl Iterator<Item = (TransactionId, CollectionId)> {
-        let is_dropped =
-            |id: &CollectionId| self.collections.get(id).is_some_and(Collection::is_dropped);
+        let is_dropped = |id: &CollectionId| {
+            self.pending_drops.contains(id)
+                || self.collections.get(id).is_some_and(Collection::is_dropped)
+        };
         self.undecided().iter().flat_map(move |(id, undecided)| {
             iter_used(&undecided.transaction.part).filter(is_dropped).map(|it| (*id, it))
         })

@@ -5,11 +5,15 @@ use std::slice::from_ref;
 use std::time::Duration;
 
 use jovial_check::history::{Call, Reply};
-use jovial_client::{Collection, CollectionKind, CollectionSpec, ErrorKind, ReadTime, Result};
-use jovial_proto::control::{CatalogMutation, NodeAddress};
+use jovial_client::{
+    Collection, CollectionKind, CollectionSpec, ErrorKind, Lease, ReadTime, Result,
+};
+use jovial_proto::control::{CatalogMutation, DEFAULT_LEASE_DURATION, NodeAddress};
 
 use super::process::Process;
+use super::writes::Writer;
 use super::{COLLECTIONS, DROPPABLE_NAMES};
+use crate::network::{MessageClass, MessageStall};
 
 const MAX_NODE_COUNT: usize = 6;
 /// The mean interval between two changes of one kind.
@@ -64,6 +68,29 @@ impl Process {
         self.simulation.sleep_about(self.simulation.choose_millis(&[0, 200])).await;
         self.create_collections(&[name]).await;
         self.simulation.record_coverage("re-created collections");
+        let successor = self.resolve_name(name).await;
+        if successor.kind() == CollectionKind::Table {
+            let _ = self.read_snapshot(&[successor], ReadTime::Latest).await;
+        }
+    }
+
+    /// Commits to all tables while one node gets its votes late, and re-creates `name` meanwhile.
+    async fn recreate_during_commit(&self, lease: &Lease, name: &str) {
+        let simulation = &self.simulation;
+        let commit = async {
+            let names = self.list_names(Some(CollectionKind::Table));
+            let tables = self.client.resolve_collections(&names).await?;
+            let nodes = simulation.world().environment.topology.nodes.clone();
+            let to = simulation.choose(&nodes).map(|node| node.id);
+            let until = simulation.now() + simulation.draw_delay(Duration::from_millis(200));
+            let stall = MessageStall { class: MessageClass::Data, from: None, to, until };
+            simulation.world().environment.network.message_stalls.push(stall);
+            Writer::new(self, lease).insert_into_all(tables).await
+        };
+        let (result, ()) = futures::join!(commit, self.recreate_collection(name));
+        if result.is_ok() {
+            simulation.record_coverage("commits during a re-creation");
+        }
     }
 
     async fn change_membership(&self) -> Result<()> {
@@ -109,7 +136,8 @@ impl Process {
 
 /// Finishes the re-creation that it has begun, so that every name exists afterwards.
 pub async fn run_drops(process: &Process) {
-    let simulation = &process.simulation;
+    let (simulation, lease) =
+        (&process.simulation, process.open_lease(DEFAULT_LEASE_DURATION).await);
     loop {
         simulation.sleep_about(2 * CHANGE_INTERVAL).await;
         if !simulation.is_fault_phase() {
@@ -120,7 +148,11 @@ pub async fn run_drops(process: &Process) {
             let _ = process.move_collections(&[name]).await;
             simulation.sleep_about(simulation.choose_millis(&[0, 5, 50])).await;
         }
-        process.recreate_collection(name).await;
+        if simulation.draw_bool(0.5) {
+            process.recreate_collection(name).await;
+        } else {
+            process.recreate_during_commit(&lease, name).await;
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Exactly-once, atomicity and order of commits.
 
+use std::cell::Cell;
 use std::slice::from_ref;
 use std::time::Duration;
 
@@ -164,8 +165,11 @@ async fn stay_atomic_when_table_is_dropped_between_vote_and_decision() {
         let drop_table = async {
             tokio::time::sleep(Duration::from_millis(200)).await;
             store.client.drop_collections(from_ref(dropped)).await.unwrap();
+            let spec =
+                CollectionSpec::table(dropped.name()).with_retention(Duration::from_secs(600));
+            store.client.create_collections(&[spec]).await.unwrap().remove(0)
         };
-        let (commits, ()) =
+        let (commits, successor) =
             tokio::join!(futures::future::join_all((0..8).map(write_until_dropped)), drop_table);
         let mut commits = commits.concat();
         commits.sort_unstable();
@@ -174,11 +178,11 @@ async fn stay_atomic_when_table_is_dropped_between_vote_and_decision() {
             .assert_keys(from_ref(kept), &Vec::from_iter(commits.iter().map(|(key, _)| *key)))
             .await;
         let last = store.client.describe_collection(dropped).await.unwrap().upper.previous();
-        commits.retain(|(_, timestamp)| *timestamp <= last);
         for table in &tables {
             let keys = read_keys(&store.client, table, ReadTime::At(last)).await.unwrap();
             assert_eq!(keys, Vec::from_iter(commits.iter().map(|(key, _)| *key)));
         }
+        assert!(store.get_since(&successor).await > last);
         hold.release().await.unwrap();
     }
     store.wait_until_ready();
@@ -223,4 +227,42 @@ async fn refuse_commit_that_names_a_control_group_as_participant() {
         assert_eq!(description.undecided, None, "group={group}");
     }
     store.assert_keys(&tables, &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commit_writers_beside_transactions_that_only_guard() {
+    let store = Store::start().await;
+    let lease = open_lease(&store.client, "writer").await;
+    // Slow syncs keep some transaction undecided at all times.
+    store.set_fault_on_all(Fault::SyncDelayMs, 10);
+    for writer in ["metadata", "local", "distributed"] {
+        let tables @ [guarded, other] = &store.create_table_pair(writer).await;
+        let _hold = hold_history(&lease, tables).await;
+        let (start, commit_count) = (store.client.get_timestamp().await.unwrap(), Cell::new(0));
+        let guard_until_conflict = async |index: u64| {
+            tokio::time::sleep(Duration::from_millis(index)).await;
+            loop {
+                let mut transaction = lease.begin_transaction();
+                transaction.write(other, b"order", b"", 1);
+                transaction.require_unchanged(guarded, KeyRange::single("key"), start);
+                transaction.require_metadata_version(guarded, 0);
+                match transaction.commit().await {
+                    Ok(_) => commit_count.set(commit_count.get() + 1),
+                    Err(error) => break assert_eq!(error.kind, ErrorKind::Conflict, "{error}"),
+                }
+            }
+        };
+        let write = async {
+            wait_until("the load", async || commit_count.get() > 64).await;
+            if writer == "metadata" {
+                return lease.set_metadata(guarded, 0, "new").await.map(drop).unwrap();
+            }
+            let mut transaction = lease.begin_transaction();
+            transaction.write(guarded, b"key", b"", 1);
+            let read = if writer == "local" { guarded } else { other };
+            transaction.require_unchanged(read, KeyRange::single("unwritten"), start);
+            transaction.commit().await.unwrap();
+        };
+        tokio::join!(futures::future::join_all((0..64).map(guard_until_conflict)), write);
+    }
 }

@@ -17,7 +17,7 @@ use crate::partition::{
     Applied, Command, Decision, Entry, HoldSetId, Partition, RangeSet, Transaction, TransactionId,
 };
 use crate::timeline::{FloorTicket, TimelineClient};
-use crate::transaction::{RecentWrites, Reservation, ReservationQueue};
+use crate::transaction::{BlockedWriters, RecentWrites, Reservation, ReservationQueue};
 use crate::{Caller, ConnectionId, Monotonic};
 
 const MAX_ENTRY_BYTES: usize = 512 << 10;
@@ -148,6 +148,7 @@ pub struct Proposals {
     awaiting_decision: Vec<Proposal>,
     in_flight: VecDeque<InFlight>,
     reservations: ReservationQueue<Responder>,
+    blocked_writers: BlockedWriters,
     pub recent_writes: RecentWrites,
     pub descriptions: WaitingDescriptions,
     /// When an entry must follow the latest one, which has a vote.
@@ -181,6 +182,7 @@ impl Proposals {
             awaiting_decision: Vec::new(),
             in_flight: VecDeque::new(),
             reservations: ReservationQueue::default(),
+            blocked_writers: BlockedWriters::default(),
             recent_writes: RecentWrites::new(closed),
             descriptions: WaitingDescriptions::default(),
             follow_up_at: None,
@@ -389,7 +391,15 @@ impl Proposals {
                     transaction.conflict =
                         self.find_conflict(transaction, partition, &commands).err().map(Box::new);
                 }
+                let must_abort = transaction.conflict.is_none()
+                    && !proposal.ignores_reservations
+                    && !self.reservations.has_turn(transaction)
+                    && self.blocked_writers.is_obstructed_by(now, transaction);
                 self.reservations.finish_turn(now, transaction);
+                if must_abort {
+                    let (id, expiry) = (transaction.id(), transaction.attempt.lease_token.expiry);
+                    proposal.command = Command::ForceVote { id, expiry };
+                }
             }
             byte_count += estimate_bytes(&proposal.command);
             commands.push(proposal.command);
@@ -473,6 +483,10 @@ impl Proposals {
             (has_proposed, self.in_flight_bytes) = (true, self.in_flight_bytes + byte_count);
             self.in_flight.push_back(InFlight { index, entry, responders, byte_count });
         }
+        for caller in self.reservations.take_cancelled() {
+            let reason = "an earlier turn of this lease on these keys ran out".to_owned();
+            context.outbox.reject(caller, Rejection::NotReady { reason });
+        }
         (has_proposed.then_some(self.predicted_closed), self.read_timestamp)
     }
 
@@ -497,6 +511,7 @@ impl Proposals {
         for ((command, responder), applied) in
             entry.commands.into_iter().zip(responders).zip(results)
         {
+            self.blocked_writers.record_result(context.now, &command, &applied);
             if applied == Applied::Blocked {
                 self.awaiting_decision.push(Proposal {
                     command,

@@ -285,15 +285,17 @@ fn unsettled_commit_outlives_its_lease() {
 }
 
 #[test]
-fn guard_blocks_blind_writes_and_refuses_conditional_ones() {
+fn guard_blocks_writes_and_aborts_those_that_could_deadlock() {
     let mut fixture = Fixture::new();
     fixture
         .apply(100, Command::Transaction(distribute(require_unchanged(create_write(1, "b"), "a"))));
     assert_eq!(fixture.apply(101, Command::Transaction(create_write(2, "a"))), Applied::Blocked);
     assert_eq!(fixture.apply(102, Command::Transaction(create_write(3, "c"))), committed_at(102));
-    assert_error_kind(
-        fixture.apply(103, Command::Transaction(require_unchanged(create_write(4, "a"), "z"))),
-        ErrorKind::Conflict,
+    let conditional = require_unchanged(create_write(4, "a"), "z");
+    assert_eq!(fixture.apply(103, Command::Transaction(conditional.clone())), Applied::Blocked);
+    assert_eq!(
+        fixture.apply(103, Command::Transaction(distribute(conditional))),
+        Applied::Vote(Vote::No(Rejection::Refused(Refusal::Aborted)))
     );
     assert_error_kind(
         fixture.apply(104, Command::Transaction(require_unchanged(create_write(5, "z"), "b"))),
@@ -408,19 +410,35 @@ fn append_needs_the_current_generation_and_upper() {
 }
 
 #[test]
-fn table_dropped_between_vote_and_decision_still_commits() {
-    let mut fixture = Fixture::new();
-    fixture.apply(100, Command::Transaction(distribute(create_write(1, "a"))));
-    fixture.place(TABLE, true, PlacementRole::Owner(None));
-    fixture.apply(200, Command::AdvanceSinces);
-    assert_error_kind(
-        fixture.apply(201, Command::Transaction(create_write(2, "a"))),
-        ErrorKind::NotFound,
-    );
-    fixture.decide(1, Decision::Commit(Timestamp(100)));
-    assert_eq!((fixture.count_writes(), fixture.get_frontiers(TABLE).1), (1, 101));
-    fixture.apply(300, Command::AdvanceSinces);
-    assert_eq!(fixture.describe(TABLE), None);
+fn drop_follows_every_transaction_that_has_a_vote_on_the_table() {
+    let write = distribute(create_write(1, "a"));
+    let (mut guard, mut version_guard) = (require_unchanged(write.clone(), "a"), write.clone());
+    guard.part.writes.clear();
+    version_guard.part =
+        TransactionPart { metadata_versions: vec![(TABLE, 0)], ..Default::default() };
+    for transaction in [write, guard, version_guard] {
+        let mut fixture = Fixture::new();
+        let write_count = transaction.part.writes.len();
+        fixture.apply(100, Command::Transaction(transaction));
+        fixture.place(TABLE, true, PlacementRole::Owner(None));
+        fixture.apply(200, Command::AdvanceSinces);
+        assert_eq!(fixture.partition.iter_undecided_on_dropped().count(), 1);
+        assert_eq!(
+            fixture.apply(201, Command::Transaction(distribute(create_write(2, "b")))),
+            Applied::Vote(Vote::No(Rejection::Refused(Refusal::Aborted)))
+        );
+        fixture.decide(1, Decision::Commit(Timestamp(250)));
+        assert_eq!(fixture.count_writes(), write_count);
+        let description = fixture.describe(TABLE).unwrap();
+        assert_eq!((description.dropped_at, description.upper.0), (Some(Timestamp(250)), 251));
+        assert!(description.closed >= description.upper);
+        assert_error_kind(
+            fixture.apply(0, Command::Transaction(create_write(3, "a"))),
+            ErrorKind::NotFound,
+        );
+        fixture.apply(300, Command::AdvanceSinces);
+        assert_eq!(fixture.describe(TABLE), None);
+    }
 }
 
 #[test]

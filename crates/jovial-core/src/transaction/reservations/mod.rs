@@ -18,7 +18,7 @@ use crate::partition::{Command, RangeSet, Transaction};
 use crate::{Caller, ConnectionId, Monotonic};
 
 /// How long a stuck owner can delay other writers of its ranges.
-const TURN_TIMEOUT: Duration = Duration::from_millis(250);
+pub(super) const TURN_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// After a turn ran out while blind writes waited, its ranges have none for this long. Owners that
 /// are too slow to finish a turn can then stop those writes for at most a quarter of the time.
@@ -85,6 +85,8 @@ pub struct ReservationQueue<R> {
     /// Past turns that delayed writes, with the time until which they keep others from starting.
     pauses: Vec<(Reservation, Monotonic)>,
     requests: VecDeque<TurnRequest>,
+    /// The callers whose requests were removed because their lease let a turn run out.
+    cancelled: Vec<Caller>,
     /// In order of deadline.
     writes: Vec<WaitingWrite<R>>,
     /// When `writes` must be checked again.
@@ -94,8 +96,16 @@ pub struct ReservationQueue<R> {
 
 impl<R> Default for ReservationQueue<R> {
     fn default() -> Self {
-        let (active, pauses, requests, writes) = Default::default();
-        Self { active, pauses, requests, writes, check_writes_at: None, may_grant: false }
+        let (active, pauses, requests, cancelled, writes) = Default::default();
+        Self {
+            active,
+            pauses,
+            requests,
+            cancelled,
+            writes,
+            check_writes_at: None,
+            may_grant: false,
+        }
     }
 }
 
@@ -111,8 +121,17 @@ impl<R> ReservationQueue<R> {
         {
             self.remove_turn(index);
         }
+        self.remove_requests(|reservation| reservation.owner == owner)
+    }
+
+    /// Returns the callers that must request their turns again.
+    pub fn take_cancelled(&mut self) -> Vec<Caller> {
+        std::mem::take(&mut self.cancelled)
+    }
+
+    fn remove_requests(&mut self, should_remove: impl Fn(&Reservation) -> bool) -> Vec<Caller> {
         let (removed, remaining): (VecDeque<_>, _) =
-            self.requests.drain(..).partition(|request| request.reservation.owner == owner);
+            self.requests.drain(..).partition(|request| should_remove(&request.reservation));
         self.requests = remaining;
         self.may_grant |= !removed.is_empty();
         removed.into_iter().map(|request| request.caller).collect()
@@ -138,6 +157,10 @@ impl<R> ReservationQueue<R> {
         self.may_grant |= self.pauses.extract_if(.., |(_, ends_at)| now >= *ends_at).count() > 0;
         while self.active.first().is_some_and(|turn| now >= turn.started_at + TURN_TIMEOUT) {
             let Turn { reservation, has_refused_write, .. } = self.remove_turn(0);
+            // Its process may be paused or cut off. If it is not, its callers queue again.
+            let callers =
+                self.remove_requests(|it| it.id.0 == reservation.id.0 && it.overlaps(&reservation));
+            self.cancelled.extend(callers);
             let mut blind = self.writes.iter().filter(|write| !write.transaction.is_conditional);
             if has_refused_write
                 || blind.any(|write| reservation.is_written_by(&write.transaction.part))
@@ -184,6 +207,10 @@ impl<R> ReservationQueue<R> {
     fn find_own_turn(&self, transaction: &Transaction) -> Option<usize> {
         transaction.part.reservation?;
         self.active.iter().position(|turn| turn.reservation.is_used_by(transaction))
+    }
+
+    pub fn has_turn(&self, transaction: &Transaction) -> bool {
+        self.find_own_turn(transaction).is_some()
     }
 
     /// Returns whether `transaction` has no turn, and writes a range that has another's.
@@ -257,7 +284,7 @@ impl<R> ReservationQueue<R> {
 
     /// Returns who waits for a turn, and who waits to write.
     pub fn into_waiters(self) -> (impl Iterator<Item = Caller>, impl Iterator<Item = R>) {
-        let callers = self.requests.into_iter().map(|request| request.caller);
+        let callers = self.requests.into_iter().map(|request| request.caller).chain(self.cancelled);
         (callers, self.writes.into_iter().map(|write| write.responder))
     }
 }

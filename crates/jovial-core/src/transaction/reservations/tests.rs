@@ -127,3 +127,16 @@ fn bound_wait_for_stuck_owner() {
     assert!(release_writes(&mut queue, expired_at + COOLDOWN).is_empty());
     assert_eq!(grant_turns(&mut queue, expired_at + COOLDOWN), [2]);
 }
+
+#[test]
+fn cancel_queued_requests_of_lease_whose_turn_ran_out() {
+    let mut queue = start_turns(&["a"]);
+    let (connection, ranges) =
+        (ConnectionId(1), RangeSet::from_iter([(TABLE, KeyRange::single("a"))]));
+    let reservation = Reservation { id: (LeaseId(1), 2), owner: (None, connection), ranges };
+    queue.request_turn(reservation, Caller::new(connection, 2));
+    request_turn(&mut queue, 2, "a");
+    release_writes(&mut queue, START + TURN_TIMEOUT);
+    assert_eq!(grant_turns(&mut queue, START + TURN_TIMEOUT), [2]);
+    assert_eq!(queue.take_cancelled(), [Caller::new(connection, 2)]);
+}

@@ -1,0 +1,98 @@
+//! The writers that the guards of undecided transactions keep back. They affect liveness only.
+//!
+//! Guards do not exclude each other, so a steady load of them would never leave a gap. While a writer
+//! waits, the leader therefore votes no on new guards of what it writes, and their clients try again.
+
+use jovial_proto::data::{Mutation, TransactionPart};
+use jovial_proto::{Refusal, Rejection};
+use jovial_types::CollectionId;
+
+use super::reservations::TURN_TIMEOUT;
+use crate::Monotonic;
+use crate::partition::{Applied, Command, Decision, RangeSet, Transaction, TransactionId, Vote};
+
+#[derive(Debug)]
+enum Write {
+    Rows(TransactionPart),
+    Metadata(CollectionId),
+}
+
+#[derive(Debug)]
+struct BlockedWriter {
+    /// Its latest attempt.
+    id: TransactionId,
+    write: Write,
+    /// `MAX` while the leader has the command. Otherwise it was aborted, and its client may not return.
+    expires_at: Monotonic,
+}
+
+impl BlockedWriter {
+    /// Returns whether `transaction` is this writer. A retry has another sequence number.
+    fn matches(&self, transaction: &Transaction) -> bool {
+        self.id.lease == transaction.id().lease
+            && matches!(&self.write, Write::Rows(part) if *part == transaction.part)
+    }
+}
+
+/// In the order in which they were first kept back.
+#[derive(Debug, Default)]
+pub struct BlockedWriters(Vec<BlockedWriter>);
+
+impl BlockedWriters {
+    /// Adds or removes a writer, according to the result of its command.
+    pub fn record_result(&mut self, now: Monotonic, command: &Command, applied: &Applied) {
+        match command {
+            Command::Transaction(transaction) => self.record_transaction(now, transaction, applied),
+            Command::Mutate(attempt, Mutation::SetMetadata { collection, .. }) => {
+                let id = attempt.into();
+                self.0.retain(|writer| writer.id != id);
+                if *applied == Applied::Blocked {
+                    let write = Write::Metadata(*collection);
+                    self.0.push(BlockedWriter { id, write, expires_at: Monotonic::MAX });
+                }
+            }
+            Command::Decide { id, decision: Decision::Commit(_) } => {
+                self.0.retain(|writer| writer.id != *id)
+            }
+            _ => {}
+        }
+    }
+
+    fn record_transaction(&mut self, now: Monotonic, transaction: &Transaction, applied: &Applied) {
+        self.0.retain(|writer| now < writer.expires_at);
+        let index = self.0.iter().position(|writer| writer.matches(transaction));
+        let expires_at = match applied {
+            Applied::Blocked => Monotonic::MAX,
+            Applied::Vote(Vote::No(Rejection::Refused(Refusal::Aborted)))
+                if transaction.is_conditional =>
+            {
+                now + TURN_TIMEOUT
+            }
+            // Another participant may still abort it.
+            Applied::Vote(Vote::Yes { .. }) if index.is_some() => now + TURN_TIMEOUT,
+            _ => return drop(index.map(|index| self.0.remove(index))),
+        };
+        let write = Write::Rows(transaction.part.clone());
+        let writer = BlockedWriter { id: transaction.id(), write, expires_at };
+        match index {
+            Some(index) => self.0[index] = writer,
+            None => self.0.push(writer),
+        }
+    }
+
+    /// Returns whether a yes on `transaction` would guard what an earlier writer waits for.
+    pub fn is_obstructed_by(&self, now: Monotonic, transaction: &Transaction) -> bool {
+        if self.0.is_empty() || transaction.participants.is_empty() {
+            return false;
+        }
+        let (ranges, versions) =
+            (RangeSet::from_preconditions(&transaction.part), &transaction.part.metadata_versions);
+        let writers = self.0.iter().filter(|writer| now < writer.expires_at);
+        writers.take_while(|writer| !writer.matches(transaction)).any(|writer| {
+            match &writer.write {
+                Write::Rows(part) => ranges.find_written_table(part).is_some(),
+                Write::Metadata(collection) => versions.iter().any(|(id, _)| id == collection),
+            }
+        })
+    }
+}

@@ -1,0 +1,10 @@
+# Transactions that only guard a key or a metadata version starved its writer
+
+- **Found by** testers of the commit path and of the session API.
+- **Symptom:** beside a steady load on two partitions, `set-metadata` timed out, and a conditional write, such as any with an
+  idempotency key, conflicted for good although nobody wrote its key.
+- **Cause:** the guards of undecided transactions overlapped without a gap. A conditional write that met one got `conflict`.
+- **Fix:** a conditional write on one partition waits for the guard. One on several could deadlock, so it is aborted and retried.
+  In both cases the leader remembers the writer, and votes no on later guards of what it writes.
+- **Cost:** those guards are retried until the write is through, or for 250 ms if an aborted writer does not return.
+- **Test:** `commit_writers_beside_transactions_that_only_guard`.

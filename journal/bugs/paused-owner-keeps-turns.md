@@ -1,0 +1,7 @@
+# A paused session blocked a hot key for one turn per queued caller
+
+- **Found by** a tester of the commit path.
+- **Symptom:** 200 callers of a paused session kept all others from the key for 51 s.
+- **Cause:** the leader granted each queued request a whole turn, even after earlier turns of its lease had run out.
+- **Fix:** a turn that runs out removes its lease's queued requests for those keys. A live client requests them again.
+- **Test:** `cancel_queued_requests_of_lease_whose_turn_ran_out`.
