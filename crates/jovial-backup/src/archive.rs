@@ -3,7 +3,7 @@
 //! A part is a sequence of chunks, each a big-endian `u32` length and a `Rows` in `postcard`
 //! encoding. The chunks of a collection are adjacent, and its rows are in order of key and value.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::SeekFrom;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -23,8 +23,9 @@ use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt, BufWriter};
 use crate::checksum::{Checksum, Contents};
 use crate::files::{sync_file, write_atomically};
 
-/// Version 1 has no `later_updates` and no `imports`.
-const FORMAT_VERSION: u32 = 2;
+/// Version 1 has no `later_updates` and no `imports`. Version 2 has no `cluster_id`, `later_gaps`
+/// or `dropped_inputs`.
+const FORMAT_VERSION: u32 = 3;
 const MANIFEST_NAME: &str = "manifest.json";
 
 /// The number of collections that are read or written at a time.
@@ -42,8 +43,11 @@ struct Envelope<'a> {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     pub timestamp: Timestamp,
-    /// The system clock of the machine that took the backup, just after `timestamp` was chosen.
+    /// The store nodes' system clock, just after `timestamp` was chosen. Before version 3, or
+    /// without an operator's credential, it is that of the machine that took the backup.
     pub wall_clock: Timestamp,
+    #[serde(default)]
+    pub cluster_id: Option<u64>,
     pub tenants: BTreeMap<String, Quota>,
     pub collections: Vec<CollectionRecord>,
     pub views: Vec<ViewRecord>,
@@ -70,6 +74,9 @@ pub(crate) struct CollectionRecord {
     /// The updates between `snapshot_timestamp` and `upper`, in order of timestamp.
     #[serde(default)]
     pub later_updates: Vec<UpdateRecord>,
+    /// The unreadable ranges `start..end` that begin between `snapshot_timestamp` and `upper`.
+    #[serde(default)]
+    pub later_gaps: Vec<(Timestamp, Timestamp)>,
     /// The number of rows that each import had added to the table.
     #[serde(default)]
     pub imports: BTreeMap<String, u64>,
@@ -107,6 +114,9 @@ pub(crate) struct ViewRecord {
     pub cluster: String,
     pub plan: String,
     pub inputs: Vec<String>,
+    /// The indexes of the `inputs` that were dropped, which has stopped the view.
+    #[serde(default)]
+    pub dropped_inputs: BTreeSet<usize>,
 }
 
 /// The bytes of one collection in a part.

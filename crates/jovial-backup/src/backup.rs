@@ -8,8 +8,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use fs_err::tokio as fs;
 use jovial_client::{
-    Client, Collection, CollectionDescription, CollectionKind, Error, ErrorKind, Lease, Quota,
-    ReadTarget, ReadTime, Timestamp, split_collection_name,
+    Client, Collection, CollectionDescription, CollectionKind, Error, ErrorKind, Lease,
+    QueryOptions, Quota, ReadTarget, ReadTime, Timestamp, split_collection_name,
 };
 use jovial_reconciler::{DefinitionHistory, ViewDefinition};
 
@@ -42,7 +42,7 @@ pub async fn create_backup(
     ensure!(is_empty, "the backup directory {} is not empty", directory.display());
 
     let (mut cut, views) = choose_cut_with_views(lease, tenant).await?;
-    let wall_clock = read_wall_clock();
+    let (wall_clock, cluster_id) = (read_wall_clock(), Some(client.get_cluster_id()));
     let later_tenants = client.list_tenants().await?.into_iter().map(|it| it.entry);
     let later_tenants = later_tenants.filter(|it| tenant.is_none_or(|tenant| *it.name == *tenant));
     tenants.extend(later_tenants.map(|entry| (entry.name.to_string(), entry.quota)));
@@ -75,7 +75,8 @@ pub async fn create_backup(
     let mut collections = futures::future::try_join_all(parts).await?.concat();
     collections.sort_by(|left, right| left.name.cmp(&right.name));
 
-    let manifest = Manifest { timestamp: cut.timestamp, wall_clock, tenants, collections, views };
+    let timestamp = cut.timestamp;
+    let manifest = Manifest { timestamp, wall_clock, cluster_id, tenants, collections, views };
     let backup = Backup { directory: directory.to_owned(), manifest };
     backup.write_manifest().await?;
     Ok(backup)
@@ -93,7 +94,7 @@ async fn list_quotas(client: &Client, tenant: Option<&str>) -> Result<BTreeMap<S
     Ok(quotas)
 }
 
-/// Returns a cut, and the views that have their output and all their inputs in it.
+/// Returns a cut, and the views that have their output in it.
 async fn choose_cut_with_views(
     lease: &Lease,
     tenant: Option<&str>,
@@ -111,17 +112,19 @@ async fn choose_cut_with_views(
         let entries = client.get_catalog_entries(&inputs.collect::<Vec<_>>()).await?;
         present.extend(entries.iter().flatten().filter(|it| !it.is_dropped).map(|it| it.id));
     }
-    views.retain(|view| view.inputs.iter().all(|input| present.contains(&input.id)));
     let convert_view = |ViewDefinition { output, cluster, plan, inputs, .. }| {
+        let dropped_inputs =
+            (0..inputs.len()).filter(|index| !present.contains(&inputs[*index].id)).collect();
         let inputs = inputs.into_iter().map(|input| input.name).collect();
-        ViewRecord { name: output.name, cluster, plan, inputs }
+        ViewRecord { name: output.name, cluster, plan, inputs, dropped_inputs }
     };
     Ok((cut, views.into_iter().map(convert_view).collect()))
 }
 
 /// Returns the timestamp at which to read a source that is held at `since`, and the upper of the
 /// copy. The timestamp is the last readable one up to `timestamp`, or else the first after it.
-/// Returns `None` if the source is unwritten, or if it is in a gap both then and at its upper.
+/// Returns `None` if there is none, or if the source is not ahead of the present and is in a gap
+/// both then and at its upper.
 fn choose_source_bounds(
     description: &CollectionDescription,
     since: Timestamp,
@@ -129,21 +132,18 @@ fn choose_source_bounds(
 ) -> Option<(Timestamp, Timestamp)> {
     let CollectionDescription { upper, closed, gaps, .. } = description;
     let is_ahead = *upper > closed.next();
-    // The updates of a source that is ahead are copied too, and they cannot be read across a gap.
-    let last_gap_end = gaps.iter().map(|(_, end)| *end).filter(|end| is_ahead && end < upper).max();
-    let target = timestamp.max(last_gap_end.unwrap_or_default()).min(upper.previous());
+    let target = timestamp.min(upper.previous());
     let is_readable = |time: &Timestamp| {
         (since..*upper).contains(time)
             && gaps.iter().all(|(start, end)| !(start..end).contains(&time))
     };
-    if !is_readable(&timestamp.min(upper.previous())) && !is_readable(&upper.previous()) {
+    if !is_ahead && !is_readable(&target) && !is_readable(&upper.previous()) {
         return None;
     }
     let boundaries = gaps.iter().flat_map(|(start, end)| [start.previous(), *end]);
     let candidates = boundaries.chain([target, since]).filter(is_readable);
     let time = candidates.min_by_key(|time| (*time > target, time.0.abs_diff(target.0)))?;
-    let has_later_gap = gaps.iter().any(|(start, _)| time < *start && start < upper);
-    Some((time, if is_ahead && !has_later_gap { *upper } else { time.next() }))
+    Some((time, if is_ahead { *upper } else { time.next() }))
 }
 
 async fn copy_collection(
@@ -186,26 +186,32 @@ async fn copy_collection(
         contents,
         extent: writer.finish_extent(),
         later_updates: Vec::new(),
+        later_gaps: Vec::new(),
         imports: BTreeMap::new(),
     };
     if let Some((timestamp, upper)) = bounds.filter(|(timestamp, upper)| timestamp.next() < *upper)
     {
         record.snapshot_timestamp = Some(timestamp);
-        record.later_updates = copy_updates(client, collection, timestamp, upper, writer).await?;
+        record.later_updates = copy_updates(client, entry, timestamp, upper, writer).await?;
+        let gaps = description.gaps.iter().copied();
+        record.later_gaps =
+            gaps.filter(|(start, _)| timestamp < *start && *start < upper).collect();
     }
     Ok(record)
 }
 
-/// Writes the updates of `source` above `after` and below `upper`.
+/// Writes the updates of `source` above `after` and below `upper`, also those in gaps.
 async fn copy_updates(
     client: &Client,
-    source: &Collection,
+    (source, description): &(Collection, CollectionDescription),
     after: Timestamp,
     upper: Timestamp,
     writer: &mut PartWriter,
 ) -> Result<Vec<UpdateRecord>> {
     let (targets, time) = ([ReadTarget::all(source)], ReadTime::At(upper.previous()));
-    let mut scan = client.scan_updates(&targets, after, time).await?;
+    let history_version = Some(description.history_version);
+    let options = QueryOptions { can_read_gaps: true, history_version, ..QueryOptions::default() };
+    let mut scan = client.scan_updates_with(&targets, after, time, options).await?;
     let mut records = Vec::new();
     while let Some(chunk) = scan.next_chunk().await? {
         let mut contents = Contents::default();

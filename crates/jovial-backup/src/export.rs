@@ -113,7 +113,7 @@ async fn complete_export(
         (add_suffix(path, ".partial"), add_suffix(path, ".progress"));
     let describe_resumption =
         || format!("cannot continue the export; delete {} to start over", progress_path.display());
-    let cluster_id = lease.client().get_topology().await?.cluster_id;
+    let cluster_id = lease.client().get_cluster_id();
     let hold_at = async |time| lease.hold_timestamp(std::slice::from_ref(collection), time).await;
     let resumed = read_progress(&progress_path).await.with_context(describe_resumption)?;
     let (mut progress, _hold) = if let Some(progress) = resumed {

@@ -21,12 +21,17 @@ pub(crate) async fn sync_parent_directory(path: &Path) -> io::Result<()> {
 /// Creates the directory `path` and its missing ancestors, and syncs the parent of each.
 pub(crate) async fn create_directory_durably(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
-    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    let directories = list_new_directories(&path);
     fs::create_dir_all(&path).await?;
-    for directory in path.ancestors().take(missing_count.max(1)) {
+    for directory in directories {
         sync_parent_directory(directory).await?;
     }
     Ok(())
+}
+
+/// Returns `path`, which the caller may just have created, and its missing ancestors.
+fn list_new_directories(path: &Path) -> Vec<&Path> {
+    path.ancestors().take_while(|ancestor| *ancestor == path || !ancestor.exists()).collect()
 }
 
 /// Syncs `file`, reporting any error of a write that was still in progress.
@@ -48,4 +53,16 @@ pub(crate) async fn write_atomically(path: &Path, contents: &[u8]) -> io::Result
     sync_file(&mut file).await?;
     sync_parent_directory(path).await?;
     rename_durably(&temporary_path, path).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn list_every_new_directory() {
+        let root = tempfile::tempdir().unwrap();
+        let expected = ["a/b/c", "a/b", "a"].map(|name| root.path().join(name));
+        assert_eq!(list_new_directories(&expected[0]), expected);
+    }
 }

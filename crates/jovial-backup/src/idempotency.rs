@@ -7,11 +7,19 @@ use std::collections::BTreeMap;
 
 use jovial_client::{
     Client, Collection, CollectionDescription, CollectionKind, QueryOptions, ReadTarget, ReadTime,
-    Result, Rows, RowsBuilder, Timestamp,
+    Result, Row, Rows, RowsBuilder, Timestamp,
 };
 use serde_json::Value;
 
+use crate::checksum::Checksum;
+
 const TABLE_NAME: &str = "_idempotency";
+const TIMESTAMP_FIELD: &str = "committed_at";
+
+pub(crate) fn is_idempotency_table(collection: &Collection) -> bool {
+    collection.kind() == CollectionKind::Table
+        && collection.name().split_once('/').is_some_and(|(_, name)| name == TABLE_NAME)
+}
 
 /// The timestamp at which each row of a tenant's idempotency table was added.
 pub(crate) struct CommitTimestamps(BTreeMap<(Vec<u8>, Vec<u8>), Timestamp>);
@@ -25,8 +33,7 @@ impl CommitTimestamps {
         since: Timestamp,
         timestamp: Timestamp,
     ) -> Result<Option<Self>> {
-        let has_name = table.name().split_once('/').is_some_and(|(_, name)| name == TABLE_NAME);
-        if !has_name || table.kind() != CollectionKind::Table {
+        if !is_idempotency_table(table) {
             return Ok(None);
         }
         // Earlier updates are those of a restore. Later ones are commits, also before a lost interval.
@@ -66,9 +73,25 @@ impl CommitTimestamps {
 fn annotate_record(value: &[u8], timestamp: Timestamp) -> Option<Vec<u8>> {
     let mut record: Value = serde_json::from_slice(value).ok()?;
     let fields = record.get_mut("v1")?.as_object_mut()?;
-    if !fields.get("is_committed")?.as_bool()? || fields.contains_key("committed_at") {
+    if !fields.get("is_committed")?.as_bool()? || fields.contains_key(TIMESTAMP_FIELD) {
         return None;
     }
-    fields.insert("committed_at".into(), timestamp.0.into());
+    fields.insert(TIMESTAMP_FIELD.into(), timestamp.0.into());
     serde_json::to_vec(&record).ok()
+}
+
+/// Returns the checksum of `rows` of an idempotency table, whether or not they have `committed_at`.
+pub(crate) fn compute_unannotated_checksum(rows: &Rows) -> Checksum {
+    let remove_annotation = |value| {
+        let mut record: Value = serde_json::from_slice(value).ok()?;
+        record.get_mut("v1")?.as_object_mut()?.remove(TIMESTAMP_FIELD);
+        record.sort_all_objects();
+        serde_json::to_vec(&record).ok()
+    };
+    let mut checksum = Checksum::default();
+    for row in rows.iter() {
+        let value = remove_annotation(row.value);
+        checksum.add_row(Row { value: value.as_deref().unwrap_or(row.value), ..row });
+    }
+    checksum
 }

@@ -12,6 +12,7 @@
 mod archive;
 mod backup;
 mod checksum;
+mod comparison;
 mod cut;
 mod export;
 mod files;
@@ -19,6 +20,7 @@ mod idempotency;
 mod import;
 mod load;
 mod restore;
+mod restore_progress;
 mod row_file;
 
 pub use archive::{Backup, BackupSummary, SavedCollection};

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use jovial_client::{
-    Collection, CollectionKind, Error, ErrorKind, Lease, Rows, RowsBuilder, Timestamp, WriteHandle,
+    AppendBatch, Collection, CollectionKind, Error, ErrorKind, Lease, Rows, RowsBuilder, Timestamp,
+    WriteHandle,
 };
 use tokio::time::Instant;
 
@@ -46,42 +47,38 @@ pub(crate) async fn load_rows(
 ) -> Result<()> {
     match record.kind {
         CollectionKind::Table => {
-            let commit_batch = async |rows: &Rows| {
-                let mut transaction = lease.begin_transaction();
-                transaction.write_rows(collection, rows);
-                transaction.commit().await.map(drop)
-            };
-            let rows =
-                write_batches(backup, record, present_row_count, u64::MAX, commit_batch).await?;
-            if !rows.is_empty() {
-                retry_overloaded(async || commit_batch(&rows).await).await?;
-            }
-            Ok(())
+            load_table(lease, backup, record, collection, present_row_count).await
         }
-        CollectionKind::Source if record.upper == Timestamp::MIN => Ok(()),
         CollectionKind::Source => {
+            // The client library repeats an overloaded append until its timeout.
+            let lease = lease.with_timeout(lease.client().timeout().max(OVERLOAD_TIMEOUT));
+            // Even an unwritten source gets a writer, which keeps others out while it is hidden.
             load_source(&lease.open_writer(collection).await?, backup, record).await
         }
     }
 }
 
-/// Passes up to `max_batch_count` full batches of the rows of `record` to `write_batch`, and
-/// returns the remaining rows.
-async fn write_batches(
+async fn load_table(
+    lease: &Lease,
     backup: &Backup,
     record: &CollectionRecord,
+    table: &Collection,
     skipped_row_count: u64,
-    max_batch_count: u64,
-    write_batch: impl AsyncFn(&Rows) -> jovial_client::Result<()>,
-) -> Result<Rows> {
+) -> Result<()> {
+    let commit_batch = async |rows: Rows| {
+        retry_overloaded(async || {
+            let mut transaction = lease.begin_transaction();
+            transaction.write_rows(table, &rows);
+            transaction.commit().await
+        })
+        .await
+    };
     let mut reader = backup.read_rows(&record.name, record.get_snapshot());
-    let (mut batch, mut row_count, mut batch_count) = (RowsBuilder::default(), 0, 0);
+    let (mut batch, mut row_count) = (RowsBuilder::default(), 0);
     while let Some(rows) = reader.read_chunk().await? {
         for row in rows.iter() {
-            if batch.byte_count() >= BATCH_BYTES && batch_count < max_batch_count {
-                let rows = std::mem::take(&mut batch).finish();
-                retry_overloaded(async || write_batch(&rows).await).await?;
-                batch_count += 1;
+            if batch.byte_count() >= BATCH_BYTES {
+                commit_batch(std::mem::take(&mut batch).finish()).await?;
             }
             if row_count >= skipped_row_count {
                 batch.push(row.key, row.value, row.diff);
@@ -89,44 +86,84 @@ async fn write_batches(
             row_count += 1;
         }
     }
-    Ok(batch.finish())
+    if batch.byte_count() > 0 {
+        commit_batch(batch.finish()).await?;
+    }
+    Ok(())
 }
 
-/// Each full batch takes one timestamp, from 0 up, inside a gap that ends at the snapshot.
 async fn load_source(
     writer: &WriteHandle,
     backup: &Backup,
     record: &CollectionRecord,
 ) -> Result<()> {
-    let append_rows = async |rows: &Rows, timestamp: Timestamp, readable_from| {
-        let mut append = writer.begin_append();
-        rows.iter().for_each(|row| append.write(timestamp, row.key, row.value, row.diff));
-        append.set_readable_from(readable_from);
-        append.compare_and_append(writer.upper(), timestamp.next()).await.map_err(Error::from)
-    };
-    let append_batch =
-        async |rows: &Rows| append_rows(rows, writer.upper(), writer.upper().next()).await;
-    let timestamp = record.get_snapshot().timestamp;
-    let rows = write_batches(backup, record, 0, timestamp.0, append_batch).await?;
-    let readable_from = if record.is_in_gap { timestamp.next() } else { timestamp };
-    retry_overloaded(async || append_rows(&rows, timestamp, readable_from).await).await?;
+    let snapshot = record.get_snapshot();
+    let first_readable = if record.is_in_gap { record.upper } else { snapshot.timestamp };
+    let gaps = [&[(Timestamp::MIN, first_readable)], &record.later_gaps[..]].concat();
+    let mut loader = SourceLoader { writer, gaps, append: writer.begin_append(), byte_count: 0 };
+
+    // Each batch of the snapshot needs one of the timestamps up to its own. The rows were appended
+    // at those, so an even share of them fits in an append.
+    let batch_bytes = snapshot.extent.length.div_ceil(snapshot.timestamp.next().0);
+    let mut reader = backup.read_rows(&record.name, snapshot);
+    while let Some(rows) = reader.read_chunk().await? {
+        if loader.byte_count >= batch_bytes.max(BATCH_BYTES as u64)
+            && writer.upper() < snapshot.timestamp
+        {
+            loader.advance_upper(writer.upper().next()).await?;
+        }
+        loader.write_rows(writer.upper(), &rows).await?;
+    }
 
     for records in record.later_updates.chunk_by(|left, right| left.timestamp == right.timestamp) {
-        let (mut append, timestamp) = (writer.begin_append(), records[0].timestamp);
+        let timestamp = records[0].timestamp;
+        let byte_count: u64 = records.iter().map(|updates| updates.extent.length).sum();
+        if loader.byte_count + byte_count > BATCH_BYTES as u64
+            || loader.find_next_gap() <= timestamp
+        {
+            loader.advance_upper(timestamp).await?;
+        }
         for updates in records {
             let mut reader = backup.read_rows(&record.name, *updates);
             while let Some(rows) = reader.read_chunk().await? {
-                rows.iter().for_each(|row| append.write(timestamp, row.key, row.value, row.diff));
-                append.stage().await?;
+                loader.write_rows(timestamp, &rows).await?;
             }
         }
-        append.compare_and_append(writer.upper(), timestamp.next()).await.map_err(Error::from)?;
     }
-    if writer.upper() < record.upper {
-        writer
-            .compare_and_append(writer.upper(), record.upper, Vec::new())
-            .await
-            .map_err(Error::from)?;
+    Ok(loader.advance_upper(record.upper).await?)
+}
+
+/// Appends to a source, and leaves `gaps` unreadable.
+struct SourceLoader<'a> {
+    writer: &'a WriteHandle,
+    gaps: Vec<(Timestamp, Timestamp)>,
+    /// The next append, whose rows are all below [`Self::find_next_gap`], and their size.
+    append: AppendBatch<'a>,
+    byte_count: u64,
+}
+
+impl SourceLoader<'_> {
+    /// Returns the start of the first gap above the upper. An append can only begin with a gap.
+    fn find_next_gap(&self) -> Timestamp {
+        let starts = self.gaps.iter().map(|(start, _)| *start);
+        starts.filter(|start| *start > self.writer.upper()).min().unwrap_or(Timestamp::MAX)
     }
-    Ok(())
+
+    async fn write_rows(&mut self, timestamp: Timestamp, rows: &Rows) -> jovial_client::Result<()> {
+        rows.iter().for_each(|row| self.append.write(timestamp, row.key, row.value, row.diff));
+        self.byte_count += rows.byte_count() as u64;
+        self.append.stage().await
+    }
+
+    async fn advance_upper(&mut self, new_upper: Timestamp) -> jovial_client::Result<()> {
+        while self.writer.upper() < new_upper {
+            let (start, end) = (self.writer.upper(), new_upper.min(self.find_next_gap()));
+            let mut append = std::mem::replace(&mut self.append, self.writer.begin_append());
+            let gap_ends = self.gaps.iter().filter(|gap| gap.0 <= start).map(|gap| gap.1);
+            append.set_readable_from(gap_ends.fold(start, Ord::max).min(end));
+            append.compare_and_append(start, end).await?;
+            self.byte_count = 0;
+        }
+        Ok(())
+    }
 }

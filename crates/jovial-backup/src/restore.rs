@@ -2,30 +2,33 @@
 //!
 //! A restore loads hidden collections, reads them back, and publishes them all at once.
 //!
-//! It keeps no record of its progress. Rows are written in the order of the backup, so an
-//! interrupted restore leaves a prefix in each hidden table, which the next one recognizes by its
-//! checksum. An election fences the interrupted one, so none of its writes can arrive later.
+//! Rows are written in the order of the backup, so an interrupted restore leaves a prefix in each
+//! hidden table, which the next one recognizes by its checksum. An election fences the interrupted
+//! one, so none of its writes can arrive later.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::slice;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt};
 use jovial_client::{
-    Client, Collection, CollectionKind, CollectionSpec, Epoch, Error, ErrorKind, Lease, LeaseId,
-    Quota, ReadTime, Timestamp, validate_name,
+    Client, Collection, CollectionId, CollectionKind, CollectionSpec, Epoch, Error, ErrorKind,
+    Lease, LeaseId, Quota, Timestamp, validate_name,
 };
 use jovial_proto::control::Floors;
-use jovial_reconciler::{ViewDefinition, define_views, list_views};
+use jovial_reconciler::{CollectionReference, ViewDefinition, define_views, list_views};
 
-use crate::archive::{Backup, CONCURRENCY, CollectionRecord, Manifest};
+use crate::archive::{Backup, CONCURRENCY, CollectionRecord, Manifest, ViewRecord};
 use crate::backup::read_wall_clock;
-use crate::checksum::{Contents, compute_scan_checksum, scan_stored_rows};
-use crate::import::restore_import_progress;
+use crate::checksum::Contents;
+use crate::comparison::{compare_definitions, compare_settings, compare_updates, compute_contents};
+use crate::import::{PROGRESS_TABLE_NAME, restore_import_progress};
 use crate::load::{load_rows, mark_incomplete, retry_overloaded};
+use crate::restore_progress::RestoreProgress;
 
 const ROLE: &str = "restore";
+/// Stands for an input that was dropped before the backup. No collection has this id.
+const DROPPED_INPUT_ID: CollectionId = CollectionId(0);
 /// How far the old cluster's timeline may have run ahead of what the clocks suggest.
 const CLOCK_MARGIN: Duration = Duration::from_secs(60);
 
@@ -72,6 +75,8 @@ impl Backup {
 ///
 /// Fails with `already_exists`, before any change, if a collection exists and differs from the
 /// backup. The others become visible together, and reads of the times that they lost are refused.
+/// A view whose input is neither in the store nor in `backup` is left to a repeat, and the call
+/// fails as `indeterminate` once it has restored the rest.
 pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
     let client = lease.client();
     let (present, timestamp) = (client.get_timestamp().await?, backup.manifest.timestamp);
@@ -82,8 +87,16 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
          store_timestamp={present}, backup_timestamp={timestamp}"
     );
     let leadership = lease.open_election(ROLE).campaign().await?;
-    let restore = Restore { lease: &leadership, backup };
-    let missing = restore.select_missing_records().await?;
+    let mut progress = RestoreProgress::read(&leadership, backup).await?;
+    let visible = index_by_name(client.list_collections(None).await?);
+    let defined = list_views(client).await?.into_iter().map(|it| (it.output.name.clone(), it));
+    let restore = Restore { lease: &leadership, backup, visible, defined: defined.collect() };
+    restore.check_visible_collections(&progress).await?;
+    let deferred_views = restore.find_deferred_views();
+    let records = backup.manifest.collections.iter();
+    let missing = Vec::from_iter(records.filter(|record| {
+        !restore.visible.contains_key(&record.name) && !deferred_views.contains_key(&*record.name)
+    }));
     client.raise_epoch_floor(Epoch(present.0)).await?;
     let result = async {
         let destinations = restore.prepare_destinations(&missing).await?;
@@ -93,12 +106,24 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
                 result.with_context(|| format!("cannot restore {}", destination.collection))
             })
             .await?;
-        let collections: Vec<_> = destinations.into_iter().map(|it| it.collection).collect();
+        restore.restore_quotas().await?;
+
+        let loaded = destinations.iter().map(|it| (it.record, &it.collection));
+        let restored = Vec::from_iter(restore.iter_visible_pairs().chain(loaded));
+        if restore.iter_undefined_views().next().is_some() {
+            progress.update(&restored, true).await?;
+        }
+        let collections = Vec::from_iter(destinations.iter().map(|it| it.collection.clone()));
         if !collections.is_empty() {
             client.publish_collections(&collections).await?;
         }
-        restore.restore_views().await?;
-        restore.restore_quotas().await
+        restore.restore_views(&collections, &deferred_views).await?;
+        ensure!(
+            deferred_views.is_empty(),
+            "all is restored except the views that lack an input, so restore or create that first: \
+             missing_inputs_by_view={deferred_views:?}"
+        );
+        Ok(progress.update(&restored, false).await?)
     };
     result.await.map_err(|error| mark_incomplete("restore", &error))
 }
@@ -118,6 +143,9 @@ fn index_by_name(collections: Vec<Collection>) -> HashMap<String, Collection> {
 struct Restore<'a> {
     lease: &'a Lease,
     backup: &'a Backup,
+    /// The collections and the views that the store had at the start, by name.
+    visible: HashMap<String, Collection>,
+    defined: HashMap<String, ViewDefinition>,
 }
 
 impl<'a> Restore<'a> {
@@ -125,49 +153,60 @@ impl<'a> Restore<'a> {
         self.lease.client()
     }
 
-    /// Returns the records that have no visible collection. Fails if a visible one differs.
-    async fn select_missing_records(&self) -> Result<Vec<&'a CollectionRecord>> {
-        let visible = index_by_name(self.client().list_collections(None).await?);
-        let Manifest { collections, views, .. } = &self.backup.manifest;
-        // The output of a view changes as soon as it is defined.
-        let saved_views: HashMap<_, _> = views.iter().map(|view| (&view.name, view)).collect();
-        let mut defined_views = list_views(self.client()).await?;
-        defined_views.retain(|view| {
-            saved_views.get(&view.output.name).is_some_and(|saved| {
-                saved.plan == view.plan
-                    && saved.inputs.iter().eq(view.inputs.iter().map(|it| &it.name))
-            })
-        });
-        let defined_outputs: HashSet<_> = defined_views.iter().map(|view| view.output.id).collect();
-        let pairs =
-            collections.iter().filter_map(|record| Some((record, visible.get(&record.name)?)));
-        let pairs = pairs.filter(|(_, collection)| !defined_outputs.contains(&collection.id()));
-        futures::stream::iter(pairs.map(Ok))
-            .try_for_each_concurrent(CONCURRENCY, async |(record, collection)| {
-                if self.is_restored(record, collection).await? {
-                    return anyhow::Ok(());
-                }
-                let message = format!(
-                    "collection {collection} exists and differs from the backup; \
-                     drop it, or restore its tenant under another name"
-                );
-                Err(Error::new(ErrorKind::AlreadyExists, message).into())
-            })
-            .await?;
-        Ok(collections.iter().filter(|record| !visible.contains_key(&record.name)).collect())
+    fn iter_visible_pairs(&self) -> impl Iterator<Item = (&'a CollectionRecord, &Collection)> {
+        let records = self.backup.manifest.collections.iter();
+        records.filter_map(|record| Some((record, self.visible.get(&record.name)?)))
     }
 
-    async fn is_restored(
-        &self,
-        record: &CollectionRecord,
-        collection: &Collection,
-    ) -> Result<bool> {
-        let description = self.client().describe_collection(collection).await?;
-        Ok(collection.kind() == record.kind
-            && description.metadata == record.metadata
-            && (record.kind == CollectionKind::Table || description.upper == record.upper)
-            && self.compute_contents(record, collection).await?.checksum
-                == record.compute_final_checksum())
+    fn iter_undefined_views(&self) -> impl Iterator<Item = &'a ViewRecord> {
+        self.backup.manifest.views.iter().filter(|view| !self.defined.contains_key(&view.name))
+    }
+
+    /// Fails if a visible collection differs from its record, unless `progress` has it.
+    async fn check_visible_collections(&self, progress: &RestoreProgress<'_>) -> Result<()> {
+        let saved_views = self.backup.manifest.views.iter().map(|view| (&view.name, view));
+        let saved_views: HashMap<_, _> = saved_views.collect();
+        let check_pair = async |(record, collection): (&CollectionRecord, &Collection)| {
+            let views = saved_views.get(&record.name).zip(self.defined.get(&record.name));
+            let difference = match (compare_settings(self.lease, record, collection).await?, views)
+            {
+                (difference @ Some(_), _) => difference,
+                // The output of a view changes as soon as it is defined.
+                (None, Some((saved, live))) => compare_definitions(saved, live, &self.visible),
+                (None, None) => {
+                    compare_updates(self.lease, self.backup, record, collection).await?
+                }
+            };
+            let Some(difference) = difference else { return Ok(()) };
+            let message = format!(
+                "collection {collection} exists and differs from the backup in {difference}; \
+                 drop it, or restore its tenant under another name"
+            );
+            Err(Error::new(ErrorKind::AlreadyExists, message).into())
+        };
+        let pairs = self.iter_visible_pairs().filter(|(record, it)| !progress.contains(record, it));
+        futures::stream::iter(pairs.map(Ok)).try_for_each_concurrent(CONCURRENCY, check_pair).await
+    }
+
+    /// Returns the views that cannot be defined, each with an input that neither the store nor the
+    /// backup has, or that is such a view itself.
+    fn find_deferred_views(&self) -> BTreeMap<&'a str, &'a str> {
+        let saved_names = self.backup.manifest.collections.iter().map(|record| &record.name);
+        let names: HashSet<_> = saved_names.chain(self.visible.keys()).collect();
+        let mut deferred = BTreeMap::new();
+        loop {
+            let previous_count = deferred.len();
+            for view in self.iter_undefined_views() {
+                let missing = view.inputs.iter().enumerate().find(|(index, input)| {
+                    !view.dropped_inputs.contains(index)
+                        && (!names.contains(input) || deferred.contains_key(input.as_str()))
+                });
+                deferred.extend(missing.map(|(_, input)| (view.name.as_str(), input.as_str())));
+            }
+            if deferred.len() == previous_count {
+                return deferred;
+            }
+        }
     }
 
     /// Continues the hidden tables that an interrupted restore left, and creates the others.
@@ -216,7 +255,7 @@ impl<'a> Restore<'a> {
         if !is_compatible {
             return Ok(None);
         }
-        let actual = self.compute_contents(record, collection).await?;
+        let actual = compute_contents(self.lease, record, collection).await?;
         let mut reader = self.backup.read_rows(&record.name, record.get_snapshot());
         let mut prefix = Contents::default();
         while prefix.row_count < actual.row_count {
@@ -227,32 +266,11 @@ impl<'a> Restore<'a> {
         Ok((prefix == actual).then_some(actual.row_count))
     }
 
-    /// Returns the latest contents of a table, or those of a source just below `record.upper`.
-    async fn compute_contents(
-        &self,
-        record: &CollectionRecord,
-        collection: &Collection,
-    ) -> Result<Contents> {
-        let (_hold, time) = match collection.kind() {
-            CollectionKind::Table => {
-                let tables = slice::from_ref(collection);
-                let (timestamp, hold) = self.lease.hold_timestamp(tables, ReadTime::Latest).await?;
-                (Some(hold), timestamp)
-            }
-            CollectionKind::Source if record.upper == Timestamp::MIN => {
-                return Ok(Contents::default());
-            }
-            CollectionKind::Source => (None, record.upper.previous()),
-        };
-        let scan = scan_stored_rows(self.client(), collection, time, record.is_in_gap).await?;
-        Ok(compute_scan_checksum(scan).await?)
-    }
-
     async fn restore_collection(&self, destination: &Destination<'_>) -> Result<()> {
         let Destination { record, collection, present_row_count } = destination;
         load_rows(self.lease, self.backup, record, collection, *present_row_count).await?;
         let expected = record.compute_final_checksum();
-        let actual = self.compute_contents(record, collection).await?.checksum;
+        let actual = compute_contents(self.lease, record, collection).await?.checksum;
         ensure!(
             actual == expected,
             "it differs from the backup: expected_checksum={expected}, actual_checksum={actual}"
@@ -268,36 +286,52 @@ impl<'a> Restore<'a> {
         Ok(restore_import_progress(self.lease, collection, &record.imports).await?)
     }
 
-    /// Quotas come last, so that they do not slow the restore.
+    /// Sets the quotas of the tenants that have neither a quota nor a collection of their own.
+    /// This follows the rows, so that it does not slow the restore.
     async fn restore_quotas(&self) -> Result<()> {
-        for (tenant, quota) in &self.backup.manifest.tenants {
-            if *quota != Quota::default() {
-                self.client().set_quota(tenant, *quota).await?;
+        let names = self.visible.keys().filter_map(|name| name.split_once('/'));
+        // An interrupted restore may have created a progress table.
+        let names = names.filter(|(_, name)| *name != PROGRESS_TABLE_NAME);
+        let live_tenants: HashSet<_> = names.map(|(tenant, _)| tenant).collect();
+        let entries = self.client().list_tenants().await?.into_iter().map(|it| it.entry);
+        let quotas: HashMap<_, _> = entries.map(|entry| (entry.name, entry.quota)).collect();
+        for (tenant, saved_quota) in &self.backup.manifest.tenants {
+            let quota = quotas.get(tenant.as_str()).copied().unwrap_or_default();
+            if quota == *saved_quota {
+                continue;
+            } else if quota == Quota::default() && !live_tenants.contains(tenant.as_str()) {
+                self.client().set_quota(tenant, *saved_quota).await?;
+            } else {
+                tracing::warn!(tenant, ?quota, ?saved_quota, "keeping the tenant's present quota");
             }
         }
         Ok(())
     }
 
-    /// Defines the views that are not defined yet, with the ids of the restored collections.
-    async fn restore_views(&self) -> Result<()> {
-        let collections = index_by_name(self.client().list_collections(None).await?);
-        let defined = list_views(self.client()).await?;
+    /// Defines the views that are neither defined nor `deferred`, on the visible collections and
+    /// the `published` ones.
+    async fn restore_views(
+        &self,
+        published: &[Collection],
+        deferred: &BTreeMap<&str, &str>,
+    ) -> Result<()> {
+        let collections = self.visible.values().chain(published);
+        let ids: HashMap<_, _> = collections.map(|it| (it.name(), it.id())).collect();
         let created_at = self.client().get_timestamp().await?;
-        let mut definitions = Vec::new();
-        for view in &self.backup.manifest.views {
-            let find_collection = |name: &String| collections.get(name).map(Into::into);
-            let inputs = view.inputs.iter().map(find_collection).collect();
-            let Some((output, inputs)) = find_collection(&view.name).zip(inputs) else {
-                tracing::warn!(
-                    view = view.name,
-                    "an input is missing, so only the rows are restored"
-                );
-                continue;
+        let build_definition = |view: &ViewRecord| {
+            let build_reference = |name: &String, is_dropped| CollectionReference {
+                id: if is_dropped { DROPPED_INPUT_ID } else { ids[name.as_str()] },
+                name: name.clone(),
             };
+            let inputs = view.inputs.iter().enumerate();
+            let inputs =
+                inputs.map(|(index, it)| build_reference(it, view.dropped_inputs.contains(&index)));
+            let (output, inputs) = (build_reference(&view.name, false), inputs.collect());
             let (cluster, plan) = (view.cluster.clone(), view.plan.clone());
-            definitions.push(ViewDefinition { output, cluster, plan, inputs, created_at });
-        }
-        definitions.retain(|view| defined.iter().all(|other| other.output != view.output));
+            ViewDefinition { output, cluster, plan, inputs, created_at }
+        };
+        let views = self.iter_undefined_views().filter(|view| !deferred.contains_key(&*view.name));
+        let definitions = Vec::from_iter(views.map(build_definition));
         if !definitions.is_empty() {
             define_views(self.lease, &definitions).await?;
         }

@@ -51,6 +51,11 @@ impl Client {
         Ok(Topology::clone(&self.router().get_topology()))
     }
 
+    /// Returns the id of the cluster that this client is bound to.
+    pub fn get_cluster_id(&self) -> u64 {
+        self.router().get_topology().cluster_id
+    }
+
     /// Asks every node about itself, and gives up on a silent one after 1 s. Needs no quorum.
     pub async fn get_node_statuses(&self) -> Result<Vec<(NodeEntry, Result<NodeStatus>)>> {
         let nodes = self.get_topology().await?.nodes;

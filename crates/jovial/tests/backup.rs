@@ -10,7 +10,7 @@ use common::{TIMEOUT, TestCluster, create_command, run_command, wait_for, wait_u
 use jovial_backup::{Backup, SavedCollection, create_backup, import_file};
 use jovial_client::{
     Client, ClientConfig, CollectionSpec, Error, ErrorKind, Lease, LeaseOptions, ListenOptions,
-    ListenStart, OwnerKind, ReadTarget, ReadTime, Row, Rows, Timestamp,
+    ListenStart, OwnerKind, QueryOptions, ReadTarget, ReadTime, Row, Rows, Timestamp,
 };
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -519,7 +519,7 @@ fn refuse_a_damaged_backup_before_changing_anything() {
         ("part-0.rows", &|bytes| [&bytes[..99], b"x", &bytes[100..]].concat(), "is damaged"),
         ("part-0.rows", &|bytes| bytes[..bytes.len() - 1].to_vec(), "is damaged"),
         ("manifest.json", &replace_text("orders", "ordera"), "fails its checksum"),
-        ("manifest.json", &replace_text("format_version\":2", "format_version\":7"), "version=7"),
+        ("manifest.json", &replace_text("format_version\":3", "format_version\":7"), "version=7"),
     ];
     for (name, damage, expected_cause) in damages {
         let path = Path::new(&backup).join(name);
@@ -702,4 +702,154 @@ fn refuse_an_export_while_another_has_its_file() {
     cluster.run_with_input(&export, "").expect_error("conflict");
     partial_file.unlock().unwrap();
     assert_eq!(cluster.run(&export)[0]["row_count"], 4);
+}
+
+fn create_view(cluster: &TestCluster, name: &str, input: &str) {
+    cluster.run(&["view", "create", name, "--cluster", "c1", "--op", "union", "--input", input]);
+}
+
+fn list_view_names(cluster: &TestCluster) -> Vec<String> {
+    let views = cluster.run(&["view", "list"]);
+    views.iter().map(|view| view["name"].as_str().unwrap().to_owned()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_the_updates_and_the_gaps_of_a_source_that_is_ahead() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let lease = open_lease(cluster.addresses()).await;
+    let client = lease.client();
+    let spec = CollectionSpec::source("acme/events").with_retention(Duration::from_secs(3600));
+    let source = client.create_collections(&[spec]).await.unwrap().remove(0);
+    let writer = lease.open_writer(&source).await.unwrap();
+    let present = client.get_timestamp().await.unwrap();
+    let add_hours = |hours: u64| present + Duration::from_secs(3600 * hours);
+    // Each hour has a row, and the odd ones are gaps.
+    for hour in 0..4 {
+        let mut append = writer.begin_append();
+        append.write(add_hours(hour), hour.to_string().as_bytes(), b"", 1);
+        if hour % 2 == 1 {
+            append.set_readable_from(add_hours(hour + 1));
+        }
+        append.compare_and_append(writer.upper(), add_hours(hour + 1)).await.unwrap();
+    }
+    cluster.run(&["backup", &files.get_path("backup")]);
+    cluster.run(&["restore", &files.get_path("backup"), "--tenant", "acme", "--as", "copy"]);
+
+    let copy = client.resolve_collection("copy/events").await.unwrap();
+    let writer = lease.open_writer(&copy).await.unwrap();
+    writer.compare_and_append(add_hours(4), add_hours(5), Vec::new()).await.unwrap();
+    let history_version = Some(client.describe_collection(&copy).await.unwrap().history_version);
+    let (options, targets) =
+        (QueryOptions { history_version, ..QueryOptions::default() }, [ReadTarget::all(&copy)]);
+    for hour in 0..5 {
+        let count_rows = async {
+            let time = ReadTime::At(add_hours(hour + 1).previous());
+            let chunk = client.scan_with(&targets, time, options).await?.next_chunk().await?;
+            Ok(chunk.unwrap().rows.iter().count() as u64)
+        };
+        let expected = if hour % 2 == 1 { Err(ErrorKind::Compacted) } else { Ok(4.min(hour + 1)) };
+        assert_eq!(count_rows.await.map_err(|error: Error| error.kind), expected, "hour={hour}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_a_source_with_few_offsets_in_even_appends() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let lease = open_lease(cluster.addresses()).await;
+    let client = lease.client();
+    let spec = CollectionSpec::source("acme/events").with_retention(Duration::from_secs(1 << 40));
+    let source = client.create_collections(&[spec]).await.unwrap().remove(0);
+    let (keys, value) = (Vec::from_iter((0..12_000_u32).map(u32::to_be_bytes)), [0; 1000]);
+    let rows: Rows = keys.iter().map(|key| Row { key, value: &value, diff: 1 }).collect();
+    let writer = lease.open_writer(&source).await.unwrap();
+    writer
+        .compare_and_append(Timestamp::MIN, Timestamp(4), vec![(Timestamp(3), rows)])
+        .await
+        .unwrap();
+    cluster.run(&["backup", &files.get_path("backup")]);
+    cluster.run(&["restore", &files.get_path("backup"), "--tenant", "acme", "--as", "copy"]);
+
+    // No append may exceed its share, or a source of several GiB would exceed the limit of one.
+    let copy = client.resolve_collection("copy/events").await.unwrap();
+    let history_version = Some(client.describe_collection(&copy).await.unwrap().history_version);
+    let options = QueryOptions { can_read_gaps: true, history_version, ..QueryOptions::default() };
+    let (targets, last) = ([ReadTarget::all(&copy)], ReadTime::At(Timestamp(3)));
+    let mut scan = client.scan_updates_with(&targets, Timestamp(2), last, options).await.unwrap();
+    let mut row_count = 0;
+    while let Some(chunk) = scan.next_chunk().await.unwrap() {
+        row_count += chunk.rows.iter().count();
+    }
+    assert!((1..=3000).contains(&row_count), "row_count={row_count}");
+}
+
+#[test]
+fn restore_a_stopped_view_as_stopped() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let _services = ["controller", "worker"].map(|role| cluster.spawn(&[role, "--cluster", "c1"]));
+    cluster.run(&["collection", "create", "acme/orders"]);
+    create_view(&cluster, "acme/first", "acme/orders");
+    create_view(&cluster, "acme/second", "acme/first");
+    cluster.run(&["collection", "drop", "acme/orders"]);
+    cluster.run(&["collection", "create", "acme/orders"]);
+    cluster.run(&["backup", &files.get_path("backup")]);
+    for _ in 0..2 {
+        cluster.run(&["restore", &files.get_path("backup"), "--tenant", "acme", "--as", "copy"]);
+    }
+    assert_eq!(list_view_names(&cluster)[2..], ["copy/first", "copy/second"]);
+    cluster.run_with_input(&["read", "copy/second"], "").expect_error("compacted");
+}
+
+#[test]
+fn refuse_to_skip_a_collection_with_another_retention_or_a_dropped_input() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    cluster.run(&["collection", "create", "acme/orders", "--retention", "1h"]);
+    create_view(&cluster, "acme/all", "acme/orders");
+    cluster.run(&["backup", &files.get_path("backup")]);
+    let restore = ["restore", &files.get_path("backup")];
+    cluster.run(&["collection", "drop", "acme/orders"]);
+    let message = cluster.run_with_input(&restore, "").expect_error("already_exists");
+    assert!(message.contains("inputs are dropped"), "{message}");
+    cluster.run(&["view", "drop", "acme/all"]);
+    cluster.run(&["collection", "create", "acme/orders"]);
+    let message = cluster.run_with_input(&restore, "").expect_error("already_exists");
+    assert!(message.contains("its retention"), "{message}");
+}
+
+#[test]
+fn restore_a_table_beside_unchanged_keys_and_keep_the_quota() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    cluster.run(&["collection", "create", "acme/orders", "acme/_idempotency"]);
+    let record = r#"{"v1": {"written_at": 2, "is_committed": true, "read_timestamp": 1}}"#;
+    cluster.commit_row("acme/_idempotency", "key", record);
+    cluster.run(&["tenant", "set-quota", "acme", "--storage", "1GB"]);
+    cluster.run(&["backup", &files.get_path("backup")]);
+    let restore = ["restore", &files.get_path("backup")];
+    for (quota, expected) in [("2GB", json!(2_000_000_000)), ("none", Value::Null)] {
+        cluster.run(&["tenant", "set-quota", "acme", "--storage", quota]);
+        cluster.run(&["collection", "drop", "acme/orders"]);
+        cluster.run(&restore);
+        assert_eq!(cluster.run(&["tenant", "list"])[0]["quota"]["storage_bytes"], expected);
+    }
+    cluster.commit_row("acme/_idempotency", "other", record);
+    cluster.run_with_input(&restore, "").expect_error("already_exists");
+}
+
+#[test]
+fn define_a_view_in_a_repeat_after_its_tenant_has_committed() {
+    let (old, new, files) = (TestCluster::start(1), TestCluster::start(1), Files::new());
+    old.run(&["collection", "create", "sales/orders", "reports/notes"]);
+    create_view(&old, "reports/first", "sales/orders");
+    create_view(&old, "reports/second", "reports/first");
+    let backup = files.get_path("backup");
+    old.run(&["backup", &backup]);
+    let restore = ["restore", &backup, "--tenant", "reports"];
+    let message = new.run_with_input(&restore, "").expect_error("indeterminate");
+    assert!(message.contains("sales/orders") && list_view_names(&new).is_empty(), "{message}");
+    new.commit_row("reports/notes", "new", "");
+
+    new.run(&["restore", &backup, "--tenant", "sales"]);
+    new.run(&restore);
+    assert_eq!(list_view_names(&new), ["reports/first", "reports/second"]);
+    assert_eq!(new.read_keys("reports/notes"), ["new"]);
+    new.run_with_input(&restore, "").expect_error("already_exists");
 }

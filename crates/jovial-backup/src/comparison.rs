@@ -1,0 +1,112 @@
+//! Compares a collection of the store with its record in a backup.
+
+use std::collections::HashMap;
+use std::slice;
+
+use anyhow::Result;
+use jovial_client::{Collection, CollectionKind, Lease, ReadTime, Scan, Timestamp};
+use jovial_reconciler::ViewDefinition;
+
+use crate::archive::{Backup, CollectionRecord, ViewRecord};
+use crate::checksum::{Checksum, Contents, compute_scan_checksum, scan_stored_rows};
+use crate::idempotency::{compute_unannotated_checksum, is_idempotency_table};
+
+/// Returns the latest contents of a table, or those of a source just below `record.upper`.
+pub(crate) async fn compute_contents(
+    lease: &Lease,
+    record: &CollectionRecord,
+    collection: &Collection,
+) -> Result<Contents> {
+    if collection.kind() == CollectionKind::Source && record.upper == Timestamp::MIN {
+        return Ok(Contents::default());
+    }
+    consume_rows(lease, record, collection, compute_scan_checksum).await
+}
+
+async fn consume_rows<T>(
+    lease: &Lease,
+    record: &CollectionRecord,
+    collection: &Collection,
+    consume_scan: impl AsyncFnOnce(Scan) -> jovial_client::Result<T>,
+) -> Result<T> {
+    let (_hold, time) = match collection.kind() {
+        CollectionKind::Table => {
+            let tables = slice::from_ref(collection);
+            let (timestamp, hold) = lease.hold_timestamp(tables, ReadTime::Latest).await?;
+            (Some(hold), timestamp)
+        }
+        CollectionKind::Source => (None, record.upper.previous()),
+    };
+    let can_read_gaps = record.is_in_gap || !record.later_gaps.is_empty();
+    Ok(consume_scan(scan_stored_rows(lease.client(), collection, time, can_read_gaps).await?)
+        .await?)
+}
+
+/// Returns what distinguishes the settings of `collection` from `record`, if anything does.
+pub(crate) async fn compare_settings(
+    lease: &Lease,
+    record: &CollectionRecord,
+    collection: &Collection,
+) -> Result<Option<&'static str>> {
+    let description = lease.client().describe_collection(collection).await?;
+    Ok(find_first([
+        (collection.kind() != record.kind, "its kind"),
+        (description.retention != record.retention, "its retention"),
+        (description.metadata != record.metadata, "its metadata"),
+    ]))
+}
+
+/// Like [`compare_settings`], for the updates. The kinds must be equal.
+pub(crate) async fn compare_updates(
+    lease: &Lease,
+    backup: &Backup,
+    record: &CollectionRecord,
+    collection: &Collection,
+) -> Result<Option<&'static str>> {
+    if record.kind == CollectionKind::Source
+        && lease.client().describe_collection(collection).await?.upper != record.upper
+    {
+        return Ok(Some("its upper"));
+    }
+    let is_equal = if is_idempotency_table(collection) {
+        let (mut expected, mut actual) = (Vec::new(), Vec::new());
+        let mut reader = backup.read_rows(&record.name, record.get_snapshot());
+        while let Some(rows) = reader.read_chunk().await? {
+            expected.push(compute_unannotated_checksum(&rows));
+        }
+        let add_chunks = async |mut scan: Scan| {
+            while let Some(chunk) = scan.next_chunk().await? {
+                actual.push(compute_unannotated_checksum(&chunk.rows));
+            }
+            Ok(())
+        };
+        consume_rows(lease, record, collection, add_chunks).await?;
+        expected.into_iter().sum::<Checksum>() == actual.into_iter().sum()
+    } else {
+        compute_contents(lease, record, collection).await?.checksum
+            == record.compute_final_checksum()
+    };
+    Ok((!is_equal).then_some("its rows"))
+}
+
+/// Like [`compare_settings`], for a view. `visible` has the store's collections by name.
+pub(crate) fn compare_definitions(
+    saved: &ViewRecord,
+    live: &ViewDefinition,
+    visible: &HashMap<String, Collection>,
+) -> Option<&'static str> {
+    let has_other_drops = live.inputs.iter().enumerate().any(|(index, input)| {
+        let is_dropped = visible.get(&input.name).is_none_or(|it| it.id() != input.id);
+        is_dropped != saved.dropped_inputs.contains(&index)
+    });
+    find_first([
+        (saved.plan != live.plan, "its plan"),
+        (saved.cluster != live.cluster, "its compute cluster"),
+        (saved.inputs.iter().ne(live.inputs.iter().map(|it| &it.name)), "its inputs"),
+        (has_other_drops, "which of its inputs are dropped"),
+    ])
+}
+
+fn find_first<const N: usize>(differences: [(bool, &'static str); N]) -> Option<&'static str> {
+    differences.into_iter().find_map(|(is_different, subject)| is_different.then_some(subject))
+}
