@@ -53,7 +53,9 @@ pub(crate) async fn load_rows(
             // The client library repeats an overloaded append until its timeout.
             let lease = lease.with_timeout(lease.client().timeout().max(OVERLOAD_TIMEOUT));
             // Even an unwritten source gets a writer, which keeps others out while it is hidden.
-            load_source(&lease.open_writer(collection).await?, backup, record).await
+            let writer = lease.open_writer(collection).await?;
+            let is_view = backup.manifest.views.iter().any(|view| view.name == record.name);
+            load_source(&if is_view { writer.mark_derived() } else { writer }, backup, record).await
         }
     }
 }

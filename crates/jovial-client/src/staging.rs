@@ -3,14 +3,18 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use jovial_proto::Refusal;
 use jovial_proto::data::{Mutation, StagedRows};
 use jovial_types::limits::{MAX_REQUEST_ROW_BYTES, MAX_STAGED_BYTES};
-use jovial_types::{CollectionId, Error, ErrorKind, GroupId, Result, Rows, RowsBuilder, Timestamp};
+use jovial_types::{
+    CollectionId, CollectionKind, Error, ErrorKind, GroupId, Result, Rows, RowsBuilder, Timestamp,
+};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use crate::backoff::Backoff;
 use crate::transport::Failure;
@@ -19,11 +23,14 @@ use crate::{Collection, Lease};
 /// Small enough that other requests on the connection, and in the partition's log, wait little.
 const CHUNK_BYTES: usize = 512 << 10;
 const MAX_IN_FLIGHT_BYTES: usize = 4 * CHUNK_BYTES;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+/// What each timestamp of an append adds to a request, encoded or decoded.
+pub(crate) const TIMESTAMP_OVERHEAD_BYTES: usize = 48;
 
 /// A collection and, for a source, the timestamp of the rows.
 type Destination = (CollectionId, Timestamp);
 
-/// The rows for one destination, ready to commit.
+/// The rows for one destination, or the stage of a collection with its highest timestamp.
 pub(crate) struct Write {
     pub collection: Collection,
     pub timestamp: Timestamp,
@@ -37,9 +44,19 @@ pub(crate) struct Stage {
     pub rows: StagedRows,
 }
 
-/// A stage whose chunks are being uploaded.
+/// The rows of one request, of one collection.
+struct Chunk {
+    collection: CollectionId,
+    updates: Vec<(Timestamp, Rows)>,
+    byte_count: usize,
+}
+
+/// The stage of a collection, whose chunks are being uploaded.
 struct Upload {
+    collection: Collection,
     rows: StagedRows,
+    last_timestamp: Timestamp,
+    has_sent_chunk: bool,
     placement: Arc<Placement>,
 }
 
@@ -66,14 +83,21 @@ struct Buffer {
 pub(crate) struct RowBuffer {
     lease: Lease,
     buffers: BTreeMap<Destination, Buffer>,
-    /// The size of the builders in `buffers`, which is at most `MAX_REQUEST_ROW_BYTES`.
+    /// The size of a request with the rows of `buffers`, which is at most `MAX_REQUEST_ROW_BYTES`.
     buffered_bytes: usize,
     total_bytes: u64,
-    unsent_chunks: VecDeque<(Destination, Rows)>,
-    stages: BTreeMap<Destination, Upload>,
-    /// Each task returns the size of its chunk. Tasks outlive a cancelled `stage` call.
-    uploads: JoinSet<Result<usize>>,
+    /// See [`WriteHandle::mark_derived`](crate::WriteHandle::mark_derived).
+    pub is_derived: bool,
+    unsent_chunks: VecDeque<Chunk>,
+    stages: BTreeMap<CollectionId, Upload>,
+    /// Tasks outlive a cancelled `stage` call.
+    uploads: JoinSet<(Chunk, Result<()>)>,
     in_flight_bytes: usize,
+    /// The refusal of a chunk that is back in `unsent_chunks`.
+    overload: Option<Error>,
+    /// Whether a chunk was stored since `retry_deadline` was set.
+    has_progressed: bool,
+    retry_deadline: Option<Instant>,
     /// The first error. Nothing is committed after it.
     error: Option<Error>,
 }
@@ -85,10 +109,14 @@ impl RowBuffer {
             buffers: BTreeMap::new(),
             buffered_bytes: 0,
             total_bytes: 0,
+            is_derived: false,
             unsent_chunks: VecDeque::new(),
             stages: BTreeMap::new(),
             uploads: JoinSet::new(),
             in_flight_bytes: 0,
+            overload: None,
+            has_progressed: false,
+            retry_deadline: None,
             error: None,
         }
     }
@@ -98,7 +126,7 @@ impl RowBuffer {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.buffers.is_empty() && self.error.is_none()
+        self.buffers.is_empty() && self.stages.is_empty() && self.error.is_none()
     }
 
     /// Makes `stage` and `finish` fail if `result` is an error.
@@ -135,7 +163,8 @@ impl RowBuffer {
         let previous_bytes = builder.byte_count();
         builder.push(key, value, diff);
         let row_bytes = builder.byte_count() - previous_bytes;
-        self.buffered_bytes += row_bytes;
+        let is_new_timestamp = previous_bytes == 0 && collection.kind() == CollectionKind::Source;
+        self.buffered_bytes += row_bytes + usize::from(is_new_timestamp) * TIMESTAMP_OVERHEAD_BYTES;
         self.total_bytes += row_bytes as u64;
         if self.total_bytes > MAX_STAGED_BYTES {
             self.error =
@@ -149,16 +178,40 @@ impl RowBuffer {
     /// Moves all buffered rows to `unsent_chunks`.
     pub fn cut_chunks(&mut self) -> Result<()> {
         self.buffered_bytes = 0;
-        for (destination, buffer) in &mut self.buffers {
-            let rows = std::mem::take(&mut buffer.builder).finish();
+        for ((id, timestamp), Buffer { collection, builder }) in std::mem::take(&mut self.buffers) {
+            let rows = builder.finish();
             rows.validate()?;
-            let (mut rows, mut chunk) = (rows.iter().peekable(), RowsBuilder::default());
-            while let Some(row) = rows.next() {
-                chunk.push(row.key, row.value, row.diff);
-                if chunk.byte_count() >= CHUNK_BYTES || rows.peek().is_none() {
-                    self.unsent_chunks
-                        .push_back((*destination, std::mem::take(&mut chunk).finish()));
+            let upload = self.stages.entry(id).or_insert_with(|| Upload {
+                placement: Arc::new(Placement {
+                    partition: Mutex::new(collection.partition()),
+                    first_chunk: OnceCell::new(),
+                }),
+                collection,
+                rows: StagedRows { stage: self.lease.allocate_handle_id(), chunk_count: 0 },
+                last_timestamp: timestamp,
+                has_sent_chunk: false,
+            });
+            upload.last_timestamp = upload.last_timestamp.max(timestamp);
+            let is_source = upload.collection.kind() == CollectionKind::Source;
+            let mut rows = rows.iter().peekable();
+            while rows.peek().is_some() {
+                // Only the chunk of a source has several timestamps.
+                let has_room = |it: &mut Chunk| {
+                    is_source && it.collection == id && it.byte_count < CHUNK_BYTES
+                };
+                let mut chunk = self.unsent_chunks.pop_back_if(has_room).unwrap_or_else(|| {
+                    upload.rows.chunk_count += 1;
+                    Chunk { collection: id, updates: Vec::new(), byte_count: 0 }
+                });
+                let mut builder = RowsBuilder::default();
+                while chunk.byte_count + builder.byte_count() < CHUNK_BYTES
+                    && let Some(row) = rows.next()
+                {
+                    builder.push(row.key, row.value, row.diff);
                 }
+                chunk.byte_count += builder.byte_count() + TIMESTAMP_OVERHEAD_BYTES;
+                chunk.updates.push((timestamp, builder.finish()));
+                self.unsent_chunks.push_back(chunk);
             }
         }
         Ok(())
@@ -166,55 +219,113 @@ impl RowBuffer {
 
     /// Starts to upload every chunk, a few at a time. Cancelling the call loses nothing.
     pub async fn stage(&mut self) -> Result<()> {
-        loop {
-            self.wait_for_uploads(MAX_IN_FLIGHT_BYTES).await?;
-            let Some((destination, rows)) = self.unsent_chunks.pop_front() else { return Ok(()) };
-            let collection = self.buffers[&destination].collection.clone();
-            let stage = self.stages.entry(destination).or_insert_with(|| Upload {
-                placement: Arc::new(Placement {
-                    partition: Mutex::new(collection.partition()),
-                    first_chunk: OnceCell::new(),
-                }),
-                rows: StagedRows { stage: self.lease.allocate_handle_id(), chunk_count: 0 },
-            });
-            stage.rows.chunk_count += 1;
-            self.in_flight_bytes += rows.byte_count();
-            let (lease, placement) = (self.lease.clone(), stage.placement.clone());
-            let upload = upload_chunk(lease, collection, stage.rows.stage, placement, rows);
-            self.uploads.spawn_on(upload, self.lease.client().router().runtime());
-        }
+        self.upload_chunks(MAX_IN_FLIGHT_BYTES).await
     }
 
-    async fn wait_for_uploads(&mut self, max_in_flight_bytes: usize) -> Result<()> {
-        while self.error.is_none() && self.in_flight_bytes > max_in_flight_bytes {
-            let upload = self.uploads.join_next().await.and_then(Result::ok);
-            let stopped =
-                || Err(Error::new(ErrorKind::Unavailable, "the client's runtime has stopped"));
-            let result = upload
-                .unwrap_or_else(stopped)
-                .map(|chunk_bytes| self.in_flight_bytes -= chunk_bytes)
-                .map_err(|error| {
-                    let collections = self.buffers.values().map(|buffer| &buffer.collection);
-                    self.lease.client().shared.names.interpret_error(error, collections)
-                });
-            self.record_result(result);
+    /// Returns once every chunk is sent, and at most `final_in_flight_bytes` are unanswered.
+    async fn upload_chunks(&mut self, final_in_flight_bytes: usize) -> Result<()> {
+        while self.error.is_none() {
+            let max_in_flight_bytes = match &self.overload {
+                Some(_) => 0,
+                None if self.unsent_chunks.is_empty() => final_in_flight_bytes,
+                None => MAX_IN_FLIGHT_BYTES,
+            };
+            if self.in_flight_bytes > max_in_flight_bytes {
+                let result = self.join_upload().await;
+                self.record_result(result);
+            } else if let Some(error) = self.overload.clone() {
+                let result = self.wait_to_retry(error).await;
+                self.overload = None;
+                self.record_result(result);
+            } else if let Some(chunk) = self.unsent_chunks.pop_front() {
+                self.start_upload(chunk);
+            } else {
+                break;
+            }
         }
         self.error.clone().map_or(Ok(()), Err)
     }
 
-    /// Waits until every chunk is staged. Returns the writes, in order of collection and timestamp.
+    fn start_upload(&mut self, chunk: Chunk) {
+        let upload = self.stages.get_mut(&chunk.collection).expect("a chunk has a stage");
+        upload.has_sent_chunk = true;
+        self.in_flight_bytes += chunk.byte_count;
+        let (collection, stage, is_derived) =
+            (chunk.collection, upload.rows.stage, self.is_derived);
+        let mutation = match upload.collection.kind() {
+            CollectionKind::Table => {
+                Mutation::Stage { collection, stage, rows: chunk.updates[0].1.clone() }
+            }
+            CollectionKind::Source => Mutation::StageUpdates {
+                collection,
+                stage,
+                updates: chunk.updates.clone(),
+                is_derived,
+            },
+        };
+        let (collection, placement) = (upload.collection.clone(), upload.placement.clone());
+        let upload = upload_chunk(self.lease.clone(), collection, placement, mutation);
+        let runtime = self.lease.client().router().runtime();
+        self.uploads.spawn_on(async move { (chunk, upload.await) }, runtime);
+    }
+
+    async fn join_upload(&mut self) -> Result<()> {
+        let Some(Ok((chunk, result))) = self.uploads.join_next().await else {
+            return Err(Error::new(ErrorKind::Unavailable, "the client's runtime has stopped"));
+        };
+        self.in_flight_bytes -= chunk.byte_count;
+        match result {
+            Ok(()) => self.has_progressed = true,
+            Err(error) if error.kind == ErrorKind::Overloaded => {
+                self.overload = Some(error);
+                self.unsent_chunks.push_front(chunk);
+            }
+            Err(error) => {
+                let collection = &self.stages[&chunk.collection].collection;
+                return Err(self.lease.client().shared.names.interpret_error(error, [collection]));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `error`, unless it is `Overloaded` and the refused chunk or commit may be sent again.
+    ///
+    /// Under a write rate, each stored chunk delays the rest of the write by any amount of time. So
+    /// the timeout begins anew after the first retry-after that follows a stored chunk.
+    pub async fn wait_to_retry(&mut self, error: Error) -> Result<()> {
+        if error.kind != ErrorKind::Overloaded {
+            return Err(error);
+        }
+        let delay = error.retry_after.unwrap_or_default().max(MIN_RETRY_DELAY);
+        if std::mem::take(&mut self.has_progressed) {
+            self.retry_deadline = Some(self.lease.client().get_deadline() + delay);
+        }
+        if self.retry_deadline.is_none_or(|deadline| Instant::now() + delay >= deadline) {
+            return Err(error);
+        }
+        tokio::time::sleep(delay).await;
+        Ok(())
+    }
+
+    /// Waits until every chunk is staged. Returns the buffered rows, in order of collection and
+    /// timestamp, and then the stages.
     pub async fn finish(&mut self) -> Result<Vec<Write>> {
-        self.stage().await?;
-        self.wait_for_uploads(0).await?;
+        self.upload_chunks(0).await?;
         let buffers = std::mem::take(&mut self.buffers).into_iter();
-        buffers
-            .map(|(destination, Buffer { collection, builder })| {
-                let (rows, staged) =
-                    (builder.finish(), self.stages.get(&destination).map(Upload::get_stage));
-                rows.validate()?;
-                Ok(Write { collection, timestamp: destination.1, rows, staged })
+        let buffered = buffers.map(|((_, timestamp), Buffer { collection, builder })| {
+            let rows = builder.finish();
+            rows.validate().map(|()| Write { collection, timestamp, rows, staged: None })
+        });
+        let staged = self.stages.values().map(|upload| {
+            let (collection, timestamp) = (upload.collection.clone(), upload.last_timestamp);
+            Ok(Write {
+                collection,
+                timestamp,
+                rows: Rows::default(),
+                staged: Some(upload.get_stage()),
             })
-            .collect()
+        });
+        buffered.chain(staged).collect()
     }
 
     pub fn mark_committed(&mut self) {
@@ -224,6 +335,7 @@ impl RowBuffer {
 
 impl Drop for RowBuffer {
     fn drop(&mut self) {
+        self.stages.retain(|_, upload| upload.has_sent_chunk);
         if self.stages.is_empty() {
             return;
         }
@@ -265,15 +377,12 @@ fn build_moved_error(collection: &Collection) -> Error {
 async fn upload_chunk(
     lease: Lease,
     collection: Collection,
-    stage: u64,
     placement: Arc<Placement>,
-    rows: Rows,
-) -> Result<usize> {
-    let (chunk_bytes, deadline) = (rows.byte_count(), lease.client().get_deadline());
-    let mutation = Mutation::Stage { collection: collection.id(), stage, rows };
+    mutation: Mutation,
+) -> Result<()> {
     let mut is_stored = false;
     let store_first_chunk = async {
-        let backoff = Backoff::default();
+        let (backoff, deadline) = (Backoff::default(), lease.client().get_deadline());
         loop {
             let partition = collection.partition();
             *placement.partition.lock() = partition;
@@ -293,7 +402,7 @@ async fn upload_chunk(
         result = lease.mutate_partition(partition, mutation, deadline).await.map(drop);
     }
     match result {
-        Ok(()) => Ok(chunk_bytes),
+        Ok(()) => Ok(()),
         Err(Failure::Refused(Refusal::Moved { .. })) => {
             let (tried, deadline) = ([(&collection, partition)], lease.client().get_deadline());
             let exists = lease.client().relocate_collections(&tried, deadline).await?[0];

@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use crate::backoff::{Backoff, retry_transient};
 use crate::collection::require_all;
 use crate::retry::Effect;
-use crate::staging::RowBuffer;
+use crate::staging::{RowBuffer, TIMESTAMP_OVERHEAD_BYTES};
 use crate::transport::{Call, Failure, extract_response};
 use crate::{Client, Collection, Lease};
 
@@ -52,6 +52,7 @@ pub struct WriteHandle {
     source: Collection,
     generation: u64,
     upper: AtomicU64,
+    is_derived: bool,
 }
 
 impl Lease {
@@ -124,6 +125,7 @@ impl Lease {
                 source: source.clone(),
                 generation,
                 upper: upper.0.into(),
+                is_derived: false,
             };
         Ok(sources.iter().zip(writers).map(build_handle).collect())
     }
@@ -186,6 +188,14 @@ impl WriteHandle {
         Timestamp(self.upper.load(Ordering::Relaxed))
     }
 
+    /// Declares that the source is computed from collections that its writer holds, as a view is.
+    /// Its appends then pass a storage quota as retractions do, because they let those be compacted.
+    /// If the source was created hidden, the writer may also leave gaps under holds.
+    #[must_use]
+    pub fn mark_derived(self) -> Self {
+        Self { is_derived: true, ..self }
+    }
+
     /// If the upper is `expected_upper`, adds `updates` and sets the upper to `new_upper`,
     /// atomically. Each timestamp must be in `expected_upper..new_upper`. Large updates are staged.
     pub async fn compare_and_append(
@@ -194,8 +204,8 @@ impl WriteHandle {
         new_upper: Timestamp,
         updates: Vec<(Timestamp, Rows)>,
     ) -> Result<(), AppendError> {
-        if updates.iter().map(|(_, rows)| rows.byte_count()).sum::<usize>() <= MAX_REQUEST_ROW_BYTES
-        {
+        let sizes = updates.iter().map(|(_, rows)| rows.byte_count() + TIMESTAMP_OVERHEAD_BYTES);
+        if sizes.sum::<usize>() <= MAX_REQUEST_ROW_BYTES {
             return self
                 .send_append(Append { expected_upper, new_upper, updates, ..Append::default() })
                 .await;
@@ -213,12 +223,19 @@ impl WriteHandle {
 
     /// Starts an append that is built row by row.
     pub fn begin_append(&self) -> AppendBatch<'_> {
-        AppendBatch { handle: self, rows: RowBuffer::new(self.lease.clone()), readable_from: None }
+        let mut rows = RowBuffer::new(self.lease.clone());
+        rows.is_derived = self.is_derived;
+        AppendBatch { handle: self, rows, readable_from: None }
     }
 
     async fn send_append(&self, append: Append) -> Result<(), AppendError> {
         let new_upper = append.new_upper;
-        let append = Append { collection: self.source.id(), generation: self.generation, ..append };
+        let append = Append {
+            collection: self.source.id(),
+            generation: self.generation,
+            is_derived: self.is_derived,
+            ..append
+        };
         let deadline = self.lease.client().get_deadline();
         let (upper, result) = match self
             .lease
@@ -275,7 +292,10 @@ impl AppendBatch<'_> {
                 append.updates.push((write.timestamp, write.rows));
             }
         }
-        self.handle.send_append(append).await?;
+        while let Err(error) = self.handle.send_append(append.clone()).await {
+            let AppendError::Other(error) = error else { return Err(error) };
+            self.rows.wait_to_retry(error).await?;
+        }
         self.rows.mark_committed();
         Ok(())
     }

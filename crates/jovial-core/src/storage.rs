@@ -41,13 +41,15 @@ pub enum StorageCommand {
     },
     Stage {
         stage: StageId,
+        timestamp: Timestamp,
         rows: Rows,
     },
-    /// Makes all rows of `stage` updates of `collection`, without rewriting them.
+    /// Makes all rows of `stage` updates of `collection`, without rewriting them. They keep their
+    /// timestamps, unless `timestamp` is given. Then they must have been staged at `Timestamp::MIN`.
     CommitStage {
         stage: StageId,
         collection: CollectionId,
-        timestamp: Timestamp,
+        timestamp: Option<Timestamp>,
     },
     DropStage {
         stage: StageId,

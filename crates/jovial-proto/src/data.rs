@@ -134,11 +134,19 @@ pub enum Mutation {
     /// Like `DowngradeHolds`, and fenced in the same way, but only the leader keeps `sinces`. A change
     /// of leader or a move may undo it, which delays compaction, so send `DowngradeHolds` in the end.
     DowngradeHoldsUnlogged { hold: u64, sinces: CollectionTimes },
-    /// Sets the metadata and its version on a hidden collection. Returns `Done`.
+    /// Sets the metadata and its version on a hidden collection. Needs an operator. Returns `Done`.
     RestoreMetadata { collection: CollectionId, version: u64, metadata: Bytes },
     /// For `duration`, keeps the partition's dropped collections and grants holds on them, so that
     /// a backup can hold those that it learns of too late. Needs an operator. Returns `Done`.
     DeferDeletions { duration: Duration },
+    /// Like `Stage`, for updates of a source, which keep their timestamps. `is_derived` is as in
+    /// [`Append`]. Returns `Done`.
+    StageUpdates {
+        collection: CollectionId,
+        stage: u64,
+        updates: Vec<(Timestamp, Rows)>,
+        is_derived: bool,
+    },
 }
 
 impl Mutation {
@@ -162,10 +170,14 @@ pub struct Append {
     pub expected_upper: Timestamp,
     pub new_upper: Timestamp,
     pub updates: Vec<(Timestamp, Rows)>,
+    /// The timestamp of a stage from `StageUpdates` is the highest that it has.
     pub staged_updates: Vec<(Timestamp, StagedRows)>,
     /// Marks `expected_upper..readable_from` as never computed: reads at those times, and reads of
     /// updates across them, are refused as `compacted`. Must be at most `new_upper`.
     pub readable_from: Option<Timestamp>,
+    /// The source is computed from other collections, as a view is.
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    pub is_derived: bool,
 }
 
 /// The result of an accepted attempt.

@@ -18,7 +18,7 @@ const ARCHIVE_LOSS_INTERVAL: u64 = 23;
 pub struct GroupData {
     pub writes: BTreeMap<CollectionId, Rc<Vec<(Timestamp, Rows)>>>,
     sinces: BTreeMap<CollectionId, Timestamp>,
-    stages: BTreeMap<StageId, Vec<Rows>>,
+    stages: BTreeMap<StageId, Vec<(Timestamp, Rows)>>,
     pub is_corrupt: bool,
 }
 
@@ -89,12 +89,12 @@ impl Engine {
             StorageCommand::Write { collection, timestamp, rows } => {
                 write_rows(data, collection, timestamp, rows)
             }
-            StorageCommand::Stage { stage, rows } => {
-                data.stages.entry(stage).or_default().push(rows)
+            StorageCommand::Stage { stage, timestamp, rows } => {
+                data.stages.entry(stage).or_default().push((timestamp, rows))
             }
             StorageCommand::CommitStage { stage, collection, timestamp } => {
-                for rows in data.stages.remove(&stage).unwrap_or_default() {
-                    write_rows(data, collection, timestamp, rows);
+                for (own_timestamp, rows) in data.stages.remove(&stage).unwrap_or_default() {
+                    write_rows(data, collection, timestamp.unwrap_or(own_timestamp), rows);
                 }
             }
             StorageCommand::DropStage { stage } => drop(data.stages.remove(&stage)),

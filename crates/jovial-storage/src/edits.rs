@@ -6,7 +6,7 @@ use jovial_core::storage::StageId;
 use jovial_types::{CollectionId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-/// What rows are stored under. Staged rows are stored at `Timestamp::MIN`.
+/// What rows are stored under.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Owner {
     Collection(CollectionId),
@@ -24,6 +24,13 @@ impl From<Owner> for Alias {
     fn from(owner: Owner) -> Self {
         Self { owner, timestamp: None }
     }
+}
+
+/// The commit timestamp of a stage whose rows keep their own. No update can have it.
+const OWN_TIMESTAMPS: Timestamp = Timestamp::MAX;
+
+fn decode_commit_timestamp(timestamp: Timestamp) -> Option<Timestamp> {
+    (timestamp != OWN_TIMESTAMPS).then_some(timestamp)
 }
 
 /// The net effect of a sequence of commands on the data that preceded them.
@@ -58,8 +65,14 @@ impl Edits {
         }
     }
 
-    pub fn commit_stage(&mut self, stage: StageId, collection: CollectionId, timestamp: Timestamp) {
+    pub fn commit_stage(
+        &mut self,
+        stage: StageId,
+        collection: CollectionId,
+        timestamp: Option<Timestamp>,
+    ) {
         if self.cleared.insert(Owner::Stage(stage)) {
+            let timestamp = timestamp.unwrap_or(OWN_TIMESTAMPS);
             self.committed.entry(collection).or_default().push((stage, timestamp));
         }
     }
@@ -89,9 +102,11 @@ impl Edits {
         self.cleared.contains(&owner)
     }
 
-    pub fn list_commits(&self) -> impl Iterator<Item = (CollectionId, StageId, Timestamp)> {
+    pub fn list_commits(&self) -> impl Iterator<Item = (CollectionId, StageId, Option<Timestamp>)> {
         self.committed.iter().flat_map(|(collection, stages)| {
-            stages.iter().map(|(stage, timestamp)| (*collection, *stage, *timestamp))
+            stages.iter().map(|(stage, timestamp)| {
+                (*collection, *stage, decode_commit_timestamp(*timestamp))
+            })
         })
     }
 
@@ -103,7 +118,7 @@ impl Edits {
         };
         let stages = stages.into_iter().flatten().map(|(stage, timestamp)| Alias {
             owner: Owner::Stage(*stage),
-            timestamp: Some(*timestamp),
+            timestamp: decode_commit_timestamp(*timestamp),
         });
         (!self.is_cleared(alias.owner)).then_some(alias).into_iter().chain(stages)
     }

@@ -189,8 +189,8 @@ impl Engine {
             StorageCommand::Write { collection, timestamp, rows } => {
                 state.write(Owner::Collection(collection), timestamp, &rows);
             }
-            StorageCommand::Stage { stage, rows } => {
-                state.write(Owner::Stage(stage), Timestamp::MIN, &rows);
+            StorageCommand::Stage { stage, timestamp, rows } => {
+                state.write(Owner::Stage(stage), timestamp, &rows);
             }
             StorageCommand::CommitStage { stage, collection, timestamp } => {
                 state.active.commit_stage(stage, collection, timestamp);

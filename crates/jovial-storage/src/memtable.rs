@@ -108,11 +108,18 @@ impl Memtable {
         self.edits.drop_owner(owner);
     }
 
-    pub fn commit_stage(&mut self, stage: StageId, collection: CollectionId, timestamp: Timestamp) {
+    pub fn commit_stage(
+        &mut self,
+        stage: StageId,
+        collection: CollectionId,
+        timestamp: Option<Timestamp>,
+    ) {
         if let Some(staged) = self.remove_owner(Owner::Stage(stage)) {
             let segments = self.owners.entry(Owner::Collection(collection)).or_default();
             for mut segment in staged.sealed.into_iter().chain([staged.tail]) {
-                Arc::make_mut(&mut segment).set_timestamp(timestamp);
+                if let Some(timestamp) = timestamp {
+                    Arc::make_mut(&mut segment).set_timestamp(timestamp);
+                }
                 segments.sealed.push(segment);
             }
             self.byte_count -= segments.byte_count;

@@ -21,7 +21,7 @@ enum Storage {
 #[derive(Clone)]
 pub(crate) struct Source {
     storage: Storage,
-    /// The commit timestamp, if the rows are stored under a stage.
+    /// The commit timestamp, if the rows are stored under a stage without their own.
     timestamp: Option<Timestamp>,
 }
 

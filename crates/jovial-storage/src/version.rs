@@ -54,7 +54,9 @@ impl Batch {
         let unedited = self.file.runs.iter().filter(|run| !self.edits.is_cleared(run.owner));
         let committed = self.edits.list_commits().flat_map(|(collection, stage, timestamp)| {
             let runs = &self.file.runs[self.file.find_runs(Owner::Stage(stage))];
-            runs.iter().map(move |run| (Owner::Collection(collection), timestamp, run))
+            runs.iter().map(move |run| {
+                (Owner::Collection(collection), timestamp.unwrap_or(run.bounds.max), run)
+            })
         });
         unedited.map(|run| (run.owner, run.bounds.max, run)).chain(committed)
     }

@@ -30,7 +30,7 @@ pub const MAX_TENANT_HOLDS: usize = 2 << 20;
 pub const MAX_PARTITION_HOLDS: usize = 4 << 20;
 /// The most outcomes of attempts that one partition keeps for a lease.
 pub const MAX_LEASE_OUTCOMES: usize = 1 << 20;
-/// The most uncommitted stages of a lease in one partition.
+/// The most uncommitted stages of a lease on one tenant's collections in one partition.
 pub const MAX_LEASE_STAGES: usize = 16_384;
 
 /// The longest time for which one request keeps a partition's dropped collections.

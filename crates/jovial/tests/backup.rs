@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use common::{TIMEOUT, TestCluster, create_command, run_command, wait_for, wait_until};
 use jovial_backup::{Backup, SavedCollection, create_backup, import_file};
+use jovial_client::limits::{MAX_METADATA_BYTES, MAX_TENANT_METADATA_BYTES};
 use jovial_client::{
     Client, ClientConfig, CollectionSpec, Error, ErrorKind, Lease, LeaseOptions, ListenOptions,
     ListenStart, OwnerKind, QueryOptions, ReadTarget, ReadTime, Row, Rows, Timestamp,
@@ -852,4 +853,28 @@ fn define_a_view_in_a_repeat_after_its_tenant_has_committed() {
     assert_eq!(list_view_names(&new), ["reports/first", "reports/second"]);
     assert_eq!(new.read_keys("reports/notes"), ["new"]);
     new.run_with_input(&restore, "").expect_error("already_exists");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_more_metadata_than_a_tenant_may_set_in_one_partition() {
+    let cluster = TestCluster::start(1);
+    let lease = open_lease(cluster.addresses()).await;
+    let table_count = MAX_TENANT_METADATA_BYTES / MAX_METADATA_BYTES + 1;
+    let specs = Vec::from_iter((0..table_count).map(|it| CollectionSpec::table(format!("a/{it}"))));
+    let tables = lease.client().create_hidden_collections(&specs).await.unwrap();
+    let restore = |table| lease.restore_metadata(table, 1, vec![0; MAX_METADATA_BYTES]);
+    futures::future::try_join_all(tables.iter().map(restore)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_other_writers_out_of_a_source_until_it_is_published() {
+    let cluster = TestCluster::start(1);
+    let lease = open_lease(cluster.addresses()).await;
+    let specs = [CollectionSpec::source("acme/events")];
+    let sources = lease.client().create_hidden_collections(&specs).await.unwrap();
+    lease.open_writer(&sources[0]).await.unwrap();
+    let other = open_lease(cluster.addresses()).await;
+    other.with_timeout(Duration::from_secs(1)).open_writer(&sources[0]).await.unwrap_err();
+    lease.client().publish_collections(&sources).await.unwrap();
+    other.open_writer(&sources[0]).await.unwrap();
 }

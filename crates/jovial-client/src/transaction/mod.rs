@@ -174,10 +174,15 @@ impl Transaction {
         if let Some((target, timestamp)) = self.preconditions.iter().max_by_key(|(_, time)| *time) {
             client.check_reachable([&target.collection], *timestamp).await?;
         }
-        let result = self.commit_writes(&writes, client.get_deadline(), policy).await;
-        let timestamp = result.map_err(|error| {
-            client.shared.names.interpret_error(error, self.list_collections(&writes))
-        })?;
+        let timestamp = loop {
+            let error = match self.commit_writes(&writes, client.get_deadline(), policy).await {
+                Ok(timestamp) => break timestamp,
+                Err(error) => {
+                    client.shared.names.interpret_error(error, self.list_collections(&writes))
+                }
+            };
+            Box::pin(self.rows.wait_to_retry(error)).await?;
+        };
         self.rows.mark_committed();
         for write in &writes {
             client.shared.recent_commits.record_commit(write.collection.id(), timestamp);

@@ -56,7 +56,8 @@ pub(super) fn needs_floor(request: &DataRequest) -> bool {
 }
 
 fn adds_rows(mutation: &Mutation) -> bool {
-    matches!(mutation, Mutation::Stage { .. } | Mutation::Append(_)) && !mutation.is_deferrable()
+    matches!(mutation, Mutation::Stage { .. } | Mutation::StageUpdates { .. } | Mutation::Append(_))
+        && !mutation.is_deferrable()
 }
 
 impl DataPlane {

@@ -87,8 +87,20 @@ fn validate_transaction(parts: &[TransactionPart]) -> Result<()> {
         check_distinct::<GroupId>("partition", parts.iter().map(|part| part.partition))?;
     }
     let sum_over_parts = |count: fn(&TransactionPart) -> usize| parts.iter().map(count).sum();
-    let write_count = sum_over_parts(|part| part.writes.len() + part.staged_writes.len());
-    check_limit("collection_count", write_count, MAX_TRANSACTION_COLLECTIONS)?;
+    check_limit(
+        "collection_count",
+        sum_over_parts(|part| part.writes.len()),
+        MAX_TRANSACTION_COLLECTIONS,
+    )?;
+    let stage_count = sum_over_parts(|part| part.staged_writes.len());
+    check_limit("stage_count", stage_count, MAX_TRANSACTION_COLLECTIONS)?;
+    if stage_count > 0 {
+        // A table may have both staged rows and rows in the request.
+        let written = parts.iter().flat_map(|part| &part.writes).map(|(table, _)| table);
+        let staged = parts.iter().flat_map(|part| &part.staged_writes).map(|(table, _)| table);
+        let table_count = BTreeSet::from_iter(written.chain(staged)).len();
+        check_limit("collection_count", table_count, MAX_TRANSACTION_COLLECTIONS)?;
+    }
     let version_count = sum_over_parts(|part| part.metadata_versions.len());
     check_limit("metadata_version_count", version_count, MAX_TRANSACTION_COLLECTIONS)?;
     let precondition_count = sum_over_parts(|part| part.preconditions.len());
@@ -117,6 +129,9 @@ fn validate_mutation(mutation: &Mutation) -> Result<()> {
             check_limit("metadata_bytes", metadata.len(), MAX_METADATA_BYTES)
         }
         Mutation::Stage { rows, .. } => validate_rows([rows].into_iter()),
+        Mutation::StageUpdates { updates, .. } => {
+            validate_rows(updates.iter().map(|(_, rows)| rows))
+        }
         Mutation::AcquireHolds { sinces, .. }
         | Mutation::DowngradeHolds { sinces, .. }
         | Mutation::DowngradeHoldsUnlogged { sinces, .. } => {

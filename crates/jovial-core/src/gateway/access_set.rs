@@ -2,7 +2,7 @@
 
 use jovial_proto::LeaseToken;
 use jovial_proto::data::{DataRequest, Mutation, TransactionPart};
-use jovial_types::{CollectionId, Rows};
+use jovial_types::{CollectionId, Rows, Timestamp};
 
 use super::authorization::Access;
 
@@ -13,8 +13,52 @@ pub struct Touch<'a> {
     pub access: Access,
     /// The size of the rows that the request adds to the collection.
     pub row_bytes: usize,
-    /// These rows, if a transaction writes them.
-    pub table_rows: Option<&'a Rows>,
+    pub rows: WrittenRows<'a>,
+}
+
+#[derive(Clone, Copy)]
+pub enum WrittenRows<'a> {
+    None,
+    Table(&'a Rows),
+    Source { updates: &'a [(Timestamp, Rows)], is_derived: bool },
+}
+
+impl WrittenRows<'_> {
+    /// Returns whether a tenant may need these rows to free space. A view adds rows to retract
+    /// others, and keeps its inputs from being compacted until it has.
+    pub fn can_free_space(self) -> bool {
+        let is_retraction = |rows: &Rows| rows.iter().all(|row| row.diff < 0);
+        match self {
+            Self::None => false,
+            Self::Table(rows) => is_retraction(rows),
+            Self::Source { updates, is_derived } => {
+                is_derived || updates.iter().all(|(_, rows)| is_retraction(rows))
+            }
+        }
+    }
+}
+
+impl<'a> Touch<'a> {
+    fn new(collection: CollectionId, access: Access, row_bytes: usize) -> Self {
+        Self { collection, access, row_bytes, rows: WrittenRows::None }
+    }
+
+    fn from_rows(collection: CollectionId, rows: &'a Rows) -> Self {
+        let touch = Self::new(collection, Access::Write, rows.byte_count());
+        Self { rows: WrittenRows::Table(rows), ..touch }
+    }
+
+    fn from_updates(
+        source: CollectionId,
+        updates: &'a [(Timestamp, Rows)],
+        is_derived: bool,
+    ) -> Self {
+        let row_bytes = updates.iter().map(|(_, rows)| rows.byte_count()).sum();
+        Self {
+            rows: WrittenRows::Source { updates, is_derived },
+            ..Self::new(source, Access::Write, row_bytes)
+        }
+    }
 }
 
 /// Calls `visit` for each use of a collection in `part`, and stops at its first error.
@@ -22,14 +66,11 @@ pub fn try_visit_part<'a, E>(
     part: &'a TransactionPart,
     visit: &mut impl FnMut(Touch<'a>) -> Result<(), E>,
 ) -> Result<(), E> {
-    let mut touch = |collection, access, table_rows: Option<&'a Rows>| {
-        let row_bytes = table_rows.map_or(0, Rows::byte_count);
-        visit(Touch { collection, access, row_bytes, table_rows })
-    };
-    part.writes.iter().try_for_each(|(id, rows)| touch(*id, Access::Write, Some(rows)))?;
-    part.staged_writes.iter().try_for_each(|(id, _)| touch(*id, Access::Write, None))?;
-    part.preconditions.iter().try_for_each(|guard| touch(guard.collection, Access::Read, None))?;
-    part.metadata_versions.iter().try_for_each(|(id, _)| touch(*id, Access::Read, None))
+    part.writes.iter().try_for_each(|(id, rows)| visit(Touch::from_rows(*id, rows)))?;
+    let mut touch = |collection, access| visit(Touch::new(collection, access, 0));
+    part.staged_writes.iter().try_for_each(|(id, _)| touch(*id, Access::Write))?;
+    part.preconditions.iter().try_for_each(|guard| touch(guard.collection, Access::Read))?;
+    part.metadata_versions.iter().try_for_each(|(id, _)| touch(*id, Access::Read))
 }
 
 pub struct AccessSet<'a>(pub &'a DataRequest);
@@ -52,9 +93,8 @@ impl<'a> AccessSet<'a> {
 
     /// Calls `visit` for each use of a collection, and stops at its first error.
     pub fn try_visit<E>(&self, mut visit: impl FnMut(Touch<'a>) -> Result<(), E>) -> Result<(), E> {
-        let mut touch = |collection, access, row_bytes| {
-            visit(Touch { collection, access, row_bytes, table_rows: None })
-        };
+        let mut touch =
+            |collection, access, row_bytes| visit(Touch::new(collection, access, row_bytes));
         match self.0 {
             DataRequest::GetTimestamp | DataRequest::ResolveNames(_) => Ok(()),
             DataRequest::Commit { parts, .. } => {
@@ -77,9 +117,13 @@ impl<'a> AccessSet<'a> {
                 Mutation::OpenWriters(sources) => {
                     sources.iter().try_for_each(|(id, _)| touch(*id, Access::Write, 0))
                 }
-                Mutation::Append(append) => {
-                    let row_bytes = append.updates.iter().map(|(_, rows)| rows.byte_count()).sum();
-                    touch(append.collection, Access::Write, row_bytes)
+                Mutation::Append(append) => visit(Touch::from_updates(
+                    append.collection,
+                    &append.updates,
+                    append.is_derived,
+                )),
+                Mutation::StageUpdates { collection, updates, is_derived, .. } => {
+                    visit(Touch::from_updates(*collection, updates, *is_derived))
                 }
                 Mutation::AcquireHolds { sinces, .. } => {
                     sinces.iter().try_for_each(|(id, _)| touch(*id, Access::Read, 0))
@@ -89,7 +133,7 @@ impl<'a> AccessSet<'a> {
                     touch(*collection, Access::Write, metadata.len())
                 }
                 Mutation::Stage { collection, rows, .. } => {
-                    touch(*collection, Access::Write, rows.byte_count())
+                    visit(Touch::from_rows(*collection, rows))
                 }
                 // These change only what the lease already has.
                 Mutation::DowngradeHolds { .. }

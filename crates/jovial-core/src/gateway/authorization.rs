@@ -155,6 +155,9 @@ pub fn authorize_data(
     if let DataRequest::Mutate { mutation: Mutation::DeferDeletions { .. }, .. } = access_set.0 {
         return require(false, principal, || "defer the deletion of collections".into());
     }
+    if let DataRequest::Mutate { mutation: Mutation::RestoreMetadata { .. }, .. } = access_set.0 {
+        return require(false, principal, || "restore metadata".into());
+    }
     if let DataRequest::ListHolds { collections, .. } = access_set.0 {
         let is_allowed = can_read_all(&principal.role) || !collections.is_empty();
         require(is_allowed, principal, || "list the holds of all tenants".into())?;

@@ -91,9 +91,10 @@ pub fn get_data_charge(
             // The leader of each part charges for its writes.
             _ => charge_tenant(Class::for_parts(parts), parts.len()),
         },
-        DataRequest::Mutate { mutation: Mutation::Append(_) | Mutation::Stage { .. }, .. } => {
-            charge_tenant(Class::Writes, 1 + byte_cost)
-        }
+        DataRequest::Mutate {
+            mutation: Mutation::Append(_) | Mutation::Stage { .. } | Mutation::StageUpdates { .. },
+            ..
+        } => charge_tenant(Class::Writes, 1 + byte_cost),
         // A listen's long poll costs nothing while it waits.
         DataRequest::Read(read) if read.query.updates_after.is_some() => None,
         DataRequest::Read(read) => {

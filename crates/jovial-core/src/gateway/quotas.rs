@@ -1,7 +1,8 @@
 //! Tenants' quotas, which each leader enforces on the rows that it takes.
 //!
-//! A tenant over its storage quota may still retract rows and settle idempotency keys. A retraction
-//! of an absent row is a new row, so both draw on an allowance that follows what the tenant stores.
+//! A tenant over its storage quota may still retract rows, settle idempotency keys and maintain its
+//! views. A retraction of an absent row is a new row, and any writer may claim to maintain a view, so
+//! all of these draw on an allowance that follows what the tenant stores.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -102,7 +103,7 @@ impl Quotas {
             if let Some(limit) = tenant.quota.storage_bytes.filter(|_| tenant.is_over_storage_quota)
             {
                 let is_exempt = collection.name.ends_with(IDEMPOTENCY_TABLE_SUFFIX)
-                    || touch.table_rows.is_some_and(|rows| rows.iter().all(|row| row.diff < 0));
+                    || touch.rows.can_free_space();
                 let allowance_bytes = usage.allowance_bytes.unwrap_or_else(|| {
                     let own = tenant_bytes.values().flatten().filter(|(id, _)| *id == tenant.id);
                     MIN_ALLOWANCE_BYTES + 2 * own.map(|(_, byte_count)| byte_count).sum::<u64>()

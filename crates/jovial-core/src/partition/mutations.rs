@@ -5,6 +5,7 @@ use jovial_proto::{CollectionTimes, Refusal};
 use jovial_types::{CollectionId, CollectionKind, ErrorKind, LeaseId, Timestamp};
 
 use super::holds::{Durability, HoldSetId};
+use super::stages::Chunk;
 use super::{Applied, Collection, Effect, Partition, Rules, TransactionId, refuse};
 use crate::storage::StageId;
 
@@ -135,18 +136,12 @@ impl Partition {
                     self.deletions_deferred_until.max(stamp + *duration);
             }
             Mutation::Stage { collection, stage, rows } => {
-                self.get_live(*collection)?;
                 let stage = StageId { lease, stage: *stage };
-                if self.is_stage_claimed(stage) {
-                    return Err(refuse(
-                        ErrorKind::Invalid,
-                        format!("stage {} is being committed", stage.stage),
-                    ));
-                }
-                if self.is_draining_stages(*collection) && !self.stages.contains(stage) {
-                    return Err(Refusal::Moved { collection: *collection });
-                }
-                self.stages.add_chunk(stage, *collection, rows, stamp, effects)?;
+                self.stage_chunk(stage, *collection, Chunk::Rows(rows), stamp, effects)?;
+            }
+            Mutation::StageUpdates { collection, stage, updates, .. } => {
+                let stage = StageId { lease, stage: *stage };
+                self.stage_chunk(stage, *collection, Chunk::Updates(updates), stamp, effects)?;
             }
             Mutation::DropStage { stage } => {
                 self.drop_stage(StageId { lease, stage: *stage }, effects);
@@ -225,8 +220,10 @@ impl Partition {
         if state.source_upper != append.expected_upper {
             return Err(Refusal::UpperMismatch { current_upper: state.source_upper });
         }
-        for (_, staged) in &append.staged_updates {
+        for (timestamp, staged) in &append.staged_updates {
             self.stages.check_complete(lease, source, *staged)?;
+            let stage = StageId { lease, stage: staged.stage };
+            self.stages.check_bounds(stage, append.expected_upper, *timestamp)?;
         }
         let gap_end = append.readable_from.filter(|from| *from > append.expected_upper);
         let is_current = self.rules >= Rules::Version2;

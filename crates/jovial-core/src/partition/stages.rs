@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use jovial_proto::Refusal;
 use jovial_proto::data::StagedRows;
 use jovial_types::limits::MAX_STAGED_BYTES;
-use jovial_types::{CollectionId, ErrorKind, LeaseId, Rows, Timestamp};
+use jovial_types::{CollectionId, CollectionKind, ErrorKind, LeaseId, Rows, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{Effect, Partition, Rules, refuse};
@@ -18,6 +18,17 @@ struct Stage {
     byte_count: u64,
     /// The stamp of the latest chunk.
     changed_at: Timestamp,
+    /// The lowest and the highest timestamp, if the rows have their own.
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    bounds: Option<(Timestamp, Timestamp)>,
+}
+
+/// The rows of one request to stage.
+#[derive(Clone, Copy)]
+pub(super) enum Chunk<'a> {
+    /// They get the timestamp of the commit.
+    Rows(&'a Rows),
+    Updates(&'a [(Timestamp, Rows)]),
 }
 
 /// The stages that no transaction has claimed. A yes vote takes its stages out of this table, so
@@ -28,11 +39,11 @@ pub struct StageTable {
 }
 
 impl StageTable {
-    pub fn add_chunk(
+    fn add_chunk(
         &mut self,
         id: StageId,
         collection: CollectionId,
-        rows: &Rows,
+        chunk: Chunk<'_>,
         stamp: Timestamp,
         effects: &mut Vec<Effect>,
     ) -> Result<(), Refusal> {
@@ -41,6 +52,7 @@ impl StageTable {
             chunk_count: 0,
             byte_count: 0,
             changed_at: stamp,
+            bounds: None,
         });
         if stage.collection != collection {
             let message = format!(
@@ -49,7 +61,16 @@ impl StageTable {
             );
             return Err(refuse(ErrorKind::Invalid, message));
         }
-        let staged_bytes = stage.byte_count + rows.byte_count() as u64;
+        let (updates, has_timestamps) = match chunk {
+            Chunk::Rows(rows) => (&[(Timestamp::MIN, rows.clone())][..], false),
+            Chunk::Updates(updates) => (updates, true),
+        };
+        if stage.chunk_count > 0 && stage.bounds.is_some() != has_timestamps {
+            let message = format!("stage {} mixes rows with and without timestamps", id.stage);
+            return Err(refuse(ErrorKind::Invalid, message));
+        }
+        let chunk_bytes: usize = updates.iter().map(|(_, rows)| rows.byte_count()).sum();
+        let staged_bytes = stage.byte_count + chunk_bytes as u64;
         if staged_bytes > MAX_STAGED_BYTES {
             let message = format!(
                 "write is too large: staged_bytes={staged_bytes}, limit={MAX_STAGED_BYTES}"
@@ -58,7 +79,34 @@ impl StageTable {
         }
         (stage.byte_count, stage.changed_at) = (staged_bytes, stamp);
         stage.chunk_count += 1;
-        effects.push(Effect::Storage(StorageCommand::Stage { stage: id, rows: rows.clone() }));
+        for (timestamp, rows) in updates.iter().cloned() {
+            if has_timestamps {
+                let (first, last) = stage.bounds.unwrap_or((timestamp, timestamp));
+                stage.bounds = Some((first.min(timestamp), last.max(timestamp)));
+            }
+            effects.push(Effect::Storage(StorageCommand::Stage { stage: id, timestamp, rows }));
+        }
+        Ok(())
+    }
+
+    fn get_bounds(&self, id: StageId) -> Option<(Timestamp, Timestamp)> {
+        self.stages.get(&id)?.bounds
+    }
+
+    /// Refuses a stage whose own timestamps are not from `first` on, up to exactly `last`.
+    pub fn check_bounds(
+        &self,
+        id: StageId,
+        first: Timestamp,
+        last: Timestamp,
+    ) -> Result<(), Refusal> {
+        let Some((lowest, highest)) = self.get_bounds(id) else { return Ok(()) };
+        if lowest < first || highest != last {
+            let message = format!(
+                "a staged timestamp is outside the append: lowest={lowest}, highest={highest}, expected_upper={first}, expected_highest={last}"
+            );
+            return Err(refuse(ErrorKind::Invalid, message));
+        }
         Ok(())
     }
 
@@ -105,6 +153,7 @@ impl StageTable {
             chunk_count: staged.chunk_count,
             byte_count: MAX_STAGED_BYTES,
             changed_at,
+            bounds: None,
         };
         self.stages.insert(StageId { lease, stage: staged.stage }, stage);
     }
@@ -126,8 +175,13 @@ impl StageTable {
             .any(|stage| stage.collection == collection && stage.changed_at >= timestamp)
     }
 
+    fn iter_collections(&self, lease: LeaseId) -> impl Iterator<Item = CollectionId> {
+        let ids = StageId { lease, stage: 0 }..=StageId { lease, stage: u64::MAX };
+        self.stages.range(ids).map(|(_, stage)| stage.collection)
+    }
+
     pub fn count_stages(&self, lease: LeaseId) -> usize {
-        self.stages.range(StageId { lease, stage: 0 }..=StageId { lease, stage: u64::MAX }).count()
+        self.iter_collections(lease).count()
     }
 
     pub fn iter_owners(&self) -> impl Iterator<Item = LeaseId> {
@@ -136,6 +190,37 @@ impl StageTable {
 }
 
 impl Partition {
+    pub fn has_stage(&self, stage: StageId) -> bool {
+        self.stages.contains(stage)
+    }
+
+    /// Iterates over the collection of each unclaimed stage of `lease`.
+    pub fn iter_staged_collections(&self, lease: LeaseId) -> impl Iterator<Item = CollectionId> {
+        self.stages.iter_collections(lease)
+    }
+
+    pub(super) fn stage_chunk(
+        &mut self,
+        stage: StageId,
+        collection: CollectionId,
+        chunk: Chunk<'_>,
+        stamp: Timestamp,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), Refusal> {
+        match chunk {
+            Chunk::Rows(_) => self.get_live(collection)?,
+            Chunk::Updates(_) => self.get_writable(collection, CollectionKind::Source)?,
+        };
+        if self.is_stage_claimed(stage) {
+            let message = format!("stage {} is being committed", stage.stage);
+            return Err(refuse(ErrorKind::Invalid, message));
+        }
+        if self.is_draining_stages(collection) && !self.stages.contains(stage) {
+            return Err(Refusal::Moved { collection });
+        }
+        self.stages.add_chunk(stage, collection, chunk, stamp, effects)
+    }
+
     pub(super) fn drop_stage(&mut self, stage: StageId, effects: &mut Vec<Effect>) {
         self.stages.drop_stages(effects, |id, _| id == stage);
         if self.rules >= Rules::Version2 && self.is_stage_claimed(stage) {
@@ -166,13 +251,14 @@ impl Partition {
         timestamp: Timestamp,
         effects: &mut Vec<Effect>,
     ) {
+        let commit_timestamp = self.stages.get_bounds(stage).is_none().then_some(timestamp);
         self.stages.claim_stage(stage);
         self.dropped_claims.remove(&stage);
         if let Some(handover) = self.handovers.get_mut(&collection) {
             handover.last_staged_write = handover.last_staged_write.max(timestamp);
         }
         effects.push(Effect::Storage(if self.collections.contains_key(&collection) {
-            StorageCommand::CommitStage { stage, collection, timestamp }
+            StorageCommand::CommitStage { stage, collection, timestamp: commit_timestamp }
         } else {
             StorageCommand::DropStage { stage }
         }));

@@ -39,7 +39,7 @@ impl ViewOutput {
         if !assignments.iter().any(|a| a.view.output.id == source.id() && a.worker == lease.id()) {
             return Err(Error::new(ErrorKind::Fenced, "the view is assigned to another worker"));
         }
-        let writer = lease.open_writer_if(source, generation).await?;
+        let writer = lease.open_writer_if(source, generation).await?.mark_derived();
         Ok(Self { lease: lease.clone(), upper: writer.upper(), writer })
     }
 

@@ -47,13 +47,17 @@ fn create_seed_engine() -> TestEngine {
         let (collection, timestamp) = (CollectionId(collection), Timestamp(timestamp));
         node.execute(StorageCommand::Write { collection, timestamp, rows });
     }
-    node.execute(StorageCommand::Stage { stage, rows: build_rows(b"az", 1) });
+    node.execute(StorageCommand::Stage {
+        stage,
+        timestamp: Timestamp::MIN,
+        rows: build_rows(b"az", 1),
+    });
     node.execute(StorageCommand::AdvanceSinces(vec![(TABLE, Timestamp(5))]));
     node.write_checkpoint(1);
     node.execute(StorageCommand::CommitStage {
         stage,
         collection: TABLE,
-        timestamp: Timestamp(15),
+        timestamp: Some(Timestamp(15)),
     });
     node.write_checkpoint(2);
     node

@@ -12,7 +12,7 @@ pub type ResultRow = (Timestamp, u32, Vec<u8>, Vec<u8>, i64);
 #[derive(Clone, Default)]
 pub struct Model {
     writes: Vec<(CollectionId, Timestamp, Rows)>,
-    stages: BTreeMap<StageId, Vec<Rows>>,
+    stages: BTreeMap<StageId, Vec<(Timestamp, Rows)>>,
     sinces: BTreeMap<CollectionId, Timestamp>,
 }
 
@@ -22,12 +22,16 @@ impl Model {
             StorageCommand::Write { collection, timestamp, rows } => {
                 self.writes.push((collection, timestamp, rows));
             }
-            StorageCommand::Stage { stage, rows } => {
-                self.stages.entry(stage).or_default().push(rows)
+            StorageCommand::Stage { stage, timestamp, rows } => {
+                self.stages.entry(stage).or_default().push((timestamp, rows))
             }
             StorageCommand::CommitStage { stage, collection, timestamp } => {
                 let chunks = self.stages.remove(&stage).unwrap_or_default();
-                self.writes.extend(chunks.into_iter().map(|rows| (collection, timestamp, rows)));
+                self.writes.extend(
+                    chunks
+                        .into_iter()
+                        .map(|(own, rows)| (collection, timestamp.unwrap_or(own), rows)),
+                );
             }
             StorageCommand::DropStage { stage } => drop(self.stages.remove(&stage)),
             StorageCommand::AdvanceSinces(sinces) => {

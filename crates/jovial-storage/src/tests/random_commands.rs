@@ -91,10 +91,19 @@ impl Simulation {
         let collection = self.generate_collection();
         let timestamp = Timestamp(self.random.random_range(0..=MAX_TIMESTAMP));
         let stage = StageId { lease: LeaseId(1), stage: self.random.random_range(0..2) };
+        // The rows of stage 1 keep their own timestamps.
+        let (own_timestamp, commit_timestamp) =
+            if stage.stage == 1 { (timestamp, None) } else { (Timestamp::MIN, Some(timestamp)) };
         match self.random.random_range(0..100) {
             0..70 => StorageCommand::Write { collection, timestamp, rows: self.generate_rows() },
-            70..82 => StorageCommand::Stage { stage, rows: self.generate_rows() },
-            82..87 => StorageCommand::CommitStage { stage, collection, timestamp },
+            70..82 => StorageCommand::Stage {
+                stage,
+                timestamp: own_timestamp,
+                rows: self.generate_rows(),
+            },
+            82..87 => {
+                StorageCommand::CommitStage { stage, collection, timestamp: commit_timestamp }
+            }
             87..89 => StorageCommand::DropStage { stage },
             89..91 => StorageCommand::DropCollection { collection },
             _ => {

@@ -95,10 +95,14 @@ fn commit_flushed_staged_rows_without_rewriting_them() {
     let node = TestEngine::new();
     let stage = StageId { lease: LeaseId(1), stage: 1 };
     let rows = [Row { key: b"key", value: &[0; 10_000], diff: 1 }].into_iter().collect();
-    node.execute(StorageCommand::Stage { stage, rows });
+    node.execute(StorageCommand::Stage { stage, timestamp: Timestamp::MIN, rows });
     node.write_checkpoint(1);
     let flushed_bytes = node.engine.statistics().flushed_bytes;
-    node.execute(StorageCommand::CommitStage { stage, collection: TABLE, timestamp: Timestamp(7) });
+    node.execute(StorageCommand::CommitStage {
+        stage,
+        collection: TABLE,
+        timestamp: Some(Timestamp(7)),
+    });
     node.write_checkpoint(2);
     assert_eq!(node.engine.statistics().flushed_bytes, flushed_bytes);
     assert_eq!((node.count_rows(6), node.count_rows(7)), (0, 1));

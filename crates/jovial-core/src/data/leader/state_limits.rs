@@ -3,19 +3,23 @@
 //! The leader refuses a request before it is logged, so the limits may change between releases. It
 //! counts what it admits, and measures again only when a count reaches its limit.
 
+use std::time::Duration;
+
 use jovial_proto::data::{Attempt, Mutation};
 use jovial_types::limits::{
     MAX_LEASE_OUTCOMES, MAX_LEASE_STAGES, MAX_PARTITION_HOLDS, MAX_PARTITION_METADATA_BYTES,
     MAX_TENANT_HOLDS, MAX_TENANT_METADATA_BYTES,
 };
-use jovial_types::{CollectionId, Error, Result, TenantId};
+use jovial_types::{CollectionId, Error, ErrorKind, Result, TenantId};
 use rustc_hash::FxHashMap;
 
 use crate::catalog::CatalogView;
 use crate::partition::Partition;
+use crate::storage::StageId;
 
 /// A tenant that uses less than this part of its own limit is not refused for what others use.
 const GUARANTEED_SHARE_DIVISOR: usize = 64;
+const STAGE_RETRY_AFTER: Duration = Duration::from_millis(500);
 
 /// The use of one resource, which is at least the true one.
 #[derive(Debug, Default)]
@@ -88,11 +92,40 @@ fn find_tenant(catalog: &CatalogView, collection: CollectionId) -> Option<Tenant
     catalog.get_collection(collection).map(|entry| entry.tenant)
 }
 
-fn check_lease_limit(name: &str, count: usize, limit: usize) -> Result<()> {
-    if count >= limit {
-        return Err(Error::invalid(format!(
-            "the limit of the lease in one partition is reached: {name}={count}, limit={limit}"
-        )));
+/// Counts for each tenant, because a session has one lease for all of them.
+fn admit_stage(
+    partition: &Partition,
+    catalog: &CatalogView,
+    stage: StageId,
+    collection: CollectionId,
+) -> Result<()> {
+    if partition.has_stage(stage) || partition.count_stages(stage.lease) < MAX_LEASE_STAGES {
+        return Ok(());
+    }
+    let tenant = find_tenant(catalog, collection);
+    let staged = partition.iter_staged_collections(stage.lease);
+    let stage_count = staged.filter(|other| find_tenant(catalog, *other) == tenant).count();
+    if stage_count < MAX_LEASE_STAGES {
+        return Ok(());
+    }
+    let message = format!(
+        "the lease has too many unfinished writes of the tenant in one partition: stage_count={stage_count}, limit={MAX_LEASE_STAGES}"
+    );
+    Err(Error::overloaded(message, STAGE_RETRY_AFTER))
+}
+
+/// Keeps the second writer of a hidden source waiting. Its name resolves before the partition has
+/// applied the publication, which marks the times above the first writer's upper as lost.
+fn admit_writer(partition: &Partition, attempt: &Attempt, source: CollectionId) -> Result<()> {
+    let Some(state) = partition.collections().get(&source) else { return Ok(()) };
+    let is_other = |(_, lease)| {
+        (lease, state.writer_sequence) != (attempt.lease_token.lease, attempt.sequence)
+    };
+    if state.is_hidden() && !state.is_dropped() && state.writer.is_some_and(is_other) {
+        return Err(Error::new(
+            ErrorKind::Unavailable,
+            format!("source {source} is not published yet"),
+        ));
     }
     Ok(())
 }
@@ -110,7 +143,13 @@ impl StateLimits {
     }
 
     pub fn check_attempt(partition: &Partition, attempt: &Attempt) -> Result<()> {
-        check_lease_limit("outcome_count", partition.count_outcomes(attempt), MAX_LEASE_OUTCOMES)
+        let count = partition.count_outcomes(attempt);
+        if count >= MAX_LEASE_OUTCOMES {
+            return Err(Error::invalid(format!(
+                "the limit of the lease in one partition is reached: outcome_count={count}, limit={MAX_LEASE_OUTCOMES}"
+            )));
+        }
+        Ok(())
     }
 
     pub fn admit_mutation(
@@ -134,8 +173,12 @@ impl StateLimits {
                 };
                 self.holds.admit(catalog, &limit, sinces.iter().map(|(id, _)| (*id, 1)), measure)
             }
-            Mutation::SetMetadata { collection, metadata, .. }
-            | Mutation::RestoreMetadata { collection, metadata, .. } => {
+            // A backup has no placement, so its metadata may come from several partitions.
+            Mutation::RestoreMetadata { collection, metadata, .. } => {
+                self.metadata.add(catalog, [(*collection, metadata.len())].into_iter());
+                Ok(())
+            }
+            Mutation::SetMetadata { collection, metadata, .. } => {
                 let current = partition.collections().get(collection);
                 let growth =
                     metadata.len().saturating_sub(current.map_or(0, |it| it.metadata.len()));
@@ -149,9 +192,13 @@ impl StateLimits {
                 let amounts = (growth > 0).then_some((*collection, growth)).into_iter();
                 self.metadata.admit(catalog, &limit, amounts, measure)
             }
-            Mutation::Stage { .. } => {
-                let stage_count = partition.count_stages(attempt.lease_token.lease);
-                check_lease_limit("stage_count", stage_count, MAX_LEASE_STAGES)
+            Mutation::Stage { collection, stage, .. }
+            | Mutation::StageUpdates { collection, stage, .. } => {
+                let stage = StageId { lease: attempt.lease_token.lease, stage: *stage };
+                admit_stage(partition, catalog, stage, *collection)
+            }
+            Mutation::OpenWriters(sources) => {
+                sources.iter().try_for_each(|(source, _)| admit_writer(partition, attempt, *source))
             }
             _ => Ok(()),
         }
