@@ -9,7 +9,8 @@ use timely::communication::Allocator;
 use timely::dataflow::ProbeHandle;
 use timely::worker::Worker;
 
-use crate::operator::{Diff, KeyValue, MAX_JOIN_OUTPUT_BYTES, Operator};
+use crate::join::MAX_JOIN_OUTPUT_BYTES;
+use crate::operator::{Diff, KeyValue, Operator};
 use crate::output_counts::OutputCounts;
 
 type OutputBuffer = Vec<((u64, KeyValue), Diff)>;

@@ -20,6 +20,7 @@
 mod dataflow;
 mod decimal;
 mod integer;
+mod join;
 mod operator;
 mod output_counts;
 

@@ -10,6 +10,7 @@ use timely::dataflow::operators::vec::Map;
 
 use crate::decimal::{Decimal, format_decimal, parse_decimal};
 use crate::integer::CheckedInteger;
+use crate::join::join_by_key;
 
 pub(crate) type KeyValue = (Vec<u8>, Vec<u8>);
 pub(crate) type Diff = CheckedInteger;
@@ -17,11 +18,6 @@ pub(crate) type Relation<'scope> = VecCollection<'scope, u64, KeyValue, Diff>;
 
 /// The count of a key's numbers, the number of its distinct other values, and the sum of the numbers.
 type Accumulator = (Diff, Diff, Decimal);
-
-/// The memory that the joins of one dataflow may fill with rows between two advances of its upper.
-pub(crate) const MAX_JOIN_OUTPUT_BYTES: usize = 1 << 30;
-/// The memory of a buffered update, apart from the bytes of its key and value.
-const UPDATE_OVERHEAD_BYTES: usize = 128;
 
 /// What a view computes from its inputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -133,18 +129,5 @@ fn escape_values(input: Relation<'_>) -> Relation<'_> {
             escaped.push(byte);
         }
         (key, escaped)
-    })
-}
-
-fn join_by_key<'scope>(
-    left: Relation<'scope>,
-    right: Relation<'scope>,
-    joined_bytes: Rc<Cell<usize>>,
-) -> Relation<'scope> {
-    left.join_core(right.arrange_by_key(), move |key, left, right| {
-        let row_bytes = UPDATE_OVERHEAD_BYTES + key.len() + left.len() + right.len();
-        joined_bytes.set(joined_bytes.get().saturating_add(row_bytes));
-        (joined_bytes.get() <= MAX_JOIN_OUTPUT_BYTES)
-            .then(|| (key.clone(), [left, &b","[..], right].concat()))
     })
 }

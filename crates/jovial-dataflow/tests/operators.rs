@@ -184,3 +184,16 @@ fn refuse_join_whose_output_exceeds_the_memory_limit() {
     let message = compute_output(Operator::Join, 2, &[&updates.collect::<Vec<_>>()]).unwrap_err();
     assert!(message.contains("too large"), "{message}");
 }
+
+/// Enumerating the pairs would take most of an hour.
+#[test]
+fn refuse_join_of_skewed_key_without_enumerating_its_pairs() {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let values: Vec<_> = (0..1_000_000).map(|index| index.to_string()).collect();
+        let updates = (0..2).flat_map(|input| values.iter().map(move |value| (input, &**value, 1)));
+        sender.send(compute_output(Operator::Join, 2, &[&updates.collect::<Vec<_>>()]))
+    });
+    let message = receiver.recv_timeout(std::time::Duration::from_secs(120)).unwrap().unwrap_err();
+    assert!(message.contains("too large"), "{message}");
+}

@@ -475,7 +475,7 @@ impl Shared {
     }
 
     async fn maintain_connection(self: Arc<Self>) {
-        let mut backoff = None;
+        let (mut backoff, mut refusal) = (None, None);
         loop {
             while self.state.lock().connecting_since.is_none() {
                 self.demand.notified().await;
@@ -486,10 +486,17 @@ impl Shared {
             let relay = self.dialer.relays.get_relay();
             let failure = match self.open_connection().await {
                 Ok(connection) => {
-                    backoff = None;
+                    (backoff, refusal) = (None, None);
                     self.serve_connection(connection, better_relay).await
                 }
                 Err(error) => {
+                    // Calls without a deadline retry in silence, so only this names the cause.
+                    if matches!(error.kind, ErrorKind::Invalid | ErrorKind::Denied)
+                        && self.dialer.cluster_id.get().is_some()
+                        && refusal.replace(error.clone()).as_ref() != Some(&error)
+                    {
+                        tracing::warn!(%error, "a node refuses the connection");
+                    }
                     let mut state = self.state.lock();
                     (state.connecting_since, state.failure) = (None, Some(error.clone()));
                     state.failed_at.get_or_insert_with(Instant::now);
