@@ -14,13 +14,13 @@ use std::slice;
 
 use jovial_client::{
     Client, Collection, CollectionId, CollectionKind, CollectionSpec, Error, ErrorKind, HoldMode,
-    Lease, ReadHold, ReadTarget, ReadTime, Result, Snapshot, Timestamp, Transaction, validate_name,
+    Lease, ReadHold, ReadTarget, ReadTime, Result, Snapshot, Timestamp, Transaction,
 };
 use serde::de::DeserializeOwned;
 
 use crate::definition::{
     DefinitionRecord, decode_records, encode_record, get_assignments_table_spec,
-    get_views_table_spec,
+    get_views_table_spec, validate_cluster_name,
 };
 use crate::{Assignment, CollectionReference, ViewDefinition, Workload};
 
@@ -217,7 +217,7 @@ fn check_depth<'a>(
 }
 
 fn validate_spec(workload: &dyn Workload, spec: &ViewSpec) -> Result<()> {
-    validate_name("cluster", &spec.cluster)?;
+    validate_cluster_name(&spec.cluster)?;
     let input_count = spec.inputs.len();
     if !(1..=MAX_INPUT_COUNT).contains(&input_count) {
         return Err(Error::invalid(format!(

@@ -3,13 +3,16 @@
 use std::time::Duration;
 
 use jovial_client::{
-    Client, Collection, CollectionId, CollectionSpec, Epoch, Error, LeaseId, Result, Row, Timestamp,
+    Client, Collection, CollectionId, CollectionSpec, Epoch, Error, LeaseId, Result, Row,
+    Timestamp, validate_name,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// The tenant of the tables that have view definitions and assignments.
 pub const SYSTEM_TENANT: &str = "system";
+
+const ASSIGNMENTS_PREFIX: &str = "assignments.";
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -89,8 +92,20 @@ pub(crate) fn get_views_table_spec() -> CollectionSpec {
 }
 
 pub(crate) fn get_assignments_table_spec(cluster: &str) -> CollectionSpec {
-    CollectionSpec::table(format!("{SYSTEM_TENANT}/assignments.{cluster}"))
+    CollectionSpec::table(format!("{SYSTEM_TENANT}/{ASSIGNMENTS_PREFIX}{cluster}"))
         .with_retention(SYSTEM_TABLE_RETENTION)
+}
+
+/// Fails with `invalid` unless `cluster` is a name that also fits in that of its table.
+pub(crate) fn validate_cluster_name(cluster: &str) -> Result<()> {
+    validate_name("cluster", cluster)?;
+    validate_name("assignment table", &format!("{ASSIGNMENTS_PREFIX}{cluster}")).map_err(|error| {
+        let name_bytes = cluster.len();
+        Error::invalid(format!(
+            "cluster name is too long: name_bytes={name_bytes}; {}",
+            error.message
+        ))
+    })
 }
 
 #[derive(Serialize, Deserialize)]
@@ -150,6 +165,12 @@ pub(crate) mod tests {
     fn decode_encoded_definition() {
         let definition = create_definition(3, &[1, 2]);
         assert_eq!(decode_record(&encode_record(&definition)), Ok(definition));
+    }
+
+    #[test]
+    fn reject_cluster_name_that_exceeds_its_table_name() {
+        assert_eq!(validate_cluster_name(&"c".repeat(243)), Ok(()));
+        assert!(validate_cluster_name(&"c".repeat(244)).is_err());
     }
 
     #[test]

@@ -126,3 +126,28 @@ fn refuse_empty_settings() {
         assert!(message.contains(&format!("{key} is empty")), "{message}");
     }
 }
+
+#[test]
+fn warn_when_another_cluster_replaces_that_of_a_listen() {
+    let (mut own, other) = (start_with_row(1, "own"), start_with_row(1, "other"));
+    let mut log = tempfile::NamedTempFile::new().unwrap();
+    let mut command = own.create_command(&["listen", "acme/identity"]);
+    command.stderr(log.as_file_mut().try_clone().unwrap());
+    let listen = Running::spawn(command);
+    listen.read_line();
+
+    own.nodes[0].kill();
+    let listener = std::net::TcpListener::bind(&own.addresses()[0]).unwrap();
+    let destination = other.addresses()[0].clone();
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(node) = TcpStream::connect(&destination) else { return };
+            let copies = (node.try_clone().unwrap(), client.try_clone().unwrap());
+            for (mut from, mut to) in [(client, node), copies] {
+                std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+            }
+        }
+    });
+    let read_log = || std::fs::read_to_string(log.path()).unwrap();
+    wait_until("the warning", || read_log().contains("another cluster"));
+}

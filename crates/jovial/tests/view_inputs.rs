@@ -1,5 +1,7 @@
 //! Views and listens whose inputs are closed, ahead of the timeline, stalled or dropped.
 
+mod common;
+
 use std::path::Path;
 use std::slice;
 use std::sync::Arc;
@@ -397,4 +399,15 @@ async fn recompute_view_whose_input_lags_beyond_the_timeout() {
         () = recompute => {}
     }
     assert_eq!(fixture.read_values(&view, ReadTime::Freshest).await.unwrap(), ["1"]);
+}
+
+#[test]
+fn report_partial_drop_of_several_views_as_indeterminate() {
+    let cluster = common::TestCluster::start(1);
+    cluster.run(&["collection", "create", "t/table"]);
+    cluster.run(&["view", "create", "t/view", "--cluster=c1", "--op=count", "--input=t/table"]);
+    let drop_views =
+        |names: [&str; 2]| cluster.run_with_input(&["view", "drop", names[0], names[1]], "");
+    drop_views(["t/missing", "t/view"]).expect_error("not_found");
+    drop_views(["t/view", "t/missing"]).expect_error("indeterminate");
 }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use jovial_client::{
     Client, Collection, CollectionId, ErrorKind, Leadership, Lease, LeaseId, Member, OwnerKind,
-    ReadTarget, Result, Snapshot, Transaction, validate_name,
+    ReadTarget, Result, Snapshot, Transaction,
 };
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -25,6 +25,7 @@ use self::holds::InputHolds;
 use crate::catalog::ensure_table;
 use crate::definition::{
     decode_records, encode_record, get_assignments_table_spec, get_views_table_spec,
+    validate_cluster_name,
 };
 use crate::metrics::{GaugeShare, METRICS};
 use crate::mirror::follow_table;
@@ -42,7 +43,7 @@ pub async fn run_controller(
     workload: Arc<dyn Workload>,
     shutdown: &CancellationToken,
 ) -> Result<()> {
-    validate_name("cluster", &options.cluster)?;
+    validate_cluster_name(&options.cluster)?;
     let lease_options = options.to_lease_options(OwnerKind::Controller);
     serve_under_leases(client, lease_options, shutdown, |lease| {
         let controller = Controller {

@@ -13,12 +13,12 @@ mod view;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use jovial_client::{Client, CollectionId, Epoch, Lease, OwnerKind, Result, validate_name};
+use jovial_client::{Client, CollectionId, Epoch, Lease, OwnerKind, Result};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::definition::get_assignments_table_spec;
+use crate::definition::{get_assignments_table_spec, validate_cluster_name};
 use crate::mirror::follow_table;
 use crate::retry::serve_under_leases;
 use crate::{Assignment, ProcessOptions, Workload};
@@ -34,7 +34,7 @@ pub async fn run_worker(
     workload: Arc<dyn Workload>,
     shutdown: &CancellationToken,
 ) -> Result<()> {
-    validate_name("cluster", &options.cluster)?;
+    validate_cluster_name(&options.cluster)?;
     let table_name = &get_assignments_table_spec(&options.cluster).name;
     let workload = &workload;
     let serve = |lease: Lease| async move {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clap::{Args, Subcommand};
-use jovial_client::{Client, Error, Lease, LeaseOptions, OwnerKind};
+use jovial_client::{Client, Error, ErrorKind, Lease, LeaseOptions, OwnerKind};
 use jovial_console::{Registry, start_service_monitoring};
 use jovial_services::metrics::{
     get_unready_reason, register_controller_metrics, register_worker_metrics,
@@ -234,8 +234,14 @@ impl ViewCommand {
             Self::List { cluster } => print_views(&client, cluster, options).await,
             Self::Drop { names } => {
                 run_under_lease(&client, async |lease| {
-                    for name in &names {
-                        drop_view(lease, name).await?;
+                    for (index, name) in names.iter().enumerate() {
+                        drop_view(lease, name).await.map_err(|error| match index {
+                            0 => error,
+                            _ => Error::new(
+                                ErrorKind::Indeterminate,
+                                format!("only the views before {name} were dropped: {error}"),
+                            ),
+                        })?;
                         print_result("dropped", name)?;
                     }
                     Ok(())
