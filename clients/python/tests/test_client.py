@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
+from unittest import mock
 
 import grpc
 import pytest
@@ -301,3 +302,38 @@ def test_answer_call_beside_throttled_streams(cluster: Cluster, table: str) -> N
         assert failure.value.code() == grpc.StatusCode.INVALID_ARGUMENT
         for stream in streams:
             stream.cancel()
+
+
+def test_guard_iterator_of_targets(client: jovial.Client, table: str) -> None:
+    def write_after_other(snapshot: jovial.Snapshot, transaction: jovial.Transaction) -> int:
+        if not snapshot.rows:
+            commit_row(client, table, "other")
+        transaction.write(table, "own", "")
+        return len(snapshot.rows)
+
+    assert client.read_then_write(iter([table]), write_after_other) == 1
+
+
+def test_repeat_plan_under_hold_after_timeout(cluster: Cluster, table: str) -> None:
+    guarded, witness = f"{table}-guarded", f"{table}-witness"
+    with jovial.Client(cluster.sessions, timeout=4) as client:
+        client.create_collections(guarded, witness, retention_ms=0)
+
+        def wait_for_compaction(snapshot: jovial.Snapshot, transaction: jovial.Transaction) -> None:
+            since = snapshot.timestamp + 5_000_000
+            wait_until(lambda: client.describe_collection(witness).since > since)
+            transaction.write(table, "key", "")
+
+        # The deferred hold comes too late, as it can with a short retention.
+        with mock.patch.object(client._deferred_holds, "defer_hold"):
+            client.read_then_write([guarded], wait_for_compaction)
+        assert read_keys(client, table) == [b"key"]
+
+
+def test_return_result_of_plan_that_commits(client: jovial.Client, table: str) -> None:
+    def commit_early(_: jovial.Snapshot, transaction: jovial.Transaction) -> int:
+        transaction.write(table, "key", "")
+        return transaction.commit()
+
+    timestamp = client.read_then_write([table], commit_early)
+    assert [row.row_count for row in client.read(table, timestamp=timestamp).rows] == [1]

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import resource
+import shutil
 import signal
 import ssl
 import subprocess
@@ -189,3 +190,51 @@ def test_expire_idempotency_key_with_session_role(tmp_path: Path) -> None:
 
             assert commit_key()
             wait_until(commit_key)
+
+
+def revoke_credential(cluster: Cluster, credential: Path, output_directory: Path) -> None:
+    command = [str(BINARY), "cert", "revoke", str(credential), f"--output-dir={output_directory}"]
+    subprocess.check_call([*command, f"--ca-dir={cluster.directory}/tls/ca"])
+
+
+@pytest.mark.parametrize("has_list", [False, True])
+def test_refuse_revoked_session(tmp_path: Path, has_list: bool) -> None:
+    with start_cluster("--tls") as cluster:
+        directory = issue_credential(cluster, "tenant:own", tmp_path / "own")
+        if has_list:
+            other = issue_credential(cluster, "tenant:own", tmp_path / "other")
+            revoke_credential(cluster, other, directory)
+        with jovial.Client(cluster.sessions[0], tls_directory=directory, timeout=5) as client:
+            client.create_collections("own/table")
+            batches = client.listen("own/table")
+            next(batches)
+            revoke_credential(cluster, cluster.directory / "tls/session-1", directory)
+            with pytest.raises(jovial.UnavailableError, match="revoked"):
+                wait_until(lambda: not next(batches))
+        with jovial.Client(cluster.sessions, tls_directory=directory) as client:
+            assert client.read("own/table").rows == []
+            # The channel trusts only the certificate that was checked, and follows its renewal.
+            session_directory = cluster.directory / "tls/session-2"
+            old_certificate = shutil.copy(session_directory / "tls.crt", tmp_path)
+            issue_credential(cluster, "session", session_directory, "--host", "127.0.0.1")
+            revoke_credential(cluster, Path(old_certificate), directory)
+            batches = client.listen("own/table")
+            end = next(batches).upper + 3_000_000
+            wait_until(lambda: next(batches).upper > end)
+
+
+def test_keep_hold_when_renewed_credential_expires(secure_cluster: Cluster, tmp_path: Path) -> None:
+    issue_credential(secure_cluster, "tenant:own", tmp_path, "--valid-for", "5s")
+    operator_directory = secure_cluster.directory / "tls/operator"
+    with (
+        jovial.Client(secure_cluster.sessions[0], tls_directory=tmp_path) as client,
+        jovial.Client(secure_cluster.sessions, tls_directory=operator_directory) as observer,
+    ):
+        observer.create_collections("held/witness", retention_ms=0)
+        hold = client.hold("own/table")
+        issue_credential(secure_cluster, "tenant:own", tmp_path)
+        # Without renewals, the hold would end 20 s after the expiry.
+        since = hold.timestamp + 28_000_000
+        wait_until(lambda: observer.describe_collection("held/witness").since > since)
+        assert observer.describe_collection("own/table").since <= hold.timestamp
+        hold.release()

@@ -12,7 +12,7 @@ from typing import Literal, Self, TypeVar
 from jovial._connection import TRANSIENT_ERRORS, Connection, Response, Session
 from jovial._decoding import decode_rows, decode_updates
 from jovial._errors import CompactedError, ConflictError, InvalidError
-from jovial._hold import DeferredHolds, Hold
+from jovial._hold import HOLD_DELAY_SECS, DeferredHolds, Hold
 from jovial._transaction import Transaction
 from jovial._types import (
     Batch,
@@ -76,10 +76,11 @@ class Client:
 
         After None the key is unusable. To retry a transaction, repeat it with its key instead.
         """
-        return self._connection.get_outcome(idempotency_key)
+        outcome = self._connection.get_outcome(idempotency_key)
+        return outcome.timestamp if outcome.is_committed else None
 
     def read_then_write(
-        self, targets: Sequence[Target | str], plan: Callable[[Snapshot, Transaction], T]
+        self, targets: Iterable[Target | str], plan: Callable[[Snapshot, Transaction], T]
     ) -> T:
         """Reads `targets`, calls `plan`, and commits its writes only if `targets` are unchanged.
 
@@ -88,6 +89,7 @@ class Client:
         committed.
         """
         deadline = time.monotonic() + self._connection.timeout
+        targets = list(targets)
         request = _create_read_request(targets, None, "latest")
         acquire_hold = functools.partial(self.hold, *{t.collection for t in request.targets})
         is_held = False
@@ -96,7 +98,7 @@ class Client:
                 if is_held:
                     stack.enter_context(acquire_hold())
                 pages = self._read_pages(request)
-                timestamp = pages[0].timestamp
+                timestamp, read_at = pages[0].timestamp, time.monotonic()
                 if not is_held:
                     hold_snapshot = functools.partial(acquire_hold, timestamp=timestamp)
                     stack.enter_context(self._deferred_holds.defer_hold(hold_snapshot))
@@ -108,14 +110,14 @@ class Client:
                 try:
                     transaction.commit()
                     return result
-                except CompactedError:
-                    # The deferred hold came after a short retention, or ended with its session.
-                    if is_held:
+                except (CompactedError, ConflictError) as error:
+                    # The deferred hold may have come after a short retention, which is a conflict
+                    # too. So only an attempt that was held from its start is final.
+                    now = time.monotonic()
+                    is_final = isinstance(error, CompactedError) or now > deadline
+                    if is_held and is_final:
                         raise
-                    is_held = True
-                except ConflictError:
-                    if time.monotonic() > deadline:
-                        raise
+                    is_held = is_held or is_final or now - read_at >= HOLD_DELAY_SECS
                     request.reserve = True
 
     def read(
@@ -177,7 +179,7 @@ class Client:
         request = api.AcquireHoldRequest(
             collections=collections, timestamp=timestamp, freshness=f"FRESHNESS_{freshness.upper()}"
         )
-        return Hold(*self._connection.query(request, api.AcquireHoldResponse))
+        return Hold(self._connection, request)
 
     def create_collections(
         self, *names: str, kind: Kind = "table", retention_ms: int | None = None
@@ -257,7 +259,8 @@ class Client:
         def receive_first(
             session: Session, _: float
         ) -> tuple[Response, Generator[Response, None, None]]:
-            responses = session.stream(request, response_type)
+            is_resumable = isinstance(request, api.ListenRequest)
+            responses = session.stream(request, response_type, is_resumable=is_resumable)
             return next(responses), responses
 
         first, responses = self._connection.retry(receive_first)

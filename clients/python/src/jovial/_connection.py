@@ -1,18 +1,23 @@
 """Channels to sessions, failover between them, and the translation of gRPC errors."""
 
 import contextlib
+import itertools
 import math
+import queue
 import random
-import ssl
 import threading
 import time
 from collections.abc import Callable, Generator, Iterator, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TypeVar
 
 import grpc
+from google.protobuf.empty_pb2 import Empty
 from google.protobuf.message import Message
+from google.protobuf.wrappers_pb2 import Int32Value
 
+from jovial._credential import Chain, Credential, CredentialDirectory, is_current
 from jovial._errors import (
     ERRORS_BY_KIND,
     IndeterminateError,
@@ -21,6 +26,7 @@ from jovial._errors import (
     OverloadedError,
     UnavailableError,
 )
+from jovial._monitor import Call, CallMonitor, start_thread
 from jovial.v1 import session_pb2 as api
 
 T = TypeVar("T")
@@ -29,6 +35,15 @@ Response = TypeVar("Response", bound=Message)
 TRANSIENT_ERRORS = (IndeterminateError, OverloadedError, UnavailableError)
 MIN_RETRY_DELAY_SECS = 0.005
 MAX_RETRY_DELAY_SECS = 0.5
+PROBE_DELAY_SECS = 1
+"""A call that waits this long starts a health check of its session, which has as long again."""
+MAX_CONNECT_TIMEOUT_SECS = 5
+
+SERVICE_NAME = api.DESCRIPTOR.services_by_name["Session"].full_name
+COMMIT_STREAM_PATH = f"/{SERVICE_NAME}/CommitStream"
+# Its request is encoded as `Empty` is, and its response as `Int32Value`.
+HEALTH_PATH = "/grpc.health.v1.Health/Check"
+HEALTH_SERVING = 1
 
 CHANNEL_OPTIONS = [
     # Detects a frozen session, also during a call that has no deadline.
@@ -36,6 +51,8 @@ CHANNEL_OPTIONS = [
     ("grpc.keepalive_timeout_ms", 5000),
     ("grpc.http2.ping_timeout_ms", 5000),
     ("grpc.http2.max_pings_without_data", 0),
+    # Despite its name, this is the timeout of an attempt to connect.
+    ("grpc.min_reconnect_backoff_ms", MAX_CONNECT_TIMEOUT_SECS * 1000),
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
     # Receives a response stream on the calling thread, instead of starting one for each read.
@@ -57,93 +74,207 @@ def translate_error(error: grpc.RpcError) -> JovialError:
     return IndeterminateError(f"no answer from the session: {error.code().name}: {message}")
 
 
-def read_credential_files(tls_directory: Path) -> list[bytes]:
-    return [(tls_directory / name).read_bytes() for name in ("ca.crt", "tls.key", "tls.crt")]
+@dataclass(eq=False)
+class _Channel:
+    transport: grpc.Channel
+    credential: Credential | None
+    chains: frozenset[Chain]
+    """The certificates that its session is known to have."""
+    methods: dict[str, Any] = field(default_factory=dict)
 
 
 class Session:
-    """The channel to one session."""
+    """The channel to one session. Tells `connection` of each call and each transient failure."""
 
-    def __init__(self, address: str, tls_directory: Path | None) -> None:
+    def __init__(self, address: str, connection: "Connection") -> None:
         self._address = address
-        self._tls_directory = tls_directory
-        self._files = None if tls_directory is None else read_credential_files(tls_directory)
-        self._lock = threading.Lock()
-        self._channels: list[grpc.Channel] = []
-        self._open_channel()
+        self._connection = connection
+        # A signal handler may close the client.
+        self._lock = threading.RLock()
+        # New calls use the last. The others stay open for the calls in progress on them.
+        self._channels: list[_Channel] = []
+        self._calls: set[Call] = set()
+        # Whether the session may have a certificate that the channel does not trust.
+        self._has_lost_connection = False
 
-    def _open_channel(self) -> None:
-        if self._files is None:
-            channel = grpc.insecure_channel(self._address, CHANNEL_OPTIONS)
-        else:
-            credentials = grpc.ssl_channel_credentials(*self._files)
-            channel = grpc.secure_channel(self._address, credentials, CHANNEL_OPTIONS)
-        # The previous channel stays open for the calls in progress on it.
-        self._channels = [*self._channels[-1:], channel]
-        self._methods: dict[str, Any] = {}
+    def list_calls(self) -> list[Call]:
+        return [call for call in list(self._calls) if call.rpc.is_active()]
 
-    def reload_credential(self) -> None:
-        """Opens a new channel if the files have changed. Ignores a renewal that is incomplete."""
-        if (directory := self._tls_directory) is None:
-            return
-        with self._lock, contextlib.suppress(OSError):
-            files = read_credential_files(directory)
-            if self._tls_directory is not None and files != self._files:
-                # Raises unless the key matches the certificate.
-                context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-                context.load_cert_chain(directory / "tls.crt", directory / "tls.key")
-                self._files = files
-                self._open_channel()
+    def close_unused_channels(self) -> None:
+        with self._lock:
+            self._calls.difference_update([c for c in list(self._calls) if not c.rpc.is_active()])
+            used = {call.channel for call in list(self._calls)}
+            self._close_channels([entry for entry in self._channels[:-1] if entry not in used])
 
     def close(self) -> None:
         with self._lock:
-            self._tls_directory = None
-            for channel in self._channels:
-                channel.close()
+            self._close_channels(self._channels)
 
-    def _get_method(self, request_type: type[Message], response_type: type[Message]) -> Any:
-        """Returns the stub of the call that takes `request_type`, which is named after it."""
-        name = request_type.__name__.removesuffix("Request")
-        methods = self._methods
-        if name not in methods:
-            service = api.DESCRIPTOR.services_by_name["Session"]
-            method = service.methods_by_name[name]
-            arities = [
-                "stream" if flag else "unary"
-                for flag in (method.client_streaming, method.server_streaming)
-            ]
-            methods[name] = getattr(self._channels[-1], "_".join(arities))(
-                f"/{service.full_name}/{name}",
-                request_serializer=request_type.SerializeToString,
-                response_deserializer=response_type.FromString,
-            )
-        return methods[name]
+    def _close_channels(self, channels: Sequence[_Channel]) -> None:
+        self._channels = [channel for channel in self._channels if channel not in channels]
+        for call in list(self._calls):
+            if call.channel in channels:
+                call.cancel()
+        for channel in channels:
+            channel.transport.close()
 
-    def call(self, request: Message, response_type: type[Response], timeout: float) -> Response:
+    def apply_credential(self) -> None:
+        """Opens a channel with the current files, and closes those that they no longer trust."""
+        if (directory := self._connection.credential_directory) is None:
+            return
+        credential, channels = directory.get_credential(), self._channels
+        trust, current = credential.trust, channels[-1].credential if channels else None
+        has_list = trust.revocations is not None
+        if credential == current and not (has_list and self._has_lost_connection):
+            return
+        has_new_trust = current is not None and current.trust != trust
+        chains: frozenset[Chain] = frozenset()
+        if has_list or has_new_trust:
+            try:
+                chains = frozenset(
+                    [trust.fetch_chain(self._address, self._connection.connect_timeout)]
+                )
+            except UnavailableError:
+                if has_new_trust:
+                    self.close()
+                raise
+        with self._lock:
+            self._has_lost_connection = False
+            if has_new_trust:
+                for channel in self._channels:
+                    channel.chains = channel.chains or chains
+                self._close_channels(
+                    [entry for entry in self._channels if any(map(trust.is_revoked, entry.chains))]
+                )
+            last = self._channels[-1] if self._channels else None
+            if last is not None and last.credential is not None and last.credential.trust == trust:
+                if last.credential == credential and chains <= last.chains:
+                    return
+                # Several sessions may share the address.
+                chains |= {chain for chain in last.chains if is_current(chain[0])}
+            self._open_channel(credential, chains)
+
+    def _open_channel(self, credential: Credential | None, chains: frozenset[Chain]) -> None:
+        self._connection.check_open()
+        if credential is None:
+            transport = grpc.insecure_channel(self._address, CHANNEL_OPTIONS)
+        else:
+            credentials = credential.create_channel_credentials(chains)
+            transport = grpc.secure_channel(self._address, credentials, CHANNEL_OPTIONS)
+        self._channels = [*self._channels, _Channel(transport, credential, chains)]
+
+    def _start_call(
+        self, path: str, response_type: type[Message], start: Callable[[Any], Any]
+    ) -> Call:
+        """Calls `start` with the stub of `path`. Raises only if nothing was sent."""
+        self._connection.check_open()
         try:
-            response: Response = self._get_method(type(request), response_type)(request, timeout)
+            self.apply_credential()
+            with self._lock:
+                if not self._channels:
+                    if self._connection.credential_directory is not None:
+                        raise UnavailableError(f"the channel to {self._address} was closed")
+                    self._open_channel(None, frozenset())
+                channel = self._channels[-1]
+                if path not in channel.methods:
+                    # A response stream of one message is a unary call that can be cancelled.
+                    create_stub: Any = channel.transport.unary_stream
+                    if path == COMMIT_STREAM_PATH:
+                        create_stub = channel.transport.stream_unary
+                    channel.methods[path] = create_stub(path, _serialize, response_type.FromString)
+                call = Call(start(channel.methods[path]), channel)
+                self._calls.add(call)
+        except UnavailableError:
+            self._connection.leave_session(self)
+            raise
+        self._connection.monitor.ensure_running()
+        return call
+
+    def handle_failure(self, failure: grpc.RpcError) -> JovialError:
+        """Returns the error of a failed call, and has the next call try another session."""
+        error = translate_error(failure)
+        if failure.code() == grpc.StatusCode.UNAVAILABLE and isinstance(error, IndeterminateError):
+            self._has_lost_connection = True
+        if isinstance(error, TRANSIENT_ERRORS):
+            self._connection.leave_session(self)
+        return error
+
+    def _receive_responses(
+        self,
+        path: str,
+        request: Message,
+        response_type: type[Response],
+        timeout: float | None,
+        repeatable_count: float,
+    ) -> Generator[Response, None, None]:
+        """Another session may take over while fewer than `repeatable_count` have been received."""
+        call = self._start_call(path, response_type, lambda method: method(request, timeout))
+        try:
+            for response_count in itertools.count():
+                if response_count < repeatable_count:
+                    call.repeatable_since = time.monotonic()
+                response = next(call.rpc, None)
+                call.repeatable_since = None
+                if response is None:
+                    return
+                yield response
         except grpc.RpcError as error:
-            raise translate_error(error) from None
+            raise self.handle_failure(error) from None
+        finally:
+            call.cancel()
+            self._calls.discard(call)
+
+    def call(
+        self,
+        request: Message,
+        response_type: type[Response],
+        timeout: float,
+        *,
+        is_repeatable: bool = True,
+    ) -> Response:
+        repeatable_count = math.inf if is_repeatable else 0
+        (response,) = self._receive_responses(
+            _get_path(request), request, response_type, timeout, repeatable_count
+        )
         return response
 
     def stream(
-        self, request: Message, response_type: type[Response]
+        self, request: Message, response_type: type[Response], *, is_resumable: bool = True
     ) -> Generator[Response, None, None]:
         """Yields the responses of a call that writes nothing. Closing it cancels the call."""
-        call = self._get_method(type(request), response_type)(request)
+        repeatable_count = math.inf if is_resumable else 1
         try:
-            yield from call
-        except grpc.RpcError as error:
-            raise assume_no_effect(translate_error(error)) from None
-        finally:
-            call.cancel()
+            yield from self._receive_responses(
+                _get_path(request), request, response_type, None, repeatable_count
+            )
+        except IndeterminateError as error:
+            raise assume_no_effect(error) from None
 
     def start_commit_stream(
         self, requests: Iterator[api.CommitStreamRequest]
     ) -> "grpc.Future[api.CommitResponse]":
-        method = self._get_method(api.CommitStreamRequest, api.CommitResponse)
-        future: grpc.Future[api.CommitResponse] = method.future(requests)
+        call = self._start_call(
+            COMMIT_STREAM_PATH, api.CommitResponse, lambda method: method.future(requests)
+        )
+        future: grpc.Future[api.CommitResponse] = call.rpc
         return future
+
+    def is_serving(self, timeout: float) -> bool:
+        """Returns whether the session answers within `timeout`, and has an active lease."""
+        try:
+            responses = self._receive_responses(HEALTH_PATH, Empty(), Int32Value, timeout, 0)
+            return [response.value for response in responses] == [HEALTH_SERVING]
+        except JovialError as error:
+            return isinstance(error, OverloadedError)
+
+
+def _get_path(request: Message) -> str:
+    """Returns the path of the call that takes `request`, which is named after it."""
+    return f"/{SERVICE_NAME}/{type(request).__name__.removesuffix('Request')}"
+
+
+def _serialize(request: Message) -> bytes:
+    return request.SerializeToString()
 
 
 def assume_no_effect(error: JovialError) -> JovialError:
@@ -161,39 +292,104 @@ class Connection:
         if not (timeout > 0 and math.isfinite(timeout)):
             raise InvalidError(f"timeout must be a finite number above 0: timeout={timeout}")
         self.timeout = timeout
-        self._sessions = [Session(address, tls_directory) for address in addresses]
+        self.connect_timeout = min(MAX_CONNECT_TIMEOUT_SECS, timeout / 3)
+        self.credential_directory = (
+            None if tls_directory is None else CredentialDirectory(tls_directory)
+        )
+        self.is_closed = False
+        self._min_probe_delay = min(PROBE_DELAY_SECS, timeout / 5)
+        # Doubles with each move until a call succeeds, since a slow link fails health checks too.
+        self._probe_delay = self._min_probe_delay
+        self.monitor = CallMonitor(self._check_calls, self._has_calls, self._probe_delay / 2)
+        self._sessions = [Session(address, self) for address in addresses]
         self._index = 0
 
     def close(self) -> None:
+        self.is_closed = True
         for session in self._sessions:
             session.close()
+
+    def check_open(self) -> None:
+        if self.is_closed:
+            raise InvalidError("the client is closed")
+
+    def leave_session(self, session: Session) -> None:
+        """Has further calls use the next session, unless they have left `session` already."""
+        if self._sessions[index := self._index] is session:
+            self._index = (index + 1) % len(self._sessions)
+
+    def _has_calls(self) -> bool:
+        return any(session.list_calls() for session in self._sessions)
+
+    def _check_calls(self) -> None:
+        """Applies changes of the credential to the calls in progress, and moves stalled calls.
+
+        A call may be slow for a good reason. So it is cancelled, for its caller to repeat it, only
+        if its session fails a health check that another session passes.
+        """
+        for session in self._sessions:
+            session.close_unused_channels()
+            if not (calls := session.list_calls()):
+                continue
+            with contextlib.suppress(JovialError):
+                session.apply_credential()
+            delay = self._probe_delay
+            if (
+                len(self._sessions) > 1
+                and any(call.has_waited(delay) for call in calls)
+                and not session.is_serving(delay)
+                and (index := self._find_serving_index(session)) is not None
+            ):
+                self._index, self._probe_delay = index, 2 * delay
+                for call in session.list_calls():
+                    if call.repeatable_since is not None:
+                        call.cancel()
+
+    def _find_serving_index(self, excluded: Session) -> int | None:
+        """Checks the other sessions at once, and returns the index of the first to pass."""
+        results: queue.SimpleQueue[int | None] = queue.SimpleQueue()
+
+        def check_session(index: int) -> None:
+            results.put(index if self._sessions[index].is_serving(self._probe_delay) else None)
+
+        indexes = [index for index, entry in enumerate(self._sessions) if entry is not excluded]
+        for index in indexes:
+            start_thread(check_session, index)
+        found = (results.get() for _ in indexes)
+        return next((index for index in found if index is not None), None)
 
     def retry(
         self,
         attempt: Callable[[Session, float], T],
         retried_errors: tuple[type[JovialError], ...] = TRANSIENT_ERRORS,
+        timeout: float | None = None,
     ) -> T:
         """Calls `attempt(session, remaining_secs)` until it succeeds or the timeout passes."""
-        deadline = time.monotonic() + self.timeout
+        deadline = time.monotonic() + (timeout or self.timeout)
         max_delay = MIN_RETRY_DELAY_SECS
         while True:
-            index = self._index
             try:
-                return attempt(self._sessions[index], deadline - time.monotonic())
+                result = attempt(self._sessions[self._index], deadline - time.monotonic())
+                self._probe_delay = self._min_probe_delay
+                return result
             except TRANSIENT_ERRORS as error:
-                self._sessions[index].reload_credential()
-                self._index = (index + 1) % len(self._sessions)
                 delay = (error.retry_after or 0) + random.uniform(0, max_delay)
                 if not isinstance(error, retried_errors) or time.monotonic() + delay >= deadline:
                     raise
             time.sleep(delay)
             max_delay = min(2 * max_delay, MAX_RETRY_DELAY_SECS)
 
-    def query(self, request: Message, response_type: type[Response]) -> tuple[Session, Response]:
+    def query(
+        self, request: Message, response_type: type[Response], timeout: float | None = None
+    ) -> tuple[Session, Response]:
         """Makes a call that is safe to repeat. Also returns the session that answered."""
         try:
             return self.retry(
-                lambda session, timeout: (session, session.call(request, response_type, timeout))
+                lambda session, remaining: (
+                    session,
+                    session.call(request, response_type, remaining),
+                ),
+                timeout=timeout,
             )
         except JovialError as error:
             raise assume_no_effect(error) from None
@@ -206,11 +402,14 @@ class Connection:
         """Makes a call that is repeated only when it certainly had no effect."""
         self.find_live_session()
         return self.retry(
-            lambda session, timeout: session.call(request, response_type, timeout),
+            lambda session, timeout: session.call(
+                request, response_type, timeout, is_repeatable=False
+            ),
             (OverloadedError, UnavailableError),
         )
 
-    def get_outcome(self, idempotency_key: str, attempt_id: str | None = None) -> int | None:
+    def get_outcome(
+        self, idempotency_key: str, attempt_id: str | None = None
+    ) -> api.GetOutcomeResponse:
         request = api.GetOutcomeRequest(idempotency_key=idempotency_key, attempt_id=attempt_id)
-        _, response = self.query(request, api.GetOutcomeResponse)
-        return response.timestamp if response.is_committed else None
+        return self.query(request, api.GetOutcomeResponse)[1]

@@ -6,11 +6,13 @@ import time
 from collections.abc import Callable, Iterator
 from typing import Self
 
-from jovial._connection import Session
+from jovial._connection import TRANSIENT_ERRORS, Connection, Session
 from jovial._errors import JovialError
+from jovial._monitor import start_thread
 from jovial.v1 import session_pb2 as api
 
 RENEWALS_PER_TIMEOUT = 4
+RETRY_DELAY_SECS = 0.5
 HOLD_DELAY_SECS = 0.25
 """A block gets its deferred hold after one to two times this, within the default retention."""
 
@@ -18,17 +20,21 @@ HOLD_DELAY_SECS = 0.25
 class Hold:
     """Keeps `timestamp` readable in some collections, until the block ends or `release`.
 
-    The hold ends early if its session dies. A read at `timestamp` is then still exact, or raises
-    `CompactedError`.
+    If its session fails, the hold moves to another. If none can be reached for about 20 s, it ends
+    early. A read at `timestamp` is then still exact, or raises `CompactedError`.
     """
 
-    def __init__(self, session: Session, response: api.AcquireHoldResponse) -> None:
-        self.timestamp = response.timestamp
-        self._session = session
-        self._id = response.hold
-        self._interval = response.timeout_ms / 1000 / RENEWALS_PER_TIMEOUT
+    def __init__(self, connection: Connection, request: api.AcquireHoldRequest) -> None:
+        self._connection = connection
+        # The session that has the hold, and its response.
+        self._grant = connection.query(request, api.AcquireHoldResponse)
+        self.timestamp = self._grant[1].timestamp
+        self._request = api.AcquireHoldRequest(
+            collections=request.collections, timestamp=self.timestamp
+        )
+        self._interval = self._grant[1].timeout_ms / 1000 / RENEWALS_PER_TIMEOUT
         self._is_released = threading.Event()
-        _start_thread(self._renew_until_released)
+        start_thread(self._renew_until_released)
 
     def __enter__(self) -> Self:
         return self
@@ -40,20 +46,36 @@ class Hold:
         """Never raises: a hold that is not renewed expires by itself."""
         if not self._is_released.is_set():
             self._is_released.set()
-            self._notify_session(api.ReleaseHoldRequest(hold=self._id), api.ReleaseHoldResponse)
+            self._release_grant(*self._grant)
+
+    def _release_grant(self, session: Session, grant: api.AcquireHoldResponse) -> None:
+        with contextlib.suppress(JovialError):
+            request = api.ReleaseHoldRequest(hold=grant.hold)
+            session.call(request, api.ReleaseHoldResponse, self._interval)
 
     def _renew_until_released(self) -> None:
-        while not self._is_released.wait(self._interval):
-            self._notify_session(api.RenewHoldRequest(hold=self._id), api.RenewHoldResponse)
+        delay = self._interval
+        while not (self._is_released.wait(delay) or self._connection.is_closed):
+            delay = self._interval
+            try:
+                self._renew_or_move()
+            except TRANSIENT_ERRORS:
+                delay = RETRY_DELAY_SECS
+            except JovialError:
+                # A collection was dropped or compacted. A renewal still keeps the others held.
+                continue
 
-    def _notify_session(
-        self,
-        request: api.RenewHoldRequest | api.ReleaseHoldRequest,
-        response_type: type[api.RenewHoldResponse] | type[api.ReleaseHoldResponse],
-    ) -> None:
-        # gRPC raises ValueError once the client is closed.
-        with contextlib.suppress(JovialError, ValueError):
-            self._session.call(request, response_type, self._interval)
+    def _renew_or_move(self) -> None:
+        session, grant = self._grant
+        with contextlib.suppress(JovialError):
+            session.call(
+                api.RenewHoldRequest(hold=grant.hold), api.RenewHoldResponse, self._interval
+            )
+            return
+        self._grant = self._connection.query(self._request, api.AcquireHoldResponse, self._interval)
+        if self._is_released.is_set():
+            self._release_grant(*self._grant)
+        self._release_grant(session, grant)
 
 
 class DeferredHolds:
@@ -72,7 +94,7 @@ class DeferredHolds:
         with self._lock:
             self._pending[has_ended] = (time.monotonic(), acquire_hold)
             if not self._is_polling:
-                _start_thread(self._poll_until_idle)
+                start_thread(self._poll_until_idle)
                 self._is_polling = True
         try:
             yield
@@ -88,17 +110,13 @@ class DeferredHolds:
                 for has_ended, (started_at, acquire_hold) in list(self._pending.items()):
                     if time.monotonic() - started_at >= HOLD_DELAY_SECS:
                         del self._pending[has_ended]
-                        _start_thread(_keep_hold, acquire_hold, has_ended)
+                        start_thread(_keep_hold, acquire_hold, has_ended)
                 if not self._pending:
                     self._is_polling = False
                     return
 
 
-def _start_thread(target: Callable[..., None], *arguments: object) -> None:
-    threading.Thread(target=target, args=arguments, name="jovial-hold", daemon=True).start()
-
-
 def _keep_hold(acquire_hold: Callable[[], Hold], has_ended: threading.Event) -> None:
     # Without the hold, the block's calls are still exact or refused.
-    with contextlib.suppress(JovialError, ValueError), acquire_hold():
+    with contextlib.suppress(JovialError), acquire_hold():
         has_ended.wait()

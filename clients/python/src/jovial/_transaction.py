@@ -3,12 +3,13 @@
 import contextlib
 import queue
 import uuid
+from collections.abc import Callable, Iterator
 from types import TracebackType
 from typing import Self
 
 import grpc
 
-from jovial._connection import Connection, Session, assume_no_effect, translate_error
+from jovial._connection import Connection, Session, assume_no_effect
 from jovial._errors import IndeterminateError, InvalidError, JovialError
 from jovial._types import Data, Target, encode_target, require_arguments
 from jovial.v1 import session_pb2 as api
@@ -18,6 +19,8 @@ PART_BYTES = 1 << 20
 
 WRITE_OVERHEAD_BYTES = 24
 STREAM_POLL_INTERVAL_SECS = 0.1
+HEARTBEAT_INTERVAL_SECS = 10.0
+"""Well below the 60 s after which a session ends a stream that sends nothing."""
 
 _Columns = tuple[list[bytes], list[bytes], list[int]]
 
@@ -25,9 +28,29 @@ _Columns = tuple[list[bytes], list[bytes], list[int]]
 class _CommitStream:
     """A `CommitStream` call. `send_part` blocks while the session is behind."""
 
-    def __init__(self, session: Session) -> None:
+    def __init__(self, session: Session, count_unsent_bytes: Callable[[], int]) -> None:
+        self._session = session
         self._requests: queue.Queue[api.CommitStreamRequest | None] = queue.Queue(maxsize=2)
-        self._future = session.start_commit_stream(iter(self._requests.get, None))
+        self._future = session.start_commit_stream(self._generate_requests(count_unsent_bytes))
+
+    def _generate_requests(
+        self, count_unsent_bytes: Callable[[], int]
+    ) -> Iterator[api.CommitStreamRequest]:
+        """Yields the parts, and empty messages while the caller is filling one slowly."""
+        reported_bytes = 0
+        while True:
+            try:
+                request = self._requests.get(timeout=HEARTBEAT_INTERVAL_SECS)
+            except queue.Empty:
+                if self._future.done():
+                    return
+                if reported_bytes != (reported_bytes := count_unsent_bytes()):
+                    yield api.CommitStreamRequest()
+                continue
+            if request is None:
+                return
+            reported_bytes = 0
+            yield request
 
     def send_part(self, request: api.CommitStreamRequest) -> bool:
         """Returns False if the call has ended."""
@@ -41,7 +64,9 @@ class _CommitStream:
         try:
             return self._future.result()
         except grpc.RpcError as error:
-            raise translate_error(error) from None
+            raise self._session.handle_failure(error) from None
+        except grpc.FutureCancelledError:
+            raise IndeterminateError("the channel to the session was closed") from None
 
     def close(self) -> None:
         self._future.cancel()
@@ -62,7 +87,9 @@ class Transaction:
         self.idempotency_key = idempotency_key
         """`TENANT/KEY`. If none was given, it is generated when the transaction is sent."""
         self.is_duplicate = False
-        """Whether the commit found that the key had already committed, so it wrote nothing."""
+        """Whether another transaction had committed with the key, so this one wrote nothing."""
+        self.is_timestamp_inexact = False
+        """Whether `timestamp` is only a time at which that other transaction is visible."""
         self._connection = connection
         # An unanswered commit is aborted by this name, so that the caller's key stays usable.
         self._attempt_id = None if idempotency_key is None else uuid.uuid4().hex
@@ -74,6 +101,7 @@ class Transaction:
         self._stream: _CommitStream | None = None
         self._is_finished = False
         self._has_failed_write = False
+        self._is_outcome_unknown = False
         self._timestamp: int | None = None
 
     def __enter__(self) -> Self:
@@ -146,15 +174,43 @@ class Transaction:
         Every error but `IndeterminateError` means that this transaction did not commit and never
         will. After that one, repeat it with the same `idempotency_key`, or pass that to
         `Client.get_outcome`. No error makes a key that the caller gave unusable.
+        A second call repeats a timestamp or an `IndeterminateError`, and sends nothing.
         """
+        if self._timestamp is not None:
+            return self._timestamp
+        if self._is_outcome_unknown:
+            raise IndeterminateError(self._describe_unknown_outcome("an earlier commit failed"))
         self._check_not_finished()
         try:
             self._complete_part()
-            response = self._commit_at_once() if self._stream is None else self._commit_stream()
+            response = self._send_commit()
         finally:
             self.abort()
-        self._timestamp, self.is_duplicate = response.timestamp, response.is_duplicate
+        # After a lost response, a repeat finds the transaction's own commit.
+        is_own = self._attempt_id in (None, response.attempt_id)
+        self.is_duplicate = response.is_duplicate and not is_own
+        self._timestamp, self.is_timestamp_inexact = (
+            response.timestamp,
+            response.is_timestamp_inexact,
+        )
         return response.timestamp
+
+    def _send_commit(self) -> api.CommitResponse:
+        """An exception that interrupts the wait, as from a signal handler, leaves it unsettled."""
+        self._is_outcome_unknown = True
+        try:
+            return self._commit_at_once() if self._stream is None else self._commit_stream()
+        except JovialError as error:
+            self._is_outcome_unknown = isinstance(error, IndeterminateError)
+            raise
+        except Exception as error:
+            raise IndeterminateError(self._describe_unknown_outcome(repr(error))) from error
+        except BaseException as error:
+            error.add_note(self._describe_unknown_outcome("the commit was interrupted"))
+            raise
+
+    def _describe_unknown_outcome(self, cause: object) -> str:
+        return f"the outcome is unknown: idempotency_key={self.idempotency_key}: {cause}"
 
     def _check_not_finished(self) -> None:
         if self._is_finished:
@@ -182,7 +238,9 @@ class Transaction:
         try:
             self._complete_part()
             if self._stream is None:
-                self._stream = _CommitStream(self._connection.find_live_session())
+                self._stream = _CommitStream(
+                    self._connection.find_live_session(), lambda: self._part_bytes
+                )
             if not self._stream.send_part(self._request):
                 # Raises, unless the call ended early because the key is a duplicate.
                 self._stream.wait_for_response()
@@ -226,10 +284,14 @@ class Transaction:
         """Makes the outcome final after an unanswered attempt. Raises `cause` if it failed."""
         try:
             key = self.idempotency_key
-            timestamp = None if key is None else self._connection.get_outcome(key, self._attempt_id)
+            outcome = None if key is None else self._connection.get_outcome(key, self._attempt_id)
         except JovialError as error:
-            message = f"the outcome is unknown: idempotency_key={self.idempotency_key}: {cause}"
-            raise IndeterminateError(message) from error
-        if timestamp is None:
+            raise IndeterminateError(self._describe_unknown_outcome(cause)) from error
+        if outcome is None or not outcome.is_committed:
             raise assume_no_effect(cause) from None
-        return api.CommitResponse(timestamp=timestamp)
+        return api.CommitResponse(
+            timestamp=outcome.timestamp,
+            is_duplicate=True,
+            attempt_id=outcome.attempt_id,
+            is_timestamp_inexact=outcome.is_timestamp_inexact,
+        )

@@ -1,0 +1,59 @@
+"""The calls in progress, and the thread that checks them."""
+
+import contextlib
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+
+@dataclass(eq=False)
+class Call:
+    """A gRPC call in progress on `channel`."""
+
+    rpc: Any
+    channel: object
+    repeatable_since: float | None = None
+    """When the caller began to wait for a response, if another session can take over the call."""
+
+    def cancel(self) -> None:
+        self.rpc.cancel()
+
+    def has_waited(self, duration_secs: float) -> bool:
+        since = self.repeatable_since
+        return since is not None and time.monotonic() - since >= duration_secs
+
+
+class CallMonitor:
+    """Runs `check_calls` every `interval_secs`, on a thread that ends when there are no calls."""
+
+    def __init__(
+        self, check_calls: Callable[[], None], has_calls: Callable[[], bool], interval_secs: float
+    ) -> None:
+        self._check_calls = check_calls
+        self._has_calls = has_calls
+        self._interval_secs = interval_secs
+        self._lock = threading.Lock()
+        self._is_running = False
+
+    def ensure_running(self) -> None:
+        """Call it after a call has been added."""
+        # An interpreter that is exiting starts no thread, and its calls still work without one.
+        with self._lock, contextlib.suppress(RuntimeError):
+            if not self._is_running:
+                start_thread(self._check_until_idle)
+                self._is_running = True
+
+    def _check_until_idle(self) -> None:
+        while True:
+            time.sleep(self._interval_secs)
+            self._check_calls()
+            with self._lock:
+                if not self._has_calls():
+                    self._is_running = False
+                    return
+
+
+def start_thread(target: Callable[..., None], *arguments: object) -> None:
+    threading.Thread(target=target, args=arguments, name="jovial", daemon=True).start()

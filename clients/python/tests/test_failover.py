@@ -1,0 +1,183 @@
+"""The client when its session, or the connection to it, fails."""
+
+import contextlib
+import signal
+import socket
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import grpc
+import pytest
+from conftest import Cluster, start_cluster, wait_until
+from test_client import commit_row, read_keys, write_large_rows
+
+import jovial
+from jovial import _transaction
+
+
+class Proxy:
+    """Forwards connections to `target`. While `is_mute`, it discards the responses."""
+
+    def __init__(self, target: str) -> None:
+        host, _, port = target.rpartition(":")
+        self._target = (host, int(port))
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self._sockets = [self._listener]
+        self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
+        self.is_mute = False
+        threading.Thread(target=self._accept_connections, daemon=True).start()
+
+    def close(self) -> None:
+        for entry in self._sockets:
+            with contextlib.suppress(OSError):
+                entry.shutdown(socket.SHUT_RDWR)
+            entry.close()
+
+    def _accept_connections(self) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                pair = (self._listener.accept()[0], socket.create_connection(self._target))
+                self._sockets += pair
+                for arguments in ((*pair, False), (*reversed(pair), True)):
+                    threading.Thread(target=self._copy_bytes, args=arguments, daemon=True).start()
+
+    def _copy_bytes(self, source: socket.socket, sink: socket.socket, is_response: bool) -> None:
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                if not (is_response and self.is_mute):
+                    sink.sendall(data)
+
+
+@pytest.fixture
+def proxy(cluster: Cluster) -> Iterator[Proxy]:
+    with contextlib.closing(Proxy(cluster.sessions[0])) as proxy:
+        yield proxy
+
+
+def test_raise_indeterminate_for_commit_that_close_interrupts(
+    proxy: Proxy, client: jovial.Client, table: str
+) -> None:
+    with jovial.Client(proxy.address) as writer, ThreadPoolExecutor() as executor:
+        commit_row(writer, table, "first")
+        proxy.is_mute = True
+        commit = executor.submit(commit_row, writer, table, "second")
+        wait_until(lambda: b"second" in read_keys(client, table))
+        writer.close()
+        with pytest.raises(jovial.IndeterminateError):
+            commit.result()
+        with pytest.raises(jovial.InvalidError, match="closed"):
+            commit_row(writer, table, "third")
+
+
+@pytest.mark.parametrize("has_key", [False, True])
+def test_report_own_commit_after_lost_response(
+    cluster: Cluster, proxy: Proxy, client: jovial.Client, table: str, has_key: bool
+) -> None:
+    with (
+        jovial.Client([proxy.address, cluster.sessions[1]]) as writer,
+        writer.transaction(f"{table}-key" if has_key else None) as transaction,
+    ):
+        commit_row(writer, table, "first")
+        proxy.is_mute = True
+        transaction.write(table, "second", "")
+    assert not transaction.is_duplicate
+    assert [row.row_count for row in client.read(table).rows] == [1, 1]
+
+
+def test_report_duplicate_after_lost_stream(
+    cluster: Cluster, proxy: Proxy, client: jovial.Client, table: str
+) -> None:
+    key = f"{table}-key"
+    with (
+        jovial.Client([proxy.address, cluster.sessions[1]]) as writer,
+        writer.transaction(key) as transaction,
+    ):
+        transaction.write(table, "streamed", bytes(600_000))
+        transaction.write(table, "streamed", bytes(600_000))
+        proxy.close()
+        with client.transaction(key) as other:
+            other.write(table, "other", "")
+    assert (transaction.is_duplicate, transaction.timestamp) == (True, other.timestamp)
+    assert read_keys(client, table) == [b"other"]
+
+
+def test_leave_silent_session_within_timeout(cluster: Cluster, proxy: Proxy, table: str) -> None:
+    proxy.is_mute = True
+    # Each silent session would otherwise take the whole timeout.
+    addresses = [proxy.address] * 8 + [cluster.sessions[1]]
+    with (
+        jovial.Client(addresses, timeout=15) as writer,
+        jovial.Client(addresses, timeout=15) as reader,
+    ):
+        commit_row(writer, table, "key")
+        assert read_keys(reader, table) == [b"key"]
+
+
+def test_resume_listen_after_silent_session(
+    cluster: Cluster, proxy: Proxy, client: jovial.Client, table: str
+) -> None:
+    name = f"{table}-retained"
+    client.create_collections(name, retention_ms=20_000)
+    with jovial.Client([proxy.address] * 8 + [cluster.sessions[1]]) as listener:
+        batches = listener.listen(name)
+        next(batches)
+        proxy.is_mute = True
+        commit_row(client, name, "key")
+        updates = next(batch.updates for batch in batches if batch.updates)
+        assert [update.key for update in updates] == [b"key"]
+
+
+def test_move_hold_to_second_session() -> None:
+    with start_cluster() as cluster, jovial.Client(cluster.sessions) as client:
+        client.create_collections("a/table", retention_ms=0)
+        commit_row(client, "a/table", "key")
+        with client.hold("a/table") as hold, jovial.Client(cluster.sessions[0]) as other:
+            # The first session's holds end together, so this one shows when that has happened.
+            other.create_collections("a/witness", retention_ms=0)
+            witness = other.hold("a/witness")
+            cluster.signal_session(0, signal.SIGKILL)
+            wait_until(lambda: client.describe_collection("a/witness").since > witness.timestamp)
+            assert len(client.read("a/table", timestamp=hold.timestamp).rows) == 1
+
+
+def test_send_heartbeats_while_streamed_transaction_is_written(
+    client: jovial.Client, table: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    generate_requests, empty_requests = _transaction._CommitStream._generate_requests, []
+
+    def record_requests(*arguments: Any) -> Iterator[object]:
+        for request in generate_requests(*arguments):
+            if request.ByteSize() == 0:
+                empty_requests.append(request)
+            yield request
+
+    monkeypatch.setattr(_transaction, "HEARTBEAT_INTERVAL_SECS", 0.01)
+    monkeypatch.setattr(_transaction._CommitStream, "_generate_requests", record_requests)
+    with client.transaction() as transaction:
+        transaction.write(table, "first", bytes(600_000))
+        transaction.write(table, "second", bytes(600_000))
+        for _ in range(3):
+            previous_count = len(empty_requests)
+            transaction.write(table, "slow", "")
+            wait_until(lambda: len(empty_requests) > previous_count)  # noqa: B023
+    assert read_keys(client, table) == [b"first", b"second", b"slow"]
+
+
+def test_repeat_large_transaction_through_second_session(
+    cluster: Cluster, client: jovial.Client, table: str
+) -> None:
+    with jovial.Client(cluster.sessions) as writer, contextlib.ExitStack() as stack:
+        # Open streams fill the first session's request budget, but leave room for a small call.
+        channel = stack.enter_context(grpc.insecure_channel(cluster.sessions[0]))
+        has_ended = threading.Event()
+        stack.callback(has_ended.set)
+        method: Any = channel.stream_unary("/jovial.v1.Session/CommitStream")
+        streams = [method.future(iter(has_ended.wait, True)) for _ in range(128)]
+        wait_until(lambda: any(stream.done() for stream in streams))
+        with pytest.raises(jovial.OverloadedError), writer.transaction() as transaction:
+            write_large_rows(transaction, table)
+        with writer.transaction() as transaction:
+            write_large_rows(transaction, table)
+    assert read_keys(client, table)
