@@ -165,9 +165,7 @@ def test_send_heartbeats_while_streamed_transaction_is_written(
     assert read_keys(client, table) == [b"first", b"second", b"slow"]
 
 
-def test_repeat_large_transaction_through_second_session(
-    cluster: Cluster, client: jovial.Client, table: str
-) -> None:
+def test_repeat_large_transaction_through_second_session(cluster: Cluster, table: str) -> None:
     with jovial.Client(cluster.sessions) as writer, contextlib.ExitStack() as stack:
         # Open streams fill the first session's request budget, but leave room for a small call.
         channel = stack.enter_context(grpc.insecure_channel(cluster.sessions[0]))
@@ -176,8 +174,11 @@ def test_repeat_large_transaction_through_second_session(
         method: Any = channel.stream_unary("/jovial.v1.Session/CommitStream")
         streams = [method.future(iter(has_ended.wait, True)) for _ in range(128)]
         wait_until(lambda: any(stream.done() for stream in streams))
+        next(stream for stream in streams if not stream.done()).cancel()
+        with jovial.Client(cluster.sessions[0]) as first:
+            first.describe_collection(table)
         with pytest.raises(jovial.OverloadedError), writer.transaction() as transaction:
             write_large_rows(transaction, table)
         with writer.transaction() as transaction:
             write_large_rows(transaction, table)
-    assert read_keys(client, table)
+        assert read_keys(writer, table)
