@@ -108,14 +108,18 @@ impl LocalCluster {
     /// Starts the prepared nodes, each with the further arguments `get_arguments(index)`.
     /// Initializes them if all are blank, and waits until they serve.
     pub fn start_nodes(&mut self, get_arguments: impl Fn(usize) -> Vec<String>) -> Result<()> {
-        for index in self.nodes.len()..self.addresses.len() {
-            self.spawn_node(index, get_arguments(index))?;
-        }
+        self.spawn_nodes(get_arguments)?;
         let statuses = self.wait_for_statuses(true, |_| true)?;
         if statuses.iter().all(|status| status.is_blank) {
             block_on(initialize_cluster(&self.admin, &self.addresses, Floors::default()))?;
         }
         self.wait_for_statuses(true, |status| status.unready_reason.is_none()).map(drop)
+    }
+
+    /// Like [`Self::start_nodes`], without initializing them or waiting for them.
+    pub fn spawn_nodes(&mut self, get_arguments: impl Fn(usize) -> Vec<String>) -> Result<()> {
+        (self.nodes.len()..self.addresses.len())
+            .try_for_each(|index| self.spawn_node(index, get_arguments(index)))
     }
 
     /// Starts one more node, which joins by itself. Returns its index, without waiting for it.

@@ -18,7 +18,7 @@
 use std::borrow::Cow;
 
 use bytes::{Buf, BufMut};
-use jovial_core::replica::{Entry, GroupLog, GroupWrite};
+use jovial_core::replica::{Entry, GroupLog, GroupWrite, Position};
 use jovial_types::GroupId;
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,8 @@ pub enum Operation<'a> {
     Relocate(GroupId, Cow<'a, [Entry]>),
     /// The digest of the group after the preceding `Write`.
     Digest(GroupId, u64),
+    /// The last entry of the group after the preceding `Write`. Releases up to 0.4.0 omit it.
+    LastEntry(GroupId, Position),
 }
 
 impl Operation<'_> {
@@ -47,6 +49,7 @@ impl Operation<'_> {
     fn is_valid(&self) -> bool {
         let (entries, truncated_index) = match self {
             Self::Identity(_) | Self::Digest(..) => return true,
+            Self::LastEntry(_, last) => return last.term.max(last.index) <= MAX_COUNTER,
             Self::Write(write) => (&write.entries[..], write.state.truncated.index),
             Self::Relocate(_, entries) => (&entries[..], 0),
         };
@@ -119,6 +122,8 @@ impl RecordBuilder {
         let digest = crate::digest::compute_digest(write.group, log);
         self.push(&Operation::Write(Cow::Borrowed(write)));
         self.push(&Operation::Digest(write.group, digest));
+        let last = log.entries.last().map_or(log.state.truncated, Entry::position);
+        self.push(&Operation::LastEntry(write.group, last));
         digest
     }
 

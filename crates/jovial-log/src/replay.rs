@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use jovial_core::replica::{Entry, GroupLog, GroupWrite, ReplicaState, Trust};
+use jovial_core::replica::{Entry, GroupLog, GroupWrite, Position, ReplicaState, Trust};
 use jovial_types::GroupId;
 
 use crate::digest::compute_digest;
@@ -16,6 +16,8 @@ struct PartialLog {
     entries: BTreeMap<u64, Entry>,
     /// What the group's last write that was replayed gives as its digest.
     digest: Option<u64>,
+    /// What that write gives as its last entry.
+    last: Option<Position>,
 }
 
 impl PartialLog {
@@ -36,7 +38,7 @@ impl PartialLog {
         if write.state.truncated != self.state.truncated {
             self.entries = self.entries.split_off(&(write.state.truncated.index + 1));
         }
-        self.state = write.state;
+        (self.state, self.last) = (write.state, None);
     }
 
     fn insert_entries(&mut self, entries: Vec<Entry>) {
@@ -93,6 +95,9 @@ impl Replay {
                 Operation::Digest(group, digest) => {
                     self.groups.entry(group).or_default().digest = Some(digest);
                 }
+                Operation::LastEntry(group, last) => {
+                    self.groups.entry(group).or_default().last = Some(last);
+                }
             }
         }
     }
@@ -110,7 +115,8 @@ impl Replay {
 
     /// Returns the groups as of the record `last`, and whether any record was missing.
     ///
-    /// A group that may have lost something is `Stale`, and has its contents of an earlier moment.
+    /// A group that may have lost something has its entries of an earlier moment. It is `Stale`,
+    /// unless its term, its vote and the position of its last entry are known.
     pub fn finish(mut self, last: Header) -> (BTreeMap<GroupId, GroupLog>, bool) {
         self.skip_to(last.sequence + 1);
         let digests = self.groups.values().map(|log| log.digest.unwrap_or(0));
@@ -118,6 +124,8 @@ impl Replay {
         let mut is_damaged = self.before_gap.is_some();
         let mut groups = BTreeMap::new();
         for (group, partial) in self.groups {
+            let (latest, last_entry) =
+                (partial.state, partial.last.filter(|_| has_every_last_write));
             let (digest, mut log) = (partial.digest, partial.into_group_log());
             // Records of version 1 have no digests.
             let is_consistent = digest
@@ -127,7 +135,23 @@ impl Replay {
             }
             if !(is_consistent && has_every_last_write) {
                 tracing::error!(%group, "the replica's log is corrupt, and will be recovered from peers");
-                (log.state.trust, is_damaged) = (Trust::Stale, true);
+                is_damaged = true;
+                log.state = match last_entry {
+                    Some(last_entry)
+                        if self.before_gap.is_some()
+                            && !latest.is_removed
+                            && latest.term >= log.state.term =>
+                    {
+                        ReplicaState {
+                            commit: log.state.commit,
+                            truncated: log.state.truncated,
+                            trust: latest.trust.max(Trust::Unverified),
+                            vote_floor: latest.vote_floor.max(last_entry),
+                            ..latest
+                        }
+                    }
+                    _ => ReplicaState { trust: Trust::Stale, ..log.state },
+                };
             }
             groups.insert(group, log);
         }

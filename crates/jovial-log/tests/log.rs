@@ -148,6 +148,15 @@ fn list_texts(opened: &OpenedLog) -> Vec<&str> {
         .collect()
 }
 
+/// Asserts that `log` is recovering, and would vote for no log that lacks the last entry of `expected`.
+#[track_caller]
+fn assert_knows_its_loss(log: &GroupLog, expected: &GroupLog) {
+    let last = expected.entries.last().map_or(expected.state.truncated, Entry::position);
+    let ReplicaState { term, vote, trust, vote_floor, .. } = log.state;
+    let expected_state = (expected.state.term, expected.state.vote, Trust::Unverified, last);
+    assert_eq!((term, vote, trust, vote_floor), expected_state);
+}
+
 #[test]
 fn matches_the_reference_across_restarts_in_bounded_space() {
     let mut fixture = Fixture::new(1);
@@ -194,7 +203,9 @@ fn torn_tail_is_dropped_and_the_disk_stays_trusted() {
     let mut log = fixture.open().log;
     fixture.append(&mut log, "synced");
     let marker_path = fixture.config.marker_path.clone();
-    let marker = fs::read(&marker_path).unwrap();
+    // Without its change time, as while it is written.
+    let mut marker = fs::read(&marker_path).unwrap();
+    marker[24..].fill(0);
     let watermark_path = fixture.config.directory.join("watermark");
     let watermark = fs::read(&watermark_path).unwrap();
     fixture.append(&mut log, "torn record");
@@ -305,14 +316,14 @@ fn damaged_synced_tail_is_stale() {
 }
 
 #[test]
-fn corruption_in_the_middle_is_stale_without_a_marker() {
+fn corruption_in_the_middle_is_detected_without_a_marker() {
     let mut fixture = Fixture::new(0);
     let mut log = fixture.open().log;
     ["first", "second", "third"].iter().for_each(|text| fixture.append(&mut log, text));
     drop(log);
     fixture.damage_text("second");
     fs::remove_file(&fixture.config.marker_path).unwrap();
-    assert_eq!(fixture.open().groups[&GroupId(2)].state.trust, Trust::Stale);
+    assert_knows_its_loss(&fixture.open().groups[&GroupId(2)], &fixture.expected[&GroupId(2)]);
     let reopened = fixture.open();
     assert_eq!((reopened.trust, list_texts(&reopened)), (Trust::Trusted, vec!["first"]));
 }
@@ -390,7 +401,7 @@ fn lost_record_affects_only_the_groups_that_need_it() {
     fixture.damage_text("needed");
     let opened = fixture.open();
     assert_eq!(opened.groups[&GroupId(3)], fixture.expected[&GroupId(3)]);
-    assert_eq!(opened.groups[&GroupId(2)].state.trust, Trust::Stale);
+    assert_knows_its_loss(&opened.groups[&GroupId(2)], &fixture.expected[&GroupId(2)]);
     assert_eq!(list_texts(&opened), ["first"]);
 }
 
@@ -419,7 +430,7 @@ fn lost_record_that_replaced_an_entry_is_detected() {
     drop(log);
     fixture.damage_text("replacement");
     let opened = fixture.open();
-    assert_eq!(opened.groups[&GroupId(2)].state.trust, Trust::Stale);
+    assert_knows_its_loss(&opened.groups[&GroupId(2)], &fixture.expected[&GroupId(2)]);
     assert_eq!(list_texts(&opened), ["replaced"]);
 }
 
@@ -480,6 +491,10 @@ fn random_damage_is_harmless_or_reported() {
         drop(log);
         for (group, log) in groups.iter().filter(|(_, log)| log.state.trust != Trust::Stale) {
             let mut expected = fixture.expected[group].clone();
+            if log.state.vote_floor != Position::default() {
+                assert_knows_its_loss(log, &expected);
+                continue;
+            }
             expected.state.trust = Trust::Unverified;
             assert_eq!(*log, expected, "round={round}, group={group}");
             intact_count += 1;

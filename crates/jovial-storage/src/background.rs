@@ -17,7 +17,7 @@ use crate::file_store::{FileName, FileStore};
 use crate::flush::flush_group;
 use crate::maintenance::{COMPACTION_THREAD_COUNT, Scheduler};
 use crate::manifest::ignore_not_found;
-use crate::scrub::scrub_group;
+use crate::scrub::{recheck_unreadable_files, scrub_group};
 
 const FLUSH_THREAD_COUNT: usize = 2;
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
@@ -28,6 +28,9 @@ const TRUNCATION_PAUSE: Duration = Duration::from_millis(10);
 /// The scrubber verifies 4 MiB a second, and pauses after each pass over all files.
 const SCRUB_STEP_PAUSE: Duration = Duration::from_micros(62_500);
 const SCRUB_PASS_PAUSE: Duration = Duration::from_secs(30);
+/// Files that could not be read are tried again at this interval, at 64 MiB a second.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
+const RECHECK_STEP_PAUSE: Duration = Duration::from_millis(4);
 
 /// Disconnects when the engine is dropped.
 #[derive(Clone)]
@@ -77,6 +80,7 @@ impl BackgroundThreads {
         threads.spawn("storage-archive", run_archives)?;
         threads.spawn("storage-delete", run_deletions)?;
         threads.spawn("storage-scrub", run_scrubber)?;
+        threads.spawn("storage-recheck", run_rechecker)?;
         Ok(threads)
     }
 
@@ -189,6 +193,18 @@ fn run_scrubber(shared: &Arc<Shared>, stop: &StopSignal) {
         for group in shared.list_groups() {
             if let Err(error) = scrub_group(shared, &group, || stop.sleep(SCRUB_STEP_PAUSE)) {
                 tracing::warn!(group = group.id.0, %error, "a scrub failed");
+            }
+        }
+    }
+}
+
+fn run_rechecker(shared: &Arc<Shared>, stop: &StopSignal) {
+    while stop.sleep(RECHECK_INTERVAL) {
+        for group in shared.list_groups() {
+            if let Err(error) =
+                recheck_unreadable_files(shared, &group, || stop.sleep(RECHECK_STEP_PAUSE))
+            {
+                tracing::debug!(group = group.id.0, %error, "a file is still unreadable");
             }
         }
     }

@@ -142,6 +142,7 @@ impl FileStore {
             id,
             salt,
             is_retained: AtomicBool::new(true),
+            has_failed_read: AtomicBool::new(false),
         })
     }
 
@@ -168,6 +169,8 @@ pub(crate) struct StoredFile {
     group: GroupId,
     /// True while a manifest on disk may list the file.
     is_retained: AtomicBool,
+    /// The operating system has refused a read, which may succeed later.
+    pub has_failed_read: AtomicBool,
 }
 
 impl StoredFile {
@@ -193,7 +196,12 @@ impl StoredFile {
         let descriptor = self.store.directory.open_file(&self.name().to_string());
         descriptor
             .and_then(|descriptor| descriptor.evict_from_page_cache(range))
-            .map_err(|error| self.store.convert_read_error(self.name(), error))
+            .map_err(|error| self.record_read_error(error))
+    }
+
+    fn record_read_error(&self, error: io::Error) -> StorageError {
+        self.has_failed_read.store(true, Ordering::Relaxed);
+        self.store.convert_read_error(self.name(), error)
     }
 
     fn access_file<T>(&self, access: impl FnOnce(&dyn OpenFile) -> io::Result<T>) -> Result<T> {
@@ -201,7 +209,7 @@ impl StoredFile {
         let descriptor = self.store.descriptors.get_or_insert_with(&self.id, open_file);
         descriptor
             .and_then(|descriptor| access(&*descriptor))
-            .map_err(|error| self.store.convert_read_error(self.name(), error))
+            .map_err(|error| self.record_read_error(error))
     }
 
     /// Returns the verified payload of a frame, bypassing the cache.

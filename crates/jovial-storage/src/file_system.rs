@@ -7,6 +7,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use nix::errno::Errno;
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct DiskSpace {
     pub capacity_bytes: u64,
@@ -104,6 +106,14 @@ impl Directory for LocalDirectory {
     }
 }
 
+/// A write-back only paces the writes, so a kernel that lacks the call loses nothing.
+fn ignore_unsupported(result: nix::Result<()>) -> io::Result<()> {
+    match result {
+        Err(Errno::ENOSYS | Errno::EOPNOTSUPP) => Ok(()),
+        result => Ok(result?),
+    }
+}
+
 impl OpenFile for File {
     fn get_size(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
@@ -122,7 +132,7 @@ impl OpenFile for File {
         let descriptor = std::os::fd::AsRawFd::as_raw_fd(self);
         // SAFETY: the call takes no pointer, and `self` keeps `descriptor` open.
         let status = unsafe { libc::sync_file_range(descriptor, 0, end as i64, flags) };
-        Ok(nix::errno::Errno::result(status).map(drop)?)
+        ignore_unsupported(Errno::result(status).map(drop))
     }
 
     fn evict_from_page_cache(&self, range: Range<u64>) -> io::Result<()> {
@@ -138,4 +148,10 @@ impl OpenFile for File {
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
     }
+}
+
+#[test]
+fn ignore_only_an_unsupported_write_back() {
+    assert!(ignore_unsupported(Err(Errno::ENOSYS)).is_ok());
+    assert!(ignore_unsupported(Err(Errno::EIO)).is_err());
 }

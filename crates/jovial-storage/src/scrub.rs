@@ -1,11 +1,16 @@
 //! Reads a group's files back from the disk, to find damage before a read or a restart does.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use jovial_core::storage::{SnapshotId, StorageEvent};
 
 use crate::engine::Shared;
 use crate::error::{Result, StorageError};
 use crate::group::Group;
 use crate::manifest::read_manifest;
+use crate::version::Version;
 
 /// The bytes that are verified between calls of `pause`.
 const STEP_BYTES: u64 = 256 << 10;
@@ -41,6 +46,48 @@ pub(crate) fn scrub_group(shared: &Shared, group: &Group, pause: impl Fn() -> bo
             }
         }
     }
+    Ok(())
+}
+
+/// Reads again the files of a corrupt group that the operating system refused to read. If they are
+/// intact, offers the group its own checkpoint as a snapshot, so that it needs no intact peer.
+pub(crate) fn recheck_unreadable_files(
+    shared: &Shared,
+    group: &Group,
+    pause: impl Fn() -> bool,
+) -> Result<()> {
+    let state = group.state.lock();
+    if !state.is_corrupt || !state.replacement_events.is_empty() {
+        return Ok(());
+    }
+    let (version, generation) = (state.version.clone(), state.generation);
+    drop(state);
+    let batches = version.batches.iter().map(|batch| &batch.file);
+    let unreadable = Vec::from_iter(batches.filter(|it| it.file.has_failed_read.load(Relaxed)));
+    let Some(checkpoint) = version.checkpoint.clone().filter(|_| !unreadable.is_empty()) else {
+        return Ok(());
+    };
+    for batch in &unreadable {
+        batch.file.evict_from_page_cache(0..0)?;
+        let mut offset = 0;
+        while offset < batch.size() {
+            offset = batch.file.verify_through(offset, offset + STEP_BYTES, batch.size())?;
+            if !pause() {
+                return Ok(());
+            }
+        }
+    }
+    let snapshot = SnapshotId(shared.metrics.snapshot_count.fetch_add(1, Relaxed));
+    let mut state = group.state.lock();
+    if state.generation != generation {
+        return Ok(());
+    }
+    unreadable.iter().for_each(|batch| batch.file.has_failed_read.store(false, Relaxed));
+    state.received_snapshots.push((snapshot, Version::clone(&version)));
+    drop(state);
+    tracing::warn!(group = group.id.0, "the replica's files are readable again");
+    let (group, from, header) = (group.id, shared.store.tuning.node, Bytes::new());
+    (shared.on_event)(StorageEvent::SnapshotReceived { group, from, header, snapshot, checkpoint });
     Ok(())
 }
 

@@ -36,6 +36,13 @@ pub async fn handle_admin_request(
             Ok(AdminResponse::NodeStatus(Box::new(get_node_status(node).await)))
         }
         AdminRequest::PrepareInitialize { cluster_id } => {
+            if let Some(pinned_id) = node.config.cluster_id.filter(|_| node.initializer.is_blank())
+            {
+                return Err(Error::invalid(format!(
+                    "init draws a new cluster id, so start {} without --cluster-id: cluster_id={pinned_id}",
+                    own.address
+                )));
+            }
             node.initializer.prepare(&own, cluster_id).map(|()| AdminResponse::Prepared(own))
         }
         AdminRequest::Initialize(bootstrap) => {

@@ -94,7 +94,9 @@ impl DataDirectory {
                 }
                 Some(identity)
             }
-            (Err(error), _) if error.is::<UnsupportedVersion>() => return Err(error),
+            (Err(error), _) if error.is::<UnsupportedVersion>() && !self.has_damaged_version() => {
+                return Err(error);
+            }
             (_, Some((_, identity))) => {
                 tracing::error!(
                     "the identity file is corrupt or missing, and is restored from its copy"
@@ -111,6 +113,18 @@ impl DataDirectory {
             self.path.display()
         );
         Ok(identity)
+    }
+
+    /// Returns whether the unsupported version of the identity is damage, which its checksum does
+    /// not cover: it is no version at all, or the two copies differ in one bit.
+    fn has_damaged_version(&self) -> bool {
+        let read = |name| std::fs::read(self.path.join(name)).unwrap_or_default();
+        let (identity, copy) = (read("identity"), read(IDENTITY_COPY_NAME));
+        let text = String::from_utf8_lossy(&identity);
+        let version = text.split(' ').nth(1).and_then(|version| version.parse::<u32>().ok());
+        let differences = identity.iter().zip(&copy).map(|(own, other)| (own ^ other).count_ones());
+        version.is_none_or(|version| version < OLDEST_FORMAT_VERSION)
+            || (identity.len() == copy.len() && differences.sum::<u32>() == 1)
     }
 
     /// Returns whether an earlier release wrote the identity. [`Self::write_identity`] ends that.
@@ -233,6 +247,20 @@ mod tests {
             }
             assert_eq!(directory.read_identity().unwrap().as_ref(), Some(&identity));
             assert_eq!(std::fs::read_to_string(&path).unwrap(), text);
+        }
+    }
+
+    #[test]
+    fn restore_the_identity_whichever_bit_of_its_header_is_flipped() {
+        let root = tempfile::tempdir().unwrap();
+        let (directory, identity) = open_with_identity(root.path());
+        let path = root.path().join("identity");
+        let intact = std::fs::read(&path).unwrap();
+        for bit_index in 0..8 * format_header(FORMAT_VERSION, "").len() {
+            let mut damaged = intact.clone();
+            damaged[bit_index / 8] ^= 1 << (bit_index % 8);
+            std::fs::write(&path, damaged).unwrap();
+            assert_eq!(directory.read_identity().unwrap().as_ref(), Some(&identity));
         }
     }
 

@@ -10,7 +10,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use jovial_core::catalog::create_initial_topology;
+use jovial_core::control::ControlMessage;
+use jovial_core::data::DataPlane;
+use jovial_core::{Input, PeerMessage, PlaneKind};
 use jovial_net::SeedAnswers;
+use jovial_proto::admin::{AdminRequest, AdminResponse};
 use jovial_proto::control::{
     Bootstrap, CatalogMutation, CatalogRequest, ControlRequest, ControlResponse, NodeAddress,
     Topology, create_catalog_token,
@@ -25,6 +29,8 @@ use crate::node::Node;
 use crate::reachability::check_reachability;
 
 const SEED_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// How often a member checks its address, and asks its seeds if it does not hear the catalog.
+const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a prepared node ignores its seeds and other initializations.
 const PREPARED_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -139,6 +145,7 @@ pub async fn establish_identity(node: &Node) -> anyhow::Result<(Identity, Topolo
             "the data directory belongs to another cluster: expected={expected}, actual={actual}"
         );
     }
+    ensure_no_duplicate(node).await?;
     let saved = node.directory.read_topology().unwrap_or_else(|error| {
         tracing::warn!("{error:#}");
         None
@@ -267,6 +274,44 @@ async fn fetch_topology(node: &Node, cluster_id: Option<u64>) -> Result<Option<T
         )),
         None => failure.map_or(Ok(None), Err),
     }
+}
+
+/// Returns only if this process must stop. Meanwhile it finds the cluster through `--join`, in case
+/// every node of the saved topology has been replaced.
+pub async fn monitor_membership(node: &Node) -> anyhow::Result<()> {
+    loop {
+        tokio::time::sleep(MEMBERSHIP_CHECK_INTERVAL).await;
+        let Some(member) = node.member.get() else { continue };
+        ensure_no_duplicate(node).await?;
+        let is_following = |plane: &mut DataPlane| plane.link().is_following_catalog();
+        if !member.planes.inspect(is_following).await
+            && let Ok(Some(topology)) = fetch_topology(node, Some(member.dialer.cluster_id)).await
+        {
+            let message = PeerMessage::Control(ControlMessage::Topology(Box::new(topology)));
+            member
+                .planes
+                .send_input(PlaneKind::Data, Input::Peer { from: member.dialer.node, message });
+        }
+    }
+}
+
+/// Fails if another process advertises this node's address and is the one that answers there, as
+/// after a data directory was copied or a node was replaced while it was cut off.
+async fn ensure_no_duplicate(node: &Node) -> anyhow::Result<()> {
+    let (client, address) = (&node.seed_client, node.config.get_node_address().address);
+    if let Ok(AdminResponse::InstanceId(id)) =
+        client.call(&address, AdminRequest::GetInstanceId).await
+        && id != node.instance_id
+        && let Ok(status) = client.get_node_status(&address).await
+        && status.instance_id != node.instance_id
+        && status.address == address
+    {
+        bail!(
+            "another process runs as the node at {address}, so this one stops: pid={}",
+            status.pid
+        );
+    }
+    Ok(())
 }
 
 /// Keeps a mistaken `--advertise` from giving two running processes one id.

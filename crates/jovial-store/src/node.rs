@@ -137,6 +137,7 @@ pub async fn run_store(
     };
     tokio::select! {
         result = &mut serve => result?,
+        result = join::monitor_membership(&node) => result?,
         () = hand_over => {}
     }
     tracing::info!("stopped");

@@ -5,24 +5,35 @@ mod common;
 use std::path::PathBuf;
 
 use common::{TestCluster, wait_until};
+use jovial_proto::admin::ReplicaStatus;
+use jovial_types::NodeId;
+
+/// Waits until node `index` has applied all that the nodes `others` have now, in the groups of both.
+fn wait_until_caught_up(cluster: &TestCluster, index: usize, others: &[usize]) {
+    let list_replicas = |index: &usize| cluster.get_node_status(*index).unwrap().replicas;
+    let expected = Vec::from_iter(others.iter().flat_map(list_replicas));
+    wait_until("the node to catch up", || {
+        list_replicas(&index).iter().all(|own| {
+            expected.iter().all(|it| it.group != own.group || it.applied_index <= own.applied_index)
+        })
+    });
+}
+
+fn wait_until_groups_have_started(cluster: &TestCluster) {
+    wait_until("no saved topology to have a new group", || {
+        (0..cluster.nodes.len()).all(|index| {
+            let text = std::fs::read_to_string(cluster.get_data_directory(index).join("topology"));
+            !text.unwrap().contains("\"is_new\":true")
+        })
+    });
+}
 
 /// Returns three killed nodes that each have one row.
 fn create_stopped_cluster() -> TestCluster {
     let mut cluster = TestCluster::start(3);
     cluster.run(&["collection", "create", "acme/orders"]);
     cluster.commit_row("acme/orders", "a", "1");
-    let list_applied = |index| {
-        let replicas = cluster.get_node_status(index).unwrap().replicas;
-        replicas.into_iter().map(|replica| replica.applied_index)
-    };
-    let committed: Vec<_> = (0..3).map(list_applied).map(Vec::from_iter).collect();
-    wait_until("every node to have the row", || {
-        (0..3).all(|index| {
-            committed
-                .iter()
-                .all(|other| list_applied(index).zip(other).all(|(own, other)| own >= *other))
-        })
-    });
+    (0..3).for_each(|index| wait_until_caught_up(&cluster, index, &[0, 1, 2]));
     cluster.nodes.iter_mut().for_each(|node| node.kill());
     cluster
 }
@@ -79,6 +90,82 @@ fn refuse_to_vouch_for_a_wiped_disk() {
     assert!(message.contains("known to have lost writes"), "{message}");
     restart_node(&mut cluster, 2);
     assert_serves(&cluster);
+}
+
+fn wipe_nodes(cluster: &mut TestCluster, indexes: &[usize]) {
+    indexes.iter().for_each(|index| cluster.nodes[*index].kill());
+    for index in indexes {
+        std::fs::remove_dir_all(cluster.get_data_directory(*index)).unwrap();
+    }
+    indexes.iter().for_each(|index| restart_node(cluster, *index));
+}
+
+#[test]
+fn rebuild_from_a_node_that_the_returning_one_does_not_know() {
+    let mut cluster = TestCluster::prepare(3, |_| {});
+    let arguments = vec!["--rebuild-delay=2s".to_owned()];
+    cluster.start_nodes(|_| arguments.clone()).unwrap();
+    cluster.run(&["collection", "create", "acme/orders"]);
+    cluster.nodes[2].kill();
+    let added = cluster.add_node(arguments).unwrap();
+    wait_until("the added node to replace node 2 in every group", || {
+        let replicas = cluster.get_node_status(added).map_or(Vec::new(), |it| it.replicas);
+        let is_replaced = |it: &ReplicaStatus| it.voters == [1, 2, 4].map(NodeId);
+        replicas.len() >= 14 && replicas.iter().all(is_replaced)
+    });
+    cluster.commit_row("acme/orders", "a", "1");
+    wait_until_caught_up(&cluster, added, &[0, 1]);
+
+    // The blank nodes learn the old topology, since the added node is in no --join.
+    (0..2).for_each(|index| cluster.nodes[index].kill());
+    restart_node(&mut cluster, 2);
+    wipe_nodes(&mut cluster, &[0, 1]);
+    let store = cluster.addresses()[..3].join(",");
+    cluster.run(&["recover", "quorum", "--accept-risk", "--store", &store]);
+    assert_serves(&cluster);
+}
+
+#[test]
+fn fence_leases_when_only_partitions_are_rebuilt() {
+    let mut cluster = TestCluster::start(5);
+    cluster.run(&["collection", "create", "acme/orders"]);
+    let mut holder = cluster.spawn(&["hold", "acquire", "acme/orders"]);
+    holder.read_line();
+    let replicas = cluster.get_node_status(0).unwrap().replicas;
+    let voters = &replicas.iter().find(|it| it.group.is_partition()).unwrap().voters;
+    wipe_nodes(&mut cluster, &[0, 1].map(|index| voters[index].0 as usize - 1));
+    cluster.run(&["recover", "quorum", "--accept-risk"]);
+    assert!(!holder.wait_for_exit().success());
+}
+
+#[test]
+fn name_groups_without_a_replica_before_and_after_acting() {
+    let mut cluster = TestCluster::start(5);
+    // A node that learns of a group while it is new would create it again.
+    cluster.run(&["collection", "create", "acme/orders"]);
+    wait_until_groups_have_started(&cluster);
+    let replicas = cluster.get_node_status(0).unwrap().replicas;
+    let voters = &replicas.iter().find(|it| it.group.is_partition()).unwrap().voters;
+    wipe_nodes(&mut cluster, &Vec::from_iter(voters.iter().map(|node| node.0 as usize - 1)));
+    for (flags, kind) in [(&[][..], "invalid"), (&["--accept-risk"], "indeterminate")] {
+        let arguments = [&["recover", "quorum"], flags].concat();
+        let message = cluster.run_with_input(&arguments, "").expect_error(kind);
+        assert!(message.contains("no node has an intact replica"), "{message}");
+    }
+}
+
+#[test]
+fn refuse_a_node_of_another_cluster_at_a_lost_address() {
+    let mut cluster = create_stopped_cluster();
+    (0..2).for_each(|index| restart_node(&mut cluster, index));
+    std::fs::remove_dir_all(cluster.get_data_directory(2)).unwrap();
+    let (address, argv) = (cluster.addresses()[2].clone(), &mut cluster.nodes[2].spec.argv);
+    let join_index = argv.iter().position(|argument| argument == "--join").unwrap();
+    argv[join_index + 1] = address.clone();
+    cluster.nodes[2].restart().unwrap();
+    cluster.run(&["init", "--store", &address]);
+    let finished = cluster.run_with_input(&["recover", "quorum", "--accept-risk"], "");
+    assert!(finished.expect_error("invalid").contains("must be node 3 of cluster"));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use jovial_proto::control::{
     CatalogMutation, CatalogRequest, CollectionEntry, CollectionPage, ControlResponse,
-    MAX_CATALOG_BATCH, MAX_COLLECTIONS, MAX_LISTED_ENTRIES, TenantDescription,
+    MAX_CATALOG_BATCH, MAX_COLLECTIONS, MAX_LISTED_ENTRIES, TenantDescription, Topology,
     split_collection_name, validate_name,
 };
 use jovial_types::limits::MAX_NAME_BYTES;
@@ -120,6 +120,12 @@ impl CatalogLeader {
         match request {
             _ if !state.is_serving(self.term) => {
                 context.reject_as_not_ready(caller, "the cluster is starting")
+            }
+            CatalogRequest::Mutate { ref mutation, .. }
+                if count_collections(mutation) > 0
+                    && context.host.is_sole_survivor(GroupId::CATALOG) =>
+            {
+                context.reject_as_not_ready(caller, "the recovered catalog has no second copy yet");
             }
             CatalogRequest::Mutate { .. } | CatalogRequest::GetClusterStatus
                 if is_full || context.host.is_backlogged(GroupId::CATALOG) =>
@@ -244,7 +250,10 @@ impl CatalogLeader {
         let now = context.now.monotonic;
         if !state.is_serving(self.term) {
             let initialize = context.bootstrap.cloned().map(Action::Initialize);
-            let action = if state.is_initialized() { Some(Action::Recover) } else { initialize };
+            let action = state
+                .is_initialized()
+                .then(|| plan_recovery(state, context.topology))
+                .or(initialize);
             if let Some(action) = action.filter(|_| self.proposed.is_empty()) {
                 self.propose(context, None, action);
             }
@@ -355,6 +364,17 @@ impl CatalogLeader {
         });
         flags.collect()
     }
+}
+
+/// Returns the first action after a forced quorum. `topology` is the newest that the node knows.
+fn plan_recovery(state: &CatalogState, topology: &Topology) -> Action {
+    let own = state.view.topology();
+    if topology.version <= own.version {
+        return Action::Recover;
+    }
+    let mut topology = topology.clone();
+    topology.groups.iter_mut().for_each(|placement| placement.leader_hint = None);
+    Action::RecoverWithTopology(topology)
 }
 
 /// Returns `None` if a long poll should go on waiting.

@@ -4,18 +4,18 @@
 //! 2. Each partition logs a fence against earlier versions, and reports its copies of collections.
 //!    It follows no placement, so it neither deletes nor creates anything.
 //! 3. When all have reported, the catalog assigns each collection to its most recent copy, and drops
-//!    those that have none.
+//!    those that have none. A collection that it or a partition knows as deleted stays so.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use jovial_proto::control::{CollectionEntry, EventKind, Predecessor, split_collection_name};
 use jovial_types::{CollectionId, GroupId};
 use serde::{Deserialize, Serialize};
 
+use super::CatalogState;
 use super::collections::format_names;
 use super::state::Change;
-use super::{CatalogState, CatalogView};
 use crate::control::{CollectionCopy, CopyState};
 
 /// The tenant of a collection whose name neither the catalog nor its partition knows.
@@ -27,6 +27,9 @@ pub(super) struct Reconciliation {
     pub recovery_version: u64,
     adopted: Vec<(GroupId, CollectionCopy)>,
     missing: Vec<CollectionId>,
+    /// The highest id that a partition has deleted.
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    pub last_deleted: CollectionId,
 }
 
 /// The copy of a partition that agrees with the entry and has no move.
@@ -52,12 +55,14 @@ fn get_recency(copy: &CollectionCopy) -> impl Ord + use<> {
 }
 
 impl Reconciliation {
-    /// `copies` has the report of every partition.
+    /// `copies` and `deleted` have the report of every partition.
     pub fn new(
-        view: &CatalogView,
+        state: &CatalogState,
         recovery_version: u64,
         copies: BTreeMap<GroupId, Vec<CollectionCopy>>,
+        deleted: &BTreeSet<CollectionId>,
     ) -> Self {
+        let view = &state.view;
         let copies =
             copies.into_iter().flat_map(|(id, all)| all.into_iter().map(move |it| (id, it)));
         // The destination of a cancelled move may not have deleted its copy yet.
@@ -68,7 +73,13 @@ impl Reconciliation {
                     && (partition, Some(copy.move_count)) != (entry.partition, entry.arrival)
             })
         };
-        let mut copies: Vec<_> = copies.filter(|(id, copy)| !is_cancelled(*id, copy)).collect();
+        // The copy's own partition has lost the drop.
+        let is_deleted = |id| {
+            deleted.contains(&id)
+                || (id <= state.last_known_collection && view.get_collection(id).is_none())
+        };
+        let mut copies: Vec<_> =
+            copies.filter(|(id, copy)| !is_cancelled(*id, copy) && !is_deleted(copy.id)).collect();
         copies.sort_by_key(|(_, copy)| get_recency(copy));
         let mut latest = BTreeMap::new();
         latest.extend(copies.into_iter().map(|(partition, copy)| (copy.id, (partition, copy))));
@@ -79,7 +90,13 @@ impl Reconciliation {
                 (entry.partition, entry.moving_to) != (*partition, None) || *copy != entry.into()
             })
         };
-        Self { recovery_version, adopted: latest.into_values().filter(differs).collect(), missing }
+        let last_deleted = deleted.last().copied().unwrap_or_default();
+        Self {
+            recovery_version,
+            adopted: latest.into_values().filter(differs).collect(),
+            missing,
+            last_deleted,
+        }
     }
 }
 

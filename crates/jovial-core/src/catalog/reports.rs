@@ -29,6 +29,8 @@ pub(super) struct CollectionReports {
     failed_moves: BTreeMap<CollectionId, (u32, String)>,
     /// The copies of each partition, with the `recovery_version` that they were reported for.
     copies: BTreeMap<GroupId, (u64, Vec<CollectionCopy>)>,
+    /// Every `CollectionReport::deleted` that came with them.
+    deleted: BTreeSet<CollectionId>,
     silent_since: BTreeMap<GroupId, Monotonic>,
 }
 
@@ -51,6 +53,7 @@ impl CollectionReports {
         }
         if self.is_recovering(view) {
             self.copies.extend(report.copies.map(|it| (group, (report.catalog_version, it))));
+            self.deleted.extend(report.deleted);
             return;
         }
         self.dropped.insert(group, report.dropped);
@@ -121,8 +124,9 @@ impl CollectionReports {
         let view = &state.view;
         if self.is_recovering(view) {
             let (seen_version, copies) = (self.seen_version, take(&mut self.copies));
-            *self = Self { seen_version, copies, ..Self::default() };
-            return Vec::from_iter(self.plan_recovery(view));
+            let deleted = take(&mut self.deleted);
+            *self = Self { seen_version, copies, deleted, ..Self::default() };
+            return Vec::from_iter(self.plan_recovery(state));
         }
         self.fail_unreachable_moves(now, state, health);
         maintenance.removed_collections = Vec::from_iter(take(&mut self.removed));
@@ -137,13 +141,19 @@ impl CollectionReports {
             .collect()
     }
 
-    fn plan_recovery(&mut self, view: &CatalogView) -> Option<Action> {
+    fn plan_recovery(&mut self, state: &CatalogState) -> Option<Action> {
+        let view = &state.view;
         if self.seen_version > view.version() {
             return Some(Action::RecoverAbove(self.seen_version));
         }
         let version = view.recovery_version().filter(|_| self.list_unreported(view).is_empty())?;
         let copies = take(&mut self.copies).into_iter().map(|(group, (_, it))| (group, it));
-        Some(Action::Reconcile(Reconciliation::new(view, version, copies.collect())))
+        Some(Action::Reconcile(Reconciliation::new(
+            state,
+            version,
+            copies.collect(),
+            &take(&mut self.deleted),
+        )))
     }
 
     fn fail_unreachable_moves(

@@ -54,6 +54,8 @@ pub(super) enum Action {
     AbandonMoves(BTreeMap<CollectionId, (u32, String)>),
     /// Drops the collections whose import a forced recovery of their partition has lost.
     DropLost(Vec<CollectionId>),
+    /// Like `Recover`, with the topology of the leader's node, which lost entries have changed.
+    RecoverWithTopology(Topology),
 }
 
 /// What the leader concluded from the nodes' reports.
@@ -98,6 +100,9 @@ pub(crate) struct CatalogState {
     /// never cancelled.
     pub(super) version_1_moves: BTreeSet<CollectionId>,
     pub(super) events: EventLog,
+    /// `last_collection` before the latest recovery. No lost entry has created a collection up to it.
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    pub(super) last_known_collection: CollectionId,
     /// Replaces [`MAX_OUTCOMES`].
     #[serde(skip)]
     pub(crate) max_outcomes: Option<usize>,
@@ -157,8 +162,14 @@ impl CatalogState {
             Action::Initialize(bootstrap) => self.initialize(version, timestamp, &bootstrap),
             Action::Recover => self.recover(version, timestamp, 0),
             Action::RecoverAbove(seen_version) => self.recover(version, timestamp, seen_version),
+            Action::RecoverWithTopology(topology) => {
+                self.recover(version, timestamp, topology.version);
+                let message = "took the nodes and the groups from a node's topology".to_owned();
+                self.commit_topology(timestamp, topology, message);
+            }
             Action::Reconcile(reconciliation) => {
                 if self.view.recovery_version() == Some(reconciliation.recovery_version) {
+                    self.last_collection = self.last_collection.max(reconciliation.last_deleted);
                     let change = self.plan_reconciliation(&reconciliation);
                     self.commit_version(timestamp, None, change, None);
                 }
@@ -221,6 +232,9 @@ impl CatalogState {
     }
 
     fn recover(&mut self, version: StoredVersion, timestamp: Timestamp, seen_version: u64) {
+        if version >= StoredVersion::V3 && self.view.recovery_version().is_none() {
+            self.last_known_collection = self.last_collection;
+        }
         if version > StoredVersion::V1 {
             self.skip_issued_values(timestamp);
             let version = self.view.version().max(seen_version.saturating_add(RECOVERY_SKIP));

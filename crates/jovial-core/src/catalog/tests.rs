@@ -77,6 +77,17 @@ impl TestCatalog {
         self.apply(Action::Maintain(maintenance)).unwrap();
     }
 
+    fn reconcile(
+        &mut self,
+        copies: BTreeMap<GroupId, Vec<CollectionCopy>>,
+        deleted: &[CollectionId],
+    ) {
+        let (version, deleted) =
+            (self.state.view.recovery_version().unwrap(), deleted.iter().copied().collect());
+        self.apply(Action::Reconcile(Reconciliation::new(&self.state, version, copies, &deleted)))
+            .unwrap();
+    }
+
     fn apply_at(&mut self, timestamp: Timestamp, action: Action) {
         self.state.apply_entry(1, &Command { timestamp, action }.encode()).unwrap();
     }
@@ -329,7 +340,12 @@ fn rebuild_lost_entries_from_the_most_recent_copies() {
     let version = catalog.state.view.recovery_version().unwrap();
     assert!(version > NOW.0);
     catalog
-        .apply(Action::Reconcile(Reconciliation::new(&catalog.state.view, version, copies)))
+        .apply(Action::Reconcile(Reconciliation::new(
+            &catalog.state,
+            version,
+            copies,
+            &BTreeSet::new(),
+        )))
         .unwrap();
 
     let view = &catalog.state.view;
@@ -362,9 +378,7 @@ fn replace_entries_that_only_a_stale_leader_logged() {
     };
     let copies = [(stale[0].partition, [(0, "t/c"), (1, "u/d")].map(rename).to_vec())].into();
     catalog.apply(Action::Recover).unwrap();
-    let view = &catalog.state.view;
-    let reconciliation = Reconciliation::new(view, view.recovery_version().unwrap(), copies);
-    catalog.apply(Action::Reconcile(reconciliation)).unwrap();
+    catalog.reconcile(copies, &[]);
     let view = &catalog.state.view;
     let describe = |it: &CollectionEntry| (it.id.0, it.tenant.0);
     assert_eq!(catalog.list_names(None, None), ["t/c", "u/d"]);
@@ -372,6 +386,21 @@ fn replace_entries_that_only_a_stale_leader_logged() {
         Vec::from_iter(view.iter_names(None, None).map(describe)),
         [(1, 1), (2, 10_000_002)]
     );
+}
+
+#[test]
+fn revive_no_deleted_collection_and_reissue_no_deleted_id() {
+    let mut catalog = TestCatalog::with_zones(&[""]);
+    let entries =
+        catalog.create(&["t/kept", "t/drop-lost-by-partition", "t/drop-lost-by-catalog"]).unwrap();
+    catalog.drop_and_remove(entries[1].id);
+    catalog.apply(Action::Recover).unwrap();
+    // A recovery that this replica lacks had skipped further.
+    let lost_id = CollectionId(catalog.state.last_collection.0 + 5);
+    let copies = [(entries[0].partition, entries.iter().map(CollectionCopy::from).collect())];
+    catalog.reconcile(copies.into(), &[entries[2].id, lost_id]);
+    assert_eq!(catalog.list_names(None, None), ["t/kept"]);
+    assert!(catalog.create(&["t/new"]).unwrap()[0].id > lost_id);
 }
 
 /// 2027-01-15.

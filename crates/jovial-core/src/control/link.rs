@@ -108,6 +108,11 @@ impl ControlLink {
         &self.topology
     }
 
+    /// Returns whether the catalog's leader has answered the latest request.
+    pub fn is_following_catalog(&self) -> bool {
+        self.catalog_upstream.is_answered()
+    }
+
     /// Returns `None` if the catalog's version has not changed since the previous call.
     pub fn take_catalog_changes(&mut self) -> Option<CatalogChanges> {
         self.catalog_changes.take()
@@ -185,10 +190,17 @@ impl ControlLink {
             ControlMessage::Redirect { leader, .. } => {
                 self.catalog_upstream.record_redirect(from, leader);
             }
+            // Without a catalog, nobody else tells the sender of the nodes that have joined.
+            ControlMessage::Topology(topology) if topology.version < self.topology.version => {
+                let newer = ControlMessage::Topology(Box::new(self.topology.clone()));
+                newer.send(from, PlaneKind::Data, outputs)
+            }
             ControlMessage::Topology(topology) => self.adopt_topology(*topology, outputs),
             ControlMessage::AuthorityReport(report) => self.authority_report = Some(report),
             ControlMessage::FollowAuthority { .. }
             | ControlMessage::FollowCatalog { .. }
+            | ControlMessage::RequestBootstrap(_)
+            | ControlMessage::Bootstrap(_)
             | ControlMessage::Forward(_)
             | ControlMessage::Reply { .. }
             | ControlMessage::LeaderHints(_) => {}

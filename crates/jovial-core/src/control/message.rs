@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jovial_proto::control::{ClusterSecret, GroupPlacement, TimelineJump, Topology};
+use jovial_proto::control::{Bootstrap, ClusterSecret, GroupPlacement, TimelineJump, Topology};
 use jovial_proto::{Rejection, Response};
 use jovial_types::{CollectionId, CollectionKind, GroupId, NodeId, TenantId};
 use serde::{Deserialize, Serialize};
@@ -45,9 +45,15 @@ pub enum ControlMessage {
         leader_hints: Vec<(GroupId, NodeId)>,
     },
     /// The sender believes that `leader` leads `group`.
-    Redirect { group: GroupId, leader: Option<NodeId> },
-    /// For a plane whose topology may be older than the sender's.
+    Redirect {
+        group: GroupId,
+        leader: Option<NodeId>,
+    },
+    /// For a plane whose topology may differ from the sender's. A data plane answers with a newer one.
     Topology(Box<Topology>),
+    /// The sender leads this group, and lacks the parameters for its first entry.
+    RequestBootstrap(GroupId),
+    Bootstrap(Box<Bootstrap>),
     /// From a data plane to the control plane of its node.
     LeaderHints(Vec<(GroupId, NodeId)>),
     /// From the authority's leader to the data plane of its node, which reports it to the catalog.
@@ -55,7 +61,10 @@ pub enum ControlMessage {
     /// A client's request, from its gateway's control plane to its leader's.
     Forward(Box<ControlForward>),
     /// The answer to the `Forward` with this `request_id`.
-    Reply { request_id: u64, result: Box<Result<Response, Rejection>> },
+    Reply {
+        request_id: u64,
+        result: Box<Result<Response, Rejection>>,
+    },
 }
 
 impl ControlMessage {
@@ -111,6 +120,8 @@ pub struct CollectionReport {
     pub failed_moves: BTreeMap<CollectionId, (u32, String)>,
     /// Everything that the partition has, while the catalog recovers at `catalog_version`.
     pub copies: Option<Vec<CollectionCopy>>,
+    /// With `copies`: the dropped collections that it remembers having deleted.
+    pub deleted: Vec<CollectionId>,
 }
 
 /// A partition's complete copy of a collection. The catalog's log stores it.

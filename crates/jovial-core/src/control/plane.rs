@@ -215,6 +215,19 @@ impl ControlPlane {
             PeerMessage::Control(ControlMessage::Topology(topology)) => {
                 self.shared.adopt_topology(&topology)
             }
+            PeerMessage::Control(ControlMessage::RequestBootstrap(group)) => {
+                let is_new = self.shared.topology.get_group(group).is_some_and(|it| it.is_new);
+                if let Some(bootstrap) = self.shared.bootstrap.clone().filter(|_| is_new) {
+                    ControlMessage::Bootstrap(Box::new(bootstrap)).send(
+                        from,
+                        PlaneKind::Control,
+                        outputs,
+                    );
+                }
+            }
+            PeerMessage::Control(ControlMessage::Bootstrap(bootstrap)) => {
+                self.shared.bootstrap.get_or_insert(*bootstrap);
+            }
             PeerMessage::Control(ControlMessage::LeaderHints(hints)) => {
                 self.shared.set_leader_hints(&hints)
             }
@@ -375,7 +388,7 @@ impl Groups {
             }
             _ => return,
         };
-        if topology_version < context.topology.version {
+        if topology_version != context.topology.version {
             context.send(from, ControlMessage::Topology(Box::new(context.topology.clone())));
         }
         context
@@ -439,8 +452,16 @@ impl Groups {
             GroupId::AUTHORITY => self.authority.timeline().generation > 0,
             _ => self.catalog.view().version() > 0,
         };
-        // A founder that lost its disk before the first entry cannot write that entry.
+        // `jovial init` did not reach this founder, or it has lost its disk since. If no answer
+        // arrives, the next leader asks again.
         if !is_initialized && context.bootstrap.is_none() {
+            for node in &context.topology.nodes {
+                ControlMessage::RequestBootstrap(group).send(
+                    node.id,
+                    PlaneKind::Control,
+                    context.outputs,
+                );
+            }
             context.host.yield_leadership(group);
         }
         if group == GroupId::AUTHORITY {

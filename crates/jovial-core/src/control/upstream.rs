@@ -46,6 +46,10 @@ impl Upstream {
             }
     }
 
+    pub fn is_answered(&self) -> bool {
+        self.is_answered
+    }
+
     pub fn request_soon(&mut self) {
         self.is_urgent = true;
     }

@@ -10,6 +10,7 @@ mod collection;
 mod collection_table;
 mod command;
 mod compaction;
+mod deleted;
 mod history;
 mod holds;
 mod jumps;
@@ -39,6 +40,7 @@ pub use self::command::{
     Applied, Command, Decision, Effect, Entry, Transaction, TransactionId, TransactionStep, Vote,
     list_transaction_steps,
 };
+use self::deleted::DeletedCollections;
 pub use self::holds::HoldSetId;
 use self::holds::{Durability, HoldTable};
 use self::jumps::TimelineJumps;
@@ -98,6 +100,8 @@ pub struct Partition {
     /// The collections whose drop waits for the undecided transactions that use them.
     #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pending_drops: BTreeSet<CollectionId>,
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    deleted_collections: DeletedCollections,
     #[serde(skip)]
     metadata_history: MetadataHistory,
     /// Those of the entry that is being applied.

@@ -187,7 +187,13 @@ impl Partition {
         effects: &mut Vec<Effect>,
     ) {
         let mut remove = |id: &CollectionId| {
-            self.collections.remove(id).is_some() | self.imports.remove(id).is_some()
+            let state = self.collections.remove(id);
+            if let Some(state) =
+                state.as_ref().filter(|it| it.is_dropped() && self.rules >= Rules::Version3)
+            {
+                self.deleted_collections.record_deletion(*id, state);
+            }
+            state.is_some() | self.imports.remove(id).is_some()
         };
         let removed: BTreeSet<_> = collections.iter().copied().filter(&mut remove).collect();
         if removed.is_empty() {

@@ -291,8 +291,14 @@ impl Replica {
         snapshot: SnapshotId,
         checkpoint: Checkpoint,
     ) {
-        let is_idle =
-            self.is_running() && self.raft.as_leader().is_none() && self.announced_term.is_none();
+        // Its own files are readable again. It must not lead while it replays its log.
+        let is_own = from == self.raft.core.node && self.raft.core.is_corrupt();
+        if is_own {
+            self.raft.resign();
+        }
+        let is_idle = self.is_running()
+            && self.raft.as_leader().is_none()
+            && (is_own || self.announced_term.is_none());
         let core = &mut self.raft.core;
         let is_needed = |metadata: &CheckpointMetadata| {
             let (position, commit) =

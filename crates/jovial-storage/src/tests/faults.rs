@@ -12,7 +12,7 @@ use super::simulated_disk::SimulatedDisk;
 use crate::file_system::Directory;
 use crate::frame::{HEADER_BYTES, Salt};
 use crate::options::Tuning;
-use crate::scrub::scrub_group;
+use crate::scrub::{recheck_unreadable_files, scrub_group};
 use crate::{Engine, Options, StorageError};
 
 fn get_small_tuning() -> Tuning {
@@ -94,6 +94,25 @@ fn report_a_missing_or_truncated_file_at_open_and_keep_the_rest() {
         assert!(matches!(node.events.try_recv(), Ok(StorageEvent::GroupDestroyed { .. })));
         assert_eq!(node.disk.list_files().unwrap(), Vec::<String>::new());
     }
+}
+
+#[test]
+fn offer_the_own_checkpoint_once_its_files_are_readable_again() {
+    let node = create_populated_engine();
+    let (shared, group) = (&node.engine.shared, node.engine.shared.get_group(GROUP));
+    node.disk.lock().is_unreadable = true;
+    assert!(node.read(10, &query_table(TABLE)).is_err() && node.take_corruption());
+    assert!(recheck_unreadable_files(shared, &group, || true).is_err() && node.events.is_empty());
+
+    node.disk.lock().is_unreadable = false;
+    recheck_unreadable_files(shared, &group, || true).unwrap();
+    let Ok(StorageEvent::SnapshotReceived { snapshot, .. }) = node.events.try_recv() else {
+        panic!("no snapshot was offered")
+    };
+    node.execute(StorageCommand::InstallSnapshot { snapshot });
+    node.run_flushes();
+    let restarted = TestEngine::open(node.disk.restart_process(), get_small_tuning()).unwrap();
+    assert_eq!((node.count_rows(10), restarted.count_rows(10)), (5, 5));
 }
 
 #[test]

@@ -38,6 +38,7 @@ pub struct DiskState {
     /// The number of modifications that succeed before all further ones fail.
     pub operations_until_failure: Option<u32>,
     pub read_bytes: u64,
+    pub is_unreadable: bool,
     /// The next sync of the directory waits here twice, so that a test can act during a flush.
     pub sync_barrier: Option<Arc<Barrier>>,
 }
@@ -175,6 +176,9 @@ impl OpenFile for SimulatedFile {
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let mut state = self.disk.lock();
+        if state.is_unreadable {
+            return Err(io::Error::from_raw_os_error(nix::libc::EIO));
+        }
         state.read_bytes += buffer.len() as u64;
         let range = offset as usize..offset as usize + buffer.len();
         let data = state.inodes[self.inode].data.get(range);

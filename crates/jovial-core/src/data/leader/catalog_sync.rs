@@ -157,6 +157,7 @@ impl CatalogSync {
             imported: moves.filter(|(it, move_id)| partition.has_imported(*it, *move_id)).collect(),
             failed_moves: partition.failed_moves().clone(),
             copies: fenced_version.map(|_| partition.list_copies()),
+            deleted: fenced_version.map_or(Vec::new(), |_| partition.list_deleted()),
         }
     }
 

@@ -299,3 +299,16 @@ fn renumber_metadata_that_a_forced_recovery_has_committed() {
     let versions = [SOURCE, TABLE].map(|id| fixture.describe(id).unwrap().metadata_version);
     assert_eq!(versions, [1, NOW + 501]);
 }
+
+#[test]
+fn remember_the_deletion_of_a_moved_collection_and_of_the_highest_id() {
+    let mut fixture = Fixture::new();
+    for (id, move_count) in [(7, 1), (8, 0), (9, 0)] {
+        let id = CollectionId(id);
+        let placement = Placement { move_count, ..create_placement(id) };
+        fixture.apply_placement(NOW, id, placement.clone());
+        fixture.apply_placement(NOW, id, Placement { is_dropped: true, ..placement });
+    }
+    fixture.apply(2 * NOW, Command::AdvanceSinces);
+    assert_eq!(fixture.partition.list_deleted(), [7, 9].map(CollectionId));
+}

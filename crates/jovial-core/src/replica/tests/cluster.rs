@@ -41,8 +41,8 @@ pub struct Cluster {
     delayed: VecDeque<Vec<(u32, u32, ReplicaMessage)>>,
     /// The nodes that are not polled.
     pub paused: Vec<u32>,
-    transfers: Vec<(u32, u32, SnapshotId)>,
-    snapshots: Vec<Checkpoint>,
+    pub transfers: Vec<(u32, u32, SnapshotId)>,
+    pub snapshots: Vec<Checkpoint>,
     target: GroupTarget,
     start_count: u64,
 }

@@ -3,6 +3,7 @@
 use super::cluster::{Cluster, GROUP};
 use crate::replica::message::Body;
 use crate::replica::{GroupLog, Trust};
+use crate::storage::{SnapshotId, StorageEvent};
 
 fn restart_node(cluster: &mut Cluster, id: u32, mut log: GroupLog, trust: Trust) {
     log.state.trust = log.state.trust.max(trust);
@@ -79,4 +80,35 @@ fn report_a_sole_survivor_until_it_has_a_second_voter() {
     assert!(cluster.nodes[&3].host.is_sole_survivor(GROUP));
     cluster.run_without(3000, 1);
     assert!(!cluster.nodes[&3].host.is_sole_survivor(GROUP));
+}
+
+#[test]
+fn elect_the_intact_log_when_two_others_know_what_they_lost() {
+    let mut cluster = Cluster::start(&[1, 2, 3]);
+    let images = [1, 2].map(|id| (id, cluster.nodes[&id].log.clone()));
+    cluster.propose("needed");
+    cluster.run_for(50);
+    for (id, mut log) in images {
+        log.state.vote_floor = cluster.get_status(id).last_entry;
+        restart_node(&mut cluster, id, log, Trust::Unverified);
+        cluster.get_node(id).host.vouch_for_disk();
+    }
+    cluster.run_without(3000, 3);
+    assert!((1..=2).all(|id| cluster.get_status(id).leader.is_none()));
+    cluster.run_for(5000);
+    (1..=3).for_each(|id| assert_eq!(cluster.nodes[&id].commands, ["needed"]));
+}
+
+#[test]
+fn repair_a_corrupt_leader_from_its_own_checkpoint() {
+    let mut cluster = Cluster::start(&[1]);
+    cluster.propose("first");
+    cluster.truncate_logs();
+    cluster.send_storage_event(1, StorageEvent::Corrupt { group: GROUP });
+    cluster.propose("second");
+    cluster.transfers.push((1, 1, SnapshotId(cluster.snapshots.len() as u64)));
+    cluster.snapshots.extend(cluster.nodes[&1].checkpoint.clone());
+    cluster.run_for(2000);
+    assert_eq!((cluster.find_leader(), cluster.get_status(1).is_corrupt), (Some(1), false));
+    assert_eq!(cluster.nodes[&1].commands, ["first", "second"]);
 }

@@ -8,9 +8,9 @@ use clap::Subcommand;
 use jovial_client::Client;
 use jovial_cluster::AdminClient;
 use jovial_proto::admin::{AdminRequest, AdminResponse, NodeStatus, ReplicaStatus};
-use jovial_proto::control::{ControlRequest, ControlResponse, Topology};
+use jovial_proto::control::{ControlRequest, ControlResponse, LeaseState, Topology};
 use jovial_proto::{Request, Response};
-use jovial_types::{Error, ErrorKind, GroupId};
+use jovial_types::{Error, ErrorKind, GroupId, LeaseId};
 use serde_json::json;
 
 use super::create_admin_client;
@@ -23,6 +23,8 @@ const OBSERVATION_PERIOD: Duration = Duration::from_secs(3);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 /// The most plans that one command makes. The last must find that every group serves.
 const MAX_PLAN_COUNT: usize = 5;
+const POLL_INTERVAL: Duration = Duration::from_millis(150);
+const MAX_CONCURRENT_REVOCATIONS: usize = 256;
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
@@ -99,49 +101,73 @@ async fn vouch_for_disk(
 }
 
 async fn recover_quorum(is_risk_accepted: bool, options: &GlobalOptions) -> Result<()> {
-    let client = create_admin_client(options)?;
     let mut is_changed = false;
+    match rebuild_groups(is_risk_accepted, options, &mut is_changed).await {
+        Err(error) if is_changed => {
+            let message = format!("the recovery has begun, and is not complete: {error:#}");
+            bail!(Error::new(ErrorKind::Indeterminate, message))
+        }
+        Ok(()) if !is_changed => {
+            Ok(options.output().print(&json!({"groups": []}), "Every group has a leader.")?)
+        }
+        result => result,
+    }
+}
+
+/// Sets `is_changed` before the first request that may have an effect.
+async fn rebuild_groups(
+    is_risk_accepted: bool,
+    options: &GlobalOptions,
+    is_changed: &mut bool,
+) -> Result<()> {
+    let admin = create_admin_client(options)?;
     for _ in 0..MAX_PLAN_COUNT {
         // A rebuilt catalog may know of other groups than the topology that was saved.
-        let topology = Client::connect(options.client_config()?).await?.get_topology().await?;
-        let plan = plan_recovery(&client, &options.get_store_addresses(), topology).await?;
+        let client = Client::connect(options.client_config()?).await?;
+        let topology = client.get_topology().await?;
+        let pinned_admin = AdminClient { cluster_id: Some(topology.cluster_id), ..admin.clone() };
+        let plan = plan_recovery(&admin, &options.get_store_addresses(), topology).await?;
+        let loss = (!plan.unrecoverable.is_empty()).then(|| {
+            format!(
+                "no node has an intact replica of groups {}: restore a backup into a new cluster",
+                format_groups(&plan.unrecoverable)
+            )
+        });
         if plan.survivors.is_empty() {
-            if !plan.unrecoverable.is_empty() {
-                bail!(Error::new(
-                    ErrorKind::Unavailable,
-                    format!(
-                        "no node has an intact replica of groups {}: restore a backup into a new cluster",
-                        format_groups(&plan.unrecoverable)
-                    )
-                ));
-            }
-            if !is_changed {
-                options.output().print(&json!({"groups": []}), "Every group has a leader.")?;
-            }
-            return Ok(());
+            return loss.map_or(Ok(()), |loss| bail!(Error::new(ErrorKind::Unavailable, loss)));
         }
         if !is_risk_accepted {
             let steps = plan.survivors.iter().map(|(address, groups)| {
                 format!("groups {} from {address}", format_groups(groups))
             });
             bail!(Error::invalid(format!(
-                "nothing was changed. The plan is to rebuild {}. Whatever only the lost disks had is \
+                "nothing was changed. The plan is to rebuild {}. {}Whatever only the lost disks had is \
                  lost for good: acknowledged transactions can vanish, a transaction across partitions \
-                 can become partial, and recently created or moved collections can be unreachable. \
+                 can become partial, and recently created or moved collections can be lost. \
                  Stop all clients first, and never start a lost disk again. To proceed, pass --accept-risk",
-                steps.collect::<Vec<_>>().join("; ")
+                steps.collect::<Vec<_>>().join("; "),
+                loss.map_or(String::new(), |loss| format!(
+                    "The cluster cannot be made whole, since {loss}. "
+                ))
             )));
+        }
+        // A forced authority fences every lease by itself, and one without a replica grants none.
+        let mut lost_groups = plan.survivors.values().flatten().chain(&plan.unrecoverable);
+        let keeps_leases = lost_groups.all(|group| *group != GroupId::AUTHORITY);
+        *is_changed = true;
+        if keeps_leases && plan.survivors.values().flatten().any(|group| group.is_partition()) {
+            fence_leases(&client).await?;
         }
         for (address, groups) in plan.survivors {
             let groups =
-                request_repair(&client, &address, AdminRequest::ForceSoleVoter(groups)).await?;
+                request_repair(&pinned_admin, &address, AdminRequest::ForceSoleVoter(groups))
+                    .await?;
             if !groups.is_empty() {
                 let text = format!(
                     "Rebuilding groups {} from {address}. They accept writes once a second node has a copy.",
                     format_groups(&groups)
                 );
                 options.output().print(&json!({"address": address, "groups": groups}), text)?;
-                is_changed = true;
             }
         }
     }
@@ -151,6 +177,29 @@ async fn recover_quorum(is_risk_accepted: bool, options: &GlobalOptions) -> Resu
             "some groups still have no leader after {MAX_PLAN_COUNT} attempts: see `jovial status`"
         )
     ))
+}
+
+/// Revokes every lease, and waits until each has ended. A rebuilt partition may lack a lease's holds
+/// and the outcomes of its writes, so no owner may go on relying on them.
+async fn fence_leases(client: &Client) -> Result<()> {
+    let list_live = async |leases: &[LeaseId]| {
+        let live = client
+            .list_leases(leases)
+            .await?
+            .into_iter()
+            .filter(|it| it.state != LeaseState::Ended);
+        anyhow::Ok(Vec::from_iter(live.map(|it| it.lease)))
+    };
+    let mut leases = list_live(&[]).await?;
+    for batch in leases.chunks(MAX_CONCURRENT_REVOCATIONS) {
+        futures::future::try_join_all(batch.iter().map(|lease| client.revoke_lease(*lease)))
+            .await?;
+    }
+    while !leases.is_empty() {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        leases = list_live(&leases).await?;
+    }
+    Ok(())
 }
 
 /// What to do about the groups that cannot elect a leader.
@@ -263,7 +312,7 @@ async fn plan_recovery(
                 )
             ));
         }
-        tokio::time::sleep(OBSERVATION_PERIOD / 20).await;
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
@@ -299,12 +348,22 @@ async fn update_topology(client: &AdminClient, seeds: &[String], topology: &mut 
 /// Every node must answer, which shows that no lost majority is merely cut off.
 async fn get_all_statuses(client: &AdminClient, topology: &Topology) -> Result<Vec<NodeStatus>> {
     let requests = topology.nodes.iter().map(async |entry| {
-        client.get_node_status(&entry.address).await.with_context(|| {
+        let status = client.get_node_status(&entry.address).await.with_context(|| {
             format!(
                 "every node must run: start node {} at {}, with an empty disk if its own is lost",
                 entry.id, entry.address
             )
-        })
+        })?;
+        let expected = (topology.cluster_id, entry.id);
+        match status.cluster_id.zip(status.node) {
+            Some(actual @ (cluster_id, node)) if actual != expected => {
+                bail!(Error::invalid(format!(
+                    "{} must be node {} of cluster {}, and is node {node} of cluster {cluster_id}",
+                    entry.address, entry.id, topology.cluster_id
+                )))
+            }
+            _ => Ok(status),
+        }
     });
     futures::future::try_join_all(requests).await
 }

@@ -1,0 +1,92 @@
+//! How a node becomes and stays a member: an interrupted `init`, its seeds, and duplicates.
+
+mod common;
+
+use std::process::Command;
+
+use common::{TestCluster, create_command, run_command, wait_until};
+use jovial_proto::admin::{AdminRequest, AdminResponse};
+use jovial_proto::control::Bootstrap;
+
+fn start_blank_nodes(node_count: usize, arguments: &[&str]) -> TestCluster {
+    let mut cluster = TestCluster::prepare(node_count, |_| {});
+    cluster.spawn_nodes(|_| arguments.iter().map(|it| it.to_string()).collect()).unwrap();
+    wait_until("the nodes to listen", || {
+        (0..node_count).all(|it| cluster.get_node_status(it).is_ok())
+    });
+    cluster
+}
+
+#[test]
+fn finish_an_init_that_reached_only_a_node_without_a_control_replica() {
+    let mut cluster = start_blank_nodes(6, &[]);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (admin, mut bootstrap) =
+            (cluster.admin(), Bootstrap { cluster_id: 7, ..Bootstrap::default() });
+        for address in cluster.addresses() {
+            match admin.call(address, AdminRequest::PrepareInitialize { cluster_id: 7 }).await {
+                Ok(AdminResponse::Prepared(node)) => bootstrap.nodes.push(node),
+                other => panic!("{other:?}"),
+            }
+        }
+        admin.call(&cluster.addresses()[5], AdminRequest::Initialize(bootstrap)).await.unwrap();
+    });
+    cluster.wait_until_ready().unwrap();
+    cluster.run(&["collection", "create", "acme/orders"]);
+}
+
+#[test]
+fn refuse_to_initialize_a_node_that_is_pinned_to_a_cluster() {
+    let cluster = start_blank_nodes(1, &["--cluster-id=7"]);
+    let message = cluster.run_with_input(&["init"], "").expect_error("invalid");
+    assert!(message.contains("without --cluster-id"), "{message}");
+    assert!(cluster.get_node_status(0).unwrap().is_blank);
+}
+
+#[test]
+fn refuse_a_second_process_on_a_copy_of_the_data_directory() {
+    let mut cluster = TestCluster::start(1);
+    let copy = cluster.directory().join("copy");
+    cluster.nodes[0].kill();
+    let mut command = Command::new("cp");
+    assert!(
+        command.arg("-a").arg(cluster.get_data_directory(0)).arg(&copy).status().unwrap().success()
+    );
+    cluster.nodes[0].restart().unwrap();
+    cluster.wait_until_ready().unwrap();
+
+    let listen = cluster.allocate_address().unwrap();
+    let mut command =
+        create_command(&["store", "--listen", &listen, "--advertise", &cluster.addresses()[0]]);
+    command.arg("--data-dir").arg(&copy).arg("--marker-dir").arg(copy.with_extension("markers"));
+    let message = run_command(command, "").expect_error("invalid");
+    assert!(message.contains("another process runs as the node"), "{message}");
+}
+
+#[test]
+fn find_the_cluster_through_seeds_when_the_saved_nodes_do_not_answer() {
+    let mut cluster = TestCluster::start(3);
+    let closed_address = cluster.allocate_address().unwrap();
+    let returning = cluster.add_node(Vec::new()).unwrap();
+    cluster.wait_until_ready().unwrap();
+    cluster.nodes[returning].kill();
+    let seed = cluster.add_node(Vec::new()).unwrap();
+    wait_until("the seed to join", || {
+        cluster.get_node_status(seed).is_ok_and(|it| it.node.is_some())
+    });
+
+    // It listens where no other node finds it, and reaches none of the nodes that it knows.
+    let (addresses, listen) = (cluster.addresses().to_vec(), cluster.allocate_address().unwrap());
+    let path = cluster.get_data_directory(returning).join("topology");
+    let argv = &mut cluster.nodes[returning].spec.argv;
+    for (option, value) in [("--join", &addresses[seed]), ("--listen", &listen)] {
+        let index = argv.iter().position(|argument| argument == option).unwrap();
+        argv[index + 1] = value.clone();
+    }
+    argv.push(format!("--advertise={}", addresses[returning]));
+    argv.extend(addresses[..3].iter().map(|it| format!("--address-map={it}={closed_address}")));
+    cluster.nodes[returning].restart().unwrap();
+    wait_until("the node to learn of the seed", || {
+        std::fs::read_to_string(&path).unwrap().contains(&addresses[seed])
+    });
+}
