@@ -2,7 +2,7 @@
 
 use std::fs::{DirBuilder, File};
 use std::io::Write;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -61,8 +61,8 @@ impl CertificateAuthority {
         Ok(Self { directory: directory.into(), issuer, bundle_pem })
     }
 
-    /// Writes `ca.crt`, `tls.crt`, `tls.key` and any `ca.crl` to `output_directory`, replacing
-    /// earlier ones.
+    /// Writes `ca.crt`, `tls.crt` and `tls.key` to `output_directory`, replacing earlier ones, and
+    /// adds any revocation lists to its `ca.crl`.
     /// `hosts` are the DNS names and IP addresses at which HTTP and gRPC callers reach the holder.
     pub fn issue(
         &self,
@@ -97,8 +97,8 @@ impl CertificateAuthority {
             .extend(is_server.then_some(ExtendedKeyUsagePurpose::ServerAuth));
         let key = generate_key()?;
         let certificate = parameters.signed_by(&key, &self.issuer)?;
-        write_private_file(output_directory, Security::AUTHORITY_FILE, &self.bundle_pem)?;
         self.copy_revocations(output_directory)?;
+        write_private_file(output_directory, Security::AUTHORITY_FILE, &self.bundle_pem)?;
         write_private_file(output_directory, Security::KEY_FILE, &key.serialize_pem())?;
         write_private_file(output_directory, Security::CERTIFICATE_FILE, &certificate.pem())
     }
@@ -125,12 +125,26 @@ fn build_parameters(
     Ok(parameters)
 }
 
-/// Replaces the file atomically, with one that only its owner can read.
+pub(crate) fn create_private_directory(directory: &Path) -> std::io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(directory)
+}
+
+/// Replaces the file atomically. The process that uses it may run as another user, so it keeps its
+/// owner and its mode, and a first `ca.crl` gets those of `ca.crt`. Only its owner can read any
+/// other new file.
 pub(crate) fn write_private_file(directory: &Path, name: &str, contents: &str) -> Result<()> {
     let path = directory.join(name);
     let write = || {
-        DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+        create_private_directory(directory)?;
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        let mut template = path.metadata();
+        if name == Security::REVOCATION_FILE {
+            template = template.or_else(|_| directory.join(Security::AUTHORITY_FILE).metadata());
+        }
+        if let Ok(template) = template {
+            fchown(&file, Some(template.uid()), Some(template.gid()))?;
+            file.as_file().set_permissions(template.permissions())?;
+        }
         file.write_all(contents.as_bytes())?;
         file.as_file().sync_all()?;
         file.persist(&path)?;

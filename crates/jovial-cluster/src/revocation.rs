@@ -2,6 +2,7 @@
 //!
 //! `ca.crl` has one PEM list for each authority of the bundle that has revoked a certificate.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::fs::File;
 use std::path::Path;
@@ -19,7 +20,7 @@ use x509_parser::pem::{Pem, parse_x509_pem};
 use x509_parser::prelude::{CertificateRevocationList, FromDer, X509Certificate};
 
 use crate::CertificateAuthority;
-use crate::credentials::{BACKDATING, MAX_VALIDITY, write_private_file};
+use crate::credentials::{BACKDATING, MAX_VALIDITY, create_private_directory, write_private_file};
 
 const LIST_END: &str = "-----END X509 CRL-----";
 /// The limit of RFC 5280.
@@ -69,24 +70,11 @@ impl CertificateAuthority {
         directory_lock.lock()?;
         let own_pem = self.parse_own_pem()?;
         let authority = own_pem.parse_x509()?;
-        let (mut contents, mut revoked) = (String::new(), Vec::new());
-        let previous = self.read_revocations()?.unwrap_or_default();
-        for text in previous.split_inclusive(LIST_END).filter(|text| !text.trim().is_empty()) {
-            let pem = parse_pem(text).context("invalid ca.crl")?;
-            let (_, list) =
-                CertificateRevocationList::from_der(&pem.contents).context("invalid ca.crl")?;
-            if list.issuer() == authority.subject() {
-                let entries = list.iter_revoked_certificates();
-                revoked.extend(
-                    entries.map(|it| (it.serial().clone(), it.revocation_date.to_datetime())),
-                );
-            } else {
-                contents.extend([text.trim(), "\n"]);
-            }
-        }
-        if !revoked.iter().any(|(serial, _)| *serial == serial_number.0) {
-            revoked.push((serial_number.0.clone(), SystemTime::now().into()));
-        }
+        let mut lists = RevocationLists::default();
+        lists.merge_file(&self.directory)?;
+        let own_list = lists.0.remove(authority.subject().as_raw());
+        let mut revoked = own_list.map(|list| list.entries).unwrap_or_default();
+        revoked.entry(serial_number.0.clone()).or_insert_with(SystemTime::now);
         let parameters = CertificateRevocationListParams {
             this_update: (SystemTime::now() - BACKDATING).into(),
             next_update: (SystemTime::now() + MAX_VALIDITY).into(),
@@ -95,21 +83,31 @@ impl CertificateAuthority {
             revoked_certs: Vec::from_iter(revoked.into_iter().map(|(serial, revocation_time)| {
                 RevokedCertParams {
                     serial_number: serial.to_bytes_be().into(),
-                    revocation_time,
+                    revocation_time: revocation_time.into(),
                     reason_code: None,
                     invalidity_date: None,
                 }
             })),
             key_identifier_method: KeyIdMethod::Sha256,
         };
-        contents += &self.sign_list(&parameters, &authority)?;
+        let contents = lists.encode_pem() + &self.sign_list(&parameters, &authority)?;
         write_private_file(&self.directory, Security::REVOCATION_FILE, &contents)
     }
 
-    /// Copies `ca.crl`, if the authority has one, to the credential in `output_directory`.
+    /// Adds the lists of `ca.crl`, if the authority has one, to the credential in
+    /// `output_directory`. That keeps every revocation that it has, also of other authorities.
     pub fn copy_revocations(&self, output_directory: &Path) -> Result<()> {
-        let Some(contents) = self.read_revocations()? else { return Ok(()) };
-        write_private_file(output_directory, Security::REVOCATION_FILE, &contents)
+        if !self.directory.join(Security::REVOCATION_FILE).try_exists()? {
+            return Ok(());
+        }
+        // A concurrent command would otherwise replace the file with an older merge.
+        create_private_directory(output_directory)?;
+        let directory_lock = File::open(output_directory)?;
+        directory_lock.lock()?;
+        let mut lists = RevocationLists::default();
+        lists.merge_file(output_directory)?;
+        lists.merge_file(&self.directory)?;
+        write_private_file(output_directory, Security::REVOCATION_FILE, &lists.encode_pem())
     }
 
     /// Authorities of release 0.3.0 and earlier lack the key usage for lists. `rcgen` requires it,
@@ -139,16 +137,59 @@ impl CertificateAuthority {
         Ok(list.pem()?)
     }
 
-    fn read_revocations(&self) -> Result<Option<String>> {
-        let path = self.directory.join(Security::REVOCATION_FILE);
-        match std::fs::read_to_string(&path) {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
-            result => result.map(Some).with_context(|| format!("cannot read {}", path.display())),
-        }
-    }
-
     fn parse_own_pem(&self) -> Result<Pem> {
         parse_pem(&self.bundle_pem)
+    }
+}
+
+/// The most complete list of each authority, by its encoded subject.
+#[derive(Default)]
+struct RevocationLists(BTreeMap<Vec<u8>, RevocationList>);
+
+struct RevocationList {
+    pem: String,
+    /// The time of revocation of each serial number.
+    entries: BTreeMap<BigUint, SystemTime>,
+}
+
+impl RevocationLists {
+    /// Adds the lists of the `ca.crl` in `directory`, if there is one.
+    fn merge_file(&mut self, directory: &Path) -> Result<()> {
+        let path = directory.join(Security::REVOCATION_FILE);
+        let contents = match std::fs::read_to_string(&path) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
+            result => result.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let mut texts = contents.split_inclusive(LIST_END).filter(|text| !text.trim().is_empty());
+        let merge = texts.try_for_each(|text| self.merge_list(text.trim()));
+        merge.with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    fn merge_list(&mut self, text: &str) -> Result<()> {
+        let pem = parse_pem(text)?;
+        let (_, list) = CertificateRevocationList::from_der(&pem.contents)?;
+        let entries = list.iter_revoked_certificates();
+        let entries: BTreeMap<_, _> = entries
+            .map(|entry| (entry.serial().clone(), entry.revocation_date.to_datetime().into()))
+            .collect();
+        if let Some(known) = self.0.get(list.issuer().as_raw()) {
+            let [known, new] = [&known.entries, &entries].map(|it| BTreeSet::from_iter(it.keys()));
+            if let Some(serial) = known.difference(&new).next() {
+                ensure!(
+                    new.is_subset(&known),
+                    "its list of {} lacks a revocation that another list of that authority has: \
+                     revoke it again with --serial {serial:x}",
+                    list.issuer()
+                );
+                return Ok(());
+            }
+        }
+        self.0.insert(list.issuer().as_raw().into(), RevocationList { pem: text.into(), entries });
+        Ok(())
+    }
+
+    fn encode_pem(&self) -> String {
+        self.0.values().flat_map(|list| [&list.pem, "\n"]).collect()
     }
 }
 
@@ -158,6 +199,8 @@ fn parse_pem(text: &str) -> Result<Pem> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs::Permissions;
+    use std::os::unix::fs::{MetadataExt, PermissionsExt};
     use std::time::Duration;
 
     use jovial_net::{Hello, Purpose, Role, Welcome};
@@ -175,6 +218,57 @@ mod tests {
         write_private_file(directory, "ca.crt", &parameters.self_signed(&key).unwrap().pem())
             .unwrap();
         CertificateAuthority::open(directory).unwrap()
+    }
+
+    fn count_revocations(directory: &Path) -> usize {
+        let mut lists = RevocationLists::default();
+        lists.merge_file(directory).unwrap();
+        lists.0.values().map(|list| list.entries.len()).sum()
+    }
+
+    #[test]
+    fn keep_revocations_of_other_authority_and_of_newer_list() {
+        let (root, validity) = (tempfile::tempdir().unwrap(), Duration::from_secs(3600));
+        let [old, new] = ["old", "new"]
+            .map(|name| CertificateAuthority::create(&root.path().join(name), validity).unwrap());
+        let node = root.path().join("node");
+        let revoke = |authority: &CertificateAuthority, serial: &str| {
+            authority.revoke_certificate(&serial.parse().unwrap()).unwrap();
+            authority.copy_revocations(&node)
+        };
+        revoke(&old, "1").unwrap();
+        revoke(&new, "1").unwrap();
+        revoke(&old, "2").unwrap();
+        new.issue("node", &Role::Store, &[], validity, &node).unwrap();
+        assert_eq!(count_revocations(&node), 3);
+
+        // The authority's directory is restored from a copy that has no list.
+        std::fs::remove_file(old.directory.join(Security::REVOCATION_FILE)).unwrap();
+        revoke(&old, "1").unwrap();
+        assert!(format!("{:#}", revoke(&old, "3").unwrap_err()).contains("--serial 2"));
+        assert_eq!(count_revocations(&node), 3);
+        revoke(&old, "2").unwrap();
+        assert_eq!(count_revocations(&node), 4);
+    }
+
+    #[test]
+    fn give_list_access_rights_of_credential() {
+        let (root, validity) = (tempfile::tempdir().unwrap(), Duration::from_secs(3600));
+        let authority = CertificateAuthority::create(&root.path().join("ca"), validity).unwrap();
+        let node = root.path().join("node");
+        authority.issue("node", &Role::Store, &[], validity, &node).unwrap();
+        let bundle = node.join(Security::AUTHORITY_FILE);
+        std::fs::set_permissions(&bundle, Permissions::from_mode(0o640)).unwrap();
+        // Only root can give a file away. For another user, the mode alone differs.
+        let _ = std::os::unix::fs::chown(&bundle, Some(12345), Some(12345));
+        let get_rights =
+            |path: &Path| path.metadata().map(|it| (it.uid(), it.gid(), it.mode())).unwrap();
+        let expected = get_rights(&bundle);
+        authority.revoke_certificate(&"1".parse().unwrap()).unwrap();
+        authority.issue("node", &Role::Store, &[], validity, &node).unwrap();
+        assert_eq!(get_rights(&bundle), expected);
+        assert_eq!(get_rights(&node.join(Security::REVOCATION_FILE)), expected);
+        assert_eq!(get_rights(&node.join(Security::KEY_FILE)).2 & 0o777, 0o600);
     }
 
     #[tokio::test]

@@ -1,4 +1,5 @@
-//! An open connection ends when any certificate of the other side's chain expires.
+//! An open connection ends when any certificate of the other side's chain expires, and a
+//! running process takes only the replacements that are valid.
 
 use std::io::ErrorKind;
 use std::time::{Duration, SystemTime};
@@ -78,4 +79,106 @@ async fn end_idle_connection_at_expiry_of_certificate_or_intermediate() {
     let checks =
         validities.into_iter().flat_map(|it| [true, false].map(|side| check_expiry(it, side)));
     futures::future::join_all(checks).await;
+}
+
+type Authority = CertifiedIssuer<'static, KeyPair>;
+
+fn create_root(name: &str, validity: Duration) -> Authority {
+    let parameters = build_parameters(name, validity, true);
+    CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap()
+}
+
+fn write_file(security: &Security, name: &str, contents: String) {
+    std::fs::write(security.directory().unwrap().join(name), contents).unwrap();
+}
+
+fn write_identity(security: &Security, root: &Authority, parameters: &CertificateParams) {
+    let key = KeyPair::generate().unwrap();
+    write_file(security, Security::KEY_FILE, key.serialize_pem());
+    write_file(
+        security,
+        Security::CERTIFICATE_FILE,
+        parameters.signed_by(&key, root).unwrap().pem(),
+    );
+}
+
+fn encode_list(root: &Authority, serials: &[u64]) -> String {
+    let now = SystemTime::now();
+    let revoke = |serial: &u64| rcgen::RevokedCertParams {
+        serial_number: (*serial).into(),
+        revocation_time: now.into(),
+        reason_code: None,
+        invalidity_date: None,
+    };
+    let parameters = rcgen::CertificateRevocationListParams {
+        this_update: now.into(),
+        next_update: (now + LONG_VALIDITY).into(),
+        crl_number: (serials.len() as u64).into(),
+        issuing_distribution_point: None,
+        revoked_certs: serials.iter().map(revoke).collect(),
+        key_identifier_method: rcgen::KeyIdMethod::Sha256,
+    };
+    parameters.signed_by(root).unwrap().pem().unwrap()
+}
+
+/// Returns the client's end and the server's.
+async fn connect_pair(
+    client: &Security,
+    server: &Security,
+) -> jovial_types::Result<[jovial_net::Connection; 2]> {
+    let listener = server.listen("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let hello = Hello { purpose: Purpose::Client, cluster_id: None };
+    let accept = async {
+        let incoming = jovial_net::accept(listener.accept().await.unwrap().0, server);
+        incoming.await?.welcome(Welcome::default()).await
+    };
+    let ((client, _), server) =
+        tokio::try_join!(jovial_net::connect(&address, client, &hello), accept)?;
+    Ok([client, server])
+}
+
+#[tokio::test]
+async fn keep_valid_certificate_and_apply_revocations_beside_bad_replacement() {
+    let root = create_root("root", LONG_VALIDITY);
+    let [(client, _client_directory), (server, server_directory)] =
+        [(); 2].map(|()| issue_credential(&root, [LONG_VALIDITY; 2]));
+    let mut parameters = build_parameters("holder", LONG_VALIDITY, false);
+    parameters.serial_number = Some(7.into());
+    write_identity(&client, &root, &parameters);
+    parameters.not_after = (SystemTime::now() - LONG_VALIDITY).into();
+    write_identity(&server, &root, &parameters);
+    assert!(connect_pair(&client, &server).await.is_ok());
+    std::fs::remove_file(server_directory.path().join(Security::KEY_FILE)).unwrap();
+    write_file(&server, Security::REVOCATION_FILE, encode_list(&root, &[1]));
+    assert!(connect_pair(&client, &server).await.is_ok());
+    let lists = encode_list(&root, &[1]) + &encode_list(&root, &[1, 7]);
+    write_file(&server, Security::REVOCATION_FILE, lists);
+    assert!(connect_pair(&client, &server).await.is_err());
+}
+
+#[test]
+fn report_expiry_of_issuing_authority_beside_its_successor() {
+    let (root, successor) = (create_root("root", TIMEOUT), create_root("successor", LONG_VALIDITY));
+    let (security, _directory) = issue_credential(&root, [LONG_VALIDITY; 2]);
+    write_file(&security, Security::AUTHORITY_FILE, root.pem() + &successor.pem());
+    assert!(security.get_remaining_validity().unwrap() <= TIMEOUT);
+}
+
+#[tokio::test]
+async fn end_own_connections_only_when_name_changes() {
+    let root = create_root("root", LONG_VALIDITY);
+    let [(client, _client_directory), (server, _server_directory)] =
+        [(); 2].map(|()| issue_credential(&root, [LONG_VALIDITY; 2]));
+    let endpoints = connect_pair(&client, &server).await.unwrap();
+    let [(mut reader, _sender), (_reader, sender)] = endpoints.map(|it| it.split(usize::MAX));
+    let change = client.watch_principal();
+    write_identity(&client, &root, &build_parameters("holder", LONG_VALIDITY, false));
+    assert_eq!(&*client.get_principal().name, "holder");
+    sender.send(&1u8).unwrap();
+    assert_eq!(reader.receive::<u8>().await.unwrap(), 1);
+    assert!(!change.is_cancelled());
+    write_identity(&client, &root, &build_parameters("renamed", LONG_VALIDITY, false));
+    tokio::time::timeout(TIMEOUT, reader.receive::<u8>()).await.unwrap().unwrap_err();
+    assert!(change.is_cancelled());
 }

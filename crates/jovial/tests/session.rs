@@ -479,3 +479,15 @@ async fn count_large_rows_of_unread_listens() {
     let evictions = timeout(TIMEOUT, futures::future::join_all(reads)).await.unwrap();
     assert!(evictions.contains(&true));
 }
+
+#[tokio::test]
+async fn create_no_key_table_for_commit_to_dropped_table() {
+    let (mut fleet, _) = start_store().await;
+    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    session.commit(create_commit("first", 1)).await.unwrap();
+    let collections = fleet.client.list_collections(Some("t")).await.unwrap();
+    fleet.client.drop_collections(&collections).await.unwrap();
+    let status = session.commit(create_commit("second", 1)).await.unwrap_err();
+    assert_eq!(status.metadata().get("jovial-error-kind").unwrap(), "not_found", "{status}");
+    assert_eq!(fleet.client.list_collections(Some("t")).await.unwrap(), []);
+}

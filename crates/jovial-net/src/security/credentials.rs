@@ -1,5 +1,6 @@
 //! The files of a credential, and the TLS configurations that are built from them.
 
+use std::cmp::Reverse;
 use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
@@ -14,16 +15,29 @@ use rustls::pki_types::{
 };
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
-use rustls::{ClientConfig, NamedGroup, RootCertStore, ServerConfig};
-use x509_parser::prelude::{FromDer, X509Certificate};
+use rustls::{CertificateError, ClientConfig, NamedGroup, RootCertStore, ServerConfig};
+use tokio_util::sync::CancellationToken;
+use x509_parser::prelude::{CertificateRevocationList, FromDer, X509Certificate};
 
 use crate::principal::read_principal;
 use crate::{Principal, Security};
 
-#[derive(PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub(super) struct CredentialFiles {
+    pub trust: TrustFiles,
+    pub identity: IdentityFiles,
+}
+
+/// The files that decide whom the process accepts.
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct TrustFiles {
     authorities: Vec<u8>,
     revocations: Option<Vec<u8>>,
+}
+
+/// The files with which the process authenticates itself.
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct IdentityFiles {
     certificate: Vec<u8>,
     key: Vec<u8>,
 }
@@ -32,6 +46,9 @@ pub(crate) struct Credentials {
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
     pub principal: Principal,
+    /// Cancelled when credentials of another principal replace these, or their successors.
+    pub principal_change: CancellationToken,
+    pub chain: Vec<CertificateDer<'static>>,
     pub expiry: SystemTime,
     client_verifier: Arc<dyn ClientCertVerifier>,
     server_verifier: Arc<WebPkiServerVerifier>,
@@ -75,12 +92,33 @@ fn describe_file_error(directory: &Path, name: &str, error: &dyn Display) -> Err
     Error::invalid(format!("cannot use {}: {error}", directory.join(name).display()))
 }
 
-impl CredentialFiles {
+fn read_file(directory: &Path, name: &str) -> Result<Vec<u8>> {
+    std::fs::read(directory.join(name))
+        .map_err(|error| describe_file_error(directory, name, &error))
+}
+
+/// Returns when the authority that issued `chain` expires. Another one in the bundle, such as its
+/// successor, does not keep the chain valid.
+fn find_issuer_expiry(
+    chain: &[CertificateDer<'_>],
+    authorities: &[CertificateDer<'_>],
+) -> Option<SystemTime> {
+    let is_issuer = |authority: &&CertificateDer<'_>| {
+        chain.iter().any(|certificate| {
+            match (X509Certificate::from_der(certificate), X509Certificate::from_der(authority)) {
+                (Ok((_, certificate)), Ok((_, authority))) => {
+                    certificate.issuer() == authority.subject()
+                }
+                _ => false,
+            }
+        })
+    };
+    let issuer_expiry = authorities.iter().filter(is_issuer).map(get_expiry).max();
+    issuer_expiry.or_else(|| authorities.iter().map(get_expiry).max())
+}
+
+impl TrustFiles {
     pub fn read(directory: &Path) -> Result<Self> {
-        let read = |name| {
-            std::fs::read(directory.join(name))
-                .map_err(|error| describe_file_error(directory, name, &error))
-        };
         let revocations = match std::fs::read(directory.join(Security::REVOCATION_FILE)) {
             Ok(contents) => Some(contents),
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
@@ -88,14 +126,34 @@ impl CredentialFiles {
                 return Err(describe_file_error(directory, Security::REVOCATION_FILE, &error));
             }
         };
+        Ok(Self { revocations, authorities: read_file(directory, Security::AUTHORITY_FILE)? })
+    }
+}
+
+impl IdentityFiles {
+    pub fn read(directory: &Path) -> Result<Self> {
         Ok(Self {
-            revocations,
-            authorities: read(Security::AUTHORITY_FILE)?,
-            certificate: read(Security::CERTIFICATE_FILE)?,
-            key: read(Security::KEY_FILE)?,
+            certificate: read_file(directory, Security::CERTIFICATE_FILE)?,
+            key: read_file(directory, Security::KEY_FILE)?,
         })
     }
 
+    /// Leaves out the current time, which `error` can have, so that a repeat is not logged again.
+    pub fn describe_refusal(directory: &Path, error: &rustls::Error) -> Error {
+        let cause: &dyn Display = match error {
+            rustls::Error::InvalidCertificate(CertificateError::ExpiredContext { .. }) => {
+                &"it has expired"
+            }
+            rustls::Error::InvalidCertificate(CertificateError::NotValidYetContext { .. }) => {
+                &"it is not valid yet"
+            }
+            error => error,
+        };
+        describe_file_error(directory, Security::CERTIFICATE_FILE, cause)
+    }
+}
+
+impl CredentialFiles {
     pub fn parse(&self, directory: &Path) -> Result<Credentials> {
         let fail = |name, error: &dyn Display| describe_file_error(directory, name, error);
         let parse_certificates = |name, pem: &[u8]| match CertificateDer::pem_slice_iter(pem)
@@ -107,20 +165,20 @@ impl CredentialFiles {
             result => result.map_err(|error| fail(name, &error)),
         };
         let mut roots = RootCertStore::empty();
-        let authorities = parse_certificates(Security::AUTHORITY_FILE, &self.authorities)?;
-        let authority_expiry = authorities.iter().map(get_expiry).max();
-        for authority in authorities {
-            roots.add(authority).map_err(|error| fail(Security::AUTHORITY_FILE, &error))?;
+        let authorities = parse_certificates(Security::AUTHORITY_FILE, &self.trust.authorities)?;
+        for authority in &authorities {
+            roots.add(authority.clone()).map_err(|error| fail(Security::AUTHORITY_FILE, &error))?;
         }
         let roots = Arc::new(roots);
-        let chain = parse_certificates(Security::CERTIFICATE_FILE, &self.certificate)?;
+        let chain = parse_certificates(Security::CERTIFICATE_FILE, &self.identity.certificate)?;
         let principal = read_principal(&chain[0])
             .map_err(|error| fail(Security::CERTIFICATE_FILE, &error.message))?;
-        let expiry = chain.iter().map(get_expiry).chain(authority_expiry).min();
+        let expiry =
+            chain.iter().map(get_expiry).chain(find_issuer_expiry(&chain, &authorities)).min();
         let expiry = expiry.expect("the chain has a certificate");
         let revocations =
             self.parse_revocations().map_err(|error| fail(Security::REVOCATION_FILE, &error))?;
-        let key = PrivateKeyDer::from_pem_slice(&self.key)
+        let key = PrivateKeyDer::from_pem_slice(&self.identity.key)
             .map_err(|error| fail(Security::KEY_FILE, &error))?;
 
         // The provider with post-quantum algorithms is a much larger C build.
@@ -162,18 +220,36 @@ impl CredentialFiles {
             .and_then(|builder| {
                 builder
                     .with_webpki_verifier(server_verifier.clone())
-                    .with_client_auth_cert(chain, key)
+                    .with_client_auth_cert(chain.clone(), key)
             })
             .map_err(|error| fail(Security::KEY_FILE, &error))?;
         let (client, server) = (Arc::new(client), Arc::new(server));
-        Ok(Credentials { client, server, principal, expiry, client_verifier, server_verifier })
+        let principal_change = CancellationToken::new();
+        Ok(Credentials {
+            client,
+            server,
+            principal,
+            principal_change,
+            chain,
+            expiry,
+            client_verifier,
+            server_verifier,
+        })
     }
 
     fn parse_revocations(&self) -> Result<Vec<CertificateRevocationListDer<'static>>, String> {
-        let Some(pem) = &self.revocations else { return Ok(Vec::new()) };
-        match CertificateRevocationListDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>() {
-            Ok(lists) if lists.is_empty() => Err("it has no PEM revocation list".into()),
-            result => result.map_err(|error| error.to_string()),
+        let Some(pem) = &self.trust.revocations else { return Ok(Vec::new()) };
+        let lists =
+            CertificateRevocationListDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>();
+        let mut lists = lists.map_err(|error| error.to_string())?;
+        if lists.is_empty() {
+            return Err("it has no PEM revocation list".into());
         }
+        // Only an authority's first list is consulted, and a newer one may have been appended.
+        lists.sort_by_cached_key(|list| {
+            let parsed = CertificateRevocationList::from_der(list).ok();
+            Reverse(parsed.map(|(_, list)| (list.crl_number().cloned(), list.last_update())))
+        });
+        Ok(lists)
     }
 }

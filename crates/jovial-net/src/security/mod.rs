@@ -2,6 +2,7 @@
 
 mod credentials;
 mod monitor;
+mod reload;
 
 use std::fmt;
 use std::net::SocketAddr;
@@ -14,11 +15,12 @@ use parking_lot::Mutex;
 use rustls::{ClientConfig, ServerConfig};
 use tokio::net::TcpListener;
 use tokio_rustls::TlsStream;
+use tokio_util::sync::CancellationToken;
 
-use self::credentials::CredentialFiles;
 pub(crate) use self::credentials::{Credentials, PeerKind};
 pub(crate) use self::monitor::MonitoredStream;
 use self::monitor::PeerMonitor;
+use self::reload::LoadedCredentials;
 use crate::Principal;
 
 /// How often the files are read, and the credentials of open connections are checked.
@@ -45,8 +47,7 @@ pub struct Security(Option<Arc<CredentialDirectory>>);
 
 struct CredentialDirectory {
     path: PathBuf,
-    /// The contents last read, valid or not, and the last valid credentials.
-    loaded: Mutex<(CredentialFiles, Arc<Credentials>)>,
+    loaded: Mutex<LoadedCredentials>,
     peers: PeerMonitor,
 }
 
@@ -75,9 +76,7 @@ impl Security {
     /// `ca.crl` if it exists. Each new connection uses their current contents, or the last valid
     /// ones. An open connection fails within a second once they no longer accept the other side.
     pub fn from_directory(path: &Path) -> Result<Self> {
-        let files = CredentialFiles::read(path)?;
-        let credentials = files.parse(path)?;
-        let (loaded, peers) = (Mutex::new((files, Arc::new(credentials))), PeerMonitor::default());
+        let (loaded, peers) = (Mutex::new(LoadedCredentials::load(path)?), PeerMonitor::default());
         let directory = Arc::new(CredentialDirectory { path: path.into(), loaded, peers });
         let weak_directory = Arc::downgrade(&directory);
         let thread = std::thread::Builder::new().name("credentials".into());
@@ -97,7 +96,14 @@ impl Security {
         self.get_credentials().map_or_else(Principal::local, |it| it.principal.clone())
     }
 
-    /// Returns the time until a certificate of the chain or all the authorities expire, or `None` for plaintext.
+    /// Returns a token that is cancelled when this process's name or role changes. From then on it
+    /// sends nothing on the connections that it opened before.
+    pub fn watch_principal(&self) -> CancellationToken {
+        self.get_credentials()
+            .map_or_else(CancellationToken::new, |it| it.principal_change.child_token())
+    }
+
+    /// Returns the time until a certificate of the chain or its authority expires, or `None` for plaintext.
     pub fn get_remaining_validity(&self) -> Option<Duration> {
         Some(self.get_credentials()?.expiry.duration_since(SystemTime::now()).unwrap_or_default())
     }
@@ -128,7 +134,7 @@ impl Security {
     }
 
     pub(crate) fn get_credentials(&self) -> Option<Arc<Credentials>> {
-        self.0.as_deref().map(CredentialDirectory::reload_credentials)
+        self.0.as_deref().map(|directory| directory.reload_credentials(false))
     }
 
     /// `credentials` are those that verified the other side of `stream` in its handshake.
@@ -144,22 +150,10 @@ impl Security {
 }
 
 impl CredentialDirectory {
-    fn reload_credentials(&self) -> Arc<Credentials> {
+    fn reload_credentials(&self, is_retry: bool) -> Arc<Credentials> {
         let mut loaded = self.loaded.lock();
-        // A file that is missing during a rotation leaves the last valid credentials in use.
-        if let Ok(files) = CredentialFiles::read(&self.path)
-            && files != loaded.0
-        {
-            match files.parse(&self.path) {
-                Ok(credentials) => {
-                    tracing::info!(directory = %self.path.display(), "reloaded credentials");
-                    loaded.1 = Arc::new(credentials);
-                }
-                Err(error) => tracing::warn!(%error, "keeping the previous credentials"),
-            }
-            loaded.0 = files;
-        }
-        loaded.1.clone()
+        loaded.reload(&self.path, is_retry);
+        loaded.credentials.clone()
     }
 }
 
@@ -167,7 +161,7 @@ fn check_peers_until_dropped(directory: &Weak<CredentialDirectory>) {
     loop {
         std::thread::sleep(CHECK_INTERVAL);
         let Some(directory) = directory.upgrade() else { return };
-        directory.peers.check_peers(&directory.reload_credentials());
+        directory.peers.check_peers(&directory.reload_credentials(true));
     }
 }
 

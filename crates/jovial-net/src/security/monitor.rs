@@ -2,6 +2,9 @@
 //!
 //! A chain is verified again when one of its certificates expires, and when the authorities or
 //! the revocation lists change. The stream itself then fails, so no protocol above it has to check.
+//!
+//! A connection that this process opened also ends when its own name or role changes. A lease belongs
+//! to one principal, so all connections must have the same.
 
 use std::io;
 use std::pin::Pin;
@@ -14,6 +17,7 @@ use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::TlsStream;
+use tokio_util::sync::CancellationToken;
 
 use super::credentials::{Credentials, PeerKind, get_expiry};
 use crate::Security;
@@ -36,6 +40,8 @@ struct MonitoredPeer {
 #[derive(Default)]
 struct PeerStatus {
     failure: OnceLock<String>,
+    /// Present if this process opened the connection.
+    principal_change: Option<CancellationToken>,
     reader: AtomicWaker,
     writer: AtomicWaker,
 }
@@ -57,7 +63,9 @@ impl PeerMonitor {
         security: Security,
     ) -> MonitoredStream<T> {
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
-        let status = Arc::<PeerStatus>::default();
+        let is_outgoing = matches!(kind, PeerKind::Server(_));
+        let principal_change = is_outgoing.then(|| credentials.principal_change.child_token());
+        let status = Arc::new(PeerStatus { principal_change, ..PeerStatus::default() });
         self.peers.lock().push(MonitoredPeer {
             status: Arc::downgrade(&status),
             kind,
@@ -86,6 +94,10 @@ impl MonitoredPeer {
     /// Returns whether the connection is still open and valid.
     fn check_validity(&mut self, credentials: &Arc<Credentials>, now: SystemTime) -> bool {
         let Some(status) = self.status.upgrade() else { return false };
+        if status.check_failure().is_err() {
+            status.wake_tasks();
+            return false;
+        }
         if self.verified_with.as_ptr() == Arc::as_ptr(credentials)
             && self.next_check_at.is_none_or(|check_at| now < check_at)
         {
@@ -101,14 +113,22 @@ impl MonitoredPeer {
         let failure = format!("the credential of {name} is no longer valid: {error}");
         tracing::warn!(failure, "closing a connection");
         status.failure.get_or_init(|| failure);
-        status.reader.wake();
-        status.writer.wake();
+        status.wake_tasks();
         false
     }
 }
 
 impl PeerStatus {
+    fn wake_tasks(&self) {
+        self.reader.wake();
+        self.writer.wake();
+    }
+
     fn check_failure(&self) -> io::Result<()> {
+        if self.principal_change.as_ref().is_some_and(CancellationToken::is_cancelled) {
+            let message = "the name or the role of this process's credential has changed";
+            return Err(io::Error::new(io::ErrorKind::ConnectionAborted, message));
+        }
         let Some(failure) = self.failure.get() else { return Ok(()) };
         Err(io::Error::new(io::ErrorKind::PermissionDenied, failure.clone()))
     }

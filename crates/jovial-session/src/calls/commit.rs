@@ -105,7 +105,10 @@ impl Session {
     ) -> Result<api::GetOutcomeResponse> {
         let decide = retry_stale_names(|| async {
             let (text, attempt_id) = (&request.idempotency_key, request.attempt_id.as_deref());
-            IdempotencyKey::resolve(self, caller, text, attempt_id).await?.decide_outcome().await
+            IdempotencyKey::resolve(self, caller, text, attempt_id, &[])
+                .await?
+                .decide_outcome()
+                .await
         });
         let commit = decide.await.map_err(translate_fenced)?;
         Ok(commit.map_or_else(Default::default, |commit| api::GetOutcomeResponse {
@@ -173,6 +176,7 @@ impl<'a> PendingCommit<'a> {
     /// Returns the earlier commit if the part's idempotency key has one. The key is checked first,
     /// because that commit may be the reason why the rest of the part no longer applies.
     async fn add_part(&mut self, part: &api::CommitRequest) -> Result<Option<api::CommitResponse>> {
+        let names = self.list_new_names(part)?;
         let key_text = Some(&part.idempotency_key).filter(|text| !text.is_empty());
         match (key_text, part.attempt_id.as_deref()) {
             (None, None) => {}
@@ -183,7 +187,8 @@ impl<'a> PendingCommit<'a> {
             (Some(text), attempt_id) => {
                 let (session, caller) = (self.session, self.caller);
                 let read_key = retry_stale_names(|| async {
-                    let key = IdempotencyKey::resolve(session, caller, text, attempt_id).await?;
+                    let key =
+                        IdempotencyKey::resolve(session, caller, text, attempt_id, &names).await?;
                     Ok((key.read_state().await?, key))
                 });
                 match read_key.await? {
@@ -192,7 +197,7 @@ impl<'a> PendingCommit<'a> {
                 }
             }
         }
-        self.resolve_names(part).await?;
+        self.resolve_names(names).await?;
         for writes in part.writes.chunk_by(|left, right| left.table == right.table) {
             let table = &self.collections[&writes[0].table];
             for write in writes {
@@ -213,9 +218,8 @@ impl<'a> PendingCommit<'a> {
         Ok(None)
     }
 
-    /// Adds the names of `part` to `collections`.
-    async fn resolve_names(&mut self, part: &api::CommitRequest) -> Result<()> {
-        let (session, caller) = (self.session, self.caller);
+    /// Returns the names of `part` that no earlier part had, each once.
+    fn list_new_names<'p>(&self, part: &'p api::CommitRequest) -> Result<Vec<&'p String>> {
         let written = part.writes.iter().map(|write| &write.table);
         let names = written
             .chain(part.batches.iter().map(|batch| &batch.table))
@@ -228,6 +232,12 @@ impl<'a> PendingCommit<'a> {
         names.dedup();
         let collection_count = self.collections.len() + names.len();
         check_limit("collection_count", collection_count, MAX_TRANSACTION_COLLECTIONS)?;
+        Ok(names)
+    }
+
+    /// Adds `names` to `collections`.
+    async fn resolve_names(&mut self, names: Vec<&String>) -> Result<()> {
+        let (session, caller) = (self.session, self.caller);
         caller.authorize_collections(&names)?;
         self.take_memory(names.len() * TARGET_OVERHEAD_BYTES)?;
         let mut collections = session.client.resolve_collections(&names).await?;

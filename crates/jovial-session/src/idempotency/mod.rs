@@ -99,12 +99,14 @@ pub struct IdempotencyKey {
 }
 
 impl IdempotencyKey {
-    /// Parses `TENANT/KEY`, and creates the tenant's table if needed.
+    /// Parses `TENANT/KEY`, and creates the tenant's table if needed. It fails instead unless the
+    /// collections `required_names` exist, so that a refused commit creates no table or tenant.
     pub async fn resolve(
         session: &Session,
         caller: &Caller,
         text: &str,
         attempt_id: Option<&str>,
+        required_names: &[&String],
     ) -> Result<Self> {
         let (tenant, key) = split_collection_name(text).map_err(|error| {
             Error::invalid(format!(
@@ -116,6 +118,13 @@ impl IdempotencyKey {
         caller.authorize_tenant(tenant)?;
         let history = get_history_retention(session.options.idempotency_retention);
         let spec = CollectionSpec::table(format!("{tenant}/{TABLE_NAME}")).with_retention(history);
+        match session.client.resolve_collection(&spec.name).await {
+            Err(error) if error.kind == ErrorKind::NotFound => {
+                caller.authorize_collections(required_names)?;
+                session.client.resolve_current_collections(required_names).await?;
+            }
+            result => drop(result?),
+        }
         let table = ensure_table(&session.client, spec).await?;
         let row_keys = [Some(key.to_owned()), attempt_id.map(|id| format!("{key}\0{id}"))];
         let targets = row_keys.iter().flatten().map(|key| ReadTarget::key(&table, key.as_bytes()));
