@@ -50,9 +50,11 @@ impl Requester {
         let send_until_ready = async {
             loop {
                 match self.client.send_request(&self.address, request.clone()).await.unwrap() {
-                    Err(Rejection::NotReady { .. } | Rejection::NotLeader { .. }) => {
-                        tokio::time::sleep(Duration::from_millis(20)).await
-                    }
+                    Err(
+                        Rejection::NotReady { .. }
+                        | Rejection::NotLeader { .. }
+                        | Rejection::Unknown,
+                    ) => tokio::time::sleep(Duration::from_millis(20)).await,
                     result => return result,
                 }
             }
