@@ -6,4 +6,5 @@
   one append.
 - **Fix:** The rows are spread evenly over those timestamps, in staged appends. They were appended at the same
   timestamps, so each share fits.
-- **Test:** `restore_a_source_with_few_offsets_in_even_appends` in `tests/backup.rs`.
+- **Test:** `spread_a_snapshot_over_its_timestamps` in `load.rs`, and
+  `restore_a_source_with_few_offsets_in_staged_appends` in `tests/backup.rs`.

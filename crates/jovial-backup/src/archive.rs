@@ -90,6 +90,24 @@ pub(crate) struct UpdateRecord {
     pub extent: Extent,
 }
 
+impl Manifest {
+    /// Forgets the output of each view above `timestamp`, so that its worker recomputes it. The
+    /// restored inputs may have other updates there.
+    fn truncate_views(&mut self) {
+        let names: BTreeSet<_> = self.views.iter().map(|view| &view.name).collect();
+        for record in self.collections.iter_mut().filter(|record| names.contains(&record.name)) {
+            (record.later_updates, record.later_gaps) = Default::default();
+            if let Some(timestamp) = record.snapshot_timestamp.take() {
+                record.upper = timestamp.next();
+            }
+            if record.upper > self.timestamp.next() {
+                (record.upper, record.is_in_gap, record.contents, record.extent.length) =
+                    Default::default();
+            }
+        }
+    }
+}
+
 impl CollectionRecord {
     /// Returns the rows, as updates.
     pub fn get_snapshot(&self) -> UpdateRecord {
@@ -177,7 +195,8 @@ impl Backup {
         let text = fs::read_to_string(&path).await;
         let text =
             text.with_context(|| format!("{} is not a complete backup", directory.display()))?;
-        let manifest = decode_manifest(&text).with_context(|| path.display().to_string())?;
+        let mut manifest = decode_manifest(&text).with_context(|| path.display().to_string())?;
+        manifest.truncate_views();
         Ok(Self { directory: directory.to_owned(), manifest })
     }
 

@@ -12,6 +12,7 @@ use jovial_client::{
     QueryOptions, Quota, ReadTarget, ReadTime, Timestamp, split_collection_name,
 };
 use jovial_reconciler::{DefinitionHistory, ViewDefinition};
+use tokio::time::Instant;
 
 use crate::archive::{
     Backup, CONCURRENCY, CollectionRecord, Manifest, PartWriter, UpdateRecord, ViewRecord,
@@ -20,10 +21,25 @@ use crate::checksum::{Contents, scan_stored_rows};
 use crate::cut::{Cut, choose_cut};
 use crate::files::create_directory_durably;
 use crate::idempotency::CommitTimestamps;
-use crate::import::read_import_progress;
+use crate::import::{is_progress_table, read_import_progress, remove_progress_rows};
 
 pub(crate) fn read_wall_clock() -> Timestamp {
     Timestamp::MIN + SystemTime::UNIX_EPOCH.elapsed().unwrap_or(Duration::ZERO)
+}
+
+/// Returns the median of the system clocks of the nodes, which is what the timeline follows.
+/// Returns this machine's if no node tells, as none does without an operator's credential.
+async fn read_store_wall_clock(client: &Client) -> Timestamp {
+    let local_clock = read_wall_clock();
+    let statuses = client.get_node_statuses().await.unwrap_or_default().into_iter();
+    let clocks = statuses.flat_map(|(_, status)| status).map(|status| status.wall_clock);
+    choose_wall_clock(clocks.collect(), local_clock)
+}
+
+/// Of two medians, returns the lower, which gives the timeline the larger lead.
+fn choose_wall_clock(mut node_clocks: Vec<Timestamp>, local_clock: Timestamp) -> Timestamp {
+    node_clocks.sort_unstable();
+    node_clocks.get(node_clocks.len().saturating_sub(1) / 2).copied().unwrap_or(local_clock)
 }
 
 /// Writes the store, or only `tenant`, to `directory`, which must be empty or missing.
@@ -41,21 +57,30 @@ pub async fn create_backup(
     let is_empty = fs::read_dir(directory).await?.next_entry().await?.is_none();
     ensure!(is_empty, "the backup directory {} is not empty", directory.display());
 
+    let (started_at, start_wall_clock) = (Instant::now(), read_store_wall_clock(client).await);
     let (mut cut, views) = choose_cut_with_views(lease, tenant).await?;
-    let (wall_clock, cluster_id) = (read_wall_clock(), Some(client.get_cluster_id()));
+    let (wall_clock, cluster_id) =
+        (start_wall_clock + started_at.elapsed(), Some(client.get_cluster_id()));
     let later_tenants = client.list_tenants().await?.into_iter().map(|it| it.entry);
     let later_tenants = later_tenants.filter(|it| tenant.is_none_or(|tenant| *it.name == *tenant));
     tenants.extend(later_tenants.map(|entry| (entry.name.to_string(), entry.quota)));
     let mut imports = BTreeMap::new();
     for entry in std::mem::take(&mut cut.collections) {
-        let Some(progress) = read_import_progress(client, &entry.0, cut.timestamp).await? else {
+        if !is_progress_table(&entry.0) {
             cut.collections.push(entry);
             continue;
-        };
+        }
+        let (progress, has_other_rows) =
+            read_import_progress(client, &entry.0, cut.timestamp).await?;
+        let is_only_progress =
+            !progress.is_empty() && !has_other_rows && entry.1.metadata_version == 0;
         // A tenant's rows say nothing about another tenant's tables.
-        let tenant = split_collection_name(entry.0.name())?.0;
-        imports.insert(tenant.to_owned(), progress);
-        cut.hold.downgrade(&entry.0, Timestamp::MAX);
+        imports.insert(split_collection_name(entry.0.name())?.0.to_owned(), progress);
+        if is_only_progress {
+            cut.hold.downgrade(&entry.0, Timestamp::MAX);
+        } else {
+            cut.collections.push(entry);
+        }
     }
     let next_index = AtomicUsize::new(0);
     let parts = (0..CONCURRENCY.min(cut.collections.len())).map(async |part| {
@@ -168,6 +193,7 @@ async fn copy_collection(
         while let Some(chunk) = scan.next_chunk().await? {
             let rows = match &commit_timestamps {
                 Some(timestamps) => timestamps.annotate_rows(&chunk.rows),
+                None if is_progress_table(collection) => remove_progress_rows(&chunk.rows),
                 None => chunk.rows,
             };
             contents.add_rows(&rows);
@@ -224,4 +250,17 @@ async fn copy_updates(
         });
     }
     Ok(records)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn choose_the_median_of_the_nodes_clocks() {
+        for (clocks, expected) in [(&[90, 1, 20][..], 20), (&[30, 20], 20), (&[], 7)] {
+            let clocks = clocks.iter().copied().map(Timestamp).collect();
+            assert_eq!(choose_wall_clock(clocks, Timestamp(7)), Timestamp(expected));
+        }
+    }
 }

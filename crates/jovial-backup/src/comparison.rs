@@ -8,8 +8,9 @@ use jovial_client::{Collection, CollectionKind, Lease, ReadTime, Scan, Timestamp
 use jovial_reconciler::ViewDefinition;
 
 use crate::archive::{Backup, CollectionRecord, ViewRecord};
-use crate::checksum::{Checksum, Contents, compute_scan_checksum, scan_stored_rows};
-use crate::idempotency::{compute_unannotated_checksum, is_idempotency_table};
+use crate::checksum::{Contents, compute_scan_checksum, scan_stored_rows};
+use crate::idempotency::{is_idempotency_table, remove_annotations};
+use crate::import::{is_progress_table, remove_progress_rows};
 
 /// Returns the latest contents of a table, or those of a source just below `record.upper`.
 pub(crate) async fn compute_contents(
@@ -68,25 +69,28 @@ pub(crate) async fn compare_updates(
     {
         return Ok(Some("its upper"));
     }
-    let is_equal = if is_idempotency_table(collection) {
-        let (mut expected, mut actual) = (Vec::new(), Vec::new());
-        let mut reader = backup.read_rows(&record.name, record.get_snapshot());
-        while let Some(rows) = reader.read_chunk().await? {
-            expected.push(compute_unannotated_checksum(&rows));
-        }
-        let add_chunks = async |mut scan: Scan| {
-            while let Some(chunk) = scan.next_chunk().await? {
-                actual.push(compute_unannotated_checksum(&chunk.rows));
-            }
-            Ok(())
-        };
-        consume_rows(lease, record, collection, add_chunks).await?;
-        expected.into_iter().sum::<Checksum>() == actual.into_iter().sum()
+    // A backup rewrites the rows of these tables.
+    let normalize_rows = if is_idempotency_table(collection) {
+        remove_annotations
+    } else if is_progress_table(collection) {
+        remove_progress_rows
     } else {
-        compute_contents(lease, record, collection).await?.checksum
-            == record.compute_final_checksum()
+        let checksum = compute_contents(lease, record, collection).await?.checksum;
+        return Ok((checksum != record.compute_final_checksum()).then_some("its rows"));
     };
-    Ok((!is_equal).then_some("its rows"))
+    let (mut expected, mut actual) = (Contents::default(), Contents::default());
+    let mut reader = backup.read_rows(&record.name, record.get_snapshot());
+    while let Some(rows) = reader.read_chunk().await? {
+        expected.add_rows(&normalize_rows(&rows));
+    }
+    let add_chunks = async |mut scan: Scan| {
+        while let Some(chunk) = scan.next_chunk().await? {
+            actual.add_rows(&normalize_rows(&chunk.rows));
+        }
+        Ok(())
+    };
+    consume_rows(lease, record, collection, add_chunks).await?;
+    Ok((actual.checksum != expected.checksum).then_some("its rows"))
 }
 
 /// Like [`compare_settings`], for a view. `visible` has the store's collections by name.

@@ -7,11 +7,9 @@ use std::collections::BTreeMap;
 
 use jovial_client::{
     Client, Collection, CollectionDescription, CollectionKind, QueryOptions, ReadTarget, ReadTime,
-    Result, Row, Rows, RowsBuilder, Timestamp,
+    Result, Rows, RowsBuilder, Timestamp,
 };
 use serde_json::Value;
-
-use crate::checksum::Checksum;
 
 const TABLE_NAME: &str = "_idempotency";
 const TIMESTAMP_FIELD: &str = "committed_at";
@@ -80,18 +78,17 @@ fn annotate_record(value: &[u8], timestamp: Timestamp) -> Option<Vec<u8>> {
     serde_json::to_vec(&record).ok()
 }
 
-/// Returns the checksum of `rows` of an idempotency table, whether or not they have `committed_at`.
-pub(crate) fn compute_unannotated_checksum(rows: &Rows) -> Checksum {
+/// Returns `rows` of an idempotency table in one form, whether or not they have `committed_at`.
+pub(crate) fn remove_annotations(rows: &Rows) -> Rows {
     let remove_annotation = |value| {
         let mut record: Value = serde_json::from_slice(value).ok()?;
         record.get_mut("v1")?.as_object_mut()?.remove(TIMESTAMP_FIELD);
         record.sort_all_objects();
         serde_json::to_vec(&record).ok()
     };
-    let mut checksum = Checksum::default();
+    let mut plain = RowsBuilder::default();
     for row in rows.iter() {
-        let value = remove_annotation(row.value);
-        checksum.add_row(Row { value: value.as_deref().unwrap_or(row.value), ..row });
+        plain.push(row.key, remove_annotation(row.value).as_deref().unwrap_or(row.value), row.diff);
     }
-    checksum
+    plain.finish()
 }

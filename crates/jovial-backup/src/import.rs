@@ -24,7 +24,7 @@ use crate::row_file::read_batches;
 /// Has one row for each import, whose value is the number of rows that are done. The key is
 /// `TABLE_ID/CHECKSUM/FILE_HASH/ROW_COUNT/LABEL`, or `TABLE_ID/FILE_HASH/LABEL` from release 0.4.0
 /// or earlier. Unlike the checksum, the hash depends on the order of the rows.
-pub(crate) const PROGRESS_TABLE_NAME: &str = "_imports";
+const PROGRESS_TABLE_NAME: &str = "_imports";
 /// Leaves room in a key for the other parts.
 const MAX_LABEL_BYTES: usize = MAX_KEY_BYTES - 192;
 
@@ -145,43 +145,62 @@ fn decode_row_count(value: &[u8]) -> jovial_client::Result<u64> {
     value.parse().map_err(|_| Error::invalid(format!("malformed import progress: value={value:?}")))
 }
 
-/// Returns, for each table, the number of rows that each of its imports had added at `timestamp`.
-/// Returns `None` unless `collection` is a progress table with no other rows, since a tenant may
-/// have given that name to a collection of its own.
+pub(crate) fn is_progress_table(collection: &Collection) -> bool {
+    collection.kind() == CollectionKind::Table
+        && collection.name().split_once('/').is_some_and(|(_, name)| name == PROGRESS_TABLE_NAME)
+}
+
+/// Returns the table, the rest of the key and the row count. Returns `None` unless an import wrote
+/// `row`, since a tenant may keep rows of its own in a table of that name.
+fn decode_progress_row(row: Row<'_>) -> Option<(CollectionId, &str, u64)> {
+    let (table, import_id) = str::from_utf8(row.key).ok()?.split_once('/')?;
+    let is_file_hash =
+        |part: &str| part.len() == 64 && part.bytes().all(|it| it.is_ascii_hexdigit());
+    import_id.split('/').take(2).find(|part| is_file_hash(part))?;
+    let row_count = decode_row_count(row.value).ok().filter(|_| row.diff == 1)?;
+    Some((CollectionId(table.parse().ok()?), import_id, row_count))
+}
+
+/// Returns those `rows` of a progress table that no import wrote.
+pub(crate) fn remove_progress_rows(rows: &Rows) -> Rows {
+    rows.iter().filter(|row| decode_progress_row(*row).is_none()).collect()
+}
+
+/// Returns, for each table, the number of rows that each of its imports had added at `timestamp`,
+/// and whether `progress_table` had other rows.
 pub(crate) async fn read_import_progress(
     client: &Client,
-    collection: &Collection,
+    progress_table: &Collection,
     timestamp: Timestamp,
-) -> Result<Option<BTreeMap<CollectionId, BTreeMap<String, u64>>>> {
-    let (_, name) = split_collection_name(collection.name())?;
-    if name != PROGRESS_TABLE_NAME || collection.kind() != CollectionKind::Table {
-        return Ok(None);
-    }
-    let decode_row = |row: Row<'_>| {
-        let (table, import_id) = str::from_utf8(row.key).ok()?.split_once('/')?;
-        let row_count = decode_row_count(row.value).ok().filter(|_| row.diff == 1)?;
-        Some((CollectionId(table.parse().ok()?), import_id.to_owned(), row_count))
-    };
-    let mut imports = BTreeMap::<_, BTreeMap<_, _>>::new();
-    let mut scan = scan_stored_rows(client, collection, timestamp, false).await?;
+) -> Result<(BTreeMap<CollectionId, BTreeMap<String, u64>>, bool)> {
+    let (mut imports, mut has_other_rows) = (BTreeMap::<_, BTreeMap<_, _>>::new(), false);
+    let mut scan = scan_stored_rows(client, progress_table, timestamp, false).await?;
     while let Some(chunk) = scan.next_chunk().await? {
         for row in chunk.rows.iter() {
-            let Some((table, import_id, row_count)) = decode_row(row) else { return Ok(None) };
-            imports.entry(table).or_default().insert(import_id, row_count);
+            if let Some((table, import_id, row_count)) = decode_progress_row(row) {
+                imports.entry(table).or_default().insert(import_id.to_owned(), row_count);
+            } else {
+                has_other_rows = true;
+            }
         }
     }
-    Ok(Some(imports))
+    Ok((imports, has_other_rows))
 }
 
 /// Records `imports`, from [`read_import_progress`], for `table`, which is not published yet.
+/// `progress_tables` are those that the restore has loaded itself.
 pub(crate) async fn restore_import_progress(
     lease: &Lease,
     table: &Collection,
     imports: &BTreeMap<String, u64>,
+    progress_tables: &[&Collection],
 ) -> jovial_client::Result<()> {
     for (import_id, row_count) in imports {
         let specs = [get_progress_table_spec(table.name())?];
-        let progress_table = lease.client().ensure_collections(&specs).await?.remove(0);
+        let progress_table = match progress_tables.iter().find(|it| it.name() == specs[0].name) {
+            Some(&loaded) => loaded.clone(),
+            None => lease.client().ensure_collections(&specs).await?.remove(0),
+        };
         let key = format!("{}/{import_id}", table.id());
         let targets = [ReadTarget::key(&progress_table, key.as_bytes())];
         let replace = |snapshot: &Snapshot, transaction: &mut Transaction| {

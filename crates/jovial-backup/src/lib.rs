@@ -22,6 +22,7 @@ mod load;
 mod restore;
 mod restore_progress;
 mod row_file;
+mod text;
 
 pub use archive::{Backup, BackupSummary, SavedCollection};
 pub use backup::create_backup;
@@ -30,3 +31,4 @@ pub use export::{ExportSummary, export_collection};
 pub use import::{ImportSummary, import_file};
 pub use restore::{compute_floors, restore_backup};
 pub use row_file::compute_file_checksum;
+pub use text::TextReader;

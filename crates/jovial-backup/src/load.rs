@@ -104,14 +104,10 @@ async fn load_source(
     let gaps = [&[(Timestamp::MIN, first_readable)], &record.later_gaps[..]].concat();
     let mut loader = SourceLoader { writer, gaps, append: writer.begin_append(), byte_count: 0 };
 
-    // Each batch of the snapshot needs one of the timestamps up to its own. The rows were appended
-    // at those, so an even share of them fits in an append.
-    let batch_bytes = snapshot.extent.length.div_ceil(snapshot.timestamp.next().0);
+    let batch_bytes = choose_batch_bytes(snapshot.extent.length, snapshot.timestamp);
     let mut reader = backup.read_rows(&record.name, snapshot);
     while let Some(rows) = reader.read_chunk().await? {
-        if loader.byte_count >= batch_bytes.max(BATCH_BYTES as u64)
-            && writer.upper() < snapshot.timestamp
-        {
+        if loader.byte_count >= batch_bytes && writer.upper() < snapshot.timestamp {
             loader.advance_upper(writer.upper().next()).await?;
         }
         loader.write_rows(writer.upper(), &rows).await?;
@@ -133,6 +129,12 @@ async fn load_source(
         }
     }
     Ok(loader.advance_upper(record.upper).await?)
+}
+
+/// Each batch of a snapshot needs one of the timestamps up to its own. The rows were appended at
+/// those, so an even share of them fits in an append.
+fn choose_batch_bytes(snapshot_bytes: u64, timestamp: Timestamp) -> u64 {
+    snapshot_bytes.div_ceil(timestamp.next().0).max(BATCH_BYTES as u64)
 }
 
 /// Appends to a source, and leaves `gaps` unreadable.
@@ -167,5 +169,16 @@ impl SourceLoader<'_> {
             self.byte_count = 0;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spread_a_snapshot_over_its_timestamps() {
+        assert_eq!(choose_batch_bytes(100 << 30, Timestamp(99)), 1 << 30);
+        assert_eq!(choose_batch_bytes(100 << 30, Timestamp::TIMELINE_START), BATCH_BYTES as u64);
     }
 }

@@ -22,7 +22,7 @@ use crate::archive::{Backup, CONCURRENCY, CollectionRecord, Manifest, ViewRecord
 use crate::backup::read_wall_clock;
 use crate::checksum::Contents;
 use crate::comparison::{compare_definitions, compare_settings, compare_updates, compute_contents};
-use crate::import::{PROGRESS_TABLE_NAME, restore_import_progress};
+use crate::import::{is_progress_table, restore_import_progress};
 use crate::load::{load_rows, mark_incomplete, retry_overloaded};
 use crate::restore_progress::RestoreProgress;
 
@@ -104,6 +104,13 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
             .try_for_each_concurrent(CONCURRENCY, async |destination: &Destination<'_>| {
                 let result = restore.restore_collection(destination).await;
                 result.with_context(|| format!("cannot restore {}", destination.collection))
+            })
+            .await?;
+        let hidden = destinations.iter().map(|it| &it.collection);
+        let progress_tables = Vec::from_iter(hidden.filter(|it| is_progress_table(it)));
+        futures::stream::iter(destinations.iter().map(Ok))
+            .try_for_each_concurrent(CONCURRENCY, |Destination { record, collection, .. }| {
+                restore_import_progress(&leadership, collection, &record.imports, &progress_tables)
             })
             .await?;
         restore.restore_quotas().await?;
@@ -283,15 +290,15 @@ impl<'a> Restore<'a> {
             })
             .await?;
         }
-        Ok(restore_import_progress(self.lease, collection, &record.imports).await?)
+        Ok(())
     }
 
     /// Sets the quotas of the tenants that have neither a quota nor a collection of their own.
     /// This follows the rows, so that it does not slow the restore.
     async fn restore_quotas(&self) -> Result<()> {
-        let names = self.visible.keys().filter_map(|name| name.split_once('/'));
         // An interrupted restore may have created a progress table.
-        let names = names.filter(|(_, name)| *name != PROGRESS_TABLE_NAME);
+        let collections = self.visible.values().filter(|it| !is_progress_table(it));
+        let names = collections.filter_map(|it| it.name().split_once('/'));
         let live_tenants: HashSet<_> = names.map(|(tenant, _)| tenant).collect();
         let entries = self.client().list_tenants().await?.into_iter().map(|it| it.entry);
         let quotas: HashMap<_, _> = entries.map(|entry| (entry.name, entry.quota)).collect();

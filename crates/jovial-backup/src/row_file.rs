@@ -1,11 +1,10 @@
 //! The format of imports and exports: JSON Lines of `{"key", "value", "count"}`.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use encoding_rs::{DecoderResult, UTF_8};
 use jovial_api::json::text;
 use jovial_client::limits::MAX_FRAME_BYTES;
 use jovial_client::{Row, Rows, RowsBuilder};
@@ -14,8 +13,7 @@ use tokio::sync::mpsc;
 
 use crate::checksum::Contents;
 use crate::load::BATCH_BYTES;
-
-const BUFFER_BYTES: usize = 64 << 10;
+use crate::text::TextReader;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -46,8 +44,7 @@ pub(crate) fn read_batches(path: &Path) -> mpsc::Receiver<Result<Rows>> {
     std::thread::spawn(move || {
         let send_batch = |rows| sender.blocking_send(Ok(rows)).is_ok();
         let result = fs_err::File::open(&path).map_err(Into::into).and_then(|file| {
-            parse_lines(BufReader::with_capacity(BUFFER_BYTES, file), send_batch)
-                .with_context(|| path.display().to_string())
+            parse_lines(file, send_batch).with_context(|| path.display().to_string())
         });
         if let Err(error) = result {
             // The receiver may have failed first.
@@ -59,38 +56,18 @@ pub(crate) fn read_batches(path: &Path) -> mpsc::Receiver<Result<Rows>> {
 
 /// Passes batches of rows to `send_batch` until it returns false. Accepts blank lines, CRLF and a
 /// byte-order mark, which may select UTF-16.
-fn parse_lines(mut input: impl BufRead, mut send_batch: impl FnMut(Rows) -> bool) -> Result<()> {
-    let (mut decoder, mut text) = (UTF_8.new_decoder(), String::with_capacity(BUFFER_BYTES));
-    let (mut line, mut line_number, mut batch) = (String::new(), 1_u64, RowsBuilder::default());
-    loop {
-        let bytes = input.fill_buf()?;
-        let is_last = bytes.is_empty();
-        text.clear();
-        let (result, byte_count) =
-            decoder.decode_to_string_without_replacement(bytes, &mut text, is_last);
-        input.consume(byte_count);
-        let is_malformed = matches!(result, DecoderResult::Malformed(..));
-        text.extend((is_last && !is_malformed).then_some('\n'));
-        for part in text.split_inclusive('\n') {
-            line.push_str(part);
-            ensure!(
-                line.len() < MAX_FRAME_BYTES,
-                "line {line_number}: the line is too long: limit_bytes={MAX_FRAME_BYTES}"
-            );
-            if !line.ends_with('\n') {
-                break;
-            }
-            parse_line(&line, &mut batch).with_context(|| format!("line {line_number}"))?;
-            line.clear();
-            line_number += 1;
-            if batch.byte_count() >= BATCH_BYTES && !send_batch(std::mem::take(&mut batch).finish())
-            {
-                return Ok(());
-            }
-        }
-        ensure!(!is_malformed, "line {line_number}: invalid {}", decoder.encoding().name());
-        if is_last {
+fn parse_lines(input: impl Read, mut send_batch: impl FnMut(Rows) -> bool) -> Result<()> {
+    let mut input = TextReader::new(input);
+    let (mut line, mut batch) = (Vec::new(), RowsBuilder::default());
+    for line_number in 1_u64.. {
+        line.clear();
+        let result = input.by_ref().take(MAX_FRAME_BYTES as u64).read_until(b'\n', &mut line);
+        if result.with_context(|| format!("line {line_number}"))? == 0 {
             break;
+        }
+        parse_line(&line, &mut batch).with_context(|| format!("line {line_number}"))?;
+        if batch.byte_count() >= BATCH_BYTES && !send_batch(std::mem::take(&mut batch).finish()) {
+            return Ok(());
         }
     }
     if batch.byte_count() > 0 {
@@ -99,17 +76,18 @@ fn parse_lines(mut input: impl BufRead, mut send_batch: impl FnMut(Rows) -> bool
     Ok(())
 }
 
-fn parse_line(line: &str, batch: &mut RowsBuilder) -> Result<()> {
+fn parse_line(line: &[u8], batch: &mut RowsBuilder) -> Result<()> {
+    ensure!(line.len() < MAX_FRAME_BYTES, "the line is too long: limit_bytes={MAX_FRAME_BYTES}");
     if line.trim_ascii().is_empty() {
         return Ok(());
     }
     // The derived parser would also take an array for the fields in order.
     ensure!(
-        line.trim_ascii_start().starts_with('{'),
+        line.trim_ascii_start().starts_with(b"{"),
         "expected a JSON object with `key` and `value`"
     );
     // The parser sees one line, so its own line number is always 1.
-    let Line { key, value, count } = serde_json::from_str(line.trim_ascii_end())
+    let Line { key, value, count } = serde_json::from_slice(line.trim_ascii_end())
         .map_err(|error| anyhow::anyhow!(error.to_string().replace("line 1 column", "column")))?;
     Row { key: &key, value: &value, diff: count }.validate()?;
     batch.push(&key, &value, count);

@@ -754,13 +754,13 @@ async fn restore_the_updates_and_the_gaps_of_a_source_that_is_ahead() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn restore_a_source_with_few_offsets_in_even_appends() {
+async fn restore_a_source_with_few_offsets_in_staged_appends() {
     let (cluster, files) = (TestCluster::start(1), Files::new());
     let lease = open_lease(cluster.addresses()).await;
     let client = lease.client();
     let spec = CollectionSpec::source("acme/events").with_retention(Duration::from_secs(1 << 40));
     let source = client.create_collections(&[spec]).await.unwrap().remove(0);
-    let (keys, value) = (Vec::from_iter((0..12_000_u32).map(u32::to_be_bytes)), [0; 1000]);
+    let (keys, value) = (Vec::from_iter((0..24_000_u32).map(u32::to_be_bytes)), [0; 1000]);
     let rows: Rows = keys.iter().map(|key| Row { key, value: &value, diff: 1 }).collect();
     let writer = lease.open_writer(&source).await.unwrap();
     writer
@@ -770,17 +770,15 @@ async fn restore_a_source_with_few_offsets_in_even_appends() {
     cluster.run(&["backup", &files.get_path("backup")]);
     cluster.run(&["restore", &files.get_path("backup"), "--tenant", "acme", "--as", "copy"]);
 
-    // No append may exceed its share, or a source of several GiB would exceed the limit of one.
     let copy = client.resolve_collection("copy/events").await.unwrap();
     let history_version = Some(client.describe_collection(&copy).await.unwrap().history_version);
-    let options = QueryOptions { can_read_gaps: true, history_version, ..QueryOptions::default() };
+    let options = QueryOptions { history_version, ..QueryOptions::default() };
     let (targets, last) = ([ReadTarget::all(&copy)], ReadTime::At(Timestamp(3)));
-    let mut scan = client.scan_updates_with(&targets, Timestamp(2), last, options).await.unwrap();
-    let mut row_count = 0;
+    let (mut scan, mut row_count) = (client.scan_with(&targets, last, options).await.unwrap(), 0);
     while let Some(chunk) = scan.next_chunk().await.unwrap() {
         row_count += chunk.rows.iter().count();
     }
-    assert!((1..=3000).contains(&row_count), "row_count={row_count}");
+    assert_eq!(row_count, keys.len());
 }
 
 #[test]
@@ -877,4 +875,52 @@ async fn keep_other_writers_out_of_a_source_until_it_is_published() {
     other.with_timeout(Duration::from_secs(1)).open_writer(&sources[0]).await.unwrap_err();
     lease.client().publish_collections(&sources).await.unwrap();
     other.open_writer(&sources[0]).await.unwrap();
+}
+
+#[test]
+fn back_up_a_tenants_own_rows_beside_the_progress_of_its_imports() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let rows = files.write_rows("rows", 4);
+    cluster.run(&["import", "acme/orders", &rows]);
+    cluster.commit_row("acme/_imports", "2026/steel", "1700");
+    cluster.run(&["backup", &files.get_path("backup")]);
+    for _ in 0..2 {
+        cluster.run(&["restore", &files.get_path("backup"), "--tenant", "acme", "--as", "copy"]);
+    }
+    assert!(cluster.read_keys("copy/_imports").contains(&"2026/steel".to_owned()));
+    assert_eq!(cluster.run(&["import", "copy/orders", &rows])[0]["skipped_row_count"], 4);
+}
+
+#[test]
+fn import_retractions_over_a_storage_quota() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let rows = files.write_rows("rows", 4);
+    cluster.run(&["collection", "create", "acme/probe"]);
+    cluster.run(&["import", "acme/orders", &rows]);
+    cluster.run(&["tenant", "set-quota", "acme", "--storage", "1"]);
+    let line = json!({"writes": [{"table": "acme/probe", "key": "", "value": ""}]}).to_string();
+    wait_until("the quota", || !cluster.run_with_input(&["commit"], &line).0.status.success());
+    let text = std::fs::read_to_string(&rows).unwrap().replace(":1}", ":-1}");
+    std::fs::write(&rows, text).unwrap();
+    cluster.run(&["import", "acme/orders", &rows]);
+    assert_eq!(cluster.read_keys("acme/orders"), Vec::<String>::new());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recompute_a_view_that_was_ahead_of_the_backup() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let lease = open_lease(cluster.addresses()).await;
+    cluster.run(&["collection", "create", "acme/orders"]);
+    create_view(&cluster, "acme/all", "acme/orders");
+    // A worker of an earlier release closed the view of a closed source.
+    let view = lease.client().resolve_collection("acme/all").await.unwrap();
+    let updates = vec![(Timestamp(1), build_rows("outdated"))];
+    let writer = lease.open_writer(&view).await.unwrap();
+    writer.compare_and_append(Timestamp::MIN, Timestamp::MAX, updates).await.unwrap();
+    cluster.run(&["backup", &files.get_path("backup")]);
+    cluster.run(&["view", "drop", "acme/all"]);
+    cluster.run(&["restore", &files.get_path("backup")]);
+    cluster.commit_row("acme/orders", "current", "");
+    let _services = ["controller", "worker"].map(|role| cluster.spawn(&[role, "--cluster", "c1"]));
+    assert_eq!(cluster.read_keys("acme/all"), ["current"]);
 }

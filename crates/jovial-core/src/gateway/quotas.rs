@@ -21,8 +21,9 @@ const BURST: Duration = Duration::from_secs(1);
 const SPACE_RETRY_AFTER: Duration = Duration::from_secs(5);
 /// The allowance is this plus twice the bytes that the tenant had on this node's leaders.
 const MIN_ALLOWANCE_BYTES: u64 = 1 << 20;
-/// The table in which sessions record the outcomes of a tenant's idempotency keys.
-const IDEMPOTENCY_TABLE_SUFFIX: &str = "/_idempotency";
+/// The tables with a tenant's idempotency keys and the progress of its imports, which a retraction
+/// may have to write.
+const RECORD_TABLE_SUFFIXES: [&str; 2] = ["/_idempotency", "/_imports"];
 
 /// The stored bytes of the tenants with a storage quota, in each partition that the node leads.
 pub type TenantBytes = BTreeMap<GroupId, Vec<(TenantId, u64)>>;
@@ -102,8 +103,9 @@ impl Quotas {
             let usage: &mut Usage = charged.entry(tenant.id).or_insert_with(|| previous.clone());
             if let Some(limit) = tenant.quota.storage_bytes.filter(|_| tenant.is_over_storage_quota)
             {
-                let is_exempt = collection.name.ends_with(IDEMPOTENCY_TABLE_SUFFIX)
-                    || touch.rows.can_free_space();
+                let is_exempt =
+                    RECORD_TABLE_SUFFIXES.iter().any(|it| collection.name.ends_with(it))
+                        || touch.rows.can_free_space();
                 let allowance_bytes = usage.allowance_bytes.unwrap_or_else(|| {
                     let own = tenant_bytes.values().flatten().filter(|(id, _)| *id == tenant.id);
                     MIN_ALLOWANCE_BYTES + 2 * own.map(|(_, byte_count)| byte_count).sum::<u64>()

@@ -10,6 +10,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use jovial_api::json::{optional_text, text};
+use jovial_backup::TextReader;
 use jovial_client::Timestamp;
 use jovial_client::limits::{MAX_FRAME_BYTES, MAX_ROW_BYTES};
 use serde::Deserialize;
@@ -64,11 +65,7 @@ pub type Pieces = mpsc::Receiver<anyhow::Result<Piece>>;
 pub fn spawn_parser(input: impl Read + Send + 'static) -> Pieces {
     let (sender, receiver) = mpsc::channel(2);
     std::thread::spawn(move || {
-        let decoded = encoding_rs_io::DecodeReaderBytesBuilder::new()
-            .utf8_passthru(true)
-            .strip_bom(true)
-            .build(input);
-        if let Err(error) = parse_lines(&mut BufReader::with_capacity(64 << 10, decoded), &sender) {
+        if let Err(error) = parse_lines(&mut TextReader::new(input), &sender) {
             let _ = sender.blocking_send(Err(error));
         }
     });
@@ -237,6 +234,14 @@ mod tests {
         let utf16: Vec<_> = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
         assert_eq!(parse(text).unwrap(), [build_piece(1), build_piece(4)]);
         assert_eq!(parse(utf16).unwrap(), [build_piece(1), build_piece(4)]);
+    }
+
+    #[test]
+    fn refuse_unpaired_surrogate() {
+        let start = "\u{feff}{\"writes\": [{\"table\": \"a/b\", \"value\": \"\", \"key\": \"";
+        let units = start.encode_utf16().chain([0xd83d]).chain("\"}]}".encode_utf16());
+        let message = parse(Vec::from_iter(units.flat_map(u16::to_le_bytes))).unwrap_err();
+        assert!(message.starts_with("line 1: ") && message.contains("invalid UTF-16"), "{message}");
     }
 
     #[test]
