@@ -6,5 +6,6 @@
 - **Cause:** the guards of undecided transactions overlapped without a gap. A conditional write that met one got `conflict`.
 - **Fix:** a conditional write on one partition waits for the guard. One on several could deadlock, so it is aborted and retried.
   In both cases the leader remembers the writer, and votes no on later guards of what it writes.
+  A precondition that meets an undecided write is retried too, since that may be the caller's own aborted attempt.
 - **Cost:** those guards are retried until the write is through, or for 250 ms if an aborted writer does not return.
 - **Test:** `commit_writers_beside_transactions_that_only_guard`.

@@ -20,6 +20,19 @@ pub struct ReadRequest {
     pub max_wait: Duration,
 }
 
+impl ReadRequest {
+    /// Returns whether the leader must close a floor first, which proves that it is not deposed.
+    pub fn needs_floor(&self) -> bool {
+        match self.time {
+            ReadTime::Latest => true,
+            ReadTime::At(_) => false,
+            ReadTime::Freshest => {
+                self.query.updates_after.is_none() && !self.query.options.may_be_stale
+            }
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadTime {
     /// A time at or above every commit that was acknowledged before the request.
@@ -52,8 +65,13 @@ pub struct QueryOptions {
     pub can_split_counts: bool,
     /// Returns the sum of the stored updates at a time in a gap, which is not the contents.
     pub can_read_gaps: bool,
+    /// A read of updates also returns, with a diff of 0, each row whose diffs cancel at its timestamp.
+    pub includes_cancelled_rows: bool,
     /// Refuses the read if a target's history version is above this.
     pub history_version: Option<u64>,
+    /// Lets a deposed leader serve `Freshest`, which saves a round trip. It is for a read that a
+    /// precondition validates.
+    pub may_be_stale: bool,
     /// The read belongs to a listen, which ends at the drop of a target. Its polls deliver the
     /// readable updates up to the drop, and then fail with `NotFound`.
     pub is_listen: bool,
@@ -94,4 +112,48 @@ pub struct ReadChunk {
     pub target_index: u32,
     pub timestamp: Timestamp,
     pub rows: Rows,
+}
+
+/// Returns the highest timestamp in `since..upper` that is in none of `gaps`. If there is none,
+/// returns the first that will become readable.
+pub fn find_readable_timestamp(
+    since: Timestamp,
+    upper: Timestamp,
+    gaps: &[(Timestamp, Timestamp)],
+) -> Timestamp {
+    let find_gap = |timestamp| gaps.iter().find(|(start, end)| (*start..*end).contains(&timestamp));
+    let mut end = upper;
+    while end > since {
+        match find_gap(end.previous()) {
+            Some((start, _)) => end = *start,
+            None => return end.previous(),
+        }
+    }
+    let mut timestamp = since;
+    while let Some((_, end)) = find_gap(timestamp) {
+        timestamp = *end;
+    }
+    timestamp
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn choose_freshest_timestamp_outside_gaps() {
+        for (since, upper, gaps, expected) in [
+            (10, 50, &[][..], 49),
+            (60, 50, &[], 60),
+            (0, 0, &[], 0),
+            (10, 50, &[(20, 30)], 49),
+            (10, 50, &[(30, 45), (40, 70)], 29),
+            (10, 50, &[(0, 60), (55, 70)], 70),
+        ] {
+            let gaps: Vec<_> =
+                gaps.iter().map(|(start, end)| (Timestamp(*start), Timestamp(*end))).collect();
+            let actual = find_readable_timestamp(Timestamp(since), Timestamp(upper), &gaps);
+            assert_eq!(actual, Timestamp(expected), "since={since}, upper={upper}, gaps={gaps:?}");
+        }
+    }
 }

@@ -30,7 +30,7 @@ pub enum Refusal {
     /// The partition does not serve `collection`: it is moving, has moved, was removed or is not
     /// created yet. Resolve it in the catalog again, and retry after a backoff.
     Moved { collection: CollectionId },
-    /// Transaction recovery aborted the attempt. Retry.
+    /// Transaction recovery aborted the attempt, or it met an undecided transaction. Retry.
     Aborted,
     /// The leader no longer has the recent writes needed to check the preconditions. Read the
     /// updates to their ranges since the read timestamp; if there are none, retry with the later

@@ -155,8 +155,10 @@ impl Engine {
     ) -> Result<ReadPage> {
         let empty = GroupData::default();
         let sums = self.groups.get(&group).unwrap_or(&empty).sum_updates(timestamp, query)?;
-        let is_selected =
-            |(position, diff): &(Cursor, i64)| *diff != 0 && Some(position) > query.cursor.as_ref();
+        let keeps_zeros = query.updates_after.is_some() && query.options.includes_cancelled_rows;
+        let is_selected = |(position, diff): &(Cursor, i64)| {
+            (*diff != 0 || keeps_zeros) && Some(position) > query.cursor.as_ref()
+        };
         let mut rows = sums.into_iter().filter(is_selected).peekable();
         let mut page = ReadPage { timestamp, ..ReadPage::default() };
         for (position, diff) in rows.by_ref().take(row_limit) {

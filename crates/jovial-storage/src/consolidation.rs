@@ -1,4 +1,7 @@
 //! Merges the sources of each owner into the runs of a new batch file, for flushes and compaction.
+//!
+//! Above the since, a row whose diffs cancel at one timestamp stays with a diff of 0. It is a write that
+//! a precondition must see.
 
 use std::sync::Arc;
 
@@ -24,11 +27,8 @@ struct RunWriter {
 
 impl RunWriter {
     fn push(&mut self, output: &mut FileWriter, update: Update<'_>, sum: i128) -> Result<()> {
-        if sum == 0 {
-            return Ok(());
-        }
         self.bounds.include(update.timestamp);
-        if sum < 0 {
+        if sum <= 0 {
             self.retraction_bytes += update.byte_count() as u64;
         }
         self.push_to_section(output, update, sum)
@@ -72,7 +72,7 @@ impl<F: FnMut(u64) -> Result<()>> Consolidator<F> {
 
     /// Writes the runs of `owner`. Owners must be added in increasing order.
     pub fn add_owner(&mut self, owner: Owner, sources: &[Source], since: Timestamp) -> Result<()> {
-        let max_cancelled_bytes = self.write_key_sections(sources, since)?;
+        let max_cancelled_bytes = self.write_key_sections(owner, sources, since)?;
         if let Some(base) = self.base.finish(&mut self.writer.output, owner)? {
             self.writer.add_run(base);
         }
@@ -93,28 +93,38 @@ impl<F: FnMut(u64) -> Result<()>> Consolidator<F> {
 
     /// Fills `base` and `history`. Returns the most by which the cancelled bytes of `history` exceed
     /// its live bytes in any key range: what a read of that range would scan in vain.
-    fn write_key_sections(&mut self, sources: &[Source], since: Timestamp) -> Result<u64> {
+    fn write_key_sections(
+        &mut self,
+        owner: Owner,
+        sources: &[Source],
+        since: Timestamp,
+    ) -> Result<u64> {
         let mut merge = Merge::open(sources, View::Key, None)?;
-        let (mut base_sum, mut history_sum) = (0, 0);
+        let (mut base_sum, mut history_sum) = (None, 0);
         let (mut cancelled_bytes, mut max_cancelled_bytes) = (0_u64, 0);
         while merge.advance()? {
             let update = merge.update();
             let byte_count = update.byte_count() as u64;
             if update.timestamp <= since {
-                base_sum += merge.sum;
-            } else if merge.sum != 0 {
+                *base_sum.get_or_insert(0) += merge.sum;
+            } else {
                 history_sum += merge.sum;
                 cancelled_bytes += byte_count;
                 self.history.push(&mut self.writer.output, update, merge.sum)?;
             }
             if !merge.has_more_of_row {
                 let base_update = Update { timestamp: Timestamp::MIN, ..update };
-                self.base.push(&mut self.writer.output, base_update, base_sum)?;
+                // A stage's rows get their timestamp later.
+                if let Some(sum) =
+                    base_sum.filter(|it| *it != 0 || matches!(owner, Owner::Stage(_)))
+                {
+                    self.base.push(&mut self.writer.output, base_update, sum)?;
+                }
                 if history_sum != 0 {
                     cancelled_bytes = cancelled_bytes.saturating_sub(2 * byte_count);
                 }
                 max_cancelled_bytes = max_cancelled_bytes.max(cancelled_bytes);
-                (base_sum, history_sum) = (0, 0);
+                (base_sum, history_sum) = (None, 0);
             }
             self.report_progress(&mut merge)?;
         }
@@ -135,8 +145,10 @@ impl<F: FnMut(u64) -> Result<()>> Consolidator<F> {
         let sources = sources.iter().filter(|source| source.bounds().max > since);
         let mut merge = Merge::open(&sources.cloned().collect::<Vec<_>>(), View::Key, None)?;
         while let Some(sum) = merge.sum_next_row(|timestamp| timestamp > since)? {
-            let update = Update { timestamp: Timestamp::MIN, ..merge.update() };
-            self.history.push_to_section(&mut self.writer.output, update, sum)?;
+            if sum != 0 {
+                let update = Update { timestamp: Timestamp::MIN, ..merge.update() };
+                self.history.push_to_section(&mut self.writer.output, update, sum)?;
+            }
             self.report_progress(&mut merge)?;
         }
         self.history.section.finish(&mut self.writer.output)

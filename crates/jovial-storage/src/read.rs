@@ -204,7 +204,9 @@ fn read_contents(data: PinnedData, query: &Query, page: &mut PageBuilder<'_>) ->
         while let Some(sum) = merge.sum_next_row(|update_time| update_time <= timestamp)? {
             page.scanned_bytes += std::mem::take(&mut merge.scanned_bytes);
             let update = Update { timestamp, ..merge.update() };
-            page.add_update(target_index, target, &update, sum)?;
+            if sum != 0 {
+                page.add_update(target_index, target, &update, sum)?;
+            }
             if page.is_full() && !(is_last_target && merge.peek_timestamp().is_none()) {
                 page.set_cursor(target_index, &update);
                 return Ok(());
@@ -254,7 +256,9 @@ fn read_updates(data: PinnedData, query: &Query, page: &mut PageBuilder<'_>) -> 
         has_position = merge.advance()?;
         page.scanned_bytes += std::mem::take(&mut merge.scanned_bytes);
         let target = &query.targets[merge.target_index as usize];
-        page.add_update(merge.target_index, target, &merge.update(), merge.sum)?;
+        if merge.sum != 0 || query.options.includes_cancelled_rows {
+            page.add_update(merge.target_index, target, &merge.update(), merge.sum)?;
+        }
     }
 }
 
@@ -301,7 +305,7 @@ impl<'a> PageBuilder<'a> {
         sum: i128,
     ) -> Result<()> {
         const CHUNK_OVERHEAD_BYTES: usize = 12;
-        if sum == 0 || !is_selected(target, update.key) {
+        if !is_selected(target, update.key) {
             return Ok(());
         }
         if i64::try_from(sum).is_err() {

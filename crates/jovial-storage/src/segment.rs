@@ -175,7 +175,8 @@ impl Segment {
             Index { order, entries: Vec::with_capacity(rows.len()), samples: Vec::new() };
         for equal_rows in rows.chunk_by(|left, right| compare_rows(left, right).is_eq()) {
             let (abbreviation, entry) = equal_rows[0];
-            for diff in split_sum(equal_rows.iter().map(|row| i128::from(row.1.diff)).sum()) {
+            let sum = equal_rows.iter().map(|row| i128::from(row.1.diff)).sum();
+            for diff in split_sum(sum).filter(|diff| *diff != 0 || view != View::Net) {
                 if index.entries.len().is_multiple_of(SAMPLE_INTERVAL) {
                     index.samples.push(abbreviation);
                 }

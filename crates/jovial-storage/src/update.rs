@@ -31,13 +31,15 @@ impl Update<'_> {
     }
 }
 
-/// Returns the fewest diffs that add up to `sum`: none for 0, and several beyond 64 bits.
+/// Returns the fewest diffs that add up to `sum`: one, or several beyond 64 bits.
 #[inline]
-pub(crate) fn split_sum(mut sum: i128) -> impl Iterator<Item = i64> {
+pub(crate) fn split_sum(sum: i128) -> impl Iterator<Item = i64> {
+    let mut remaining = Some(sum);
     std::iter::from_fn(move || {
+        let sum = remaining?;
         let diff = sum.clamp(i64::MIN.into(), i64::MAX.into());
-        sum -= diff;
-        (diff != 0).then_some(diff as i64)
+        remaining = (sum != diff).then_some(sum - diff);
+        Some(diff as i64)
     })
 }
 

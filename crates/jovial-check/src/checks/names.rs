@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use crate::history::{Call, Reply};
 use crate::operations::{Operation, Operations, Span};
 use crate::report::{Findings, report_violation};
-use crate::staircase::{Sample, Staircase};
+use crate::staircase::Sample;
 
 /// One collection whose creation was acknowledged.
 struct Lifetime<'a> {
@@ -20,8 +20,6 @@ struct Lifetime<'a> {
     commits: Vec<Sample<'a>>,
     /// The highest commit to an earlier collection of the name, whenever it was acknowledged.
     predecessor_commit: Option<Sample<'a>>,
-    /// The highest timestamp at which it is known to have been live.
-    live_timestamp: u64,
 }
 
 pub struct Names<'a>(BTreeMap<u32, Lifetime<'a>>);
@@ -32,7 +30,6 @@ impl<'a> Names<'a> {
         if !names.0.is_empty() {
             operations.iter().for_each(|operation| names.add_operation(operation));
             names.link_predecessors();
-            names.date_drops();
             operations.iter().for_each(|operation| names.check_operation(operation, findings));
         }
         names
@@ -70,13 +67,6 @@ impl<'a> Names<'a> {
                     }
                 }
             }
-            (_, Reply::Read { timestamp, slices }) => {
-                for slice in slices {
-                    if let Some(lifetime) = self.0.get_mut(&slice.collection) {
-                        lifetime.live_timestamp = lifetime.live_timestamp.max(*timestamp);
-                    }
-                }
-            }
             _ => {}
         }
     }
@@ -88,15 +78,6 @@ impl<'a> Names<'a> {
             let highest = highest_by_name.entry(lifetime.name).or_default();
             lifetime.predecessor_commit = *highest;
             *highest = lifetime.commits.iter().copied().chain(*highest).max_by_key(|it| it.value);
-        }
-    }
-
-    /// A drop takes effect above every commit that preceded its first call.
-    fn date_drops(&mut self) {
-        let commits = Staircase::new(self.0.values().flat_map(|it| it.commits.iter().copied()));
-        for lifetime in self.0.values_mut() {
-            let commit = commits.get_highest_before(lifetime.drop_start).map_or(0, |it| it.value);
-            lifetime.live_timestamp = lifetime.live_timestamp.max(commit);
         }
     }
 
@@ -112,18 +93,10 @@ impl<'a> Names<'a> {
             }
             (Call::Append { collection, .. }, Reply::Done) => check_live(collection),
             (call, Reply::Read { timestamp, slices }) => {
-                match call {
-                    Call::Read { collections, timestamp: None } => {
-                        collections.iter().for_each(check_live)
-                    }
-                    // A replaced leader may answer, with a timestamp below the collection's last.
-                    Call::ReadFreshest { collections } => collections
-                        .iter()
-                        .filter(|id| {
-                            self.0.get(id).is_some_and(|it| *timestamp >= it.live_timestamp)
-                        })
-                        .for_each(check_live),
-                    _ => {}
+                if let Call::Read { collections, timestamp: None }
+                | Call::ReadFreshest { collections } = call
+                {
+                    collections.iter().for_each(check_live);
                 }
                 slices.iter().for_each(|slice| check_time(slice.collection, *timestamp));
             }
@@ -172,7 +145,6 @@ fn find_creation(Operation { call, reply, span }: Operation<'_>) -> Option<(u32,
         drop: None,
         commits: Vec::new(),
         predecessor_commit: None,
-        live_timestamp: 0,
     };
     Some((*collection, lifetime))
 }

@@ -458,13 +458,12 @@ fn detect_dropped_table_that_is_read_as_current() {
 }
 
 #[test]
-fn allow_freshest_read_of_dropped_table_only_from_before_the_drop() {
-    assert_detected([99, 100], ExactOrRefused, "as current", |history, timestamp| {
+fn detect_freshest_read_of_dropped_table_from_before_the_drop() {
+    assert_detected([55, 65], ExactOrRefused, "as current", |history, start| {
         history.recreate_table();
-        let rows = &[build_row(1, "old")][..usize::from(timestamp == 100)];
-        let slices = build_slices(1, KeyRange::ALL, rows);
+        let slices = build_slices(1, KeyRange::ALL, &[]);
         let call = Call::ReadFreshest { collections: vec![1] };
-        history.call("reader", 65..95, call, Reply::Read { timestamp, slices });
+        history.call("reader", start..95, call, Reply::Read { timestamp: 99, slices });
     });
 }
 

@@ -71,7 +71,9 @@ impl Lease {
                     self.wait_for_lease_token_after(&lease_token, call.deadline).await?;
                 }
                 Err(Failure::Refused(Refusal::Aborted)) => {
-                    backoff.wait_within(call.deadline, "a participant did not vote").await?;
+                    let reason =
+                        "a participant did not vote, or another transaction uses the same keys";
+                    backoff.wait_within(call.deadline, reason).await?;
                 }
                 result => {
                     return Ok(

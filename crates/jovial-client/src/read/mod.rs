@@ -306,10 +306,12 @@ impl Client {
         let (mut chunks, mut unfinished) = (VecDeque::new(), Vec::new());
         // One partition picks the timestamp itself, which saves a round trip. Not so the latest
         // time of a source: each resend would pick a later one, which a lagging source never reaches.
+        // Nor the freshest updates, which the leader would serve as a listen's poll, with no floor.
         let latest_sources =
             if time == ReadTime::Latest { time::list_sources(collections()) } else { Vec::new() };
         if let [pager] = &mut unstarted[..]
             && latest_sources.is_empty()
+            && (time != ReadTime::Freshest || after.is_none())
             && let Some((timestamp, page)) = pager.fetch_page(self, time, deadline).await?
         {
             (time, chunks) = (ReadTime::At(timestamp), page.into());

@@ -135,11 +135,8 @@ impl Pager {
         time: ReadTime,
         deadline: Instant,
     ) -> Result<Option<(Timestamp, Vec<ReadChunk>)>> {
-        // With `Freshest`, the leader would wait for an update.
-        let is_poll = time == ReadTime::Freshest && self.after.is_some();
-        let max_wait = if is_poll { Duration::ZERO } else { MAX_UPPER_WAIT };
         let send = || async {
-            let (call, request) = self.build_request(time, max_wait, deadline);
+            let (call, request) = self.build_request(time, MAX_UPPER_WAIT, deadline);
             Ok(request_page(client, call.without_overload_retries(), request).await?)
         };
         // A read that has begun is not abandoned under load.

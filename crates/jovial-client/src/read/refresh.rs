@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use jovial_proto::read::ReadTime;
+use jovial_proto::read::{QueryOptions, ReadTime};
 use jovial_types::{CollectionKind, Error, ErrorKind, Result, Row, Rows, RowsBuilder};
 
 use super::{ReadTarget, Snapshot};
@@ -28,7 +28,9 @@ impl Client {
         }
         let commits = &self.shared.recent_commits;
         let last_commit = collections().map(|table| commits.get_last_commit(table.id())).max();
-        let snapshot = self.read(targets, ReadTime::Freshest).await?;
+        let options = QueryOptions { may_be_stale: true, ..QueryOptions::default() };
+        let scan = self.scan_with(targets, ReadTime::Freshest, options).await?;
+        let snapshot = scan.collect_rows(targets.len()).await?;
         Ok((Some(snapshot.timestamp) >= last_commit).then_some(snapshot))
     }
 

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use jovial_proto::data::CollectionDescription;
-use jovial_proto::read::ReadTime;
+use jovial_proto::read::{ReadTime, find_readable_timestamp};
 use jovial_types::{CollectionKind, Error, Result, Timestamp};
 use tokio::time::Instant;
 
@@ -108,48 +108,4 @@ fn find_freshest_timestamp(descriptions: &[CollectionDescription]) -> Timestamp 
     let upper = descriptions.iter().map(|state| state.upper).fold(Timestamp::MAX, Timestamp::min);
     let gaps: Vec<_> = descriptions.iter().flat_map(|state| &state.gaps).copied().collect();
     find_readable_timestamp(since, upper, &gaps)
-}
-
-/// Returns the highest timestamp in `since..upper` that is in none of `gaps`. If there is none,
-/// returns the first that will become readable.
-fn find_readable_timestamp(
-    since: Timestamp,
-    upper: Timestamp,
-    gaps: &[(Timestamp, Timestamp)],
-) -> Timestamp {
-    let find_gap = |timestamp| gaps.iter().find(|(start, end)| (*start..*end).contains(&timestamp));
-    let mut end = upper;
-    while end > since {
-        match find_gap(end.previous()) {
-            Some((start, _)) => end = *start,
-            None => return end.previous(),
-        }
-    }
-    let mut timestamp = since;
-    while let Some((_, end)) = find_gap(timestamp) {
-        timestamp = *end;
-    }
-    timestamp
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn choose_freshest_timestamp_outside_gaps() {
-        for (since, upper, gaps, expected) in [
-            (10, 50, &[][..], 49),
-            (60, 50, &[], 60),
-            (0, 0, &[], 0),
-            (10, 50, &[(20, 30)], 49),
-            (10, 50, &[(30, 45), (40, 70)], 29),
-            (10, 50, &[(0, 60), (55, 70)], 70),
-        ] {
-            let gaps: Vec<_> =
-                gaps.iter().map(|(start, end)| (Timestamp(*start), Timestamp(*end))).collect();
-            let actual = find_readable_timestamp(Timestamp(since), Timestamp(upper), &gaps);
-            assert_eq!(actual, Timestamp(expected), "since={since}, upper={upper}, gaps={gaps:?}");
-        }
-    }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use jovial_proto::Refusal;
 use jovial_proto::data::{DataRequest, Outcome, Precondition, TransactionPart};
-use jovial_proto::read::ReadTime;
+use jovial_proto::read::{QueryOptions, ReadTime};
 use jovial_types::limits::{MAX_PRECONDITIONS, MAX_TRANSACTION_COLLECTIONS};
 use jovial_types::{CollectionKind, Error, ErrorKind, GroupId, KeyRange, Result, Rows, Timestamp};
 use tokio::time::Instant;
@@ -299,6 +299,7 @@ impl Transaction {
             .client()
             .with_timeout(deadline.saturating_duration_since(Instant::now()));
         let present = client.get_timestamp().await?;
+        let options = QueryOptions { includes_cancelled_rows: true, ..QueryOptions::default() };
         let mut targets_by_time = BTreeMap::<_, Vec<_>>::new();
         for (target, read_timestamp) in
             self.preconditions.iter().filter(|(_, time)| *time < present)
@@ -308,7 +309,7 @@ impl Transaction {
         for (read_timestamp, targets) in targets_by_time {
             let first_update = async {
                 client
-                    .scan_updates(&targets, read_timestamp, ReadTime::At(present))
+                    .scan_updates_with(&targets, read_timestamp, ReadTime::At(present), options)
                     .await?
                     .next_chunk()
                     .await

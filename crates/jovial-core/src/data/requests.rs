@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use jovial_proto::control::NodeState;
 use jovial_proto::data::{Attempt, DataRequest, DataResponse, Mutation};
-use jovial_proto::read::ReadTime;
 use jovial_proto::{Rejection, hops};
 use jovial_types::{Error, GroupId, NodeId, Timestamp};
 
@@ -46,7 +45,7 @@ fn get_partition(request: &DataRequest) -> Option<GroupId> {
 pub(super) fn needs_floor(request: &DataRequest) -> bool {
     match request {
         DataRequest::Commit { .. } | DataRequest::Mutate { .. } | DataRequest::GetTimestamp => true,
-        DataRequest::Read(read) => read.time == ReadTime::Latest,
+        DataRequest::Read(read) => read.needs_floor(),
         DataRequest::Describe { .. }
         | DataRequest::ListHolds { .. }
         | DataRequest::Reserve { .. }

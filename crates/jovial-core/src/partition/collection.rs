@@ -7,6 +7,7 @@ use jovial_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::HoldSetId;
 use super::metadata_history::MetadataVersion;
 
 /// The replicated state of one collection, apart from its data and its holds.
@@ -48,6 +49,9 @@ pub struct Collection {
     /// From the catalog, which needs both after a forced recovery. Version 1 has no name.
     pub name: Arc<str>,
     pub move_count: u32,
+    /// The sets that were granted an exact hold at 0 while the source was unwritten.
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    pub exact_holds_at_zero: Vec<HoldSetId>,
 }
 
 /// A move of a collection to `destination`.
@@ -83,6 +87,7 @@ impl Collection {
             unconfirmed_append: Default::default(),
             name: Arc::default(),
             move_count: 0,
+            exact_holds_at_zero: Vec::new(),
         }
     }
 

@@ -243,6 +243,9 @@ impl Partition {
         }
         let is_first = state.source_upper == Timestamp::MIN && append.new_upper > Timestamp::MIN;
         state.protects_holds |= is_first && gap_end.is_none() && is_current;
+        if is_first {
+            state.exact_holds_at_zero = Vec::new();
+        }
         state.source_upper = append.new_upper;
         if let Some(gap_end) = gap_end {
             match state.gaps.iter_mut().find(|(_, end)| *end == append.expected_upper) {
@@ -263,9 +266,11 @@ impl Partition {
         end: Timestamp,
     ) -> Result<(), Refusal> {
         let start = state.source_upper;
-        // A hold at 0 on an unwritten source stands for whichever time becomes readable first.
+        // Unless it is exact, a hold at 0 stands for whichever time becomes readable first.
+        let exact_owner = self.list_exact_holds_at_zero(source).first().map(|(lease, _)| *lease);
         if state.protects_holds
-            && let Some(owner) = self.holds.find_owner_between(source, start.max(Timestamp(1)), end)
+            && let Some(owner) =
+                exact_owner.or(self.holds.find_owner_between(source, start.max(Timestamp(1)), end))
         {
             let message = format!(
                 "lease {owner} holds source {source} at a time that the append skips: gap_start={start}, gap_end={end}"
@@ -278,6 +283,18 @@ impl Partition {
             return Err(refuse(ErrorKind::Invalid, message));
         }
         Ok(())
+    }
+
+    /// Lists the sets that still have an exact hold at 0 on the unwritten `source`. Every downgrade
+    /// of such a hold is logged.
+    fn list_exact_holds_at_zero(&self, source: CollectionId) -> Vec<HoldSetId> {
+        let granted = &self.collections[&source].exact_holds_at_zero;
+        if granted.is_empty() {
+            return Vec::new();
+        }
+        let sets = self.holds.describe_sets(source).into_iter();
+        let at_zero = sets.filter(|set| set.sinces[0].1 == Timestamp::MIN);
+        at_zero.map(|set| (set.lease, set.hold)).filter(|id| granted.contains(id)).collect()
     }
 
     fn acquire_holds(
@@ -336,6 +353,16 @@ impl Partition {
                 (collection, last_stored.max(requested).max(state.since).min(granted))
             };
         let held: CollectionTimes = sinces.iter().zip(granted.iter()).map(choose_held).collect();
+        for (source, _) in held.iter().filter(|(_, since)| *since == Timestamp::MIN) {
+            let state = &self.collections[source];
+            let is_unwritten =
+                state.kind == CollectionKind::Source && state.source_upper == Timestamp::MIN;
+            if self.rules >= Rules::Version3 && is_unwritten {
+                let mut sets = self.list_exact_holds_at_zero(*source);
+                sets.extend(is_exact.then_some(id));
+                self.get_checked_mut(*source).exact_holds_at_zero = sets;
+            }
+        }
         self.holds.acquire_holds(id, &held, stamp);
         Ok(Outcome::Sinces(granted))
     }

@@ -137,16 +137,16 @@ impl Partition {
         let writers = tables.into_iter().flat_map(|table| self.undecided.iter_writers(table));
         let writers = BTreeMap::from_iter(writers.map(|it| (it.proposal, &it.transaction.part)));
         let overwritten = writers.values().find_map(|other| ranges.find_written_table(other));
-        let guarded = self.find_guarded_table(part);
-        if let Some(table) = overwritten.or(guarded.filter(|_| self.rules < Rules::Version3)) {
+        let contended = overwritten.or_else(|| self.find_guarded_table(part));
+        if let Some(table) = contended.filter(|_| self.rules < Rules::Version3) {
             return Err(refuse(
                 ErrorKind::Conflict,
                 format!("an undecided transaction uses the same keys of table {table}"),
             ));
         }
-        // A guard changes nothing that this transaction has read, so its client tries again.
+        // An undecided transaction has changed nothing yet, so the client tries again.
         let refusal = transaction.conflict.as_deref().cloned();
-        refusal.or(guarded.map(|_| Refusal::Aborted)).map_or(Ok(()), Err)
+        refusal.or(contended.map(|_| Refusal::Aborted)).map_or(Ok(()), Err)
     }
 
     fn write_transaction(

@@ -62,6 +62,12 @@ impl Process {
             }
         };
         self.retry_call(drop_once).await;
+        // So many names are looked up in a node's copy of the catalog.
+        if self.simulation.draw_bool(0.3)
+            && let Ok(found) = self.client.resolve_collections(&[name; 1000]).await
+        {
+            assert!(found[0] != collection, "a dropped collection has a name: {collection:?}");
+        }
         // With a second partition, the client takes the latest time before it asks for the pages.
         let collections = [self.resolve_name(COLLECTIONS[0].0).await, collection];
         let _ = self.read_snapshot(&collections, ReadTime::Latest).await;

@@ -73,6 +73,9 @@ impl Model {
         }
         let mut rows = Vec::new();
         for ((timestamp, index, key, value), mut sum) in sums {
+            if sum == 0 && query.updates_after.is_some() && query.options.includes_cancelled_rows {
+                rows.push((timestamp, index, key.to_vec(), value.to_vec(), 0));
+            }
             while sum != 0 {
                 let diff = i64::try_from(sum).unwrap_or(if sum > 0 { i64::MAX } else { i64::MIN });
                 rows.push((timestamp, index, key.to_vec(), value.to_vec(), diff));

@@ -144,7 +144,10 @@ impl Simulation {
             let (since, query) = (self.model.get_since(collection), query_table(collection));
             self.check_read(since.0, &query);
             self.check_read(MAX_TIMESTAMP, &query);
-            self.check_read(MAX_TIMESTAMP, &Query { updates_after: Some(since), ..query });
+            let mut query = Query { updates_after: Some(since), ..query };
+            self.check_read(MAX_TIMESTAMP, &query);
+            query.options.includes_cancelled_rows = true;
+            self.check_read(MAX_TIMESTAMP, &query);
         }
     }
 

@@ -223,3 +223,21 @@ async fn check_gap_against_latest_downgrade() {
         assert_eq!(error_kind, is_refused.then_some(ErrorKind::Conflict));
     }
 }
+
+#[tokio::test]
+async fn refuse_first_gap_only_under_exact_hold_at_zero() {
+    let fixture = Fixture::start().await;
+    let source = fixture.create(CollectionSpec::source("a/source")).await;
+    let writer = fixture.lease.open_writer(&source).await.unwrap();
+    let skip_start = async || {
+        let mut append = writer.begin_append();
+        append.set_readable_from(Timestamp(10));
+        Ok(append.compare_and_append(Timestamp::MIN, Timestamp(20)).await?)
+    };
+    let sinces = [(source.clone(), Timestamp::MIN)];
+    let hold = fixture.lease.acquire_holds(&sinces, HoldMode::Exact).await.unwrap();
+    assert_error_kind(skip_start().await, ErrorKind::Conflict);
+    hold.remove(std::slice::from_ref(&source)).await.unwrap();
+    hold.add(&sinces, HoldMode::AtLeast).await.unwrap();
+    skip_start().await.unwrap();
+}

@@ -303,3 +303,26 @@ async fn hold_targets_while_read_waits_for_source() {
     let read = fixture.client.read(&targets, ReadTime::At(timestamp));
     assert_eq!(tokio::try_join!(read, advance_source).unwrap().0.rows(0).count(), 1);
 }
+
+#[tokio::test]
+async fn read_freshest_below_gap_and_wait_for_source_below_since() {
+    let fixture = Fixture::start().await;
+    let source =
+        fixture.create(CollectionSpec::source("a/source").with_retention(10 * TIMEOUT)).await;
+    let writer = fixture.lease.open_writer(&source).await.unwrap();
+    writer.compare_and_append(Timestamp::MIN, Timestamp(10), Vec::new()).await.unwrap();
+    let mut append = writer.begin_append();
+    append.set_readable_from(Timestamp(20));
+    append.compare_and_append(Timestamp(10), Timestamp(20)).await.unwrap();
+    let targets =
+        [ReadTarget::all(&source), ReadTarget::all(&fixture.create_table("a/table").await)];
+    let snapshot = fixture.client.read(&targets[..1], ReadTime::Freshest).await.unwrap();
+    assert_eq!(snapshot.timestamp(), Timestamp(9));
+
+    let advance_source = async {
+        fixture.client.wait_for_reader(&source, Timestamp(20)).await?;
+        let present = fixture.client.get_timestamp().await?;
+        Ok(writer.compare_and_append(Timestamp(20), present, Vec::new()).await?)
+    };
+    tokio::try_join!(fixture.client.read(&targets, ReadTime::Freshest), advance_source).unwrap();
+}

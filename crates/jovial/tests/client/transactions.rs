@@ -273,3 +273,22 @@ async fn check_precondition_of_plan_that_writes_nothing() {
     });
     assert_eq!(plan.await.unwrap().1, written_at);
 }
+
+#[tokio::test]
+async fn conflict_with_rewrite_that_the_leader_has_no_record_of() {
+    let fixture = Fixture::start().await;
+    let table = fixture.create_table("a/table").await;
+    let read_timestamp = commit_key(&fixture.lease, &[&table], "lock").await.unwrap();
+    let rewrite_row = async |key: &'static str| {
+        let mut transaction = fixture.lease.begin_transaction();
+        [-1, 1]
+            .into_iter()
+            .for_each(|diff| transaction.write(&table, key.as_bytes(), b"value", diff));
+        transaction.require_unchanged(&table, KeyRange::single(key), read_timestamp);
+        transaction.commit().await
+    };
+    rewrite_row("lock").await.unwrap();
+    fixture.move_collection(&table).await;
+    assert_error_kind(rewrite_row("lock").await, ErrorKind::Conflict);
+    rewrite_row("other").await.unwrap();
+}

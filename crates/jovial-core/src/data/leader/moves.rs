@@ -178,7 +178,11 @@ impl Exports {
         self.pending.insert(self.next_request_id, (from, destination, answer));
         let caller = Caller::new(ConnectionId::INTERNAL, self.next_request_id);
         let targets = vec![ReadTarget { collection, ..ReadTarget::default() }];
-        let options = QueryOptions { can_split_counts: true, ..QueryOptions::default() };
+        let options = QueryOptions {
+            can_split_counts: true,
+            includes_cancelled_rows: true,
+            ..QueryOptions::default()
+        };
         let query = Query { targets, updates_after: progress.through, cursor, options };
         context.outputs.push(Output::Read { caller, group, timestamp, query, permit: None });
     }

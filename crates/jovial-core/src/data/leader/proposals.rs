@@ -322,7 +322,10 @@ impl Proposals {
         batch: &[Command],
     ) -> Result<(), Refusal> {
         let conflict = |message| Err(Refusal::Error(Error::new(ErrorKind::Conflict, message)));
-        if self.reservations.is_out_of_turn(transaction) {
+        // A transaction that would yield has not read the reserved keys, and has waited once.
+        if self.reservations.is_out_of_turn(transaction)
+            && !self.reservations.must_yield(transaction)
+        {
             return conflict("it is another transaction's turn on these keys".to_owned());
         }
         let mut reads = Vec::new();
@@ -335,14 +338,20 @@ impl Proposals {
         let ranges = RangeSet::from_preconditions(&transaction.part);
         self.recent_writes.check_preconditions(&reads, &ranges)?;
         let mut writers = self.iter_proposed(batch).filter_map(|command| match command {
-            Command::Transaction(other) => other.conflict.is_none().then_some(other),
+            Command::Transaction(other) => {
+                (other.conflict.is_none() && other.id() != transaction.id()).then_some(other)
+            }
             Command::Decide { id, decision: Decision::Commit(_) } => {
                 Some(&partition.undecided().get(id)?.transaction)
             }
             _ => None,
         });
-        match writers.find_map(|other| ranges.find_written_table(&other.part)) {
-            Some(table) => conflict(format!("table {table} is being written after it was read")),
+        match writers.find_map(|other| Some((ranges.find_written_table(&other.part)?, other))) {
+            // It may be aborted, or commit at or below the read timestamp.
+            Some((_, other)) if !other.participants.is_empty() => Err(Refusal::Aborted),
+            Some((table, _)) => {
+                conflict(format!("table {table} is being written after it was read"))
+            }
             None => Ok(()),
         }
     }

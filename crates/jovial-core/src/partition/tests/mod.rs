@@ -297,9 +297,9 @@ fn guard_blocks_writes_and_aborts_those_that_could_deadlock() {
         fixture.apply(103, Command::Transaction(distribute(conditional))),
         Applied::Vote(Vote::No(Rejection::Refused(Refusal::Aborted)))
     );
-    assert_error_kind(
+    assert_eq!(
         fixture.apply(104, Command::Transaction(require_unchanged(create_write(5, "z"), "b"))),
-        ErrorKind::Conflict,
+        refused_with(Refusal::Aborted)
     );
     fixture.decide(1, Decision::Commit(Timestamp(200)));
     assert_eq!(fixture.apply(105, Command::Transaction(create_write(2, "a"))), committed_at(201));

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use jovial_proto::Rejection;
 use jovial_proto::data::DataResponse;
-use jovial_proto::read::{Query, ReadPage, ReadRequest, ReadTime};
+use jovial_proto::read::{Query, ReadPage, ReadRequest, ReadTime, find_readable_timestamp};
 use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, GroupId, Timestamp};
 
 use self::writers::{WaitingWriter, WaitingWriters};
@@ -31,7 +31,7 @@ const MAX_REPORTED_LEAD: Duration = Duration::from_millis(100);
 struct WaitingRead {
     caller: Caller,
     time: ReadTime,
-    /// For `ReadTime::Latest`, a floor whose read began after the request arrived.
+    /// A floor whose read began after the request arrived, or `MIN` if the request needs none.
     floor: Timestamp,
     query: Query,
     deadline: Monotonic,
@@ -56,8 +56,7 @@ struct Window<'a> {
     targets: Vec<(CollectionId, &'a Collection)>,
     since: Timestamp,
     source_upper: Timestamp,
-    table_upper: Timestamp,
-    /// Like `table_upper`, but capped by what is published.
+    /// The lowest upper of a table, capped by what is published.
     revealed_upper: Timestamp,
     last_write: Timestamp,
     /// The first target that is dropped.
@@ -71,8 +70,7 @@ impl<'a> Window<'a> {
         revealed_closed: Timestamp,
     ) -> Result<Self, Rejection> {
         let (mut since, mut last_write) = (Timestamp::MIN, Timestamp::MIN);
-        let (mut source_upper, mut table_upper, mut revealed_upper) =
-            (Timestamp::MAX, Timestamp::MAX, Timestamp::MAX);
+        let (mut source_upper, mut revealed_upper) = (Timestamp::MAX, Timestamp::MAX);
         let (mut targets, mut dropped) = (Vec::with_capacity(query.targets.len()), None);
         for target in &query.targets {
             let state = partition.get_served(target.collection).map_err(Rejection::Refused)?;
@@ -85,8 +83,7 @@ impl<'a> Window<'a> {
                 CollectionKind::Table => {
                     let closed = partition.closed().max(revealed_closed);
                     let upper = partition.get_table_upper(target.collection, state, closed);
-                    table_upper = table_upper.min(upper);
-                    revealed_upper = table_upper.min(revealed_closed.next());
+                    revealed_upper = revealed_upper.min(upper).min(revealed_closed.next());
                 }
             }
             (since, last_write) = (since.max(state.since), last_write.max(state.last_write));
@@ -96,7 +93,14 @@ impl<'a> Window<'a> {
         if query.options.stops_at_present {
             revealed_upper = revealed_upper.min(revealed_closed.next());
         }
-        Ok(Self { targets, since, source_upper, table_upper, revealed_upper, last_write, dropped })
+        Ok(Self { targets, since, source_upper, revealed_upper, last_write, dropped })
+    }
+
+    /// Returns the highest time that is readable in all targets, or else the first that will be.
+    fn find_freshest(&self, query: &Query) -> Timestamp {
+        let targets = self.targets.iter().filter(|_| !query.options.can_read_gaps);
+        let gaps = Vec::from_iter(targets.flat_map(|(_, state)| &state.gaps).copied());
+        find_readable_timestamp(self.since, self.source_upper.min(self.revealed_upper), &gaps)
     }
 
     /// Returns the earliest last write above `after`, if each one is that of a source and lies
@@ -169,8 +173,7 @@ impl WaitingRead {
             (ReadTime::At(timestamp), _) => timestamp,
             // Any later time is the latest too.
             (ReadTime::Latest, _) => self.floor.max(window.since).max(after.unwrap_or_default()),
-            (ReadTime::Freshest, None) => freshest
-                .max(window.since.min(window.source_upper.min(window.table_upper).previous())),
+            (ReadTime::Freshest, None) => window.find_freshest(&self.query),
             (ReadTime::Freshest, Some(after)) => freshest.max(after.next()),
         };
         // A dropped collection must not pass for the present one of the same name.
@@ -183,11 +186,13 @@ impl WaitingRead {
         }
         window.check_reachable(partition, &self.query, timestamp)?;
         window.check_history(&self.query, timestamp)?;
+        // A deposed leader cannot close the floor, so it serves no collection that has been dropped.
+        if revealed_closed < self.floor && timestamp < window.source_upper {
+            return Ok(Step::AwaitClosed(self.floor));
+        }
         // The latest time orders later operations, so it is published even if no target is a table.
-        // Its floor is closed too, or a deposed leader could serve a source that has been dropped.
         let is_readable = timestamp < window.source_upper.min(window.revealed_upper)
-            && (self.time != ReadTime::Latest
-                || (timestamp <= context.published && self.floor <= revealed_closed));
+            && (self.time != ReadTime::Latest || timestamp <= context.published);
         let long_poll_after = after.filter(|_| self.time == ReadTime::Freshest);
         let can_wait = !is_expired && window.dropped.is_none();
         if let Some(after) = long_poll_after.filter(|_| can_wait)
@@ -357,6 +362,11 @@ impl Reads {
                 Ok(Step::ReportProgress(timestamp)) => {
                     let page = ReadPage { timestamp, ..ReadPage::default() };
                     context.outbox.send(Outgoing::Reply(read.caller, Ok(DataResponse::Page(page))));
+                }
+                // The error reveals a drop, which every later floor must be above.
+                Err(Rejection::Failed(error)) if error.kind == ErrorKind::NotFound => {
+                    let reply = Outgoing::Reply(read.caller, Err(Rejection::Failed(error)));
+                    context.outbox.send_when_published(context.now, partition.closed(), reply);
                 }
                 Err(rejection) => context.outbox.reject(read.caller, rejection),
                 Ok(_) if is_expired => {
