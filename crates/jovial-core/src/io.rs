@@ -84,7 +84,9 @@ impl PeerMessage {
             Self::Timeline(message) => message.is_deferrable(),
             Self::Data(message) => message.is_deferrable(),
             // A ping that takes a detour would be deferred twice in each direction.
-            Self::Routing(_) => !matches!(self, Self::Routing(RoutingMessage::Envelope(_))),
+            Self::Routing(_) => {
+                matches!(self, Self::Routing(RoutingMessage::Ping(_) | RoutingMessage::Pong(_)))
+            }
             _ => false,
         }
     }
@@ -123,6 +125,10 @@ pub enum Input {
     },
     /// The connection to `node` was closed or refused: a hint that its process has ended.
     PeerDisconnected {
+        node: NodeId,
+    },
+    /// A part of a large message has arrived from `node`, whose later messages wait behind it.
+    PeerLinkBusy {
         node: NodeId,
     },
     /// Messages to or from `node` may have been lost, because a connection was closed or a dial failed.

@@ -111,9 +111,18 @@ pub struct ReplicaStatus {
     pub is_corrupt: bool,
     /// A peer's snapshot is about to replace the replica's data.
     pub is_repairing: bool,
+    /// No leader has found the replica caught up in the last 2 s.
+    pub is_lagging: bool,
     pub voters: Vec<NodeId>,
     /// Without a leader: the voters that cannot be reached.
     pub waiting_for: Vec<NodeId>,
+}
+
+impl ReplicaStatus {
+    /// Returns whether its group has a leader that cannot count on this replica for a commit.
+    pub fn is_catching_up(&self) -> bool {
+        self.leader.is_some() && (self.is_lagging || self.is_repairing)
+    }
 }
 
 /// The state of the data plane, and of the partitions that the node leads.

@@ -142,9 +142,12 @@ async fn add_replicas(member: &Member, status: &mut NodeStatus) {
             Some(replica) if !replica.voters.contains(&node) => {
                 Some(format!("its replica of group {group} is not a voter yet"))
             }
-            Some(replica) => {
-                replica.is_recovering.then(|| format!("its replica of group {group} is recovering"))
+            Some(replica) if replica.is_recovering => {
+                Some(format!("its replica of group {group} is recovering"))
             }
+            Some(replica) => replica
+                .is_catching_up()
+                .then(|| format!("its replica of group {group} is catching up")),
         }
     });
     status.unready_reason = replica_reason.or(plane_reason.map(String::from));
@@ -192,6 +195,7 @@ fn convert_replica(status: GroupStatus) -> ReplicaStatus {
         is_stale: status.trust == Trust::Stale,
         is_corrupt: status.is_corrupt,
         is_repairing: status.is_repairing,
+        is_lagging: status.is_lagging,
         voters: voters.map(|member| member.node).collect(),
         waiting_for: status.waiting_for,
     }

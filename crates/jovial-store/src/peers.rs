@@ -37,7 +37,7 @@ const REDIAL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// The most messages that wait for a dial.
 const MAX_WAITING_MESSAGES: usize = 256;
-/// A reader lets the plane run after this many bytes.
+/// A reader lets the plane run after this many bytes, and reports the progress of a frame of this size.
 const READ_BATCH_BYTES: usize = 64 << 10;
 
 /// A message and the plane that it is for. `None` is a keepalive.
@@ -246,7 +246,8 @@ pub async fn serve_link(
     let report = |change| mailboxes.get(plane).push(Event::Link(LinkEvent { peer, change }));
     report(LinkChange::Opened { id, sender: sender.clone(), is_outgoing });
     let report_silence = |is_silent| report(LinkChange::SilenceChanged { id, is_silent });
-    let Err(error) = receive_messages(reader, &sender, peer, &mailboxes, report_silence).await;
+    let Err(error) =
+        receive_messages(reader, &sender, (peer, plane), &mailboxes, report_silence).await;
     if error.kind() == std::io::ErrorKind::InvalidData {
         tracing::warn!(%peer, %error, "closing a link");
     }
@@ -257,7 +258,7 @@ pub async fn serve_link(
 async fn receive_messages(
     mut reader: FrameReader,
     sender: &FrameSender,
-    from: NodeId,
+    (from, plane): (NodeId, PlaneKind),
     mailboxes: &PlaneMailboxes,
     report_silence: impl Fn(bool),
 ) -> std::io::Result<std::convert::Infallible> {
@@ -277,6 +278,9 @@ async fn receive_messages(
                     if let Some((plane, message)) = frame {
                         mailboxes.send_input(plane, Input::Peer { from, message });
                     }
+                }
+                if reader.next_frame_bytes().is_some_and(|it| it >= READ_BATCH_BYTES) {
+                    mailboxes.send_input(plane, Input::PeerLinkBusy { node: from });
                 }
                 if is_large_batch {
                     tokio::task::yield_now().await;

@@ -114,10 +114,12 @@ pub struct GroupReport {
     pub term: u64,
     /// The voters.
     pub voters: Vec<NodeId>,
-    /// The voters that answer and are not recovering.
+    /// The voters that answer, are caught up and are not recovering.
     pub healthy_voters: Vec<NodeId>,
     /// The voters that wait to show that their disks lost nothing.
     pub recovering_voters: Vec<NodeId>,
+    /// The other voters that answer, which are behind the leader or do not hear it.
+    pub lagging_voters: Vec<NodeId>,
     /// How many more voters can fail. `None` if the group is unavailable.
     pub failures_survivable: Option<usize>,
 }
@@ -331,7 +333,15 @@ impl GroupReport {
         if let Some(follower) = replicas.values().max_by_key(|replica| replica.term)
             && let Some(leader) = follower.leader.filter(|leader| reports_nothing(*leader))
         {
-            replicas.insert(leader, ReplicaStatus { is_recovering: false, ..follower.clone() });
+            replicas.insert(
+                leader,
+                ReplicaStatus {
+                    is_recovering: false,
+                    is_lagging: false,
+                    is_repairing: false,
+                    ..follower.clone()
+                },
+            );
         }
         let leaders = replicas.iter().filter(|(node, replica)| replica.leader == Some(**node));
         let leader = leaders.max_by_key(|(_, replica)| replica.term);
@@ -343,8 +353,13 @@ impl GroupReport {
             .filter(|voters| !voters.is_empty())
             .unwrap_or(&placement.replicas);
         let answering = voters.iter().copied().filter(|voter| replicas.contains_key(voter));
-        let (recovering_voters, healthy_voters): (Vec<_>, Vec<_>) =
+        let (recovering_voters, trusted_voters): (Vec<_>, Vec<_>) =
             answering.partition(|voter| replicas[voter].is_recovering);
+        let (lagging_voters, healthy_voters): (Vec<_>, Vec<_>) =
+            trusted_voters.into_iter().partition(|voter| {
+                let replica = &replicas[voter];
+                leader.is_some() && (replica.is_catching_up() || replica.is_lagging)
+            });
         Self {
             id,
             name: name_group(id),
@@ -354,17 +369,27 @@ impl GroupReport {
             voters: voters.clone(),
             healthy_voters,
             recovering_voters,
+            lagging_voters,
         }
     }
 
     fn describe_problem(&self) -> Option<String> {
         let is_missing = |voter: &&NodeId| {
-            !self.healthy_voters.contains(voter) && !self.recovering_voters.contains(voter)
+            [&self.healthy_voters, &self.recovering_voters, &self.lagging_voters]
+                .iter()
+                .all(|it| !it.contains(voter))
         };
         let missing = join_values(self.voters.iter().filter(is_missing));
         let recovering = join_values(&self.recovering_voters);
         let has_majority = self.healthy_voters.len() > self.voters.len() / 2;
+        let lagging = join_values(&self.lagging_voters);
         Some(match self.failures_survivable {
+            None if !lagging.is_empty() => {
+                format!("unavailable until node {lagging} has caught up")
+            }
+            Some(0) if !lagging.is_empty() => {
+                format!("one more failure would stop it, until node {lagging} has caught up")
+            }
             None if has_majority || (missing.is_empty() && recovering.is_empty()) => {
                 "unavailable until a leader is elected".into()
             }
@@ -447,6 +472,7 @@ mod tests {
         Leader,
         Follower,
         Recovering,
+        Lagging,
         Down,
     }
 
@@ -463,8 +489,14 @@ mod tests {
             };
             let (leader, is_recovering) =
                 ((replica == Replica::Leader).then_some(id), replica == Replica::Recovering);
-            let replicas =
-                vec![ReplicaStatus { group, leader, is_recovering, ..ReplicaStatus::default() }];
+            let is_lagging = replica == Replica::Lagging;
+            let replicas = vec![ReplicaStatus {
+                group,
+                leader,
+                is_recovering,
+                is_lagging,
+                ..ReplicaStatus::default()
+            }];
             match replica {
                 Replica::Down => (entry, Err(Error::new(ErrorKind::Unavailable, "refused"))),
                 _ => (entry, Ok(NodeStatus { replicas, ..NodeStatus::default() })),
@@ -484,6 +516,8 @@ mod tests {
             (&[Leader, Follower, Follower][..], Availability::Healthy, Some(1)),
             (&[Leader, Follower, Recovering], Availability::Degraded, Some(0)),
             (&[Leader, Follower, Follower, Follower, Down], Availability::Degraded, Some(1)),
+            (&[Leader, Follower, Lagging], Availability::Degraded, Some(0)),
+            (&[Leader, Lagging, Down], Availability::Unavailable, None),
             (&[Leader, Down, Down], Availability::Unavailable, None),
             (&[Follower, Follower, Follower], Availability::Unavailable, None),
         ] {

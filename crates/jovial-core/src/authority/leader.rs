@@ -63,6 +63,8 @@ pub(crate) struct AuthorityLeader {
     is_urgent: bool,
     /// For each entry that is not applied, the callers and their requests.
     proposed: VecDeque<Vec<PendingRequest>>,
+    /// The entries of `proposed` up to and including one that changes the timeline's generation.
+    generation_entry_count: usize,
     /// When the silence clock last advanced, under this leader or its predecessor.
     ticked_at: Monotonic,
     grace_until: Monotonic,
@@ -98,6 +100,7 @@ impl AuthorityLeader {
             logged_present: None,
             is_urgent: true,
             proposed: VecDeque::new(),
+            generation_entry_count: 0,
             ticked_at,
             grace_until: Monotonic::MAX,
             next_fence: state.get_next_fence(),
@@ -190,6 +193,7 @@ impl AuthorityLeader {
         results: Vec<Result<ControlResponse>>,
     ) {
         let callers = self.proposed.pop_front().expect("a leader applies only its own proposals");
+        self.generation_entry_count = self.generation_entry_count.saturating_sub(1);
         for ((caller, principal, request), result) in callers.into_iter().zip(results) {
             match (&request, &result) {
                 (
@@ -255,6 +259,7 @@ impl AuthorityLeader {
     fn has_clock(&self, now: Now, state: &AuthorityState) -> bool {
         let is_new_cluster = state.timeline.ceiling < state.present + CEILING_MARGIN;
         self.timeline.is_synchronized()
+            && self.timeline.has_median_clock(now)
             && (!is_new_cluster
                 || self.timeline.has_heard_every_replica()
                 || now.monotonic >= self.elected_at + OUTAGE_THRESHOLD)
@@ -312,10 +317,9 @@ impl AuthorityLeader {
         if !state.timeline.is_sealing {
             self.sealer = None;
             if target != state.timeline.replicas
-                && self.proposed.is_empty()
                 && context.create_group_report(GroupId::AUTHORITY).voters == target
             {
-                self.propose(context, &Command::SealTimeline { generation }, Vec::new());
+                self.propose_generation_change(context, &Command::SealTimeline { generation });
             }
             return Monotonic::MAX;
         }
@@ -323,15 +327,23 @@ impl AuthorityLeader {
             TimelineClient::new_sealer(context.node, context.random.random(), &state.timeline)
         });
         let deadline = sealer.poll_and_send(context.now, context.outputs);
-        if sealer.is_synchronized() && self.proposed.is_empty() {
+        if sealer.is_synchronized() {
             let command = Command::StartTimeline {
                 sealed_generation: generation,
                 replicas: context.create_group_report(GroupId::AUTHORITY).voters,
                 initial: sealer.floor(),
             };
-            self.propose(context, &command, Vec::new());
+            self.propose_generation_change(context, &command);
         }
         deadline
+    }
+
+    /// Does not wait for the batches in the log, of which there may always be one.
+    fn propose_generation_change(&mut self, context: &mut Context, command: &Command) {
+        if self.generation_entry_count == 0 {
+            self.propose(context, command, Vec::new());
+            self.generation_entry_count = self.proposed.len();
+        }
     }
 
     /// Answers confirmed reads, and pushes changes. The ceiling is pushed only when it jumps.

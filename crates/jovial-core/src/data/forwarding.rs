@@ -158,7 +158,8 @@ impl DataPlane {
             // A leader that hands over still answers, and its answers are definite.
             let is_abandoned = leader != Some(request.leader)
                 && (now >= request.probe_at || !self.is_reachable(request.leader));
-            if is_abandoned || now >= request.deadline {
+            let extension = REPLY_TIMEOUT * (self.replicas.get_timeout_factor(request.leader) - 1);
+            if is_abandoned || now >= request.deadline + extension {
                 self.outbox.reject(caller, Rejection::Unknown);
                 return false;
             }

@@ -354,6 +354,7 @@ impl Plane for DataPlane {
                 self.replicas.handle_disconnect(node);
                 (self.next_check_at, self.next_follow_at) = (now.monotonic, now.monotonic);
             }
+            Input::PeerLinkBusy { node } => self.replicas.handle_busy_link(node),
             Input::PeerMessagesLost { .. } => unreachable!("the routes report losses"),
             Input::ClientDisconnected { connection } => {
                 self.cancel_reservations((None, connection));

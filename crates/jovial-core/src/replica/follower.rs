@@ -59,6 +59,9 @@ impl Follower {
         {
             core.replicated_index = heartbeat.replicated_index;
             core.log.commit_through(heartbeat.commit);
+            if heartbeat.is_caught_up {
+                core.lagging_ticks = 0;
+            }
             match heartbeat.rejoin_index {
                 Some(index) if index <= heartbeat.commit => core.become_trusted(),
                 Some(index) if core.identity.trust == Trust::Stale => {
@@ -68,8 +71,12 @@ impl Follower {
                 _ => {}
             }
         }
-        let (sender, is_corrupt) = (core.identity, core.is_corrupt());
-        let response = HeartbeatResponse { sender, sequence: heartbeat.sequence, is_corrupt };
+        let response = HeartbeatResponse {
+            sender: core.identity,
+            sequence: heartbeat.sequence,
+            is_corrupt: core.is_corrupt(),
+            quorum_round_trip: core.quorum_round_trip,
+        };
         core.send(from, Body::HeartbeatResponse(response));
     }
 }

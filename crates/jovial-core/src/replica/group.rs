@@ -16,6 +16,7 @@ use super::node_state::NodeState;
 use super::raft::{Raft, Role};
 use super::raft_core::{Corruption, RaftCore};
 use super::repair::{Repair, get_required_index, handle_snapshot_request};
+use super::timing::STABLE_TICKS;
 use crate::storage::{Checkpoint, SnapshotId, StorageCommand, StorageEvent};
 
 /// Added to the term in a forced recovery, so that no election of the lost voters has reached it.
@@ -499,6 +500,7 @@ impl Replica {
             trust: core.identity.trust,
             is_corrupt: core.is_corrupt(),
             is_repairing: self.repair.is_in_progress() || core.checkpoints.is_installing(),
+            is_lagging: core.lagging_ticks > STABLE_TICKS,
             members: core.membership.nodes().map(describe_member).collect(),
             waiting_for: core.membership.voters.iter().copied().filter(is_awaited).collect(),
         }

@@ -306,6 +306,16 @@ impl ReplicaHost {
         }
     }
 
+    /// Extends the timeouts for `node`, whose messages wait behind a large one.
+    pub fn handle_busy_link(&mut self, node: NodeId) {
+        self.node_state.record_busy_link(node);
+    }
+
+    /// Returns the factor by which the timeouts for the messages of `node` are longer than usual.
+    pub fn get_timeout_factor(&self, node: NodeId) -> u32 {
+        self.node_state.get_timeout_factor(node)
+    }
+
     fn suspect_node(&mut self, node: NodeId) {
         self.replicas
             .activate_all()

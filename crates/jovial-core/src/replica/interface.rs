@@ -90,6 +90,8 @@ pub struct GroupStatus {
     pub is_corrupt: bool,
     /// A peer's snapshot is about to replace this replica's data.
     pub is_repairing: bool,
+    /// No leader has found this replica caught up in the last 2 s.
+    pub is_lagging: bool,
     /// The voters and learners. Only the leader knows all their fields.
     pub members: Vec<MemberStatus>,
     /// Without a leader: the voters that cannot be reached.

@@ -1,6 +1,7 @@
 //! The leader's role: replication, commits, reads, rejoin entries and the transfer of leadership.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use jovial_types::NodeId;
@@ -15,7 +16,10 @@ use super::message::{
 use super::node_state::NodeState;
 use super::progress::{MAX_APPEND_BYTES, Progress};
 use super::raft_core::RaftCore;
-use super::timing::{MAX_TIMEOUT_TICKS, STABLE_TICKS, TRANSFER_TICKS};
+use super::timing::{
+    HEARTBEAT_TICKS, MAX_ROUND_TRIP_HEARTBEATS, MAX_TIMEOUT, MAX_TIMEOUT_TICKS, STABLE_TICKS, TICK,
+    TRANSFER_TICKS,
+};
 
 #[derive(Default)]
 pub struct Leader {
@@ -35,8 +39,8 @@ pub struct Leader {
     /// The plane wants another voter to lead.
     pub is_yielding: bool,
     age_ticks: u32,
-    /// The commit indexes at the two latest heartbeat ticks, the older first.
-    recent_commits: [u64; 2],
+    /// The commit indexes at the latest heartbeat ticks, the newest first.
+    recent_commits: [u64; MAX_ROUND_TRIP_HEARTBEATS + 2],
     catch_up: CatchUpBudget,
     /// The sequence of the latest heartbeat.
     sequence: u64,
@@ -60,7 +64,7 @@ impl Leader {
     /// `last_indexes` says where the logs of some members end, which saves a round trip of probing.
     pub fn new(core: &mut RaftCore, last_indexes: impl Iterator<Item = (NodeId, u64)>) -> Self {
         tracing::debug!(group = %core.group, term = core.term, "elected as leader");
-        let mut leader = Self { recent_commits: [core.log.commit().index; 2], ..Self::default() };
+        let mut leader = Self { recent_commits: [core.log.commit().index; _], ..Self::default() };
         let create_progress =
             |(node, index): (_, u64)| (node, Progress::new(index.min(core.log.last().index)));
         leader.followers = last_indexes.map(create_progress).collect();
@@ -129,9 +133,28 @@ impl Leader {
     /// Returns whether `node` follows the log closely, and could vote and lead.
     pub fn is_caught_up(&self, core: &RaftCore, node: NodeId) -> bool {
         self.followers.get(&node).map_or(node == core.node, |progress| {
-            let is_close = progress.matched() >= self.recent_commits[0];
-            progress.is_trusted() && is_close && progress.is_active() && !progress.is_corrupt
+            progress.is_trusted()
+                && progress.is_close()
+                && progress.is_active()
+                && !progress.is_corrupt
         })
+    }
+
+    /// Returns whether `node` would take much longer than this leader to reach a majority.
+    pub fn is_slower(&self, core: &RaftCore, node: NodeId) -> bool {
+        let round_trip = self.followers.get(&node).and_then(|it| it.quorum_round_trip);
+        is_much_longer(round_trip, core.quorum_round_trip, MAX_TIMEOUT / 2)
+    }
+
+    /// Returns whether followers that reach each other much sooner than this leader does are a quorum.
+    /// It compares, so that no leader is replaced where all links are slow.
+    fn has_faster_quorum(&self, core: &RaftCore) -> bool {
+        let is_faster = |node, progress: Option<&Progress>| {
+            let round_trip = progress.and_then(|it| it.quorum_round_trip);
+            is_much_longer(core.quorum_round_trip, round_trip, MAX_TIMEOUT)
+                && self.is_caught_up(core, node)
+        };
+        self.is_settled() && core.get_quorum().is_reached(self.list_supporters(core, is_faster))
     }
 
     /// Returns the active followers that still need entries up to `index`.
@@ -234,6 +257,7 @@ impl Leader {
                     .rejoin_index
                     .filter(|index| *index <= core.log.commit().index),
                 replicated_index: core.replicated_index,
+                is_caught_up: self.is_caught_up(core, *node),
                 sequence: self.sequence,
             };
             core.send(*node, Body::Heartbeat(heartbeat));
@@ -286,6 +310,7 @@ impl Leader {
         let sequence = response.sequence.min(self.sequence);
         if let Some(progress) = self.record_response(core, from, response.sender) {
             progress.is_corrupt = response.is_corrupt;
+            progress.quorum_round_trip = response.quorum_round_trip;
             progress.record_heartbeat_response(sequence, core.log.last().index);
         }
     }
@@ -317,27 +342,35 @@ impl Leader {
         self.reads.clear();
     }
 
-    /// Returns `false` if no quorum answers any more, so that the leader must step down.
+    /// Returns `false` if the leader must step down, because no quorum answers any more or another
+    /// would be much faster. On such slow links, a transfer would time out.
     pub fn tick(&mut self, core: &RaftCore, node_state: &mut NodeState) -> bool {
-        let recent_commit = self.recent_commits[0];
+        let recent_commit = self.recent_commits[1];
         self.age_ticks = self.age_ticks.saturating_add(1);
         self.transfer_ticks = self.transfer_ticks.saturating_add(1);
-        self.followers.values_mut().for_each(|progress| progress.tick(core.log.commit().index));
+        for (node, progress) in &mut self.followers {
+            progress.tick(core.log.commit().index, node_state.is_timeout_tick(*node));
+        }
         if self.transferee.is_some() && self.transfer_ticks >= TRANSFER_TICKS {
             self.abort_transfer(core);
         }
         if node_state.is_heartbeat_tick() {
             self.needs_heartbeat = true;
-            self.recent_commits = [self.recent_commits[1], core.log.commit().index];
-            for progress in self.followers.values_mut() {
-                let is_close = progress.matched() >= self.recent_commits[0];
+            self.recent_commits.rotate_right(1);
+            self.recent_commits[0] = core.log.commit().index;
+            for (node, progress) in &mut self.followers {
+                let round_trip = node_state.get_round_trip(*node).unwrap_or_default();
+                let heartbeat_count = round_trip.div_duration_f64(TICK * HEARTBEAT_TICKS) as usize;
+                progress.expected_index =
+                    self.recent_commits[1 + heartbeat_count.min(MAX_ROUND_TRIP_HEARTBEATS)];
                 let is_prompt = progress.acknowledged_sequence == self.sequence;
-                progress.prepare_heartbeat(core.log.last().index, is_close, is_prompt);
+                progress.prepare_heartbeat(core.log.last().index, is_prompt);
             }
         }
         self.renew_catch_up(core, recent_commit, node_state);
         self.age_ticks < MAX_TIMEOUT_TICKS
             || self.has_quorum(core, |_, progress| progress.is_active())
+                && !self.has_faster_quorum(core)
     }
 
     /// A follower lags if it lacks entry `recent_commit`.
@@ -361,6 +394,13 @@ impl Leader {
         tracing::info!(group = %core.group, term = core.term, "stepping down as leader");
         self.followers.keys().for_each(|node| core.send(*node, Body::Resign));
     }
+}
+
+/// Returns whether both round trips are known, and `first` exceeds twice `second` by `margin`.
+fn is_much_longer(first: Option<Duration>, second: Option<Duration>, margin: Duration) -> bool {
+    first
+        .zip(second)
+        .is_some_and(|(first, second)| first > second.saturating_mul(2).saturating_add(margin))
 }
 
 /// Returns the last index at which the log may match that of a follower whose last candidate is `conflict`.

@@ -1,5 +1,7 @@
 //! Messages between hosts.
 
+use std::time::Duration;
+
 use jovial_types::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -80,6 +82,8 @@ pub struct Heartbeat {
     pub rejoin_index: Option<u64>,
     /// Every member has the log up to this index.
     pub replicated_index: u64,
+    /// The recipient follows the log closely, and could vote and lead.
+    pub is_caught_up: bool,
     pub sequence: u64,
 }
 
@@ -88,6 +92,8 @@ pub struct HeartbeatResponse {
     pub sender: Identity,
     pub sequence: u64,
     pub is_corrupt: bool,
+    /// The time in which a majority of the voters answers the sender.
+    pub quorum_round_trip: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -10,7 +10,8 @@ use rand_chacha::ChaCha8Rng;
 
 use super::message::{GroupMessage, Incarnation, ReplicaMessage};
 use super::timing::{
-    HEARTBEAT_TICKS, MAX_TIMEOUT, MAX_TIMEOUT_TICKS, MIN_TIMEOUT_INTERVALS, STABLE_TICKS,
+    BUSY_LINK_FACTOR, HEARTBEAT_TICKS, MAX_TIMEOUT, MAX_TIMEOUT_TICKS, MIN_TIMEOUT_INTERVALS,
+    STABLE_TICKS,
 };
 use crate::Monotonic;
 
@@ -29,6 +30,8 @@ struct Peer {
     healthy_ticks: u32,
     /// The ticks for which it still counts as catching up on a group that this node leads.
     lagging_ticks: u32,
+    /// The ticks for which a large message still counts as delaying the others on the link.
+    busy_ticks: u32,
     /// The `sent_micros` and `echo_micros` of a message that arrived since the latest poll.
     arrival: Option<(u64, Option<u64>)>,
     /// Its clock when it sent its latest message, minus this node's clock at the arrival.
@@ -45,13 +48,14 @@ impl Peer {
 
     fn record_clocks(&mut self, now_micros: u64, sent_micros: u64, echo_micros: Option<u64>) {
         self.clock_offset_micros = Some(sent_micros.wrapping_sub(now_micros));
+        let echo_micros = echo_micros.filter(|_| self.busy_ticks == 0);
         if let Some(sample) = echo_micros.and_then(|echo| now_micros.checked_sub(echo)) {
-            let sample = Duration::from_micros(sample).min(MAX_TIMEOUT);
+            let sample = Duration::from_micros(sample);
             // The messages that queued up during a pause must not distort the average.
             let smooth = |average: Duration| {
                 (7 * average + sample.min(2 * average + Duration::from_millis(1))) / 8
             };
-            self.round_trip = Some(self.round_trip.map_or(sample, smooth));
+            self.round_trip = Some(self.round_trip.map_or(sample.min(MAX_TIMEOUT), smooth));
         }
     }
 }
@@ -107,6 +111,7 @@ impl NodeState {
             is_healthy: false,
             healthy_ticks: 0,
             lagging_ticks: 0,
+            busy_ticks: 0,
             arrival: None,
             clock_offset_micros: None,
             round_trip: None,
@@ -154,7 +159,34 @@ impl NodeState {
     pub fn get_campaign_duration(&self, voters: &[NodeId]) -> Duration {
         let reachable = voters.iter().filter(|voter| self.is_reachable(**voter));
         let round_trip = reachable.filter_map(|voter| self.get_round_trip(*voter)).max();
-        2 * round_trip.unwrap_or_default() + 2 * self.keepalive_interval
+        2 * round_trip.unwrap_or_default().min(MAX_TIMEOUT) + 2 * self.keepalive_interval
+    }
+
+    /// Returns the time in which the nearest majority of `voters` answers this node, if it is known.
+    pub fn get_quorum_round_trip(&self, voters: &[NodeId]) -> Option<Duration> {
+        let reachable = voters.iter().filter(|voter| self.is_reachable(**voter));
+        let mut round_trips = Vec::from_iter(reachable.filter_map(|it| self.get_round_trip(*it)));
+        round_trips.sort_unstable();
+        round_trips.get(voters.len() / 2).copied()
+    }
+
+    /// Records that a part of a large message has just crossed the link to `node`, in either direction.
+    pub fn record_busy_link(&mut self, node: NodeId) {
+        let now = self.clock.running_time();
+        let peer = self.get_or_add_peer(node);
+        peer.busy_ticks = MAX_TIMEOUT_TICKS;
+        peer.detector.restart_silence(now);
+    }
+
+    /// Returns the factor by which the timeouts for the messages of `node` are longer than usual.
+    pub fn get_timeout_factor(&self, node: NodeId) -> u32 {
+        let is_busy = self.peers.get(&node).is_some_and(|peer| peer.busy_ticks > 0);
+        if is_busy { BUSY_LINK_FACTOR } else { 1 }
+    }
+
+    /// Returns whether this tick counts toward a timeout for the messages of `node`.
+    pub fn is_timeout_tick(&self, node: NodeId) -> bool {
+        self.tick_count.is_multiple_of(self.get_timeout_factor(node).into())
     }
 
     /// Records, once in each tick, that `node` lags in a group that this node leads.
@@ -283,9 +315,10 @@ impl NodeState {
         // No keepalive would ever clear a disconnect of a node that shares no group, so it expires.
         self.peers.retain(|_, peer| {
             peer.lagging_ticks = peer.lagging_ticks.saturating_sub(1);
+            peer.busy_ticks = peer.busy_ticks.saturating_sub(1);
             let is_good = peer.is_healthy && peer.is_reachable();
             peer.healthy_ticks = if is_good { peer.healthy_ticks.saturating_add(1) } else { 0 };
-            peer.is_shared || !peer.detector.is_suspected(now)
+            peer.is_shared || peer.busy_ticks > 0 || !peer.detector.is_suspected(now)
         });
     }
 }

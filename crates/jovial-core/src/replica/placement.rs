@@ -47,8 +47,13 @@ fn choose_successor(
     let is_leaving = !target.voters.contains(&core.node);
     let successor = eligible
         .filter(|node| target.voters.contains(node) && node_state.is_peer_stable(*node))
-        .filter(|node| is_leaving || (is_preferred(node) && !node_state.is_peer_lagging(*node)))
-        .max_by_key(is_preferred)?;
+        .filter(|node| {
+            is_leaving
+                || (is_preferred(node)
+                    && !node_state.is_peer_lagging(*node)
+                    && !leader.is_slower(core, *node))
+        })
+        .max_by_key(|node| (!leader.is_slower(core, *node), is_preferred(node)))?;
     node_state.transfer_budget = node_state.transfer_budget.checked_sub(1)?;
     Some(successor)
 }

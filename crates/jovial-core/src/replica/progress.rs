@@ -1,6 +1,7 @@
 //! What a leader knows of one follower, and what it may send to it next.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::durable::Trust;
 use super::message::{Identity, Notice};
@@ -47,6 +48,10 @@ pub struct Progress {
     pub identity: Option<Identity>,
     pub silent_ticks: u32,
     pub is_corrupt: bool,
+    /// The time in which a majority of the voters answers it.
+    pub quorum_round_trip: Option<Duration>,
+    /// What it has acknowledged by now if it keeps up, given its distance.
+    pub expected_index: u64,
     /// The latest heartbeat that it answered.
     pub acknowledged_sequence: u64,
     /// An entry that was appended after this incarnation was first heard, while it is recovering.
@@ -69,6 +74,8 @@ impl Progress {
             identity: None,
             silent_ticks: 0,
             is_corrupt: false,
+            quorum_round_trip: None,
+            expected_index: last_index,
             acknowledged_sequence: 0,
             rejoin_index: None,
         }
@@ -84,6 +91,10 @@ impl Progress {
 
     pub fn is_trusted(&self) -> bool {
         self.identity.is_some_and(|identity| identity.trust == Trust::Trusted)
+    }
+
+    pub fn is_close(&self) -> bool {
+        self.matched >= self.expected_index
     }
 
     pub fn is_window_full(&self) -> bool {
@@ -176,7 +187,8 @@ impl Progress {
     }
 
     /// Sets the window by the follower's lag. `is_prompt` says that it answered the previous heartbeat.
-    pub fn prepare_heartbeat(&mut self, last_index: u64, is_close: bool, is_prompt: bool) {
+    pub fn prepare_heartbeat(&mut self, last_index: u64, is_prompt: bool) {
+        let is_close = self.is_close();
         self.needs_probe = self.matched < last_index;
         let window_bytes = if is_prompt && !is_close {
             self.catch_up_window_bytes + MAX_APPEND_BYTES
@@ -212,9 +224,9 @@ impl Progress {
         }
     }
 
-    pub fn tick(&mut self, commit: u64) {
+    pub fn tick(&mut self, commit: u64, is_timeout_tick: bool) {
         self.needs_commit = self.matched < commit;
-        self.silent_ticks = self.silent_ticks.saturating_add(1);
+        self.silent_ticks = self.silent_ticks.saturating_add(is_timeout_tick.into());
         match &mut self.mode {
             &mut Mode::Snapshot { index, remaining_ticks: Some(0) } => {
                 // The probe waits for a heartbeat response, so a node that is down gets no transfer.

@@ -168,7 +168,13 @@ impl Raft {
     }
 
     pub fn tick(&mut self, node_state: &mut NodeState) {
+        self.core.lagging_ticks = self.core.lagging_ticks.saturating_add(1);
+        if node_state.is_heartbeat_tick() {
+            self.core.quorum_round_trip =
+                node_state.get_quorum_round_trip(&self.core.membership.voters);
+        }
         if let Role::Leader(leader) = &mut self.role {
+            self.core.lagging_ticks = 0;
             match leader.tick(&self.core, node_state) {
                 true => reconcile_placement(leader, &mut self.core, node_state),
                 false => self.resign(),
@@ -226,7 +232,11 @@ impl Raft {
         let now = node_state.clock.running_time();
         match self.get_leader() {
             Some(leader) if leader == self.core.node => return None,
-            Some(_) if now < *self.timer.started_at.get_or_insert(now) + self.timer.delay => {
+            Some(leader)
+                if now
+                    < *self.timer.started_at.get_or_insert(now)
+                        + self.timer.delay * node_state.get_timeout_factor(leader) =>
+            {
                 return None;
             }
             // Its node may be alive, but has not spoken for this group.

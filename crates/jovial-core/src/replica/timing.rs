@@ -15,11 +15,16 @@ pub const MIN_TIMEOUT_INTERVALS: u32 = 5;
 /// The longest, which also applies to a silent replica on a node that is not silent.
 pub const MAX_TIMEOUT_TICKS: u32 = 10;
 pub const MAX_TIMEOUT: Duration = TICK.saturating_mul(MAX_TIMEOUT_TICKS);
+/// The timeouts of a group are this many times longer while a large message delays the others on a link.
+pub const BUSY_LINK_FACTOR: u32 = 20;
+/// The longest round trip, in heartbeats, at which a follower can count as caught up.
+pub const MAX_ROUND_TRIP_HEARTBEATS: usize = 10;
 /// The interval between the heartbeats of a group's leader.
 pub const HEARTBEAT_TICKS: u32 = 2;
 /// A sync that takes this long makes the node unhealthy.
 pub const SYNC_STALL_TICKS: u32 = 10;
 /// A node must be healthy for this long before it gets back the leaderships that it is preferred for.
+/// A replica that has not been caught up for this long reports that it lags.
 pub const STABLE_TICKS: u32 = 40;
 /// A leadership transfer is aborted after this long.
 pub const TRANSFER_TICKS: u32 = 8;

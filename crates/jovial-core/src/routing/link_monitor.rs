@@ -19,6 +19,8 @@ pub struct LinkMonitor {
     pub is_used: bool,
     detector: FailureDetector,
     pinged_at: Option<Duration>,
+    /// When the peer was last told that its large message is arriving.
+    notified_at: Option<Duration>,
     /// Also the number of the latest ping.
     ping_count: usize,
     /// Since when a ping is outstanding and no pong has arrived.
@@ -34,6 +36,7 @@ impl LinkMonitor {
             is_used: false,
             detector: FailureDetector::new(MIN_TIMEOUT, MAX_TIMEOUT, now),
             pinged_at: None,
+            notified_at: None,
             ping_count: 0,
             waiting_since: None,
             is_suspected: false,
@@ -74,6 +77,19 @@ impl LinkMonitor {
         }
         self.waiting_since = (number != self.ping_count).then_some(now);
         (self.is_suspected, self.detour) = (false, None);
+    }
+
+    /// Is called while a large message delays the pings or their pongs.
+    pub fn restart_wait(&mut self, now: Duration) {
+        self.waiting_since = self.waiting_since.and(Some(now));
+    }
+
+    /// Returns whether to tell the peer now that its large message is arriving.
+    pub fn begin_busy_notice(&mut self, now: Duration) -> bool {
+        self.notified_at.take_if(|notified_at| now >= *notified_at + PING_INTERVAL);
+        let is_due = self.notified_at.is_none();
+        self.notified_at.get_or_insert(now);
+        is_due
     }
 
     /// Records that the path through `via` works. Returns whether `via` is a new detour.

@@ -32,6 +32,8 @@ pub enum RoutingMessage {
     /// Its `Pong` returns by the same path.
     Ping(usize),
     Pong(usize),
+    /// The sender is receiving a large message from the recipient.
+    LinkBusy,
 }
 
 /// A message that passes through planes other than its sender and its recipient.
@@ -107,6 +109,14 @@ impl Routes {
                 }
                 Some(input)
             }
+            Input::PeerLinkBusy { node } => {
+                let now = self.clock.running_time();
+                self.get_link(node).restart_wait(now);
+                if self.get_link(node).begin_busy_notice(now) {
+                    self.send_through(node, node, RoutingMessage::LinkBusy);
+                }
+                Some(input)
+            }
             input => Some(input),
         }
     }
@@ -122,6 +132,10 @@ impl Routes {
             RoutingMessage::Envelope(envelope) => return self.handle_envelope(via, *envelope),
             RoutingMessage::Ping(number) => {
                 self.send_through(via, from, RoutingMessage::Pong(number))
+            }
+            RoutingMessage::LinkBusy => {
+                self.get_link(from).restart_wait(now);
+                return Some(Input::PeerLinkBusy { node: from });
             }
             RoutingMessage::Pong(number) if via == from => {
                 self.get_link(from).record_pong(now, number)

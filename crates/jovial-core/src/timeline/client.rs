@@ -249,6 +249,11 @@ impl TimelineClient {
         self.clock.sample_count() == self.view.replicas.len()
     }
 
+    /// Returns whether `get_clock` follows a majority's clocks, which it does not just after a pause.
+    pub(crate) fn has_median_clock(&self, now: Now) -> bool {
+        self.clock.has_median(now.monotonic)
+    }
+
     pub(crate) fn advance_clock(&mut self, now: Now, timestamp: Timestamp) {
         self.clock.advance_to(now.monotonic, timestamp);
     }
@@ -339,7 +344,8 @@ impl TimelineClient {
     fn record_report(&mut self, now: Now, source @ (from, _): (NodeId, bool), report: &Report) {
         if let Some(round_trip) = self.view.record_report(now.monotonic, source, self.batch, report)
         {
-            let wall = report.wall + round_trip / 2;
+            // A first sample may span an outage, and a clock that runs ahead moves the timeline.
+            let wall = report.wall + round_trip.min(PROBE_INTERVAL) / 2;
             self.clock.add_sample(now.monotonic, from, wall, self.view.get_majority());
         }
         self.advance_clock(now, self.view.floor);
@@ -353,6 +359,7 @@ impl TimelineClient {
     /// Closes the open batch, counts the local replica, and decides whom to ask. Returns whether that
     /// may have completed a request.
     pub(crate) fn poll(&mut self, now: Now) -> bool {
+        self.clock.observe_time(now.monotonic);
         let get_progress =
             |it: &Self| (it.batch.number, it.view.witnessed_number, it.view.published);
         let progress = get_progress(self);

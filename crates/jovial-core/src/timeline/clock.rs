@@ -1,13 +1,18 @@
 //! A node's estimate of the timeline's present.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use jovial_types::{NodeId, Timestamp};
 
 use crate::Monotonic;
 
+/// The furthest that the local monotonic clock is believed. A longer interval between two of its readings
+/// may be a step of that clock, and a smaller correction of the median is taken for its drift.
+const MAX_EXTRAPOLATION: Duration = Duration::from_secs(1);
+
 /// Follows the median of the replicas' wall clocks, and never goes back. While it is ahead of that
-/// median, it runs at 90% of the monotonic clock.
+/// median, it runs at 90% of its speed. The local monotonic clock only bridges the time between samples.
 #[derive(Debug, Default)]
 pub(super) struct Clock {
     /// For each replica, its wall clock at this process's monotonic origin.
@@ -16,21 +21,42 @@ pub(super) struct Clock {
     median_origin: Option<Timestamp>,
     /// A reading of this clock, and when it was taken.
     anchor: (Timestamp, Monotonic),
+    /// The reading before the latest correction.
+    minimum: Timestamp,
+    observed_at: Monotonic,
 }
 
 impl Clock {
     pub fn get_time(&self, now: Monotonic) -> Timestamp {
+        let now = now.min(self.observed_at + MAX_EXTRAPOLATION);
         let (anchor, anchored_at) = self.anchor;
         let elapsed = now.saturating_sub(anchored_at);
         let median = self.median_origin.map_or(Timestamp::MIN, |origin| origin + now);
-        median.max(anchor + (elapsed - elapsed / 10))
+        median.max(anchor + (elapsed - elapsed / 10)).max(self.minimum)
     }
 
     pub fn sample_count(&self) -> usize {
         self.origins.len()
     }
 
+    fn is_outdated(&self, now: Monotonic) -> bool {
+        now > self.observed_at + MAX_EXTRAPOLATION
+    }
+
+    pub fn has_median(&self, now: Monotonic) -> bool {
+        self.median_origin.is_some() && !self.is_outdated(now)
+    }
+
+    /// Call it at each poll. After a pause or a step, the clock needs new samples to catch up.
+    pub fn observe_time(&mut self, now: Monotonic) {
+        if self.is_outdated(now) {
+            *self = Self { anchor: (self.get_time(now), now), ..Self::default() };
+        }
+        self.observed_at = now;
+    }
+
     pub fn advance_to(&mut self, now: Monotonic, timestamp: Timestamp) {
+        self.observe_time(now);
         if timestamp > self.get_time(now) {
             self.anchor = (timestamp, now);
         }
@@ -38,14 +64,17 @@ impl Clock {
 
     /// Records that the wall clock of `node` read `wall` shortly before `now`.
     pub fn add_sample(&mut self, now: Monotonic, node: NodeId, wall: Timestamp, majority: usize) {
+        self.observe_time(now);
         self.origins.insert(node, wall - now);
         let median = super::view::get_majority_value(self.origins.values().copied(), majority);
-        // Anchoring truncates to a microsecond, so it is done only where it matters: before the
-        // median, which the clock is following, goes back.
-        if let Some(previous) = self.median_origin.filter(|&previous| median < Some(previous))
-            && previous + now == self.get_time(now)
-        {
-            self.anchor = (previous + now, now);
+        if let Some((previous, median)) = self.median_origin.zip(median) {
+            self.minimum = self.get_time(now);
+            let (gain, loss) = (median.duration_since(previous), previous.duration_since(median));
+            if gain + loss < MAX_EXTRAPOLATION {
+                self.anchor.0 = self.anchor.0 + gain - loss;
+            } else {
+                self.anchor = (self.minimum, now);
+            }
         }
         self.median_origin = median.or(self.median_origin);
     }

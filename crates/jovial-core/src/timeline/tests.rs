@@ -22,6 +22,7 @@ fn build_other_message() -> PeerMessage {
 struct Node {
     client: TimelineClient,
     wall_origin: Timestamp,
+    monotonic_offset: Duration,
 }
 
 struct Network {
@@ -66,7 +67,7 @@ impl Network {
             TimelineClient::new(NodeId(node as u32), PlaneKind::Data, self.random.random());
         client.start_replica(&self.config);
         client.apply_config(&self.config);
-        Node { client, wall_origin: START }
+        Node { client, wall_origin: START, monotonic_offset: Duration::ZERO }
     }
 
     fn restart_node(&mut self, node: usize) {
@@ -78,7 +79,8 @@ impl Network {
     }
 
     fn get_now(&self, node: usize) -> Now {
-        Now { monotonic: self.now, wall: self.nodes[node].wall_origin + self.now }
+        let Node { wall_origin, monotonic_offset, .. } = self.nodes[node];
+        Now { monotonic: self.now + monotonic_offset, wall: wall_origin + self.now }
     }
 
     fn get_timestamp(&self, node: usize) -> Timestamp {
@@ -309,6 +311,47 @@ fn follow_the_median_clock_and_never_go_back() {
     let before = network.get_timestamp(0);
     network.run_for(Duration::from_secs(2));
     assert!(network.get_timestamp(0).0.abs_diff(before.0 + 1_800_000) < 10);
+}
+
+impl Network {
+    fn get_lead(&self, node: usize) -> Duration {
+        self.nodes[node].client.get_clock(self.get_now(node)).duration_since(START + self.now)
+    }
+}
+
+#[test]
+fn ignore_a_step_of_the_local_monotonic_clock() {
+    let mut network = Network::new(1, 3, 3);
+    network.nodes[0].monotonic_offset = HOUR;
+    assert!(network.get_lead(0) <= Duration::from_secs(1));
+    network.run_for(Duration::from_secs(2));
+    assert!(network.get_lead(0) < Duration::from_secs(1));
+}
+
+#[test]
+fn ignore_a_local_monotonic_clock_of_twice_the_speed() {
+    let mut network = Network::new(1, 3, 3);
+    let timestamp = START + Duration::from_millis(50);
+    let now = network.get_now(0);
+    network.nodes[0].client.observe_published(now, timestamp);
+    for _ in 0..500 {
+        network.nodes[0].monotonic_offset += Duration::from_millis(10);
+        network.step(Duration::from_millis(10));
+    }
+    assert!(network.get_lead(0) < Duration::from_millis(500), "{:?}", network.get_lead(0));
+}
+
+#[test]
+fn take_no_outage_for_the_delay_of_a_clock_sample() {
+    let mut network = Network::new(1, 4, 3);
+    network.restart_node(3);
+    network.loss = 1.0;
+    (0..100).for_each(|_| network.step(Duration::from_millis(100)));
+    network.loss = 0.0;
+    // At this round trip, each report answers a request that is no longer the latest.
+    (0..10).for_each(|_| network.step(Duration::from_millis(100)));
+    assert!(network.nodes[3].client.is_synchronized());
+    assert!(network.get_lead(3) < Duration::from_millis(200), "{:?}", network.get_lead(3));
 }
 
 #[test]

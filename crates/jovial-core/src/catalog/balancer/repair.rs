@@ -45,8 +45,13 @@ impl Plan<'_> {
                 )
             });
             let from = leaving.or(surplus);
-            let remaining = report.healthy_voters.iter().filter(|&&node| Some(node) != from);
-            if remaining.count() > (replicas.len() - 1) / 2 {
+            let healthy = &report.healthy_voters;
+            // Without a healthy voter, the group could tolerate fewer failures than its size allows.
+            let required_count = match from.is_some_and(|node| healthy.contains(&node)) {
+                true => replicas.len(),
+                false => (replicas.len() - 1) / 2 + 1,
+            };
+            if healthy.len() >= required_count {
                 self.change_replica(group, from, None, "the cluster shrank");
             }
         } else if let Some(from) = leaving {

@@ -230,6 +230,23 @@ fn grow_lose_a_node_and_shrink() {
 }
 
 #[test]
+fn keep_running_voters_while_another_is_stopped() {
+    let mut cluster = Cluster::new(&[""; 5]);
+    cluster.run_for(10);
+    cluster.stopped.insert(NodeId(1));
+    for node in [2, 3] {
+        cluster.catalog.mutate(CatalogMutation::RemoveNode { node: NodeId(node) }).unwrap();
+    }
+    cluster.run_for(30);
+    assert_eq!(cluster.topology().get_group(GroupId::AUTHORITY).unwrap().replicas.len(), 5);
+
+    cluster.stopped.clear();
+    cluster.run_for(60);
+    assert_eq!(cluster.topology().nodes.len(), 3);
+    cluster.assert_replicated(3);
+}
+
+#[test]
 fn give_each_node_few_peers_at_any_size() {
     for (node_count, expected_count) in [(3, 2), (5, 4), (6, 2), (7, 3), (12, 2), (24, 2), (48, 3)]
     {

@@ -225,6 +225,26 @@ fn replace_every_node_without_a_stall_or_a_jump() {
 }
 
 #[test]
+fn change_the_timeline_while_batches_are_always_in_flight() {
+    let mut cluster = Cluster::start(3);
+    for id in 4..=5 {
+        let node = NodeAddress { address: format!("node:{id}"), zone: String::new() };
+        let response = cluster.mutate_catalog(CatalogMutation::RegisterNode(node));
+        let ControlResponse::Registered { node, topology } = response else {
+            panic!("{response:?}")
+        };
+        cluster.add_node(node, topology);
+    }
+    let duration = DEFAULT_LEASE_DURATION;
+    let request = AuthorityRequest::OpenLease { token: 1, owner: Owner::default(), duration };
+    let duration = cluster.run_until(|it| {
+        it.send(ControlRequest::Authority(request.clone()));
+        it.get_process(NodeId(1)).plane.get_stats().timeline_generation > 1
+    });
+    assert!(duration < 10 * SECOND, "duration={duration:?}");
+}
+
+#[test]
 fn push_catalog_changes_and_repair_lost_ones() {
     let mut cluster = Cluster::start(3);
     let leader = cluster.find_leader(GroupId::CATALOG).unwrap();

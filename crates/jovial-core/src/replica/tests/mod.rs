@@ -7,3 +7,4 @@ mod disks;
 mod failover;
 mod malformed;
 mod membership;
+mod slow_links;

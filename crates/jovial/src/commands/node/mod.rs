@@ -179,7 +179,7 @@ async fn wait_until_empty(
         let Some(node) = status.nodes.iter().find(|node| node.entry.id == entry.id) else {
             return Ok("removed");
         };
-        if node.entry.state == NodeState::Active {
+        if ![state, NodeState::Removing].contains(&node.entry.state) {
             let message = format!("another operator cancelled the change: node={}", entry.id);
             return Err(Error::new(ErrorKind::Conflict, message).into());
         }

@@ -1,0 +1,102 @@
+use std::collections::VecDeque;
+
+use jovial_types::NodeId;
+
+use super::cluster::Cluster;
+use crate::replica::ReplicaMessage;
+
+/// Delays the messages to and from one node, in order.
+struct SlowNode {
+    node: u32,
+    delay_millis: u128,
+    in_flight: VecDeque<(u128, (u32, u32, ReplicaMessage))>,
+}
+
+impl SlowNode {
+    /// Raises the delay so slowly that no node is ever silent.
+    fn start(cluster: &mut Cluster, node: u32, delay_millis: u128) -> Self {
+        let mut slow = Self { node, delay_millis: 0, in_flight: VecDeque::new() };
+        while slow.delay_millis < delay_millis {
+            slow.delay_millis += 1;
+            slow.run_for(cluster, 5);
+        }
+        slow
+    }
+
+    fn run_for(&mut self, cluster: &mut Cluster, millis: u32) {
+        for _ in 0..millis {
+            let now = cluster.now.as_millis();
+            let delayed = cluster.network.extract_if(.., |it| [it.0, it.1].contains(&self.node));
+            self.in_flight.extend(delayed.map(|message| (now + self.delay_millis, message)));
+            while let Some((_, message)) = self.in_flight.pop_front_if(|it| it.0 <= now) {
+                cluster.network.push(message);
+            }
+            cluster.run_for(1);
+        }
+    }
+}
+
+#[test]
+fn replace_leader_whose_links_become_slow_until_they_recover() {
+    let mut cluster = Cluster::start(&[1, 2, 3]);
+    let mut slow = SlowNode::start(&mut cluster, 1, 800);
+    slow.run_for(&mut cluster, 3000);
+    let term = cluster.get_status(2).term;
+    slow.run_for(&mut cluster, 10_000);
+    assert!(matches!(cluster.find_leader(), Some(2 | 3)));
+    assert_eq!(cluster.get_status(2).term, term);
+
+    cluster.run_for(10_000);
+    assert_eq!(cluster.find_leader(), Some(1));
+}
+
+#[test]
+fn keep_leader_when_all_links_become_slow() {
+    let mut cluster = Cluster::start(&[1, 2, 3]);
+    let term = cluster.get_status(1).term;
+    for delay_millis in 0..800 {
+        cluster.extra_delay_millis = delay_millis;
+        cluster.run_for(5);
+    }
+    cluster.run_for(5000);
+    assert_eq!((cluster.find_leader(), cluster.get_status(1).term), (Some(1), term));
+}
+
+#[test]
+fn promote_distant_learner_under_steady_writes() {
+    let mut cluster = Cluster::start(&[1, 2, 3]);
+    let mut slow = SlowNode::start(&mut cluster, 4, 160);
+    cluster.set_target(&[1, 2, 4], false);
+    for _ in 0..500 {
+        cluster.propose("write");
+        slow.run_for(&mut cluster, 20);
+    }
+    let members = cluster.get_status(1).members;
+    assert!(members.iter().any(|it| it.node == NodeId(4) && it.is_voter && it.is_caught_up));
+}
+
+#[test]
+fn keep_leader_while_its_large_message_blocks_the_links() {
+    let mut cluster = Cluster::start(&[1, 2, 3]);
+    let term = cluster.get_status(1).term;
+    for _ in 0..100 {
+        for (node, peer) in [(1, 2), (1, 3), (2, 1), (3, 1)] {
+            cluster.get_node(node).host.handle_busy_link(NodeId(peer));
+        }
+        cluster.run_filtered(30, |from, _, _| from != 1);
+    }
+    cluster.run_for(100);
+    assert_eq!((cluster.find_leader(), cluster.get_status(2).term), (Some(1), term));
+}
+
+#[test]
+fn report_lag_of_returning_replica_until_it_has_caught_up() {
+    let mut cluster = Cluster::start(&[1, 2, 3]);
+    assert!((1..=3).all(|node| !cluster.get_status(node).is_lagging));
+    cluster.propose("missed");
+    let is_delivered = |_, to, it: &_| to != 3 || !super::cluster::has_entry(it, "missed");
+    cluster.run_filtered(3000, is_delivered);
+    assert!(cluster.get_status(3).is_lagging && !cluster.get_status(2).is_lagging);
+    cluster.run_for(500);
+    assert!(!cluster.get_status(3).is_lagging);
+}
