@@ -2,11 +2,12 @@
 
 mod common;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use common::{TestCluster, wait_until};
-use jovial_proto::admin::ReplicaStatus;
-use jovial_types::NodeId;
+use jovial_proto::admin::{AdminRequest, AdminResponse, ReplicaStatus};
+use jovial_types::{GroupId, NodeId};
 
 /// Waits until node `index` has applied all that the nodes `others` have now, in the groups of both.
 fn wait_until_caught_up(cluster: &TestCluster, index: usize, others: &[usize]) {
@@ -92,6 +93,20 @@ fn refuse_to_vouch_for_a_wiped_disk() {
     assert_serves(&cluster);
 }
 
+/// Returns the indexes of the nodes that are the voters of each partition.
+fn list_voter_indexes(cluster: &TestCluster) -> BTreeMap<GroupId, Vec<usize>> {
+    let replicas =
+        (0..cluster.nodes.len()).flat_map(|it| cluster.get_node_status(it).unwrap().replicas);
+    let list_indexes = |it: &ReplicaStatus| it.voters.iter().map(|it| it.0 as usize - 1).collect();
+    replicas.filter(|it| it.group.is_partition()).map(|it| (it.group, list_indexes(&it))).collect()
+}
+
+/// Returns the partition of `acme/orders`, and the indexes of its voters.
+fn find_partition(cluster: &TestCluster) -> (GroupId, Vec<usize>) {
+    let partition = cluster.run(&["collection", "show", "acme/orders"])[0]["partition"].as_u64();
+    list_voter_indexes(cluster).remove_entry(&GroupId(partition.unwrap() as u32)).unwrap()
+}
+
 fn wipe_nodes(cluster: &mut TestCluster, indexes: &[usize]) {
     indexes.iter().for_each(|index| cluster.nodes[*index].kill());
     for index in indexes {
@@ -131,9 +146,8 @@ fn fence_leases_when_only_partitions_are_rebuilt() {
     cluster.run(&["collection", "create", "acme/orders"]);
     let mut holder = cluster.spawn(&["hold", "acquire", "acme/orders"]);
     holder.read_line();
-    let replicas = cluster.get_node_status(0).unwrap().replicas;
-    let voters = &replicas.iter().find(|it| it.group.is_partition()).unwrap().voters;
-    wipe_nodes(&mut cluster, &[0, 1].map(|index| voters[index].0 as usize - 1));
+    let (_, voters) = find_partition(&cluster);
+    wipe_nodes(&mut cluster, &voters[1..]);
     cluster.run(&["recover", "quorum", "--accept-risk"]);
     assert!(!holder.wait_for_exit().success());
 }
@@ -144,9 +158,8 @@ fn name_groups_without_a_replica_before_and_after_acting() {
     // A node that learns of a group while it is new would create it again.
     cluster.run(&["collection", "create", "acme/orders"]);
     wait_until_groups_have_started(&cluster);
-    let replicas = cluster.get_node_status(0).unwrap().replicas;
-    let voters = &replicas.iter().find(|it| it.group.is_partition()).unwrap().voters;
-    wipe_nodes(&mut cluster, &Vec::from_iter(voters.iter().map(|node| node.0 as usize - 1)));
+    let (_, voters) = find_partition(&cluster);
+    wipe_nodes(&mut cluster, &voters);
     for (flags, kind) in [(&[][..], "invalid"), (&["--accept-risk"], "indeterminate")] {
         let arguments = [&["recover", "quorum"], flags].concat();
         let message = cluster.run_with_input(&arguments, "").expect_error(kind);
@@ -166,6 +179,29 @@ fn refuse_a_node_of_another_cluster_at_a_lost_address() {
     cluster.run(&["init", "--store", &address]);
     let finished = cluster.run_with_input(&["recover", "quorum", "--accept-risk"], "");
     assert!(finished.expect_error("invalid").contains("must be node 3 of cluster"));
+}
+
+#[test]
+fn acknowledge_no_write_on_the_last_disk_alone() {
+    let mut cluster = TestCluster::start(5);
+    cluster.run(&["collection", "create", "acme/orders"]);
+    cluster.commit_row("acme/orders", "a", "1");
+    let (group, voters) = find_partition(&cluster);
+    wait_until_caught_up(&cluster, voters[0], &voters);
+    voters[1..].iter().for_each(|index| cluster.nodes[*index].kill());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    wait_until("the survivor to be the partition's only voter", || {
+        let (address, request) =
+            (&cluster.addresses()[voters[0]], AdminRequest::ForceSoleVoter(vec![group]));
+        let response = runtime.block_on(cluster.admin().call(address, request));
+        matches!(response, Ok(AdminResponse::Groups(groups)) if !groups.is_empty())
+    });
+    assert_eq!(cluster.read_keys("acme/orders"), ["a"]);
+    let line = r#"{"writes": [{"table": "acme/orders", "key": "refused", "value": ""}]}"#;
+    let finished = cluster.run_with_input(&["commit", "--timeout", "2s"], line);
+    assert!(!finished.0.status.success(), "{:?}", finished.get_lines());
+    wipe_nodes(&mut cluster, &voters[1..]);
+    cluster.commit_row("acme/orders", "b", "2");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use jovial_proto::control::NodeState;
 use jovial_proto::data::{Attempt, DataRequest, DataResponse, Mutation};
 use jovial_proto::{Rejection, hops};
-use jovial_types::{Error, GroupId, NodeId, Timestamp};
+use jovial_types::{Error, ErrorKind, GroupId, NodeId, Timestamp};
 
 use super::floor_queue::Waiter;
 use super::leader::{DescriptionQuery, Leader, Responder, StateLimits};
@@ -59,6 +59,16 @@ fn adds_rows(mutation: &Mutation) -> bool {
         && !mutation.is_deferrable()
 }
 
+/// Returns `false` for holds and for cleanups, which reads and backups need.
+fn changes_collections(mutation: &Mutation) -> bool {
+    use Mutation::{Append, OpenWriters, RestoreMetadata, SetMetadata};
+    adds_rows(mutation)
+        || matches!(
+            mutation,
+            OpenWriters(_) | Append(_) | SetMetadata { .. } | RestoreMetadata { .. }
+        )
+}
+
 impl DataPlane {
     fn get_leader(&mut self, partition: GroupId) -> Result<&mut Leader, Rejection> {
         let replica = self.partitions.get_mut(&partition);
@@ -75,6 +85,11 @@ impl DataPlane {
         attempt: &Attempt,
         mutation: Option<&Mutation>,
     ) -> Result<(), Error> {
+        if self.replicas.is_sole_survivor(id) && mutation.is_none_or(changes_collections) {
+            let message =
+                format!("partition {id} was recovered from one disk, and has no second copy yet");
+            return Err(Error::new(ErrorKind::Unavailable, message));
+        }
         if mutation.is_none_or(adds_rows) && self.replicas.is_backlogged(id) {
             let message = format!("the log of partition {id} is growing faster than it is stored");
             return Err(Error::overloaded(message, BACKLOG_RETRY_AFTER));

@@ -214,6 +214,8 @@ struct Plan {
 enum GroupCondition {
     /// It has a leader, which a majority of trusted voters follow.
     Serving,
+    /// It is `Serving` with one voter, and refuses writes until another has a copy.
+    Copying,
     /// It may yet serve unaided, or a better replica may appear.
     Recovering,
     Leaderless,
@@ -242,8 +244,11 @@ fn assess_group(statuses: &[NodeStatus], group: GroupId) -> GroupCondition {
     };
     // A node that is still opening its disk may have the best replica.
     let is_complete = statuses.iter().all(|node| node.is_blank || node.has_listed_replicas);
-    if leaders.clone().any(|(_, leader)| has_majority(leader)) {
-        GroupCondition::Serving
+    if let Some((_, leader)) = leaders.clone().find(|(_, leader)| has_majority(leader)) {
+        match leader.voters.len() == 1 && replicas.count() > 1 {
+            true => GroupCondition::Copying,
+            false => GroupCondition::Serving,
+        }
     } else if !is_complete
         || leaders.next().is_some()
         || replicas.clone().any(|(_, it)| it.is_repairing)
@@ -279,6 +284,7 @@ async fn plan_recovery(
         let is_topology_agreed = update_topology(client, seeds, &mut topology).await;
         let (statuses, now) = (get_all_statuses(client, &topology).await?, Instant::now());
         let (mut plan, mut undecided) = (Plan::default(), Vec::new());
+        let is_overdue = now > started_at + RECOVERY_TIMEOUT;
         for group in topology.groups.iter().map(|placement| placement.group) {
             let condition = match assess_group(&statuses, group) {
                 // A rebuilt catalog takes the topology of its node, which must be the newest.
@@ -289,7 +295,9 @@ async fn plan_recovery(
             };
             if condition != GroupCondition::Leaderless {
                 leaderless_since.remove(&group);
-                undecided.extend((condition == GroupCondition::Recovering).then_some(group));
+                let is_awaited = condition == GroupCondition::Recovering
+                    || (condition == GroupCondition::Copying && !is_overdue);
+                undecided.extend(is_awaited.then_some(group));
             } else if now < *leaderless_since.entry(group).or_insert(now) + OBSERVATION_PERIOD {
                 undecided.push(group);
             } else if let Some(address) = choose_survivor(&statuses, group) {
@@ -298,7 +306,6 @@ async fn plan_recovery(
                 plan.unrecoverable.push(group);
             }
         }
-        let is_overdue = now > started_at + RECOVERY_TIMEOUT;
         if undecided.is_empty() || (is_overdue && !plan.survivors.is_empty()) {
             return Ok(plan);
         }
