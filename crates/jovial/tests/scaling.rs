@@ -124,6 +124,17 @@ fn drain_a_node_and_fill_it_again() {
 }
 
 #[test]
+fn end_removal_that_a_drain_replaces() {
+    let mut cluster = TestCluster::start(4);
+    // The removal cannot finish, since the replicas of node 4 have nowhere to go.
+    cluster.nodes[2].kill();
+    let mut removal = cluster.spawn(&["node", "remove", "4"]);
+    assert_eq!(removal.read_line()["state"], "removing");
+    cluster.run(&["node", "drain", "4", "--no-wait"]);
+    assert!(!removal.wait_for_exit().success());
+}
+
+#[test]
 fn refuse_to_stop_a_node_that_a_majority_needs() {
     let mut cluster = TestCluster::start(3);
     let check = |cluster: &TestCluster, nodes: &[&str]| {
