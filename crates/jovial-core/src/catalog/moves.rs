@@ -9,6 +9,10 @@ use super::CatalogState;
 use super::collections::format_names;
 use super::state::Change;
 
+fn end_move(entry: &mut CollectionEntry) {
+    (entry.moving_to, entry.move_count) = (None, entry.move_count.wrapping_add(1));
+}
+
 impl CatalogState {
     pub(super) fn plan_move(
         &self,
@@ -88,7 +92,7 @@ impl CatalogState {
     /// Ends the move of `entry`, if it has one that may be cancelled. Returns whether none remains.
     pub(super) fn cancel_move(&self, entry: &mut CollectionEntry) -> bool {
         if entry.moving_to.is_some() && !self.version_1_moves.contains(&entry.id) {
-            (entry.moving_to, entry.move_count) = (None, entry.move_count.wrapping_add(1));
+            end_move(entry);
         }
         entry.moving_to.is_none()
     }
@@ -113,9 +117,8 @@ impl CatalogState {
         for (collection, (move_id, reason)) in moves {
             let entry = self.view.get_collection(*collection);
             let entry = entry.filter(|it| it.moving_to.is_some() && it.move_count == *move_id);
-            if let Some(mut entry) = entry.cloned()
-                && self.cancel_move(&mut entry)
-            {
+            if let Some(mut entry) = entry.cloned() {
+                end_move(&mut entry);
                 entries_by_reason.entry(reason).or_default().push(entry);
             }
         }

@@ -70,8 +70,10 @@ impl CollectionReports {
         };
         let imported = report.imported.into_iter();
         self.imported.extend(imported.filter(|(id, it)| find_destination(*id, *it) == Some(group)));
+        // The destination of a move of stored version 1 may serve already, unless it reports a failure.
         self.failed_moves.extend(report.failed_moves.into_iter().filter(|(id, (move_id, _))| {
-            find_destination(*id, *move_id).is_some() && !state.version_1_moves.contains(id)
+            find_destination(*id, *move_id)
+                .is_some_and(|it| it == group || !state.version_1_moves.contains(id))
         }));
     }
 

@@ -7,11 +7,14 @@ use jovial_proto::control::{
 };
 use jovial_types::{CollectionId, CollectionKind, ErrorKind, GroupId, NodeId, Result, Timestamp};
 
+use super::health::ClusterHealth;
 use super::placement::{PARTITIONS_PER_NODE, ReplicaCounts};
 use super::recovery::Reconciliation;
+use super::reports::CollectionReports;
 use super::state::{Action, Command, MAX_OUTCOMES, Maintenance};
-use super::{CatalogState, CatalogView};
-use crate::control::{CollectionCopy, CopyState, Stored, parse_golden_file};
+use super::{CatalogState, CatalogView, DEFAULT_REBUILD_DELAY};
+use crate::Monotonic;
+use crate::control::{CollectionCopy, CollectionReport, CopyState, Stored, parse_golden_file};
 
 pub(super) struct TestCatalog {
     pub state: CatalogState,
@@ -562,6 +565,25 @@ fn cancel_no_move_of_stored_version_1() {
         .mutate(CatalogMutation::CancelMoves(vec![CollectionId(4)]))
         .unwrap_err();
     assert_eq!(error.kind, ErrorKind::Conflict);
+}
+
+#[test]
+fn abandon_a_move_of_stored_version_1_when_its_destination_reports_a_failure() {
+    let state = replay_golden_file(include_bytes!("../control/golden/catalog.v1"));
+    let (mut catalog, id) = (TestCatalog { state, last_token: 1000 }, CollectionId(4));
+    let entry = catalog.state.view.get_collection(id).unwrap().clone();
+    let health = ClusterHealth::new(DEFAULT_REBUILD_DELAY);
+    for (reporter, moving_to) in [(entry.partition, entry.moving_to), (GroupId(7), None)] {
+        let failed_moves = [(id, (entry.move_count, "too slow".to_owned()))].into();
+        let mut reports = CollectionReports::default();
+        let report = CollectionReport { failed_moves, ..Default::default() };
+        reports.record_report(&catalog.state, reporter, report);
+        let maintenance = &mut Maintenance::default();
+        for action in reports.take_actions(Monotonic::ZERO, &catalog.state, &health, maintenance) {
+            catalog.apply(action).unwrap();
+        }
+        assert_eq!(catalog.state.view.get_collection(id).unwrap().moving_to, moving_to);
+    }
 }
 
 #[test]

@@ -13,6 +13,7 @@ use super::outbox::Outgoing;
 use super::{DataMessage, DataPlane, create_context};
 use crate::frontier::Announcer;
 use crate::partition::{Applied, Command, Decision, Effect, Entry, Partition, TransactionId, Vote};
+use crate::storage::StorageCommand;
 use crate::{Monotonic, Now, Output};
 
 pub struct PartitionReplica {
@@ -37,7 +38,14 @@ impl PartitionReplica {
 
     fn handle_effect(&mut self, group: GroupId, effect: Effect, outputs: &mut Vec<Output>) {
         match effect {
-            Effect::Storage(command) => return outputs.push(Output::Storage { group, command }),
+            Effect::Storage(command) => {
+                if let (Some(leader), StorageCommand::Write { collection, rows, .. }) =
+                    (&mut self.leader, &command)
+                {
+                    leader.record_write(&self.state, *collection, rows.byte_count());
+                }
+                return outputs.push(Output::Storage { group, command });
+            }
             Effect::TableWritten { collection, timestamp, .. } => {
                 self.announcer.record_commit(collection, timestamp)
             }

@@ -92,6 +92,7 @@ impl DataPlane {
             )),
             PartitionRequest::Pull(pull) => {
                 let mut context = create_context(now, &self.link, &mut self.outbox, outputs);
+                leader.export_backlogs.record_pull(&pull);
                 self.exports.handle_pull(&mut context, from, id, partition, *pull, proposals);
             }
             PartitionRequest::Import(page) => {

@@ -3,6 +3,7 @@
 mod catalog_sync;
 mod closing;
 mod descriptions;
+mod export_backlog;
 mod moves;
 mod proposals;
 mod reads;
@@ -17,6 +18,7 @@ use rustc_hash::FxHashMap;
 
 use self::catalog_sync::CatalogSync;
 pub use self::descriptions::DescriptionQuery;
+use self::export_backlog::ExportBacklogs;
 pub use self::moves::Exports;
 use self::moves::Imports;
 use self::proposals::Proposals;
@@ -58,6 +60,7 @@ pub struct Leader {
     pub reads: Reads,
     pub catalog_sync: CatalogSync,
     pub imports: Imports,
+    pub export_backlogs: ExportBacklogs,
     pub state_limits: StateLimits,
     pub recovery: RecoveryTimer,
     next_maintenance_at: Monotonic,
@@ -80,6 +83,7 @@ impl Leader {
             reads: Reads::default(),
             catalog_sync: CatalogSync::default(),
             imports: Imports::default(),
+            export_backlogs: ExportBacklogs::default(),
             state_limits: StateLimits::default(),
             recovery: RecoveryTimer::new(now, partition),
             // Spreads the partitions' maintenance over the interval.
@@ -98,6 +102,21 @@ impl Leader {
 
     pub fn count_operation(&mut self, collection: CollectionId) {
         *self.load.entry(collection).or_default() += 1;
+    }
+
+    /// Counts rows that the entry which `partition` has just applied adds to `collection`.
+    pub fn record_write(
+        &mut self,
+        partition: &Partition,
+        collection: CollectionId,
+        byte_count: usize,
+    ) {
+        if let Some(export) = partition.collections().get(&collection).and_then(|it| it.export)
+            && let Some(failure) =
+                self.export_backlogs.record_write(collection, export.move_id, byte_count)
+        {
+            self.proposals.submit_command(failure, Responder::Nobody);
+        }
     }
 
     /// Handles an effect of the entry that `partition` has just applied.
@@ -183,6 +202,7 @@ impl Leader {
             return;
         }
         self.state_limits.invalidate();
+        self.export_backlogs.forget_ended_moves(partition);
         let find_expiry = |lease| Some((lease, link.get_release_expiry(lease)?));
         let (leases, expiries): (Vec<_>, Vec<_>) =
             partition.list_owners().into_iter().filter_map(find_expiry).unzip();
