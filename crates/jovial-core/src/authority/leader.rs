@@ -235,7 +235,7 @@ impl AuthorityLeader {
         let command = match context.bootstrap {
             _ if !self.proposed.is_empty() => return,
             _ if state.is_initialized() => {
-                Command::Recover { wall: context.now.wall, timeline_replicas }
+                Command::Recover { wall: context.now.wall + state.lead, timeline_replicas }
             }
             Some(bootstrap) => Command::Initialize { floors: bootstrap.floors, timeline_replicas },
             None => return,
@@ -302,6 +302,7 @@ impl AuthorityLeader {
             jump,
             is_grace_period,
             requests,
+            lead: self.timeline.get_lead(now, present),
         };
         self.propose(context, &Command::Batch(batch), callers);
         (self.ticked_at, self.is_urgent, self.logged_published) = (now.monotonic, false, published);

@@ -27,4 +27,4 @@ mod v1;
 pub(crate) use leader::{AuthorityLeader, estimate_tick_time};
 pub(crate) use release::ReleaseSet;
 pub use release::ReleaseUpdate;
-pub(crate) use state::AuthorityState;
+pub(crate) use state::{AuthorityState, CEILING_MARGIN};

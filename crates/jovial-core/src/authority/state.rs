@@ -17,10 +17,10 @@ use super::membership::MembershipLog;
 use super::release::ReleaseFeed;
 use super::v1;
 use crate::control::{EventLog, FairShare, Stored, StoredVersion, is_forced_term, skip_counter};
-use crate::timeline::TimelineConfig;
+use crate::timeline::{MAX_UNSEEN_LEAD, TimelineConfig};
 
 /// How far the ceiling is above the present.
-pub(super) const CEILING_MARGIN: Duration =
+pub(crate) const CEILING_MARGIN: Duration =
     DEFAULT_LEASE_DURATION.saturating_add(Duration::from_secs(1));
 /// The least excess of the timeline over the elapsed time that is reported as a jump.
 pub(super) const JUMP_THRESHOLD: Duration = Duration::from_secs(5);
@@ -28,6 +28,8 @@ pub(super) const JUMP_THRESHOLD: Duration = Duration::from_secs(5);
 const MAX_FLOOR: u64 = 1 << 63;
 /// How far above the last known ceiling the timeline resumes after a forced quorum.
 const RECOVERY_TIME_SKIP: Duration = Duration::from_secs(60);
+const _: () =
+    assert!(MAX_UNSEEN_LEAD.as_secs() + CEILING_MARGIN.as_secs() < RECOVERY_TIME_SKIP.as_secs());
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Command {
@@ -36,7 +38,7 @@ pub(super) enum Command {
         timeline_replicas: Vec<NodeId>,
     },
     Batch(Batch),
-    /// Follows a forced quorum. `wall` is the leader's clock.
+    /// Follows a forced quorum. `wall` is the leader's clock, plus the timeline's last known lead.
     Recover {
         wall: Timestamp,
         timeline_replicas: Vec<NodeId>,
@@ -66,6 +68,9 @@ pub(super) struct Batch {
     pub is_grace_period: bool,
     /// Each with the principal that sent it.
     pub requests: Vec<(Arc<str>, AuthorityRequest)>,
+    /// How far `present` is ahead of the wall clocks.
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    pub lead: Duration,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -93,6 +98,9 @@ pub(crate) struct AuthorityState {
     /// not revive their members.
     pub(super) released_tokens: VecDeque<IdempotencyToken>,
     pub(super) latest_jump: Option<TimelineJump>,
+    /// The latest batch's `lead`. The timeline keeps most of it while this replica is down.
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    pub(super) lead: Duration,
 }
 
 impl Stored for Command {
@@ -235,6 +243,7 @@ impl AuthorityState {
         self.present = self.present.max(batch.present);
         self.timeline.ceiling = self.timeline.ceiling.max(self.present + CEILING_MARGIN);
         self.silence_clock += batch.elapsed;
+        self.lead = batch.lead;
         if !batch.jump.is_zero() {
             self.record_jump(batch.jump);
         }

@@ -46,6 +46,7 @@ impl TestAuthority {
     ) -> Option<Result<ControlResponse>> {
         self.present = self.present + elapsed;
         let batch = Batch {
+            lead: Duration::ZERO,
             present: self.present,
             published: if self.is_publishing { self.present } else { Timestamp::MIN },
             elapsed,
@@ -69,7 +70,8 @@ impl TestAuthority {
         requests: impl IntoIterator<Item = AuthorityRequest>,
     ) -> Vec<Result<ControlResponse>> {
         let requests = requests.into_iter().map(|request| (principal.into(), request)).collect();
-        let batch = Batch { present: self.present, requests, ..Batch::default() };
+        let batch =
+            Batch { lead: Duration::ZERO, present: self.present, requests, ..Batch::default() };
         self.state.apply_command(StoredVersion::CURRENT, Command::Batch(batch))
     }
 

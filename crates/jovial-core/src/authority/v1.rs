@@ -85,6 +85,7 @@ impl From<Command> for state::Command {
                 let requests = requests.into_iter().map(|(principal, it)| (principal, it.into()));
                 let (requests, jump) = (requests.collect(), Duration::ZERO);
                 Self::Batch(state::Batch {
+                    lead: Duration::ZERO,
                     present,
                     published,
                     elapsed,

@@ -14,6 +14,7 @@ use super::clock::Clock;
 use super::replica::TimelineReplica;
 use super::view::TimelineView;
 use super::{Batch, Report, ReportRequest, TimelineConfig, TimelineMessage};
+use crate::authority::CEILING_MARGIN;
 use crate::{Monotonic, Now, Output, PeerMessage, PlaneKind};
 
 /// The round trip of a majority from which replicas are distant.
@@ -26,6 +27,10 @@ const MIN_HEDGE_TIMEOUT: Duration = Duration::from_millis(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 /// How long a batch waits for exact reports before it accepts estimates.
 const ESTIMATE_TIMEOUT: Duration = Duration::from_millis(300);
+/// While a replica is silent, the timeline jumps no further than this ahead of the wall clocks
+/// without first waiting as long as a jump can be. A forced recovery from that replica's node knows
+/// of no jump, and must skip them all.
+pub(crate) const MAX_UNSEEN_LEAD: Duration = Duration::from_secs(45);
 /// How often every replica is asked, to sample its clock and its round-trip time.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -356,6 +361,18 @@ impl TimelineClient {
         self.proposed_value.max(self.view.floor).min(self.ceiling.previous())
     }
 
+    fn get_estimate_timeout(&self, now: Now) -> Duration {
+        match self.view.find_estimate_beside_silent_replica() {
+            Some(estimate) if self.get_lead(now, estimate) > MAX_UNSEEN_LEAD => CEILING_MARGIN,
+            _ => ESTIMATE_TIMEOUT,
+        }
+    }
+
+    /// Returns how far `timestamp` is ahead of the replicas' median wall clock.
+    pub(crate) fn get_lead(&self, now: Now, timestamp: Timestamp) -> Duration {
+        self.clock.get_lead(now.monotonic, timestamp)
+    }
+
     /// Closes the open batch, counts the local replica, and decides whom to ask. Returns whether that
     /// may have completed a request.
     pub(crate) fn poll(&mut self, now: Now) -> bool {
@@ -366,7 +383,7 @@ impl TimelineClient {
         let is_broadcast_due = now.monotonic >= self.get_broadcast_deadline();
         if self.wait.is_some_and(|wait| {
             wait.number > self.view.witnessed_number
-                && now.monotonic >= wait.started_at + ESTIMATE_TIMEOUT
+                && now.monotonic >= wait.started_at + self.get_estimate_timeout(now)
         }) && let Some(bound) = self.view.accept_estimates()
         {
             // Publishing the estimate makes it exact, so other readers need not wait for their timeouts.

@@ -35,6 +35,11 @@ impl Clock {
         median.max(anchor + (elapsed - elapsed / 10)).max(self.minimum)
     }
 
+    /// Returns how far `timestamp` is ahead of the median wall clock, or zero if that is unknown.
+    pub fn get_lead(&self, now: Monotonic, timestamp: Timestamp) -> Duration {
+        self.median_origin.map_or(Duration::ZERO, |origin| timestamp.duration_since(origin + now))
+    }
+
     pub fn sample_count(&self) -> usize {
         self.origins.len()
     }

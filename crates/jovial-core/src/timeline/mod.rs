@@ -28,6 +28,7 @@ mod view;
 use jovial_types::{NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use client::MAX_UNSEEN_LEAD;
 pub use client::{FloorTicket, TimelineClient};
 
 use crate::PlaneKind;

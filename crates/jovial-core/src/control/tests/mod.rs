@@ -322,6 +322,67 @@ fn skip_what_a_lost_majority_issued() {
     );
 }
 
+impl Cluster {
+    /// Replaces the disks of nodes 1 and 2, and forces the control groups onto node 3.
+    fn recover_from_last_node(&mut self) {
+        let survivor = NodeId(3);
+        self.restart_node(survivor);
+        let topology = self.get_process(survivor).plane.get_topology();
+        (1..=2).for_each(|node| self.add_node(NodeId(node), topology.clone()));
+        self.isolated.clear();
+        self.run_for(2 * SECOND);
+        for group in [GroupId::AUTHORITY, GroupId::CATALOG] {
+            assert!(self.get_process(survivor).plane.host_mut().force_sole_voter(group));
+        }
+    }
+}
+
+#[test]
+fn resume_above_the_jumps_that_a_survivor_missed() {
+    let mut cluster = Cluster::start(3);
+    cluster.stop_node(NodeId(3));
+    for _ in 0..9 {
+        (1..=2).for_each(|node| cluster.restart_node(NodeId(node)));
+        cluster.publish_stamp(1);
+        cluster.run_for(SECOND);
+    }
+    let lost = cluster.publish_stamp(1);
+    cluster.recover_from_last_node();
+    assert!(cluster.publish_stamp(3) > lost);
+}
+
+#[test]
+fn resume_above_a_timeline_that_was_ahead_of_the_clocks() {
+    let mut cluster = Cluster::start(3);
+    let origin = cluster.nodes[&NodeId(1)].wall_origin;
+    for origin in [origin + 3600 * SECOND, origin] {
+        cluster.nodes.values_mut().for_each(|node| node.wall_origin = origin);
+        cluster.run_for(3 * SECOND);
+    }
+    cluster.stop_node(NodeId(3));
+    cluster.run_for(100 * SECOND);
+    let lost = cluster.publish_stamp(1);
+    cluster.recover_from_last_node();
+    assert!(cluster.publish_stamp(3) > lost);
+}
+
+#[test]
+fn keep_the_nodes_that_a_forced_catalog_had_missed() {
+    let mut cluster = Cluster::start(3);
+    let survivor = NodeId(3);
+    cluster.stop_node(survivor);
+    let address = NodeAddress { address: "node:4".into(), zone: String::new() };
+    let response = cluster.mutate_catalog(CatalogMutation::RegisterNode(address));
+    let ControlResponse::Registered { node, topology } = response else { panic!("{response:?}") };
+    cluster.add_node(node, topology);
+    cluster.run_for(6 * SECOND);
+    let expected = cluster.get_process(node).plane.get_topology();
+    cluster.recover_from_last_node();
+    cluster.run_until(|it| it.get_process(node).link.catalog().version() > 1_000_000);
+    let actual = cluster.get_process(node).link.catalog().topology();
+    assert_eq!((&actual.nodes, actual.groups.len()), (&expected.nodes, expected.groups.len()));
+}
+
 #[test]
 fn skip_what_a_wrongly_vouched_catalog_lost() {
     let mut cluster = Cluster::start(3);
