@@ -5,4 +5,5 @@
 - **Cause:** only `Latest` reads waited for a floor, which a deposed leader cannot close.
 - **Fix:** `Freshest` reads wait for one too, and the checker exempts none. The first read of `read_then_write` still
   skips it, since its commit validates it. **Cost:** a round trip, and a majority of the timeline's replicas.
-- **Tests:** `detect_freshest_read_of_dropped_table_from_before_the_drop`, and the planted bug `read-freshest-without-floor`.
+- **Tests:** `refuse_freshest_read_of_dropped_table_on_deposed_leader`, and the checker's
+  `detect_freshest_read_of_dropped_table_from_before_the_drop`. The simulator did not find the bug again in 3,000 seeds.

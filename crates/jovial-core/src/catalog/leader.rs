@@ -513,7 +513,8 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
             | CatalogMutation::MoveCollections { collections, .. } => {
                 check_count(collections.len())
             }
-            CatalogMutation::SetQuota { tenant, .. } => validate_tenant(tenant),
+            CatalogMutation::SetQuota { tenant, .. }
+            | CatalogMutation::UpdateQuota { tenant, .. } => validate_tenant(tenant),
             CatalogMutation::RegisterNode(node) if node.zone.is_empty() => {
                 validate_name("node", &node.address)
             }

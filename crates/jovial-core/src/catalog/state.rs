@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use jovial_proto::control::{
     Bootstrap, CatalogMutation, ClusterSecret, CollectionChanges, CollectionEntry, ControlResponse,
-    EventKind, IdempotencyToken, MAX_CATALOG_BATCH, NewCollection, TenantEntry, Topology,
+    EventKind, IdempotencyToken, MAX_CATALOG_BATCH, NewCollection, Quota, TenantEntry, Topology,
     get_token_outcome_count,
 };
 use jovial_types::{CollectionId, Error, ErrorKind, GroupId, NodeId, Result, TenantId, Timestamp};
@@ -300,6 +300,14 @@ impl CatalogState {
             CatalogMutation::SetQuota { tenant, quota } => {
                 self.check_tenant_ids(1).map(|()| self.plan_quota(tenant, *quota))
             }
+            CatalogMutation::UpdateQuota { tenant, storage_bytes, write_bytes_per_sec } => {
+                let current = self.view.find_tenant(tenant).map(|it| it.quota).unwrap_or_default();
+                let quota = Quota {
+                    storage_bytes: storage_bytes.unwrap_or(current.storage_bytes),
+                    write_bytes_per_sec: write_bytes_per_sec.unwrap_or(current.write_bytes_per_sec),
+                };
+                self.check_tenant_ids(1).map(|()| self.plan_quota(tenant, quota))
+            }
             CatalogMutation::RegisterNode(node) => self.plan_registration(node),
             CatalogMutation::DrainNode { node, is_draining } => {
                 self.plan_drain(*node, *is_draining)
@@ -351,6 +359,7 @@ impl CatalogState {
             }
             CatalogMutation::RegisterNode(node) => self.describe_registration(node)?,
             CatalogMutation::SetQuota { .. }
+            | CatalogMutation::UpdateQuota { .. }
             | CatalogMutation::DrainNode { .. }
             | CatalogMutation::RemoveNode { .. } => ControlResponse::Done,
         })

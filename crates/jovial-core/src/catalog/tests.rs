@@ -150,6 +150,23 @@ fn answer_a_retried_creation_with_no_other_collection() {
 }
 
 #[test]
+fn keep_the_limit_that_an_update_of_a_quota_omits() {
+    let mut catalog = TestCatalog::with_zones(&[""]);
+    for (storage_bytes, write_bytes_per_sec, expected) in [
+        (Some(Some(1)), None, (Some(1), None)),
+        (None, Some(Some(2)), (Some(1), Some(2))),
+        (Some(None), None, (None, Some(2))),
+    ] {
+        let tenant = "t".to_owned();
+        catalog
+            .mutate(CatalogMutation::UpdateQuota { tenant, storage_bytes, write_bytes_per_sec })
+            .unwrap();
+        let quota = catalog.state.view.find_tenant("t").unwrap().quota;
+        assert_eq!((quota.storage_bytes, quota.write_bytes_per_sec), expected);
+    }
+}
+
+#[test]
 fn create_all_collections_or_none() {
     let mut catalog = TestCatalog::with_zones(&[""]);
     let existing = catalog.create(&["t/a"]).unwrap();

@@ -83,6 +83,12 @@ pub enum CatalogMutation {
     /// Returns `Collections`. Those that are moving stay in their partitions. A drop or a publication
     /// cancels a move too.
     CancelMoves(Vec<CollectionId>),
+    /// Like `SetQuota`, but a limit that is `None` keeps its value.
+    UpdateQuota {
+        tenant: String,
+        storage_bytes: Option<Option<u64>>,
+        write_bytes_per_sec: Option<Option<u64>>,
+    },
 }
 
 impl CatalogMutation {
@@ -97,6 +103,7 @@ impl CatalogMutation {
             Self::CreateCollections { .. }
             | Self::CreateHiddenCollections(_)
             | Self::SetQuota { .. }
+            | Self::UpdateQuota { .. }
             | Self::RegisterNode(_)
             | Self::DrainNode { .. }
             | Self::RemoveNode { .. } => &[],

@@ -8,7 +8,7 @@ use jovial_bench::Target;
 use jovial_bench::workload::Direction;
 use jovial_client::*;
 use jovial_proto::data::{Attempt, DataRequest, Mutation, Outcome};
-use jovial_proto::{CollectionTimes, Rejection};
+use jovial_proto::{CollectionTimes, Rejection, read};
 
 use crate::load::Load;
 use crate::store::*;
@@ -265,4 +265,25 @@ async fn commit_writers_beside_transactions_that_only_guard() {
         };
         tokio::join!(futures::future::join_all((0..64).map(guard_until_conflict)), write);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_freshest_read_of_dropped_table_on_deposed_leader() {
+    let mut store = Store::start().await;
+    let tables = store.create_tables("t", 1, Duration::from_secs(600)).await;
+    let partition = tables[0].partition();
+    let leader = store.find_leader(partition, &[]).await;
+    store.cluster.nodes[leader].send_signal(jovial_cluster::Signal::SIGSTOP);
+    store.cut_off(&[Target::Store(leader as u32)]);
+    store.client.drop_collections(&tables).await.unwrap();
+    store.cluster.nodes[leader].send_signal(jovial_cluster::Signal::SIGCONT);
+
+    let targets = vec![read::ReadTarget { collection: tables[0].id(), ..Default::default() }];
+    let query = read::Query { targets, ..Default::default() };
+    let read =
+        read::ReadRequest { partition, time: ReadTime::Freshest, query, max_wait: Duration::ZERO };
+    let request = jovial_proto::Request::Data(DataRequest::Read(read));
+    let answer =
+        store.cluster.admin().send_request(&store.cluster.addresses()[leader], request).await;
+    assert!(!matches!(answer, Ok(Ok(_))), "{answer:?}");
 }

@@ -3,8 +3,8 @@
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use jovial_client::diagnosis::{LeaseReport, format_duration, format_variant};
-use jovial_client::{Client, LeaseId, Quota};
-use jovial_proto::control::TenantDescription;
+use jovial_client::{Client, Error, ErrorKind, LeaseId, Quota};
+use jovial_proto::control::{CatalogMutation, TenantDescription};
 use serde::Serialize;
 use serde_json::json;
 
@@ -111,22 +111,23 @@ impl From<TenantDescription> for TenantRecord {
 
 impl TenantCommand {
     pub async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
-        let mut tenants = client.list_tenants().await?;
-        if let Self::SetQuota { tenant: name, storage, write_rate } = self {
-            let is_selected = |tenant: &TenantDescription| *tenant.entry.name == name;
-            let current = tenants
-                .iter()
-                .find(|tenant| is_selected(tenant))
-                .map(|tenant| tenant.entry.quota)
-                .unwrap_or_default();
-            let quota = Quota {
-                storage_bytes: storage.map_or(current.storage_bytes, |limit| limit.0),
-                write_bytes_per_sec: write_rate
-                    .map_or(current.write_bytes_per_sec, |limit| limit.0),
-            };
-            client.set_quota(&name, quota).await?;
-            tenants = client.list_tenants().await?.into_iter().filter(is_selected).collect();
-        }
+        let tenants = match self {
+            Self::List => client.list_tenants().await?,
+            Self::SetQuota { tenant: name, storage, write_rate } => {
+                let mutation = CatalogMutation::UpdateQuota {
+                    tenant: name.clone(),
+                    storage_bytes: storage.map(|limit| limit.0),
+                    write_bytes_per_sec: write_rate.map(|limit| limit.0),
+                };
+                client.change_catalog(mutation).await?;
+                let mut tenants = client.list_tenants().await.map_err(|error| {
+                    let message = format!("the quota is set, but cannot be shown: {error}");
+                    Error::new(ErrorKind::Indeterminate, message)
+                })?;
+                tenants.retain(|tenant| *tenant.entry.name == name);
+                tenants
+            }
+        };
         let records: Vec<_> = tenants.into_iter().map(TenantRecord::from).collect();
         let header = ["TENANT", "COLLECTIONS", "STORED", "STORAGE QUOTA", "WRITE QUOTA"];
         Ok(output.print_table(&records, header, |tenant| {
