@@ -43,17 +43,13 @@ impl Backoff {
     }
 
     pub async fn wait(&self) {
-        self.wait_at_least(Duration::ZERO).await;
+        tokio::time::sleep_until(self.get_retry_time(Duration::ZERO)).await;
     }
 
-    /// Waits until an instant that the other retries of this process share, and so its packets.
-    pub async fn wait_at_least(&self, min_delay: Duration) {
+    /// Returns an instant that the other retries of this process share, and so its packets.
+    pub fn get_retry_time(&self, min_delay: Duration) -> Instant {
         let (now, delay) = (Instant::now(), self.get_delay());
-        tokio::time::sleep_until(align_instant(
-            now + min_delay.max(delay / 2),
-            min_delay.max(delay),
-        ))
-        .await;
+        align_instant(now + min_delay.max(delay / 2), min_delay.max(delay))
     }
 
     /// Waits, or fails with `Unavailable` and `cause` if the delay would pass `deadline`.

@@ -26,7 +26,7 @@ use crate::transport::{Call, Failure, Router, extract_response};
 /// How long a long poll of the authority or the catalog waits for a change.
 pub(crate) const LONG_POLL_WAIT: Duration = Duration::from_secs(10);
 /// A longer timeout is cut to this, so that deadlines cannot overflow.
-const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+pub const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 /// How long `connect` waits for one seed, at first, before it tries the next.
 const MIN_SEED_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -73,8 +73,9 @@ pub struct Statistics {
 impl Client {
     /// Learns the cluster's nodes from any address in `config.store`. Needs no quorum.
     ///
-    /// Fails with `Unavailable` if no node answers within `config.timeout`, and at once with
-    /// `Denied` or `Invalid` if every node refuses the credential or the protocol.
+    /// Fails with `Unavailable` if no node answers within `config.timeout`, with `Overloaded` if
+    /// those that answer stay at their connection limit, and at once with `Denied` or
+    /// `Invalid` if every node refuses the credential or the protocol.
     pub async fn connect(config: ClientConfig) -> Result<Self> {
         if config.store.is_empty() {
             return Err(Error::invalid("no store address is configured"));
@@ -91,7 +92,8 @@ impl Client {
             if !is_transient(&error) {
                 return Err(error);
             }
-            backoff.wait_within(deadline, &error.message).await?;
+            let retry = backoff.wait_within(deadline, &error.message).await;
+            retry.map_err(|timeout| Error { message: timeout.message, ..error })?;
         }
         router.wait_for_survey().await;
         let cleanups = TaskTracker::new();

@@ -53,9 +53,10 @@ pub enum HoldMode {
 /// is compacted past its hold.
 ///
 /// Dropping it releases the holds in the background.
-pub struct ReadHold(Arc<HoldSet>);
+pub struct ReadHold(Arc<HoldSet>, Lease);
 
 struct HoldSet {
+    /// It does not keep the lease renewed, because a background release may never succeed.
     lease: Lease,
     id: u64,
     state: Mutex<State>,
@@ -94,12 +95,13 @@ impl Lease {
         sinces: &[(Collection, Timestamp)],
         mode: HoldMode,
     ) -> Result<ReadHold> {
-        let hold = ReadHold(Arc::new(HoldSet {
-            lease: self.clone(),
+        let set = HoldSet {
+            lease: self.clone_for_background(),
             id: self.allocate_handle_id(),
             state: Mutex::default(),
             has_unresolved_batch: tokio::sync::Mutex::default(),
-        }));
+        };
+        let hold = ReadHold(Arc::new(set), self.clone());
         hold.add(sinces, mode).await?;
         Ok(hold)
     }
@@ -276,7 +278,7 @@ impl std::fmt::Debug for ReadHold {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter
             .debug_struct("ReadHold")
-            .field("lease", &self.0.lease.id())
+            .field("lease", &self.1.id())
             .field("id", &self.0.id)
             .finish()
     }

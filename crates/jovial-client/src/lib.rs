@@ -66,7 +66,7 @@ pub use jovial_proto::read::{QueryOptions, ReadChunk, ReadTime};
 pub use jovial_types::*;
 
 pub use crate::catalog::{CatalogChange, CatalogWatch, CollectionSpec};
-pub use crate::client::{Client, Statistics};
+pub use crate::client::{Client, MAX_TIMEOUT, Statistics};
 pub use crate::collection::Collection;
 pub use crate::config::ClientConfig;
 pub use crate::frontier::{FrontierChange, FrontierOptions, FrontierWatch};

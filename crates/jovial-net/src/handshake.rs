@@ -14,15 +14,13 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
+use crate::dial::{connect_to_any, list_socket_addresses, open_socket};
 use crate::frame::{HEADER_BYTES, Header};
 use crate::principal::read_principal;
-use crate::resolver::resolve_address;
 use crate::security::{Credentials, PeerKind};
 use crate::stream::{Stream, Transport};
 use crate::{Connection, Principal, Role, Security, encode_frame};
 
-/// Allows one retransmitted SYN. A fresh attempt then replaces TCP's exponential backoff.
-const TCP_CONNECT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(2);
 /// Starts each direction, followed by the wire version as a little-endian `u32`.
 const MAGIC: [u8; 4] = *b"JOVL";
 const MAX_HANDSHAKE_FRAME_BYTES: usize = 4096;
@@ -47,6 +45,9 @@ pub enum Purpose {
     Relay { is_heartbeat: bool },
     /// One frame for a relay, with the cluster's topology less its groups.
     NodeAddresses,
+    /// Like `Heartbeat`, for one renewal of a client whose `Heartbeat` connections are refused. It
+    /// is outside the node's limit on client connections, and the node closes it soon.
+    Renewal,
 }
 
 /// The first frame of the side that connects.
@@ -89,7 +90,11 @@ pub async fn connect(
     security: &Security,
     hello: &Hello,
 ) -> Result<(Connection, Welcome)> {
-    connect_over(async { Ok(open_socket(address).await?.into()) }, address, security, hello).await
+    let connect = |socket_address: String| async move {
+        let transport = async { Ok(open_socket(&socket_address).await?.into()) };
+        connect_over(transport, address, security, hello).await
+    };
+    connect_to_any(list_socket_addresses(address).await?, connect).await
 }
 
 /// Like [`connect`], over the transport to `address` that `transport` opens.
@@ -104,16 +109,6 @@ pub async fn connect_over(
         message: format!("cannot connect to {address}: {}", error.message),
         ..error
     })
-}
-
-/// Opens a TCP connection that sends without delay.
-pub async fn open_socket(address: &str) -> Result<TcpStream> {
-    let connect = async { TcpStream::connect(&*resolve_address(address).await?).await };
-    let connect = tokio::time::timeout(TCP_CONNECT_TIMEOUT, connect);
-    let socket =
-        connect.await.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(convert_io_error)?;
-    socket.set_nodelay(true).map_err(convert_io_error)?;
-    Ok(socket)
 }
 
 /// Runs the connecting side of the handshake. The other side must have `role`.

@@ -18,6 +18,7 @@
 //! ```
 
 mod address_map;
+mod dial;
 mod frame;
 mod handshake;
 mod listener;
@@ -34,10 +35,11 @@ mod stream;
 mod ticks;
 
 pub use address_map::{AddressMap, parse_address};
+pub use dial::{connect_to_any, list_socket_addresses, open_socket};
 pub use frame::encode_frame;
 pub use handshake::{
     Hello, Incoming, Purpose, Welcome, accept, accept_foreign_protocol, connect, connect_over,
-    connect_to_monitoring_port, open_socket,
+    connect_to_monitoring_port,
 };
 pub use jovial_proto::{Principal, Role};
 pub use listener::{

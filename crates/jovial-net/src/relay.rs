@@ -23,11 +23,14 @@ pub const GREETING_BYTE: u8 = b'R';
 
 /// Opens a socket to the relay at `address`, and waits until its process has accepted it.
 pub async fn reach_relay(address: &str) -> Result<TcpStream> {
-    let mut socket = crate::open_socket(address).await?;
-    match socket.read_u8().await.map_err(convert_io_error)? {
-        GREETING_BYTE => Ok(socket),
-        byte => Err(Error::invalid(format!("not a relay: first_byte={byte}"))),
-    }
+    let reach = |socket_address: String| async move {
+        let mut socket = crate::open_socket(&socket_address).await?;
+        match socket.read_u8().await.map_err(convert_io_error)? {
+            GREETING_BYTE => Ok(socket),
+            byte => Err(Error::invalid(format!("not a relay: first_byte={byte}"))),
+        }
+    };
+    crate::connect_to_any(crate::list_socket_addresses(address).await?, reach).await
 }
 
 /// Shakes hands on the `socket` that [`reach_relay`] returned. `purpose` is that of the connections

@@ -118,7 +118,7 @@ impl Relay {
         let admit = || {
             let lane = match incoming.hello.purpose {
                 Purpose::Client => self.data.clone(),
-                Purpose::Heartbeat => self.heartbeat.clone(),
+                Purpose::Heartbeat | Purpose::Renewal => self.heartbeat.clone(),
                 _ => return Err(Error::new(ErrorKind::Denied, "a relay serves clients only")),
             };
             let permit = self.client_connections.acquire(&incoming.principal, 1, "connections")?;

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use jovial_net::relay::{MAX_RELAY_CHANNELS, RouteFailure};
 use jovial_net::{Channel, Demultiplexer, Multiplexer, Purpose};
-use jovial_types::Result;
+use jovial_types::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::directory::NodeDirectory;
@@ -21,14 +22,32 @@ const PROBE_TICK_COUNT: u32 = 2;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A failure to connect is also the answer to the clients that ask this soon after it.
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(30);
+/// An attempt to connect counts as failed for its clients once it has taken this long.
+const SLOW_CONNECT_DURATION: Duration = Duration::from_secs(2);
+/// A busy node is given time to finish a handshake, because a new one would add to its load.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// The result of the latest attempt to connect, and when it ended. It is locked during an attempt.
-type LinkSlot = tokio::sync::Mutex<Option<(Result<Multiplexer>, Instant)>>;
+/// The latest attempt to connect to a node.
+#[derive(Clone)]
+struct LinkSlot {
+    started_at: Instant,
+    /// The result, and when the attempt ended.
+    outcome: watch::Receiver<Option<(Result<Multiplexer>, Instant)>>,
+}
+
+impl LinkSlot {
+    fn is_obsolete(&self) -> bool {
+        self.outcome.borrow().as_ref().is_some_and(|(result, ended_at)| match result {
+            Ok(link) => link.is_closed(),
+            Err(_) => ended_at.elapsed() >= MIN_RECONNECT_DELAY,
+        })
+    }
+}
 
 pub struct NodeLinks {
     directory: Arc<NodeDirectory>,
     is_heartbeat: bool,
-    slots: Mutex<FxHashMap<String, Arc<LinkSlot>>>,
+    slots: Mutex<FxHashMap<String, LinkSlot>>,
 }
 
 impl NodeLinks {
@@ -58,30 +77,47 @@ impl NodeLinks {
     }
 
     pub fn list_open_links(&self) -> Vec<Multiplexer> {
-        let get_link = |slot: &Arc<LinkSlot>| slot.try_lock().ok()?.as_ref()?.0.clone().ok();
+        let get_link = |slot: &LinkSlot| slot.outcome.borrow().as_ref()?.0.clone().ok();
         self.slots.lock().values().filter_map(get_link).filter(|link| !link.is_closed()).collect()
     }
 
     async fn get_link(&self, address: &str) -> Result<Multiplexer> {
-        let called_at = Instant::now();
-        let slot = self.slots.lock().entry(address.into()).or_default().clone();
-        let mut slot = slot.lock().await;
-        match &*slot {
-            Some((Ok(link), _)) if !link.is_closed() => Ok(link.clone()),
-            Some((Err(error), at)) if called_at < *at + MIN_RECONNECT_DELAY => Err(error.clone()),
-            _ => slot.insert((self.connect(address).await, Instant::now())).0.clone(),
-        }
+        let LinkSlot { started_at, mut outcome } = {
+            let mut slots = self.slots.lock();
+            if slots.get(address).is_none_or(LinkSlot::is_obsolete) {
+                slots.insert(address.into(), self.start_connection(address.into()));
+            }
+            slots[address].clone()
+        };
+        let wait = outcome.wait_for(Option::is_some);
+        let outcome = tokio::time::timeout_at(started_at + SLOW_CONNECT_DURATION, wait).await;
+        let outcome = outcome.ok().and_then(|outcome| outcome.ok()?.clone());
+        outcome.map_or_else(|| Err(describe_silence(address)), |(result, _)| result)
     }
 
-    async fn connect(&self, address: &str) -> Result<Multiplexer> {
-        let purpose = Purpose::Relay { is_heartbeat: self.is_heartbeat };
-        let connection = self.directory.connect(address, purpose).await;
-        METRICS.record_link_attempt(address, connection.is_ok());
-        let (link, demultiplexer) =
-            Multiplexer::start(connection?, MAX_RELAY_CHANNELS, &Handle::current());
-        tokio::spawn(serve_link(address.into(), link.clone(), demultiplexer));
-        Ok(link)
+    fn start_connection(&self, address: String) -> LinkSlot {
+        let (directory, purpose) =
+            (self.directory.clone(), Purpose::Relay { is_heartbeat: self.is_heartbeat });
+        let (sender, outcome) = watch::channel(None);
+        tokio::spawn(async move {
+            let connect = directory.connect(&address, purpose);
+            let connection = tokio::time::timeout(CONNECT_TIMEOUT, connect).await;
+            let connection = connection.unwrap_or_else(|_| Err(describe_silence(&address)));
+            METRICS.record_link_attempt(&address, connection.is_ok());
+            let link = connection.map(|connection| {
+                let (link, demultiplexer) =
+                    Multiplexer::start(connection, MAX_RELAY_CHANNELS, &Handle::current());
+                tokio::spawn(serve_link(address, link.clone(), demultiplexer));
+                link
+            });
+            sender.send_replace(Some((link, Instant::now())));
+        });
+        LinkSlot { started_at: Instant::now(), outcome }
     }
+}
+
+fn describe_silence(address: &str) -> Error {
+    Error::new(ErrorKind::Unavailable, format!("{address} does not respond"))
 }
 
 async fn serve_link(address: String, link: Multiplexer, demultiplexer: Demultiplexer) {

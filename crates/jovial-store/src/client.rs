@@ -10,7 +10,7 @@ use std::time::Duration;
 use jovial_core::gateway::{Requester, VerifiedTokens, authorize_admin};
 use jovial_core::{Caller, ConnectionId, Input, PlaneKind};
 use jovial_link::WriteClass;
-use jovial_net::{Connection, FrameReader, PoolShare, Principal};
+use jovial_net::{Connection, FrameReader, PoolShare, Principal, Purpose};
 use jovial_proto::admin::{AdminRequest, AdminResponse};
 use jovial_proto::control::ControlRequest;
 use jovial_proto::data::DataRequest;
@@ -28,6 +28,7 @@ use crate::plane::Event;
 use crate::responder::{ClientHandle, MAX_QUEUED_RESPONSE_BYTES, Responder, Timing};
 
 const MAX_HEARTBEAT_FRAME_BYTES: usize = 64 << 10;
+const MAX_RENEWAL_CONNECTION_DURATION: Duration = Duration::from_secs(2);
 const MAX_PENDING_REQUESTS: usize = 65_536;
 const MAX_SUBSCRIPTIONS: usize = 4096;
 /// Counts the partitions and the collections of all subscriptions of a connection.
@@ -57,8 +58,9 @@ pub async fn serve_client(
     mut connection: Connection,
     id: ConnectionId,
     principal: Principal,
-    is_heartbeat: bool,
+    purpose: Purpose,
 ) {
+    let is_heartbeat = purpose != Purpose::Client;
     if connection.enable_keepalive().is_err() {
         return;
     }
@@ -91,6 +93,7 @@ pub async fn serve_client(
         biased;
         () = connection.serve(reader) => {}
         () = sender.wait_until_closed() => {}
+        () = tokio::time::sleep(MAX_RENEWAL_CONNECTION_DURATION), if purpose == Purpose::Renewal => {}
     }
     connection.node.client_limits.responses.remove_connection(id);
     if let Some(member) = connection.node.member.get().filter(|_| connection.has_subscribed) {

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use crate::StoreConfig;
 
 const MAX_CONNECTIONS: u64 = 16_384;
+const MAX_RENEWAL_CONNECTIONS: u64 = 1024;
 const LARGE_FRAME_MEMORY_BYTES: usize = 128 << 20;
 const MIN_RESPONSE_MEMORY_BYTES: usize = 32 << 20;
 /// The memory limit has this much for each subscribed collection, which takes a small part of it.
@@ -19,6 +20,8 @@ const MIN_SUBSCRIPTION_ENTRIES: usize = 1 << 21;
 pub struct ClientLimits {
     /// Client connections and relays' links.
     pub connections: FairPool,
+    /// Connections for one renewal each, so that `connections` cannot cost a client its lease.
+    pub renewal_connections: FairPool,
     /// The partitions and the collections of all subscriptions.
     pub subscription_entries: FairPool,
     /// The bytes of large frames that are partly received.
@@ -27,11 +30,14 @@ pub struct ClientLimits {
 }
 
 impl ClientLimits {
-    /// Clients get at most half of `descriptor_limit`. The rest is for files, peers and handshakes.
+    /// Clients get half of `descriptor_limit`, and a sixteenth for renewals. The rest is for files, peers and handshakes.
     pub fn new(config: &StoreConfig, descriptor_limit: u64) -> Self {
         let entry_count = config.get_memory_share(MEMORY_PER_SUBSCRIPTION_ENTRY);
         Self {
             connections: FairPool::new((descriptor_limit / 2).min(MAX_CONNECTIONS) as usize),
+            renewal_connections: FairPool::new(
+                (descriptor_limit / 16).min(MAX_RENEWAL_CONNECTIONS) as usize,
+            ),
             subscription_entries: FairPool::new(entry_count.max(MIN_SUBSCRIPTION_ENTRIES)),
             large_frame_bytes: FairPool::new(LARGE_FRAME_MEMORY_BYTES),
             responses: ResponseMemory::new(

@@ -32,7 +32,7 @@ pub struct GlobalOptions {
     pub json: bool,
     /// The deadline of each call to the store
     #[arg(long, global = true, env = "JOVIAL_TIMEOUT", value_name = "DURATION")]
-    #[arg(default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(default_value = "10s", value_parser = parse_timeout)]
     pub timeout: Duration,
     /// Which logs go to standard error, such as `debug` or `jovial_client=debug`
     #[arg(long, global = true, env = "JOVIAL_LOG", value_name = "FILTER")]
@@ -51,6 +51,11 @@ pub struct GlobalOptions {
 pub enum LogFormat {
     Text,
     Json,
+}
+
+/// Cuts a timeout to what a deadline can hold.
+pub fn parse_timeout(text: &str) -> Result<Duration, humantime::DurationError> {
+    Ok(humantime::parse_duration(text)?.min(jovial_client::MAX_TIMEOUT))
 }
 
 impl GlobalOptions {

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
 const FAILURE_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -13,7 +14,24 @@ static IS_SERVER: AtomicBool = AtomicBool::new(false);
 /// Runs `future` on a new single-threaded runtime. Does not wait for blocking tasks that remain,
 /// such as a read of standard input.
 pub fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    run_on(Builder::new_current_thread(), future)
+}
+
+/// Like [`block_on`], with another thread for the tasks. A client's calls and connections then go on
+/// while `future` waits for the reader of its output.
+pub fn block_on_with_worker<T>(
+    future: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(1);
+    run_on(builder, future)
+}
+
+fn run_on<T>(
+    mut builder: Builder,
+    future: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    let runtime = builder.enable_all().build()?;
     let result = runtime.block_on(future);
     runtime.shutdown_background();
     result

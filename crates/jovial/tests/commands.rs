@@ -2,6 +2,8 @@
 
 mod common;
 
+use std::time::Duration;
+
 use common::{TestCluster, create_command, run_command, wait_for, wait_until};
 use jovial_cluster::Signal;
 use serde_json::{Value, json};
@@ -412,4 +414,30 @@ fn report_unwritable_output_after_effect_as_indeterminate() {
         assert!(!output.status.success() && message.contains(expected_prefix), "{message}");
     }
     assert_eq!(cluster.read_keys("a/t"), ["key"]);
+}
+
+#[test]
+fn accept_timeout_beyond_any_deadline() {
+    let cluster = TestCluster::start(1);
+    cluster.run(&["ready", &cluster.addresses()[0], "--timeout=9223372036854775807s"]);
+}
+
+#[test]
+fn finish_commits_while_reader_of_output_pauses() {
+    const LINE_COUNT: usize = 1000;
+    const CALL_TIMEOUT: Duration = Duration::from_secs(8);
+    let cluster = TestCluster::start(1);
+    cluster.run(&["collection", "create", "a/t"]);
+    let input = tempfile::NamedTempFile::new().unwrap();
+    let lines = (0..LINE_COUNT).map(|index| format!("{}\n", build_line("a/t", &index.to_string())));
+    std::fs::write(&input, lines.collect::<String>()).unwrap();
+    let (reader, writer) = std::io::pipe().unwrap();
+    nix::fcntl::fcntl(&writer, nix::fcntl::FcntlArg::F_SETPIPE_SZ(4096)).unwrap();
+    let (path, timeout) = (input.path().to_str().unwrap(), format!("--timeout={CALL_TIMEOUT:?}"));
+    let arguments = ["commit", path, "--concurrency=64", &timeout];
+    let mut child = cluster.create_command(&arguments).stdout(writer).spawn().unwrap();
+    wait_until("a full pipe", || cluster.read_keys("a/t").len() > 4096 / 32);
+    std::thread::sleep(CALL_TIMEOUT + Duration::from_secs(1));
+    assert_eq!(std::io::read_to_string(reader).unwrap().lines().count(), LINE_COUNT);
+    assert!(child.wait().unwrap().success());
 }

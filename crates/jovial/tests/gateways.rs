@@ -2,11 +2,17 @@
 
 mod common;
 
+use std::net::{Shutdown, TcpStream};
+use std::sync::Arc;
+use std::time::Duration;
+
 use common::{TIMEOUT, TestCluster, wait_until};
+use futures::future::BoxFuture;
 use jovial_bench::workload::{NetworkModel, Role};
 use jovial_bench::{Network, Slot, Target};
 use jovial_client::*;
 use jovial_cluster::Signal;
+use jovial_net::{Hello, Purpose, Security, Transport};
 
 const TABLE_COUNT: usize = 12;
 
@@ -100,4 +106,75 @@ async fn move_calls_and_watch_from_each_frozen_node() {
         cluster.nodes[index].send_signal(Signal::SIGCONT);
         cluster.wait_until_ready().unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn learn_of_new_node_without_call() {
+    let mut cluster = TestCluster::start(1);
+    let client = Client::connect(ClientConfig::new(cluster.addresses())).await.unwrap();
+    cluster.add_node(Vec::new()).unwrap();
+    cluster.wait_until_ready().unwrap();
+    // A query for the status has a connection of its own.
+    wait_until("a connection to the new node", || {
+        std::thread::sleep(Duration::from_millis(100));
+        cluster.get_node_status(1).is_ok_and(|status| status.client_connection_count == 2)
+    });
+    cluster.nodes[0].kill();
+    assert_eq!(client.get_topology().await.unwrap().nodes.len(), 2);
+}
+
+/// Keeps a copy of each socket until the copies are taken. While they are locked, none opens.
+#[derive(Debug)]
+struct RecordingConnector(tokio::sync::Mutex<Option<Vec<TcpStream>>>);
+
+impl Connector for RecordingConnector {
+    fn open_transport<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Transport>> {
+        Box::pin(async move {
+            let mut sockets = self.0.lock().await;
+            let socket = jovial_net::open_socket(address).await?.into_std().unwrap();
+            sockets.iter_mut().for_each(|sockets| sockets.push(socket.try_clone().unwrap()));
+            Ok(tokio::net::TcpStream::from_std(socket).unwrap().into())
+        })
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn renew_lease_after_other_clients_take_all_connections() {
+    const CONNECTION_LIMIT: usize = 128;
+    let mut cluster = TestCluster::start(1);
+    let script = format!("ulimit -n {} && exec \"$@\"", 2 * CONNECTION_LIMIT);
+    cluster.nodes[0].kill();
+    cluster.nodes[0].spec.argv.splice(..0, ["sh", "-c", &script, "sh"].map(String::from));
+    cluster.nodes[0].restart().unwrap();
+    cluster.wait_until_ready().unwrap();
+    let (address, connector) =
+        (&cluster.addresses()[0], Arc::new(RecordingConnector(Some(Vec::new()).into())));
+    let mut config = ClientConfig::new([address]);
+    (config.timeout, config.connector) = (TIMEOUT, connector.clone());
+    let client = Client::connect(config).await.unwrap();
+    let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "test")).await.unwrap();
+
+    let (security, mut connections) = (Security::plaintext(), Vec::new());
+    let hello = Hello { purpose: Purpose::Heartbeat, cluster_id: None };
+    while let Ok(connection) = jovial_net::connect(address, &security, &hello).await {
+        connections.push(connection);
+    }
+    let mut sockets = connector.0.lock().await;
+    sockets.take().into_iter().flatten().for_each(|socket| drop(socket.shutdown(Shutdown::Both)));
+    while connections.len() < CONNECTION_LIMIT {
+        connections.extend(jovial_net::connect(address, &security, &hello).await);
+    }
+    drop(sockets);
+
+    let mut config = ClientConfig::new([address]);
+    config.timeout = LeaseOptions::new(OwnerKind::Client, "").duration;
+    let bounded_client = client.with_timeout(config.timeout);
+    let (new_client, timestamp) =
+        tokio::join!(Client::connect(config), bounded_client.get_timestamp());
+    for error in [new_client.unwrap_err(), timestamp.unwrap_err()] {
+        assert_eq!(error.kind, ErrorKind::Overloaded, "{error}");
+    }
+    let state = tokio::time::timeout(TIMEOUT, lease.wait_for_state_change(LeaseState::Stale));
+    assert_eq!(state.await.unwrap(), LeaseState::Active);
+    tokio::time::timeout(TIMEOUT, lease.close()).await.unwrap().unwrap();
 }

@@ -118,10 +118,26 @@ async fn fail_over_to_next_relay_then_to_direct_connections_and_return() {
 #[tokio::test(flavor = "multi_thread")]
 async fn leave_relay_that_reaches_no_node() {
     let mut fixture = Fixture::start(1, 2);
-    let (node, unused) =
-        (fixture.cluster.addresses()[0].clone(), fixture.cluster.allocate_address().unwrap());
+    let unused = fixture.cluster.allocate_address().unwrap();
+    leave_relay_that_dials(fixture, &unused, &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leave_relay_whose_connections_open_and_stay_silent() {
+    let (fixture, tunnel) = (Fixture::start(1, 2), std::net::TcpListener::bind("127.0.0.1:0"));
+    let tunnel = tunnel.unwrap();
+    // The relay finds its cluster through this seed, and so goes on to dial the node.
+    let seed = format!("--address-map=localhost:1={}", fixture.cluster.addresses()[0]);
+    let arguments = [seed, "--store=localhost:1".into()];
+    leave_relay_that_dials(fixture, &tunnel.local_addr().unwrap().to_string(), &arguments).await;
+}
+
+/// Restarts the first relay with `arguments`, and with `address` in place of the only node's.
+async fn leave_relay_that_dials(mut fixture: Fixture, address: &str, arguments: &[String]) {
+    let node = fixture.cluster.addresses()[0].clone();
     let relay = &mut fixture.cluster.services[0];
-    relay.spec.argv.push(format!("--address-map={node}={unused}"));
+    relay.spec.argv.push(format!("--address-map={node}={address}"));
+    relay.spec.argv.extend_from_slice(arguments);
     relay.restart().unwrap();
     wait_until_listening(&fixture.relays[0]);
     let client = fixture.connect("session").await;

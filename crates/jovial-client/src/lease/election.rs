@@ -48,7 +48,13 @@ impl Drop for Candidacy<'_> {
 impl Lease {
     /// Returns the election of `role`. On a child lease, the process's lease is the candidate.
     pub fn open_election(&self, role: &str) -> Election {
-        let lease = self.owner.parent.as_ref().map_or(self, |(parent, _)| parent).clone();
+        let lease = match &self.owner.parent {
+            None => self.clone(),
+            Some((parent, _)) => {
+                let renewal = self.renewal.as_ref().and_then(|guard| guard.parent.clone());
+                Self { renewal, ..parent.clone() }
+            }
+        };
         Election { lease, role: role.into() }
     }
 
@@ -66,6 +72,10 @@ impl Election {
     /// The result is active: an epoch that ends before this process learns of it is skipped.
     pub async fn campaign(&self) -> Result<Leadership> {
         validate_name("role", &self.role)?;
+        self.lease.owner.heartbeat.reset_watchdog_during(self.repeat_campaigns()).await
+    }
+
+    async fn repeat_campaigns(&self) -> Result<Leadership> {
         let (lease, backoff) = (&self.lease, Backoff::default());
         loop {
             lease.get_lease_token()?;
@@ -107,9 +117,10 @@ impl Election {
     fn assume_leadership(&self, victory: &control::Leadership) -> Leadership {
         let (client, heartbeat) = (self.lease.client.clone(), self.lease.owner.heartbeat.clone());
         let record = heartbeat.add_child(victory.lease_token);
-        let parent = Some((self.lease.clone(), victory.campaign));
-        let owner = Arc::new(Ownership { client: client.clone(), record, heartbeat, parent });
-        Leadership { lease: Lease { client, owner }, role: self.role.clone(), epoch: victory.epoch }
+        let parent = Some((self.lease.clone_for_background(), victory.campaign));
+        let owner = Ownership { client, record, heartbeat, parent };
+        let lease = Lease::new(owner, self.lease.renewal.clone());
+        Leadership { lease, role: self.role.clone(), epoch: victory.epoch }
     }
 }
 
@@ -130,7 +141,7 @@ impl Leadership {
         if let Some((parent, campaign)) = &self.lease.owner.parent {
             parent.resign_in_background(*campaign);
         }
-        self.wait_until_ended().await;
+        self.lease.owner.heartbeat.reset_watchdog_during(self.wait_until_ended()).await;
         Ok(())
     }
 }

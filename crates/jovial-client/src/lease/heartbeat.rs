@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use jovial_net::Purpose;
@@ -22,6 +22,7 @@ use crate::retry::Effect;
 use crate::transport::{Call, Router, extract_response};
 
 const RENEWALS_PER_DURATION: u32 = 5;
+const RESETS_PER_WATCHDOG_TIMEOUT: u32 = 4;
 /// The least time between renewals, which applies while a lease token has run out.
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds how much older than its answer a renewal can be, which shortens `valid_until`.
@@ -70,7 +71,19 @@ impl AuthorityLane {
         deadline: Instant,
     ) -> Result<ControlResponse> {
         let call = Call::new(GroupId::AUTHORITY, effect, deadline);
-        self.0.call_control(call, ControlRequest::Authority(request)).await
+        let is_new_lease = matches!(request, AuthorityRequest::OpenLease { .. });
+        let request = ControlRequest::Authority(request);
+        // A lease that was granted must outlive the loss of its connections to other clients.
+        let call_past_connection_limit = async {
+            self.0.wait_until_at_connection_limit().await;
+            let router = self.0.fork(Purpose::Renewal, self.0.runtime().clone());
+            Box::pin(router.call_control(call, request.clone())).await
+        };
+        tokio::select! {
+            biased;
+            result = self.0.call_control(call, request.clone()) => result,
+            result = call_past_connection_limit, if !is_new_lease => result,
+        }
     }
 }
 
@@ -84,6 +97,8 @@ pub(super) struct Heartbeat {
     duration: Duration,
     watchdog: Option<Duration>,
     watchdog_reset_at: Mutex<Instant>,
+    /// Set once the owner has dropped the lease.
+    is_abandoned: AtomicBool,
     renewal_requested: Notify,
     last_renewal_number: AtomicU64,
     /// The campaigns whose resignations the authority has not acknowledged.
@@ -111,6 +126,7 @@ impl Heartbeat {
             duration,
             watchdog,
             watchdog_reset_at: Mutex::new(Instant::now()),
+            is_abandoned: AtomicBool::new(false),
             renewal_requested: Notify::new(),
             last_renewal_number: AtomicU64::new(0),
             resignations: Mutex::default(),
@@ -135,6 +151,25 @@ impl Heartbeat {
 
     pub fn reset_watchdog(&self) {
         *self.watchdog_reset_at.lock() = Instant::now();
+    }
+
+    /// Runs `wait`, and resets the watchdog for as long as it is polled.
+    pub async fn reset_watchdog_during<T>(&self, wait: impl Future<Output = T>) -> T {
+        let Some(timeout) = self.watchdog else { return wait.await };
+        let mut wait = std::pin::pin!(wait);
+        loop {
+            let result = tokio::time::timeout(timeout / RESETS_PER_WATCHDOG_TIMEOUT, &mut wait);
+            self.reset_watchdog();
+            if let Ok(output) = result.await {
+                self.reset_watchdog();
+                return output;
+            }
+        }
+    }
+
+    /// Lets the lease run out. Its latest token serves until then.
+    pub fn stop_renewal(&self) {
+        self.is_abandoned.store(true, Ordering::Relaxed);
     }
 
     pub fn request_renewal(&self) {
@@ -181,7 +216,7 @@ impl Heartbeat {
 
     async fn renew_until_fenced(&self, opened_at: Instant) {
         let mut renewal_at = opened_at + self.draw_interval();
-        let mut suspended_at = None;
+        let (mut suspended_at, mut is_failure_reported) = (None, false);
         loop {
             tokio::select! {
                 () = tokio::time::sleep_until(renewal_at.min(self.get_first_expiry())) => {}
@@ -193,6 +228,10 @@ impl Heartbeat {
                 .is_some_and(|timeout| self.watchdog_reset_at.lock().elapsed() > timeout);
             suspended_at = is_hung.then(|| suspended_at.unwrap_or(sent_at));
             let result = match suspended_at {
+                _ if self.is_abandoned.load(Ordering::Relaxed) => self
+                    .abandon(sent_at)
+                    .await
+                    .map(|()| renewal_at = sent_at + self.draw_interval()),
                 None => {
                     self.renew(sent_at).await.map(|()| renewal_at = sent_at + self.draw_interval())
                 }
@@ -201,10 +240,15 @@ impl Heartbeat {
                 }
                 Some(_) => Ok(()),
             };
+            let (lease, state) = (self.record.id, self.record.get_status().get_state());
             match result {
                 Err(error) if error.kind == ErrorKind::Fenced => break,
-                Err(error) => tracing::debug!(lease = %self.record.id, %error, "renewal failed"),
-                Ok(()) => {}
+                Err(error) if state == LeaseState::Stale && !is_failure_reported => {
+                    tracing::warn!(%lease, %error, "cannot renew the lease, so its holds may be lost");
+                    is_failure_reported = true;
+                }
+                Err(error) => tracing::debug!(%lease, %error, "renewal failed"),
+                Ok(()) => is_failure_reported = false,
             }
             tokio::time::sleep_until(sent_at + MIN_RENEWAL_INTERVAL).await;
         }
@@ -215,7 +259,7 @@ impl Heartbeat {
         add_jitter(self.duration / RENEWALS_PER_DURATION)
     }
 
-    /// Asks whether a lease that the watchdog let run out is fenced. Only a renewal tells, so the
+    /// Asks whether a lease that is left to run out is fenced. Only a renewal tells, so the
     /// lease is closed first, which keeps that renewal from extending it.
     async fn abandon(&self, sent_at: Instant) -> Result<()> {
         let request = AuthorityRequest::CloseLease { lease: self.record.id };

@@ -42,7 +42,8 @@ pub struct LeaseOptions {
     /// How long the lease lasts after a renewal: 500 ms to 10 s, the default.
     pub duration: Duration,
     /// Suspends renewal while [`Lease::reset_watchdog`] has not been called for this long, so that
-    /// a process whose main loop hangs loses its lease.
+    /// a process whose main loop hangs loses its lease. [`Election::campaign`] and
+    /// [`Leadership::hand_over`] call it while they are awaited.
     pub watchdog: Option<Duration>,
 }
 
@@ -76,6 +77,15 @@ pub enum LeaseState {
 pub struct Lease {
     client: Client,
     owner: Arc<Ownership>,
+    /// `None` in the clones that background work uses.
+    renewal: Option<Arc<RenewalGuard>>,
+}
+
+/// Gives the lease up when it is dropped. Cleanups can still use it until it runs out.
+struct RenewalGuard {
+    owner: Arc<Ownership>,
+    /// A child lease keeps its parent renewed.
+    parent: Option<Arc<RenewalGuard>>,
 }
 
 /// Ends the lease when it is dropped.
@@ -83,7 +93,7 @@ struct Ownership {
     client: Client,
     record: Arc<LeaseRecord>,
     heartbeat: Arc<Heartbeat>,
-    /// For a child lease: its parent, which it keeps open, and the number of its campaign.
+    /// For a child lease: its parent, and the number of its campaign.
     parent: Option<(Lease, u64)>,
 }
 
@@ -161,7 +171,7 @@ impl LeaseRecord {
 pub(crate) struct LeaseRegistry {
     thread: OnceLock<HeartbeatThread>,
     /// The process lease that was opened last.
-    latest: Mutex<Weak<Ownership>>,
+    latest: Mutex<Weak<RenewalGuard>>,
 }
 
 impl Client {
@@ -180,16 +190,20 @@ impl Client {
         let grant = extract_response!(response, ControlResponse::Lease(grant) => grant)?;
         let heartbeat = Heartbeat::start(self, thread.lane(), &grant, sent_at, duration, watchdog);
         let record = heartbeat.record().clone();
-        let owner = Arc::new(Ownership { client: self.clone(), record, heartbeat, parent: None });
-        *self.shared.leases.latest.lock() = Arc::downgrade(&owner);
-        Ok(Lease { client: self.clone(), owner })
+        let owner = Ownership { client: self.clone(), record, heartbeat, parent: None };
+        let lease = Lease::new(owner, None);
+        *self.shared.leases.latest.lock() =
+            lease.renewal.as_ref().map(Arc::downgrade).unwrap_or_default();
+        Ok(lease)
     }
 
     /// Returns the latest lease of this client if it has not ended, and otherwise opens one.
     pub(crate) async fn get_or_open_lease(&self) -> Result<Lease> {
         let latest = self.shared.leases.latest.lock().upgrade();
-        match latest.filter(|owner| owner.record.get_status().end.is_none()) {
-            Some(owner) => Ok(Lease { client: self.clone(), owner }),
+        match latest.filter(|guard| guard.owner.record.get_status().end.is_none()) {
+            Some(guard) => {
+                Ok(Lease { client: self.clone(), owner: guard.owner.clone(), renewal: Some(guard) })
+            }
             None => self.open_lease(LeaseOptions::new(OwnerKind::Client, "reader")).await,
         }
     }
@@ -216,6 +230,17 @@ async fn request_grant<F: Future<Output = Result<ControlResponse>>>(
 }
 
 impl Lease {
+    fn new(owner: Ownership, parent: Option<Arc<RenewalGuard>>) -> Self {
+        let owner = Arc::new(owner);
+        let renewal = Some(Arc::new(RenewalGuard { owner: owner.clone(), parent }));
+        Self { client: owner.client.clone(), owner, renewal }
+    }
+
+    /// Returns a clone that does not keep the lease renewed.
+    pub(crate) fn clone_for_background(&self) -> Self {
+        Self { client: self.client.clone(), owner: self.owner.clone(), renewal: None }
+    }
+
     /// Returns the id, which `jovial lease list` shows.
     pub fn id(&self) -> LeaseId {
         self.record().id
@@ -229,7 +254,7 @@ impl Lease {
     /// Returns a clone whose calls, and whose handles' calls, have `timeout` as their deadline.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { client: self.client.with_timeout(timeout), owner: self.owner.clone() }
+        Self { client: self.client.with_timeout(timeout), ..self.clone() }
     }
 
     /// Returns what is known about the lease. Safety never depends on it: the store checks the
@@ -363,7 +388,7 @@ impl Lease {
     where
         F: Future<Output = Result<()>> + Send,
     {
-        let lease = self.clone();
+        let lease = self.clone_for_background();
         self.client.spawn_cleanup(async move {
             tokio::select! {
                 biased;
@@ -409,19 +434,26 @@ impl Ownership {
 
 impl Drop for Ownership {
     fn drop(&mut self) {
-        let was_open = self.mark_closed();
-        match &self.parent {
-            // The parent's heartbeat renews a child until it resigns, so this must not be lost.
-            Some((parent, campaign)) if was_open => parent.resign_in_background(*campaign),
-            None if was_open => {
-                let (client, lane) = (self.client.clone(), self.heartbeat.lane().clone());
-                let request = self.build_close_request();
-                self.client.spawn_cleanup(async move {
-                    let _ = lane.call(Effect::Idempotent, request, client.get_deadline()).await;
-                });
-            }
-            _ => {}
+        self.mark_closed();
+    }
+}
+
+impl Drop for RenewalGuard {
+    fn drop(&mut self) {
+        let owner = &self.owner;
+        if owner.record.get_status().end.is_some() {
+            return;
         }
+        // The parent's heartbeat renews a child until it resigns, so this must not be lost.
+        if let Some((parent, campaign)) = &owner.parent {
+            return parent.resign_in_background(*campaign);
+        }
+        owner.heartbeat.stop_renewal();
+        let (client, lane) = (owner.client.clone(), owner.heartbeat.lane().clone());
+        let request = owner.build_close_request();
+        owner.client.spawn_cleanup(async move {
+            let _ = lane.call(Effect::Idempotent, request, client.get_deadline()).await;
+        });
     }
 }
 

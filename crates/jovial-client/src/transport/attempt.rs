@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use jovial_proto::data::{DataRequest, Mutation};
 use jovial_proto::{Rejection, Request, Response};
-use jovial_types::NodeId;
+use jovial_types::{ErrorKind, NodeId};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -26,8 +26,6 @@ use crate::retry::{AttemptState, Step};
 
 /// A gateway's service is checked each time that a reply is late by this much more.
 const SERVICE_CHECK_DELAY: Duration = Duration::from_millis(500);
-/// How long an unanswered retry, which may be a long poll, keeps the calls of its groups waiting.
-const MAX_PERMIT_DURATION: Duration = Duration::from_millis(150);
 
 struct Sends<'a> {
     router: &'a Arc<Router>,
@@ -69,7 +67,13 @@ impl Router {
         };
         let result =
             tokio::time::timeout_at(call.deadline, sends.run(request, update_request)).await;
-        result.unwrap_or_else(|_| Err(sends.state.get_timeout_error(&sends.describe_wait()).into()))
+        result.unwrap_or_else(|_| {
+            let mut error = sends.state.get_timeout_error(&sends.describe_wait());
+            if error.kind == ErrorKind::Unavailable && self.is_at_connection_limit() {
+                error.kind = ErrorKind::Overloaded;
+            }
+            Err(error.into())
+        })
     }
 }
 
@@ -166,12 +170,8 @@ impl Sends<'_> {
         link: &Link,
         mut receiver: oneshot::Receiver<Reply>,
     ) -> Option<Reply> {
-        let (permit, max_wait) = (&mut self.permit, self.call.max_wait);
+        let max_wait = self.call.max_wait;
         let watch_delay = async {
-            if permit.is_some() {
-                tokio::time::sleep(MAX_PERMIT_DURATION).await;
-                *permit = None;
-            }
             tokio::time::sleep(max_wait + SERVICE_CHECK_DELAY).await;
             loop {
                 link.check_service();
@@ -227,9 +227,8 @@ impl Sends<'_> {
             self.rejecters.push(node);
             link.check_service();
         }
-        if !is_outage {
-            self.permit = None;
-        } else if self.permit.is_none() {
+        self.permit.take_if(|permit| !is_outage || permit.has_expired());
+        if is_outage && self.permit.is_none() {
             let started_at = Instant::now();
             self.permit = self.router.outages.acquire_or_wait(&self.destination.groups).await;
             if self.permit.is_none() {
@@ -237,7 +236,9 @@ impl Sends<'_> {
                 return Ok(());
             }
         }
-        self.backoff.wait_at_least(min_delay).await;
+        let retry_at = self.backoff.get_retry_time(min_delay);
+        self.permit.as_ref().inspect(|permit| permit.extend_for_retry(retry_at));
+        tokio::time::sleep_until(retry_at).await;
         Ok(())
     }
 

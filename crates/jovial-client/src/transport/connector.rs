@@ -10,6 +10,12 @@ use crate::ClientConfig;
 pub trait Connector: std::fmt::Debug + Send + Sync {
     /// Opens a stream to the node at `address`. The client runs the handshake over it.
     fn open_transport<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Transport>>;
+
+    /// Returns the addresses to pass to [`Self::open_transport`] for `address`. The first one that
+    /// completes the handshake is used.
+    fn resolve_address<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Vec<String>>> {
+        Box::pin(std::future::ready(Ok(vec![address.to_owned()])))
+    }
 }
 
 #[derive(Debug)]
@@ -18,6 +24,10 @@ pub(crate) struct TcpConnector;
 impl Connector for TcpConnector {
     fn open_transport<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Transport>> {
         Box::pin(async move { Ok(jovial_net::open_socket(address).await?.into()) })
+    }
+
+    fn resolve_address<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Result<Vec<String>>> {
+        Box::pin(jovial_net::list_socket_addresses(address))
     }
 }
 
@@ -28,7 +38,10 @@ impl ClientConfig {
         address: &str,
         hello: &Hello,
     ) -> Result<(Connection, Welcome)> {
-        let transport = self.connector.open_transport(address);
-        jovial_net::connect_over(transport, address, &self.security, hello).await
+        let connect = |resolved_address: String| async move {
+            let transport = self.connector.open_transport(&resolved_address);
+            jovial_net::connect_over(transport, address, &self.security, hello).await
+        };
+        jovial_net::connect_to_any(self.connector.resolve_address(address).await?, connect).await
     }
 }

@@ -8,6 +8,7 @@ use jovial_types::NodeId;
 use tokio::time::Instant;
 
 use super::link::{Fault, LinkStatus};
+use super::router::MAX_HINT_AGE;
 use super::selection::{self, Candidate, HANDSHAKE_STAGGER, Phase, Plan};
 use super::{Dialer, Link, Router};
 use crate::backoff::{Backoff, add_jitter};
@@ -50,6 +51,7 @@ pub(super) struct GatewaySelector {
     /// When the latest outage ended. It was probably the cause of all earlier failures.
     recovered_at: Option<Instant>,
     next_retry_at: Instant,
+    next_refresh_at: Instant,
     next_exploration_at: Instant,
     exploration_interval: Duration,
 }
@@ -65,6 +67,7 @@ impl GatewaySelector {
             outage: None,
             recovered_at: None,
             next_retry_at: now,
+            next_refresh_at: now + add_jitter(MAX_HINT_AGE),
             next_exploration_at: now + add_jitter(MIN_EXPLORATION_INTERVAL),
             exploration_interval: MIN_EXPLORATION_INTERVAL,
         }
@@ -123,6 +126,8 @@ impl GatewaySelector {
                 && has_proven_standby(&peer.status, &gateways)
         };
         let abandoned: Vec<_> = peers.iter().filter(is_abandoned).map(|peer| peer.node).collect();
+        let is_closed = |gateway: &Gateway| !gateway.link.is_connected();
+        let has_lost_gateway = router.list_gateways().iter().any(is_closed);
         router.publish_gateways(gateways, &abandoned);
         plan.dials.iter().for_each(|index| peers[*index].link.connect());
         let retry_at = self.retry_failed_nodes(now, &plan, &peers);
@@ -130,12 +135,17 @@ impl GatewaySelector {
             .exploration
             .filter(|_| self.is_measuring)
             .map(|index| self.explore_node(now, &peers[index]));
-        if !plan.retries.is_empty() && !has_healthy_peer {
-            // The nodes may have other addresses now.
+        if has_lost_gateway || !plan.retries.is_empty() && !has_healthy_peer {
+            // The nodes may have been replaced, or have other addresses now.
             router.schedule_refresh();
         }
+        // A client that makes no call must learn of new nodes too, while it still reaches an old one.
+        if now >= self.next_refresh_at {
+            self.next_refresh_at = now + add_jitter(MAX_HINT_AGE);
+            router.refresh_old_hints();
+        }
         let check_at = (!is_settled).then(|| now + HANDSHAKE_STAGGER);
-        [retry_at, exploration_at, check_at].into_iter().flatten().min()
+        [retry_at, exploration_at, check_at, Some(self.next_refresh_at)].into_iter().flatten().min()
     }
 
     fn list_candidates<'a>(&self, topology: &'a Topology, peers: &[Peer]) -> Vec<Candidate<'a>> {

@@ -625,7 +625,7 @@ impl Shared {
     /// Waits for a check that succeeds, and returns the least time until the next.
     async fn repeat_service_check(&self) -> Duration {
         let request = match self.dialer.purpose {
-            Purpose::Heartbeat => {
+            Purpose::Heartbeat | Purpose::Renewal => {
                 Request::Control(ControlRequest::Authority(AuthorityRequest::WatchMembership {
                     filter: MembershipFilter::default(),
                     version: 0,

@@ -32,8 +32,8 @@ use crate::backoff::add_jitter;
 /// With the direct link, a client has six connections.
 const GATEWAY_COUNT: usize = 3;
 const HEARTBEAT_GATEWAY_COUNT: usize = 2;
-/// The leader hints are refreshed once they are this old, while calls use them.
-const MAX_HINT_AGE: Duration = Duration::from_secs(4);
+/// The topology and its leader hints are refreshed once they are this old.
+pub(super) const MAX_HINT_AGE: Duration = Duration::from_secs(4);
 /// The direct link may change its node once it has been unused for this long.
 const DIRECT_LINK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Background refreshes of the topology are at least this far apart.
@@ -268,6 +268,24 @@ impl Router {
         }
     }
 
+    /// Returns whether no gateway is healthy, and a node refuses connections for their number.
+    pub(super) fn is_at_connection_limit(&self) -> bool {
+        let state = self.state.lock();
+        let mut failures = state.nodes.values().filter_map(|link| link.get_failure());
+        !state.gateways.iter().any(|gateway| gateway.link.get_status().is_healthy())
+            && failures.any(|error| error.kind == ErrorKind::Overloaded)
+    }
+
+    pub async fn wait_until_at_connection_limit(&self) {
+        loop {
+            let changed = self.wait_for_change();
+            if self.is_at_connection_limit() {
+                return;
+            }
+            changed.await;
+        }
+    }
+
     /// Says why no gateway is available.
     pub(super) fn describe_outage(&self) -> String {
         let failures = self.list_nodes().1.into_iter().filter_map(|(_, link)| link.get_failure());
@@ -306,7 +324,8 @@ impl Router {
 
     /// Asks one node after another, gateways first, and gives each `timeout`. A new client asks
     /// several seeds at once, so that the nearest answers. The error is
-    /// `Unavailable` unless every node refuses this client for a permanent reason.
+    /// `Unavailable`, unless a node is at its connection limit or every node refuses this client for
+    /// a permanent reason.
     pub async fn refresh_topology(&self, timeout: Duration) -> Result<()> {
         let mut links: Vec<_> = self.state.lock().links.values().cloned().collect();
         crate::random::with_generator(|generator| links.shuffle(generator));
@@ -341,13 +360,14 @@ impl Router {
                 Err(error) => error,
             });
         }
-        let is_transient = errors.iter().any(crate::backoff::is_transient);
-        let kind = errors
-            .first()
-            .filter(|_| !is_transient)
-            .map_or(ErrorKind::Unavailable, |error| error.kind);
-        let causes: Vec<_> = errors.into_iter().map(|error| error.message).collect();
-        Err(Error::new(kind, causes.join("; ")))
+        let causes: Vec<_> = errors.iter().map(|error| error.message.as_str()).collect();
+        let (message, is_transient) =
+            (causes.join("; "), errors.iter().any(crate::backoff::is_transient));
+        let overload = errors.iter().find(|error| error.kind == ErrorKind::Overloaded);
+        Err(match overload.or(errors.first().filter(|_| !is_transient)) {
+            Some(error) => Error { message, ..*error },
+            None => Error::new(ErrorKind::Unavailable, message),
+        })
     }
 
     /// Returns the topology of the cluster that the seeds mean. It is `topology`, which `seed` has

@@ -113,9 +113,9 @@ impl ControlRequests {
         let get_placed =
             || topology.get_group(group).map(|it| it.leader_hint.unwrap_or(it.preferred_leader));
         let leader = host.get_leader(group).or(self.routes[&group].hint).or_else(get_placed);
-        // A node that is leaving redirects its clients, which must learn of the others in time.
+        // A node that is being removed redirects its clients, which must learn of the others in time.
         let is_leaving =
-            topology.get_node(self.node).is_some_and(|it| it.state != NodeState::Active);
+            topology.get_node(self.node).is_some_and(|it| it.state == NodeState::Removing);
         leader.filter(|leader| *leader != self.node && !is_leaving)
     }
 

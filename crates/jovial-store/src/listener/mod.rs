@@ -99,9 +99,10 @@ async fn complete_handshake(
     let client_runtime = runtimes.clients[thread_index % runtimes.clients.len()].clone();
     let runtime = match purpose {
         Purpose::Client | Purpose::Relay { is_heartbeat: false } => &client_runtime,
-        Purpose::Heartbeat | Purpose::Relay { .. } | Purpose::ControlPeer { .. } => {
-            &runtimes.control
-        }
+        Purpose::Heartbeat
+        | Purpose::Renewal
+        | Purpose::Relay { .. }
+        | Purpose::ControlPeer { .. } => &runtimes.control,
         Purpose::DataPeer { .. } => &runtimes.data,
         Purpose::Snapshot { .. } | Purpose::NodeAddresses => &runtimes.main,
     };
@@ -127,12 +128,11 @@ async fn complete_handshake(
             let accept = |channel| accept_channel(&listener, channel, thread_index);
             listener.relay_links.serve_link(&node, connection, is_heartbeat, accept).await;
         }
-        (Purpose::Client | Purpose::Heartbeat, _) => {
+        (Purpose::Client | Purpose::Heartbeat | Purpose::Renewal, _) => {
             let id = ConnectionId(listener.last_connection_id.fetch_add(1, Ordering::Relaxed) + 1);
-            let is_heartbeat = purpose == Purpose::Heartbeat;
             let relayed_count = u64::from(connection.is_relayed());
             listener.node.relayed_connection_count.fetch_add(relayed_count, Ordering::Relaxed);
-            client::serve_client(node, connection, id, principal, is_heartbeat).await;
+            client::serve_client(node, connection, id, principal, purpose).await;
             listener.node.relayed_connection_count.fetch_sub(relayed_count, Ordering::Relaxed);
         }
         (_, None) => {}
@@ -153,7 +153,9 @@ fn send_node_addresses(connection: Connection, member: &Member) {
 fn authorize_purpose(incoming: &Incoming, is_relayed: bool) -> Result<()> {
     let role = &incoming.principal.role;
     let (is_allowed, action) = match incoming.hello.purpose {
-        Purpose::Client | Purpose::Heartbeat => (*role != Role::Relay, "act as a client"),
+        Purpose::Client | Purpose::Heartbeat | Purpose::Renewal => {
+            (*role != Role::Relay, "act as a client")
+        }
         _ if is_relayed => (false, "open anything but a client connection through a relay"),
         Purpose::Relay { .. } | Purpose::NodeAddresses => {
             (matches!(role, Role::Relay | Role::Local), "act as a relay")
@@ -170,14 +172,15 @@ fn authorize_purpose(incoming: &Incoming, is_relayed: bool) -> Result<()> {
 
 /// Connections between nodes are not counted, so that clients cannot cut a node off.
 fn acquire_connection_share(node: &Node, incoming: &Incoming) -> Result<Option<PoolShare>> {
-    if !matches!(
-        incoming.hello.purpose,
-        Purpose::Client | Purpose::Heartbeat | Purpose::Relay { .. }
-    ) {
-        return Ok(None);
-    }
-    let connections = &node.client_limits.connections;
-    connections.acquire(&incoming.principal, 1, "client connections").map(Some)
+    let limits = &node.client_limits;
+    let (pool, unit) = match incoming.hello.purpose {
+        Purpose::Client | Purpose::Heartbeat | Purpose::Relay { .. } => {
+            (&limits.connections, "client connections")
+        }
+        Purpose::Renewal => (&limits.renewal_connections, "connections for renewals"),
+        _ => return Ok(None),
+    };
+    pool.acquire(&incoming.principal, 1, unit).map(Some)
 }
 
 fn check_hello(node: &Node, incoming: &Incoming, own: Welcome) -> Result<()> {
@@ -189,7 +192,7 @@ fn check_hello(node: &Node, incoming: &Incoming, own: Welcome) -> Result<()> {
         )));
     }
     match (incoming.hello.purpose, own.node) {
-        (Purpose::Client | Purpose::Heartbeat, _) => {
+        (Purpose::Client | Purpose::Heartbeat | Purpose::Renewal, _) => {
             // A blank node may yet join another cluster than the client's.
             if incoming.hello.cluster_id.is_none() || own.cluster_id.is_some() {
                 return Ok(());

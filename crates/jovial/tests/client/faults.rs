@@ -92,3 +92,43 @@ async fn reconnect_to_restarted_node_without_call() {
     };
     wait_until("a new connection", is_connected).await;
 }
+
+#[tokio::test]
+async fn give_up_dropped_leadership_and_lease_while_their_holds_cannot_be_released() {
+    let mut cluster = TestCluster::start(5);
+    let client = Client::connect(build_config(&cluster)).await.unwrap();
+    let specs = Vec::from_iter((0..32).map(|index| CollectionSpec::table(format!("t{index}/t"))));
+    let tables = client.create_collections(&specs).await.unwrap();
+    let mut options = LeaseOptions::new(OwnerKind::Controller, "first");
+    options.duration = Duration::from_secs(3);
+    let lease = client.open_lease(options).await.unwrap();
+    let leadership = within_timeout(lease.open_election("role").campaign()).await.unwrap();
+    let epoch_hold = leadership.hold_timestamp(&tables, ReadTime::Latest).await.unwrap();
+    let process_hold = lease.hold_timestamp(&tables, ReadTime::Latest).await.unwrap();
+
+    // Two nodes that are a majority of a partition, and not of the authority.
+    let topology = client.get_topology().await.unwrap();
+    let authority = &topology.get_group(GroupId::AUTHORITY).unwrap().replicas;
+    let victims = tables.iter().find_map(|table| {
+        let mut replicas = topology.get_group(table.partition()).unwrap().replicas.clone();
+        replicas.sort_by_key(|node| authority.contains(node));
+        let lost_count = replicas[..2].iter().filter(|node| authority.contains(node)).count();
+        (2 * lost_count < authority.len()).then(|| replicas[..2].to_vec())
+    });
+    for node in victims.unwrap() {
+        let address = &topology.get_node(node).unwrap().address;
+        let index = cluster.addresses().iter().position(|it| it == address).unwrap();
+        cluster.nodes[index].kill();
+    }
+
+    let mut watch = client.watch_membership(None);
+    drop((epoch_hold, leadership));
+    within_timeout(async { while !watch.next_membership().await.unwrap().leaders.is_empty() {} })
+        .await;
+    let id = lease.id();
+    drop((process_hold, lease));
+    let has_lease = |members: &[jovial_client::Member]| members.iter().any(|it| it.lease == id);
+    let mut watch = client.watch_membership(None);
+    within_timeout(async { while has_lease(&watch.next_membership().await.unwrap().members) {} })
+        .await;
+}

@@ -147,3 +147,17 @@ async fn list_more_leases_and_roles_than_one_page() {
     assert!(ids.len() == count + leases.len() && ids.is_sorted_by(|left, right| left < right));
     assert_eq!(fixture.client.list_leases(&ids).await.unwrap().len(), ids.len());
 }
+
+#[tokio::test]
+async fn keep_lease_with_watchdog_during_campaign_and_hand_over() {
+    let fixture = Fixture::start().await;
+    let first = within_timeout(fixture.lease.open_election("role").campaign()).await.unwrap();
+    let mut options = LeaseOptions::new(OwnerKind::Controller, "standby");
+    (options.duration, options.watchdog) = (2 * SHORT_DURATION, Some(SHORT_DURATION / 2));
+    let lease = fixture.client.open_lease(options).await.unwrap();
+    // The first epoch lasts longer than the standby's lease and its watchdog together.
+    drop(first);
+    let leadership = within_timeout(lease.open_election("role").campaign()).await.unwrap();
+    within_timeout(leadership.hand_over()).await.unwrap();
+    within_timeout(lease.open_election("role").campaign()).await.unwrap();
+}

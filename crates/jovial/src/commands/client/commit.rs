@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::fs::File;
+use std::future::ready;
 use std::path::PathBuf;
 use std::pin::pin;
 
@@ -13,6 +14,7 @@ use jovial_client::{
 };
 use jovial_services::CancellationToken;
 use serde_json::json;
+use tokio::sync::{Semaphore, mpsc};
 
 use super::LeaseArguments;
 use super::input::{Piece, Pieces, spawn_parser};
@@ -87,7 +89,10 @@ async fn commit_input(
     stop: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     let has_failed = CancellationToken::new();
+    // A line has a permit until it is printed, so a slow reader delays only lines that have not begun.
+    let permits = Semaphore::new(concurrency);
     let transactions = futures::stream::unfold(pieces, async |mut pieces| {
+        permits.acquire().await.ok()?.forget();
         Some((read_line(lease, &mut pieces).await.transpose()?, pieces))
     });
     let commits = transactions
@@ -104,21 +109,40 @@ async fn commit_input(
             let timestamp = line.commit(lease).await.inspect_err(|_| has_failed.cancel());
             anyhow::Ok((line_number, timestamp.with_context(|| format!("line {line_number}"))?))
         });
-    let (mut outcomes, mut first_error) = (pin!(commits.buffered(concurrency)), None);
-    while let Some(outcome) = outcomes.next().await {
-        let result = outcome.and_then(|(line_number, timestamp)| {
-            let printed = match first_error {
-                None => output.print(
+    let (sender, outcomes) = mpsc::unbounded_channel();
+    let run_commits = commits.buffered(concurrency).for_each(move |outcome| {
+        let _ = sender.send(outcome);
+        ready(())
+    });
+    tokio::join!(run_commits, report_outcomes(outcomes, output, &permits, &has_failed)).1
+}
+
+/// Prints each line number's timestamp, and then adds a permit. Returns the worst failure.
+async fn report_outcomes(
+    mut outcomes: mpsc::UnboundedReceiver<anyhow::Result<(u64, Timestamp)>>,
+    output: Output,
+    permits: &Semaphore,
+    has_failed: &CancellationToken,
+) -> anyhow::Result<()> {
+    let mut first_error = None;
+    while let Some(outcome) = outcomes.recv().await {
+        let follows_error = first_error.is_some();
+        let print = move || {
+            let (line_number, timestamp) = outcome?;
+            let printed = match follows_error {
+                false => output.print(
                     &json!({"timestamp": timestamp}),
                     format_args!("committed at {timestamp}"),
                 ),
-                Some(_) => output.print(
+                true => output.print(
                     &json!({"line": line_number, "timestamp": timestamp}),
                     format_args!("committed line {line_number} at {timestamp}"),
                 ),
             };
             printed.with_context(|| format!("line {line_number} committed at {timestamp}"))
-        });
+        };
+        let result = tokio::task::spawn_blocking(print).await?;
+        permits.add_permits(1);
         let Err(error) = result else { continue };
         has_failed.cancel();
         // The output lists what committed, so only an unknown outcome is worse than the first error.

@@ -84,7 +84,7 @@ pub(super) fn run_with_client(
     options: &GlobalOptions,
     command: impl AsyncFnOnce(&Client) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    crate::runtime::block_on(async {
+    crate::runtime::block_on_with_worker(async {
         let client = Client::connect(options.client_config()?).await?;
         let result = command(&client).await;
         client.with_timeout(CLEANUP_TIMEOUT).finish_cleanup().await;

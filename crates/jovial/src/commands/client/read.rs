@@ -274,7 +274,7 @@ pub struct FrontiersArguments {
     names: Vec<String>,
     /// The least time between two lines for one collection
     #[arg(long, default_value = "100ms", value_name = "DURATION")]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = crate::options::parse_timeout)]
     interval: Duration,
 }
 
