@@ -76,6 +76,44 @@ impl Cursor {
         Update { timestamp: self.timestamp.unwrap_or(update.timestamp), ..update }
     }
 
+    /// Returns the size of the block that the cursor keeps in memory.
+    pub fn get_block_bytes(&self) -> usize {
+        match &self.input {
+            Input::Segment { .. } => 0,
+            Input::Blocks { block, .. } => block.len(),
+        }
+    }
+
+    /// In time order, returns a cursor on a copy of the next whole timestamps that fit in
+    /// `max_bytes`, if any does, and the first timestamp that was left out, if any was.
+    pub fn copy_prefix(mut self, max_bytes: usize) -> Result<(Option<Self>, Option<Timestamp>)> {
+        let (mut prefix, mut whole_bytes, mut timestamp) = (Vec::new(), 0, Timestamp::MIN);
+        let omitted_timestamp = loop {
+            let update = self.update();
+            if std::mem::replace(&mut timestamp, update.timestamp) != timestamp {
+                whole_bytes = prefix.len();
+            }
+            let may_fit = prefix.len() + update.byte_count() <= max_bytes;
+            if may_fit {
+                update.encode(&mut prefix);
+            }
+            if !may_fit || prefix.len() > max_bytes {
+                prefix.truncate(whole_bytes);
+                break Some(timestamp);
+            }
+            if !self.advance()? {
+                break None;
+            }
+        };
+        let Input::Blocks { mut reader, .. } = self.input else {
+            unreachable!("a cursor on a segment keeps no block")
+        };
+        reader.skip_to_end();
+        let block = Bytes::from(prefix.into_boxed_slice());
+        let cursor = Self::open_blocks(block, reader, TimeBounds::ALL, Order::Time, None)?;
+        Ok((cursor, omitted_timestamp))
+    }
+
     #[cold]
     pub fn describe_corruption(&self, reason: &str) -> StorageError {
         match &self.input {

@@ -21,6 +21,7 @@ struct Input {
     target_index: u32,
     /// The input ends at the first key that is not below this one.
     end_key: Option<Bytes>,
+    source_index: usize,
 }
 
 impl Input {
@@ -71,6 +72,10 @@ pub(crate) struct Merge {
     pub has_more_of_row: bool,
     /// The size of the input updates consumed so far.
     pub scanned_bytes: usize,
+    /// An input that passes the current timestamp with a larger block moves to `evicted`.
+    pub max_idle_block_bytes: usize,
+    /// Each with its source index. The caller must add their updates again before they are due.
+    pub evicted: Vec<(usize, Cursor)>,
 }
 
 impl Merge {
@@ -86,6 +91,8 @@ impl Merge {
             target_index: 0,
             has_more_of_row: false,
             scanned_bytes: 0,
+            max_idle_block_bytes: usize::MAX,
+            evicted: Vec::new(),
         }
     }
 
@@ -100,9 +107,20 @@ impl Merge {
 
     /// Adds an input, whose updates must all be above the current one.
     pub fn add_input(&mut self, cursor: Option<Cursor>, target_index: u32, end_key: Option<Bytes>) {
+        self.add_indexed_input(cursor, target_index, end_key, 0);
+    }
+
+    /// Like `add_input`, with the `source_index` that the input has in `evicted`.
+    pub fn add_indexed_input(
+        &mut self,
+        cursor: Option<Cursor>,
+        target_index: u32,
+        end_key: Option<Bytes>,
+        source_index: usize,
+    ) {
         let input = cursor.map(|cursor| {
             let abbreviation = self.order.abbreviate(&cursor.update());
-            Input { abbreviation, cursor, order: self.order, target_index, end_key }
+            Input { abbreviation, cursor, order: self.order, target_index, end_key, source_index }
         });
         self.inputs.extend(input.filter(Input::is_before_end).map(Box::new).map(Reverse));
     }
@@ -110,6 +128,11 @@ impl Merge {
     /// Returns the timestamp of the next update, or `None` at the end.
     pub fn peek_timestamp(&self) -> Option<Timestamp> {
         self.inputs.peek().map(|input| input.0.cursor.update().timestamp)
+    }
+
+    /// Returns the timestamp and the target index of the next update, or `None` at the end.
+    pub fn peek_position(&self) -> Option<(Timestamp, u32)> {
+        self.inputs.peek().map(|input| (input.0.cursor.update().timestamp, input.0.target_index))
     }
 
     /// Returns the current row and timestamp. Its `diff` is 0, since `sum` may not fit.
@@ -161,10 +184,15 @@ impl Merge {
         self.sum += i128::from(update.diff);
         self.scanned_bytes += update.byte_count();
         let result = first.0.cursor.advance();
-        if matches!(result, Ok(true)) && first.0.is_before_end() {
-            first.0.abbreviation = self.order.abbreviate(&first.0.cursor.update());
-        } else {
+        if !matches!(result, Ok(true)) || !first.0.is_before_end() {
             PeekMut::pop(first);
+        } else if first.0.cursor.get_block_bytes() > self.max_idle_block_bytes
+            && first.0.cursor.update().timestamp > self.timestamp
+        {
+            let Input { source_index, cursor, .. } = *PeekMut::pop(first).0;
+            self.evicted.push((source_index, cursor));
+        } else {
+            first.0.abbreviation = self.order.abbreviate(&first.0.cursor.update());
         }
         result.map(drop)
     }

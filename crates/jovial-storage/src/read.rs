@@ -1,5 +1,7 @@
 //! Paged reads of a collection's contents, or of its updates.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -19,8 +21,10 @@ use crate::version::Version;
 
 /// The most memtable bytes that a cheap read sorts.
 const CHEAP_READ_BYTES: usize = 16 << 10;
-/// The scanned bytes that opening a source counts as.
+/// The scanned bytes that opening a source counts as, unless the next page must open it again.
 const SEEK_COST_BYTES: usize = 2 << 10;
+/// The blocks that a read of updates keeps for later timestamps, as a multiple of `page_scan_bytes`.
+const IDLE_BLOCK_FACTOR: usize = 4;
 /// The most bytes of the equal rows that one count beyond 64 bits is returned as. They share a page.
 const MAX_SPLIT_ROW_BYTES: usize = 3 << 20;
 
@@ -194,7 +198,7 @@ fn read_contents(data: PinnedData, query: &Query, page: &mut PageBuilder<'_>) ->
         });
         let start = clamp_start(start, target);
         let mut merge = Merge::new(Order::Key);
-        page.scanned_bytes += sources.len() * SEEK_COST_BYTES;
+        let source_count = sources.len();
         for source in narrow_sources(sources, query, target, Order::Key) {
             let view = if source.bounds().max <= timestamp { View::Net } else { View::Key };
             let cursor = source.open_cursor(view, Some(start))?;
@@ -212,46 +216,75 @@ fn read_contents(data: PinnedData, query: &Query, page: &mut PageBuilder<'_>) ->
                 return Ok(());
             }
         }
+        page.scanned_bytes += source_count * SEEK_COST_BYTES;
     }
     Ok(())
 }
 
+/// Opens a source only when the merge reaches its target at its next timestamp. A source that waits
+/// for a later timestamp keeps at most its share of the memory, and is opened again for the rest.
 fn read_updates(data: PinnedData, query: &Query, page: &mut PageBuilder<'_>) -> Result<()> {
-    let successor_value = get_successor_value(query);
-    let mut unopened = Vec::new();
-    for PinnedTarget { target_index, sources, .. } in data.targets {
-        let sources =
-            narrow_sources(sources, query, &query.targets[target_index as usize], Order::Time);
-        unopened.extend(sources.into_iter().map(|source| (target_index, source)));
+    let (successor_value, window) = (get_successor_value(query), data.window);
+    let find_start = |index| find_resume_position(query, window, index, &successor_value);
+    let mut sources = Vec::new();
+    for PinnedTarget { target_index, sources: pinned, .. } in data.targets {
+        let narrowed =
+            narrow_sources(pinned, query, &query.targets[target_index as usize], Order::Time);
+        sources.extend(narrowed.into_iter().map(|source| (target_index, source)));
     }
-    unopened.sort_unstable_by_key(|(_, source)| std::cmp::Reverse(source.bounds().min));
+    // The lowest position that the source at `index` can have from `timestamp` on, and `index`.
+    let locate_source = |index: usize, timestamp: Timestamp| {
+        let (target_index, source) = &sources[index];
+        let timestamp = timestamp.max(find_start(*target_index).timestamp);
+        (timestamp <= source.bounds().max.min(window.max))
+            .then_some(Reverse(((timestamp, *target_index), index)))
+    };
+    let mut unopened: BinaryHeap<_> = (0..sources.len())
+        .filter_map(|index| locate_source(index, sources[index].1.bounds().min))
+        .collect();
     let mut merge = Merge::new(Order::Time);
+    merge.max_idle_block_bytes =
+        IDLE_BLOCK_FACTOR * page.tuning.page_scan_bytes / unopened.len().max(1);
     let mut has_position = false;
     loop {
-        // A source is opened only when the merge reaches its lowest timestamp.
-        while let Some((target_index, source)) = unopened.pop_if(|(_, source)| {
-            merge.peek_timestamp().is_none_or(|next| source.bounds().min <= next)
-        }) {
-            let target = &query.targets[target_index as usize];
-            let mut start =
-                find_resume_position(query, data.window, target_index, &successor_value);
-            let mut end_key = None;
-            let bounds = source.bounds();
-            if bounds.is_single() && start.timestamp <= bounds.min {
-                if start.timestamp < bounds.min {
-                    start = Update { timestamp: bounds.min, ..Update::default() };
-                }
-                (start, end_key) = (clamp_start(start, target), target.range.end.clone());
-            }
-            merge.add_input(source.open_cursor(View::Time, Some(start))?, target_index, end_key);
-            page.scanned_bytes += SEEK_COST_BYTES;
+        while let Some((index, cursor)) = merge.evicted.pop() {
+            let (prefix, omitted_timestamp) = cursor.copy_prefix(merge.max_idle_block_bytes)?;
+            merge.add_indexed_input(prefix, sources[index].0, None, index);
+            unopened.extend(omitted_timestamp.and_then(|it| locate_source(index, it)));
         }
-        if merge.peek_timestamp().is_none_or(|next| next > data.window.max) {
+        let next = merge.peek_position().filter(|(timestamp, _)| *timestamp <= window.max);
+        if next.is_none() && unopened.is_empty() {
             return Ok(());
         }
         if has_position && page.is_full() {
             page.set_cursor(merge.target_index, &merge.update());
             return Ok(());
+        }
+        if let Some(&Reverse((position @ (timestamp, target_index), index))) = unopened.peek()
+            && next.is_none_or(|next| position <= next)
+        {
+            unopened.pop();
+            let (source, target) = (&sources[index].1, &query.targets[target_index as usize]);
+            let (mut start, mut end_key) = (find_start(target_index), None);
+            if start.timestamp < timestamp {
+                start = Update { timestamp, ..Update::default() };
+            }
+            if source.bounds().is_single() {
+                (start, end_key) = (clamp_start(start, target), target.range.end.clone());
+            }
+            match source.open_cursor(View::Time, Some(start))? {
+                Some(cursor)
+                    if cursor.get_block_bytes() > merge.max_idle_block_bytes
+                        && cursor.update().timestamp > timestamp =>
+                {
+                    merge.evicted.push((index, cursor));
+                }
+                cursor => merge.add_indexed_input(cursor, target_index, end_key, index),
+            }
+            if has_position && timestamp == source.bounds().min {
+                page.scanned_bytes += SEEK_COST_BYTES;
+            }
+            continue;
         }
         has_position = merge.advance()?;
         page.scanned_bytes += std::mem::take(&mut merge.scanned_bytes);

@@ -10,6 +10,8 @@ pub mod fuzzing;
 mod harness;
 mod model;
 #[cfg(test)]
+mod pages;
+#[cfg(test)]
 mod random_commands;
 mod simulated_disk;
 #[cfg(test)]

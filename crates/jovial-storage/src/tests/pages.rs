@@ -1,0 +1,99 @@
+//! What one page returns and loads when a read has many sources.
+
+use jovial_core::storage::{StageId, StorageCommand};
+use jovial_proto::read::{Query, ReadTarget};
+use jovial_types::{CollectionId, LeaseId, Row, Timestamp};
+
+use super::harness::{GROUP, TABLE, TestEngine, get_default_tuning, list_page_rows, query_table};
+use super::simulated_disk::SimulatedDisk;
+use crate::options::Tuning;
+
+const SOURCE_COUNT: u64 = 2500;
+
+fn write_row(node: &TestEngine, table_index: u64, timestamp: u64, value: &[u8]) {
+    let rows = [Row { key: &timestamp.to_be_bytes(), value, diff: 1 }].into_iter().collect();
+    let (collection, timestamp) = (CollectionId(table_index as u32 + 1), Timestamp(timestamp));
+    node.execute(StorageCommand::Write { collection, timestamp, rows });
+}
+
+fn query_updates(table_count: u64) -> Query {
+    let build_target = |id| ReadTarget { collection: CollectionId(id), ..ReadTarget::default() };
+    let targets = (1..=table_count as u32).map(build_target).collect();
+    Query { targets, updates_after: Some(Timestamp(0)), ..Query::default() }
+}
+
+/// Reads all `row_count` rows of `query`, and fails if they take more than a few pages.
+fn assert_few_pages(node: &TestEngine, mut query: Query, row_count: u64) {
+    let mut actual_count = 0;
+    for _ in 0..4 {
+        let read = node.engine.pin_read(GROUP, Timestamp(SOURCE_COUNT), query.clone());
+        let page = read.read_page().unwrap();
+        actual_count += list_page_rows(&page).count() as u64;
+        query.cursor = page.next;
+        if query.cursor.is_none() {
+            break;
+        }
+    }
+    assert_eq!((actual_count, query.cursor), (row_count, None));
+}
+
+#[test]
+fn fill_pages_with_updates_of_many_tables() {
+    for timestamp_count in [1, 2] {
+        let node = TestEngine::new();
+        for timestamp in 1..=timestamp_count {
+            (0..SOURCE_COUNT).for_each(|index| write_row(&node, index, timestamp, b""));
+        }
+        assert_few_pages(&node, query_updates(SOURCE_COUNT), SOURCE_COUNT * timestamp_count);
+        node.write_checkpoint(1);
+        assert_few_pages(&node, query_updates(SOURCE_COUNT), SOURCE_COUNT * timestamp_count);
+    }
+}
+
+#[test]
+fn fill_pages_with_contents_of_many_stages() {
+    let node = TestEngine::new();
+    let get_stage = |stage| StageId { lease: LeaseId(1), stage };
+    for index in 1..=SOURCE_COUNT {
+        let rows = [Row { key: &index.to_be_bytes(), value: b"", diff: 1 }].into_iter().collect();
+        node.execute(StorageCommand::Stage {
+            stage: get_stage(index),
+            timestamp: Timestamp::MIN,
+            rows,
+        });
+    }
+    node.write_checkpoint(1);
+    for index in 1..=SOURCE_COUNT {
+        let (stage, timestamp) = (get_stage(index), Some(Timestamp(index)));
+        node.execute(StorageCommand::CommitStage { stage, collection: TABLE, timestamp });
+    }
+    assert_few_pages(&node, query_table(TABLE), SOURCE_COUNT);
+}
+
+#[test]
+fn load_only_tables_that_page_of_updates_reaches() {
+    const TABLE_COUNT: u64 = 40;
+    let tuning = Tuning { cache_bytes: 1 << 20, ..get_default_tuning() };
+    let value = vec![7; tuning.page_bytes];
+    let node = TestEngine::open(SimulatedDisk::new(), tuning).unwrap();
+    (0..TABLE_COUNT).for_each(|index| write_row(&node, index, 1, &value));
+    node.write_checkpoint(1);
+    let initial_bytes = node.disk.lock().read_bytes;
+    node.engine.pin_read(GROUP, Timestamp(1), query_updates(TABLE_COUNT)).read_page().unwrap();
+    let read_bytes = node.disk.lock().read_bytes - initial_bytes;
+    assert!(read_bytes < 3 * value.len() as u64, "read_bytes={read_bytes}");
+}
+
+#[test]
+fn return_every_update_of_sources_that_exceed_their_memory() {
+    const TABLE_COUNT: u64 = 8;
+    let tuning = Tuning { page_scan_bytes: 2000, ..get_default_tuning() };
+    let node = TestEngine::open(SimulatedDisk::new(), tuning).unwrap();
+    for timestamp in 1..=400 {
+        let value_bytes = if timestamp % 37 == 0 { 3000 } else { 100 };
+        write_row(&node, timestamp * 3 % TABLE_COUNT, timestamp, &vec![7; value_bytes]);
+    }
+    node.write_checkpoint(1);
+    let rows = node.read(400, &query_updates(TABLE_COUNT)).unwrap();
+    assert!(rows.iter().map(|row| (row.0.0, row.4)).eq((1..=400).map(|timestamp| (timestamp, 1))));
+}
