@@ -6,6 +6,8 @@ metadata:
   name: jovial-session
 spec:
   selector: {app: jovial-session}
+  # A hold or a reservation is valid only on the session that granted it.
+  sessionAffinity: ClientIP
   ports:
     - {name: api, port: 7500}
 ---

@@ -45,6 +45,7 @@ spec:
       labels: {app: jovial-store}
     spec:
       automountServiceAccountToken: false
+      terminationGracePeriodSeconds: 120
       securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       affinity:
         podAntiAffinity:
@@ -59,7 +60,8 @@ spec:
             - store
             - --listen=0.0.0.0:7400
             - --http=0.0.0.0:7480
-            - --advertise=$(POD_NAME).jovial-store:7400
+            # Clients dial this name, so it must resolve in every namespace.
+            - --advertise=$(POD_NAME).jovial-store.$(POD_NAMESPACE).svc:7400
             - --join=$(JOVIAL_STORE)
             - --data-dir=/var/lib/jovial/node
             - --marker-dir=/run/jovial
@@ -70,9 +72,20 @@ spec:
             - name: POD_NAME
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
+            - name: POD_NAMESPACE
+              valueFrom:
+                fieldRef: {fieldPath: metadata.namespace}
           ports:
             - {name: store, containerPort: 7400}
             - {name: http, containerPort: 7480}
+          lifecycle:
+            # Waits, within the grace period, until every group keeps its quorum without this node.
+            preStop:
+              exec:
+                command:
+                  - sh
+                  - -c
+                  - jovial node safe-to-stop --wait --timeout=110s "$POD_NAME.jovial-store.$POD_NAMESPACE.svc:7400"
           readinessProbe:
             exec:
               command: [jovial, ready, "127.0.0.1:7400", --timeout=3s]

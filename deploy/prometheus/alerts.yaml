@@ -52,6 +52,13 @@ groups:
         annotations:
           summary: The node refuses new rows
           runbook: docs/runbook.md#jovialwritesrefused
+      - alert: JovialNodeUnfit
+        expr: jovial_unfit == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The node cannot lead, because of its disk or its address
+          runbook: docs/runbook.md#jovialnodeunfit
       - alert: JovialOverloaded
         expr: rate(jovial_overloaded_requests_total[5m]) > 10
         for: 10m
@@ -74,7 +81,10 @@ groups:
           summary: A hold has kept history for over ten minutes
           runbook: docs/runbook.md#jovialcompactionblocked
       - alert: JovialCorruption
-        expr: increase(jovial_corruptions_total[1h]) > 0
+        # Damage that is found at a start is in the first sample, so it is no increase.
+        expr: >-
+          increase(jovial_corruptions_total[1h]) > 0
+          or (jovial_corruptions_total > 0 and jovial_uptime_seconds < 3600)
         labels: {severity: critical}
         annotations:
           summary: Stored data failed a checksum
@@ -125,7 +135,7 @@ groups:
           runbook: docs/runbook.md#jovialviewfailing
       - alert: JovialSessionFailing
         expr: >-
-          sum without (call, outcome) (rate(jovial_session_calls_total{outcome=~"unavailable|indeterminate"}[5m]))
+          sum without (call, outcome) (rate(jovial_session_calls_total{outcome=~"unavailable|indeterminate|cancelled"}[5m]))
           > 0.05 * sum without (call, outcome) (rate(jovial_session_calls_total[5m]))
         for: 5m
         labels: {severity: critical}

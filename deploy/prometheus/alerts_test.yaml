@@ -74,6 +74,15 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="JovialWritesRefused",alertstate="firing"})
         eval_time: 25m
         exp_samples: [{labels: '{instance="bad"}', value: 1}]
+  - name: JovialNodeUnfit
+    interval: 1m
+    input_series:
+      - {series: 'jovial_unfit{job="jovial",instance="bad"}', values: 1x30}
+      - {series: 'jovial_unfit{job="jovial",instance="good"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="JovialNodeUnfit",alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{labels: '{instance="bad"}', value: 1}]
   - name: JovialOverloaded
     interval: 1m
     input_series:
@@ -106,6 +115,17 @@ tests:
     input_series:
       - {series: 'jovial_corruptions_total{job="jovial",instance="bad"}', values: 0x15 1x15}
       - {series: 'jovial_corruptions_total{job="jovial",instance="good"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="JovialCorruption",alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{labels: '{instance="bad"}', value: 1}]
+  - name: JovialCorruption at a start
+    interval: 1m
+    input_series:
+      - {series: 'jovial_corruptions_total{job="jovial",instance="bad"}', values: 1x30}
+      - {series: 'jovial_corruptions_total{job="jovial",instance="good"}', values: 1x30}
+      - {series: 'jovial_uptime_seconds{job="jovial",instance="bad"}', values: 5+60x30}
+      - {series: 'jovial_uptime_seconds{job="jovial",instance="good"}', values: 86400+60x30}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="JovialCorruption",alertstate="firing"})
         eval_time: 25m
@@ -175,6 +195,16 @@ tests:
       - {series: 'jovial_session_calls_total{job="jovial-services",instance="good",call="commit",outcome="ok"}', values: 0+600x30}
       - {series: 'jovial_session_calls_total{job="jovial-services",instance="bad",call="commit",outcome="unavailable"}', values: 0+100x30}
       - {series: 'jovial_session_calls_total{job="jovial-services",instance="good",call="commit",outcome="unavailable"}', values: 0+1x30}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="JovialSessionFailing",alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{labels: '{instance="bad"}', value: 1}]
+  - name: JovialSessionFailing with short deadlines
+    interval: 1m
+    input_series:
+      - {series: 'jovial_session_calls_total{job="jovial-services",instance="bad",call="commit",outcome="cancelled"}', values: 0+20x30}
+      - {series: 'jovial_session_calls_total{job="jovial-services",instance="good",call="commit",outcome="cancelled"}', values: 0+1x30}
+      - {series: 'jovial_session_calls_total{job="jovial-services",instance="good",call="commit",outcome="ok"}', values: 0+600x30}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="JovialSessionFailing",alertstate="firing"})
         eval_time: 25m

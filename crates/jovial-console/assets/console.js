@@ -1,6 +1,8 @@
 // Polls the node's reports and renders them. Values enter the page as text nodes, never as markup.
 
 const POLL_INTERVAL_MS = 1000;
+// Figures are out of date after this long without a report.
+const MAX_REPORT_AGE_MS = 5000;
 const CHART_PERIOD_MS = 120_000;
 const CHART = { width: 400, height: 150, left: 44, top: 8, bottom: 18 };
 
@@ -56,8 +58,9 @@ function renderChart(id, series) {
   axes.push(createSvgElement("text", { x: left, y: height - 3 }, "2 min ago"));
   axes.push(createSvgElement("text", { x: width, y: height - 3, "text-anchor": "end" }, "now"));
   const lines = Object.values(series).map((field, index) => {
+    const isContinued = (previous, point) => previous?.[field] != null && point.time - previous.time <= MAX_REPORT_AGE_MS;
     const getStep = (point, position) =>
-      point[field] == null ? "" : `${points[position - 1]?.[field] == null ? "M" : "L"}${getX(point.time)} ${getY(point[field])}h0`;
+      point[field] == null ? "" : `${isContinued(points[position - 1], point) ? "L" : "M"}${getX(point.time)} ${getY(point[field])}h0`;
     return createSvgElement("path", { class: `series-${index}`, d: points.map(getStep).join("") });
   });
   const legend = Object.entries(series).map(([label, field], index) => {
@@ -80,32 +83,40 @@ function computeQuantile(counts, bounds, quantile) {
   return null;
 }
 
-// Adds the rates since the previous overview, over the nodes that did not restart in between.
-function recordPoint({ samples, latency_bounds_secs: bounds }) {
+function appendPoint(values) {
+  points.push({ time: Date.now(), ...values });
+  while (points[0].time < Date.now() - CHART_PERIOD_MS) points.shift();
+  renderChart("throughput", { commits: "commits", reads: "reads", refused: "refusals" });
+  renderChart("latency", { p50: "p50", p99: "p99" });
+  renderChart("lag", { "worst partition": "lag" });
+}
+
+// Returns the rates since the previous overview, over the nodes that did not restart in between.
+function computePoint({ status, samples, latency_bounds_secs: bounds }) {
   const pairs = samples
     .map((sample) => [previousSamples.get(sample.node), sample])
     .filter(([before, after]) => before?.uptime_secs < after.uptime_secs);
   previousSamples = new Map(samples.map((sample) => [sample.node, sample]));
-  if (!pairs.length) return;
+  if (!pairs.length) return {};
   const sumOverNodes = (getValue) => pairs.reduce((sum, pair) => sum + getValue(...pair), 0);
   const computeRate = (name) =>
     sumOverNodes((before, after) => (after.counters[name] - before.counters[name]) / (after.uptime_secs - before.uptime_secs));
   const counts = pairs[0][1].latencies.commit.map((_, index) =>
     sumOverNodes((before, after) => after.latencies.commit[index] - before.latencies.commit[index]));
-  points.push({
-    time: Date.now(),
+  return {
     commits: computeRate("commits"),
     reads: computeRate("reads"),
     refusals: computeRate("overloaded_requests"),
     p50: computeQuantile(counts, bounds, 0.5),
     p99: computeQuantile(counts, bounds, 0.99),
-    lag: 1000 * Math.max(...samples.map((sample) => sample.table_lag_secs)),
-  });
-  while (points[0].time < Date.now() - CHART_PERIOD_MS) points.shift();
+    // No node may have a replica of an unavailable partition.
+    lag: status.available ? 1000 * Math.max(...samples.map((sample) => sample.table_lag_secs)) : null,
+  };
 }
 
 function renderHealth(health, summary, attention) {
   Object.assign(document.getElementById("health"), { textContent: health, className: `badge ${health}` });
+  document.querySelector("main").classList.toggle("outdated", health === "unknown");
   setContent("summary", summary);
   setContent("attention", ...attention.map((text) => createElement("li", "", text)));
 }
@@ -120,10 +131,7 @@ function renderOverview(overview) {
   });
   const summary = facts.map(([name, value]) => `${name}: ${value?.toLocaleString("en") ?? "unknown"}`).join(" · ");
   renderHealth(status.health, summary, [...status.attention, ...status.unknown.map((text) => `Unknown: ${text}`)]);
-  recordPoint(overview);
-  renderChart("throughput", { commits: "commits", reads: "reads", refused: "refusals" });
-  renderChart("latency", { p50: "p50", p99: "p99" });
-  renderChart("lag", { "worst partition": "lag" });
+  appendPoint(computePoint(overview));
   const ifAnswering = (getCell) => (node) => (previousSamples.has(node.id) ? getCell(node) : "–");
   renderTable("nodes", status.nodes, {
     Node: (node) => node.id,
@@ -155,26 +163,36 @@ function renderFrontiers({ holds, lagging }) {
     Holds: (hold) => hold.hold_count.toLocaleString("en"),
     "Oldest on": (hold) => hold.collection,
     "Behind by": (hold) => formatSeconds(hold.lag_secs),
-    "Held for": (hold) => formatSeconds(hold.age_secs),
+    "Age of the hold set": (hold) => formatSeconds(hold.age_secs),
   });
   renderTable("lagging", lagging, {
     Collection: (row) => row.collection,
-    "Behind by": (row) => (row.lag_secs == null ? "never written" : formatSeconds(row.lag_secs)),
+    "Behind by": (row) => (row.lag_secs != null ? formatSeconds(row.lag_secs) : row.upper ? `at offset ${row.upper}` : "never written"),
   });
 }
 
-async function pollReport(path, renderReport, renderError) {
+function renderOverviewError(message) {
+  renderHealth("unknown", "There is no current report, so the figures below are out of date.", [message]);
+  appendPoint({});
+}
+
+// Calls `renderError` when a request fails, and repeatedly while one is pending for `maxAgeMs`.
+async function pollReport(path, maxAgeMs, renderReport, renderError) {
+  const timer = setInterval(renderError, maxAgeMs - POLL_INTERVAL_MS, "The node has not answered yet.");
   try {
-    const response = await fetch(path, { signal: AbortSignal.timeout(30_000) });
+    const response = await fetch(path, { signal: AbortSignal.timeout(30_000) }).catch((error) => {
+      throw new Error(`The node does not answer: ${error.message}`);
+    });
     if (!response.ok) throw new Error(await response.text());
     renderReport(await response.json());
   } catch (error) {
     renderError(error.message);
   }
-  setTimeout(pollReport, POLL_INTERVAL_MS, path, renderReport, renderError);
+  clearInterval(timer);
+  setTimeout(pollReport, POLL_INTERVAL_MS, path, maxAgeMs, renderReport, renderError);
 }
 
-pollReport("api/overview", renderOverview, (message) =>
-  renderHealth("unknown", "This node does not answer, so the figures below are out of date.", [message]));
-pollReport("api/frontiers", renderFrontiers, (message) =>
+pollReport("api/overview", MAX_REPORT_AGE_MS, renderOverview, renderOverviewError);
+// This report visits every collection, so it may take longer.
+pollReport("api/frontiers", 2 * MAX_REPORT_AGE_MS, renderFrontiers, (message) =>
   ["holds", "lagging"].forEach((id) => setNote(id, `Unknown: ${message}`)));

@@ -1,8 +1,10 @@
 //! The monitoring port of a process: Prometheus metrics, probes and, on a store node, the read-only
 //! web console.
 //!
-//! It runs on a thread of its own. On a store node it is an ordinary client of the store, so it
-//! cannot delay a commit. With TLS, the probes accept every credential of the cluster, and all else
+//! It runs on a thread of its own. On a store node its reports come from an ordinary client of the
+//! store, so it cannot delay a commit.
+//!
+//! With TLS, the probes accept every credential of the cluster, and all else
 //! needs the role `operator` or `store`.
 
 mod exposition;
@@ -12,6 +14,7 @@ mod reports;
 mod server;
 mod service;
 
+use std::pin::Pin;
 use std::sync::Arc;
 
 use axum::Router;
@@ -20,24 +23,47 @@ use axum::http::{StatusCode, header};
 use axum::response::Html;
 use axum::routing::get;
 use jovial_cluster::AdminClient;
-use jovial_types::Result;
+use jovial_proto::admin::NodeStatus;
+use jovial_types::{Error, ErrorKind, Result};
 pub use prometheus_client::registry::Registry;
 
 pub use crate::probe::check_service_readiness;
 use crate::reports::Reports;
 pub use crate::service::start_service_monitoring;
 
+type StatusFuture = Pin<Box<dyn Future<Output = Result<NodeStatus>> + Send>>;
+
 struct Console {
     admin: AdminClient,
-    /// The store address of the node that serves this console.
-    node_address: String,
+    request_status: Box<dyn Fn() -> StatusFuture + Send + Sync>,
     reports: Reports,
 }
 
+impl Console {
+    /// Returns the status of the node that serves this console.
+    async fn get_node_status(&self) -> Result<NodeStatus> {
+        let timeout = self.admin.timeout;
+        tokio::time::timeout(timeout, (self.request_status)()).await.map_err(|_| {
+            Error::new(
+                ErrorKind::Unavailable,
+                format!("the node did not answer within {timeout:?}"),
+            )
+        })?
+    }
+}
+
 /// Serves a store node's port at `address`, on a new thread, until the process exits.
-pub fn start_console(address: &str, node_address: String, admin: AdminClient) -> Result<()> {
-    let (security, reports) = (admin.security.clone(), Reports::new(&admin, &node_address));
-    let console = Arc::new(Console { admin, node_address, reports });
+///
+/// `request_status` must not dial `node_address`, which may lead to another node or to none.
+pub fn start_console<F: Future<Output = Result<NodeStatus>> + Send + 'static>(
+    address: &str,
+    node_address: &str,
+    admin: AdminClient,
+    request_status: impl Fn() -> F + Send + Sync + 'static,
+) -> Result<()> {
+    let (security, reports) = (admin.security.clone(), Reports::new(&admin, node_address));
+    let request_status = Box::new(move || Box::pin(request_status()) as StatusFuture);
+    let console = Arc::new(Console { admin, request_status, reports });
     let readiness = get(get_readiness).with_state(console.clone());
     server::start_server(address, security, create_router(console), readiness)
 }
@@ -56,7 +82,7 @@ fn create_router(console: Arc<Console>) -> Router {
 }
 
 async fn get_readiness(State(console): State<Arc<Console>>) -> (StatusCode, String) {
-    let status = console.admin.get_node_status(&console.node_address).await;
+    let status = console.get_node_status().await;
     let reason = status.map_or_else(|error| Some(error.message), |status| status.unready_reason);
     server::format_readiness(reason.as_deref())
 }

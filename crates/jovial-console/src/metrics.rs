@@ -17,7 +17,7 @@ use crate::Console;
 use crate::exposition::respond_with_metrics;
 
 pub async fn get_metrics(State(console): State<Arc<Console>>) -> Response {
-    let status = match console.admin.get_node_status(&console.node_address).await {
+    let status = match console.get_node_status().await {
         Ok(status) => status,
         Err(error) => return (StatusCode::SERVICE_UNAVAILABLE, error.to_string()).into_response(),
     };
@@ -51,7 +51,7 @@ impl StatusCollector {
                 counters.overloaded_requests as f64,
             ),
             ("denied_requests", "Requests refused as denied", counters.denied_requests as f64),
-            ("corruptions", "Checksum failures in collection data", self.0.corruption_count as f64),
+            ("corruptions", "Damage found in stored files", self.0.corruption_count as f64),
         ]
     }
 
@@ -104,7 +104,7 @@ impl StatusCollector {
             ),
             (
                 "table_upper_lag_seconds",
-                "The furthest that a partition it leads has closed behind the present",
+                "The furthest that a table is behind the present, in led and leaderless partitions",
                 status.data.closed_lag.as_secs_f64(),
             ),
             (
@@ -143,8 +143,9 @@ impl Collector for StatusCollector {
         let mut family =
             encoder.encode_descriptor("latency_seconds", help, None, MetricType::Histogram)?;
         for (stage, histogram) in &self.0.latencies {
-            let bounds =
-                LatencyHistogram::iter_bounds().map(|bound| bound.as_secs_f64()).chain([f64::MAX]);
+            let bounds = LatencyHistogram::iter_bounds()
+                .map(|bound| bound.as_secs_f64())
+                .chain([f64::INFINITY]);
             let buckets: Vec<_> = bounds.zip(histogram.bucket_counts.iter().copied()).collect();
             let (sum, count) = (histogram.sum.as_secs_f64(), histogram.bucket_counts.iter().sum());
             family

@@ -10,7 +10,7 @@ use jovial_client::diagnosis::LeaseReport;
 use jovial_client::{Client, ClientConfig};
 use jovial_cluster::AdminClient;
 use jovial_proto::admin::LatencyHistogram;
-use jovial_types::Result;
+use jovial_types::{Error, ErrorKind, Result, Timestamp};
 use serde_json::{Value, json};
 use tokio::sync::{Mutex, OnceCell};
 
@@ -20,6 +20,8 @@ const OVERVIEW_PERIOD: Duration = Duration::from_millis(900);
 /// Longer, because this report visits every collection and every hold.
 const FRONTIER_PERIOD: Duration = Duration::from_secs(10);
 const MAX_LISTED_ROWS: usize = 10;
+/// The start of the year 2000. A lower upper is 0 or an offset, which has no distance to the present.
+const MIN_CLOCK_UPPER: Timestamp = Timestamp(946_684_800_000_000);
 
 type Cache = Mutex<Option<(Instant, Result<String>)>>;
 
@@ -43,8 +45,21 @@ impl Reports {
         }
     }
 
+    /// Connects only to the node's own cluster, wherever its advertised address leads.
+    async fn connect(&self, console: &Console) -> Result<Client> {
+        let status = console.get_node_status().await?;
+        if status.cluster_id.is_none() {
+            let reason = status.unready_reason.unwrap_or_default();
+            return Err(Error::new(ErrorKind::Unavailable, reason));
+        }
+        let mut config = self.config.clone();
+        config.cluster_id = status.cluster_id;
+        Client::connect(config).await
+    }
+
     async fn respond(
         &self,
+        console: &Console,
         cache: &Cache,
         period: Duration,
         build: impl AsyncFnOnce(Client) -> Result<Value>,
@@ -53,11 +68,7 @@ impl Reports {
         let report = match cached.take().filter(|(built_at, _)| built_at.elapsed() < period) {
             Some(report) => report,
             None => {
-                let report = match self
-                    .client
-                    .get_or_try_init(|| Client::connect(self.config.clone()))
-                    .await
-                {
+                let report = match self.client.get_or_try_init(|| self.connect(console)).await {
                     Ok(client) => build(client.clone()).await.map(|report| report.to_string()),
                     Err(error) => Err(error),
                 };
@@ -74,11 +85,17 @@ impl Reports {
 }
 
 pub async fn get_overview(State(console): State<Arc<Console>>) -> Response {
-    console.reports.respond(&console.reports.overview, OVERVIEW_PERIOD, build_overview).await
+    console
+        .reports
+        .respond(&console, &console.reports.overview, OVERVIEW_PERIOD, build_overview)
+        .await
 }
 
 pub async fn get_frontiers(State(console): State<Arc<Console>>) -> Response {
-    console.reports.respond(&console.reports.frontiers, FRONTIER_PERIOD, build_frontiers).await
+    console
+        .reports
+        .respond(&console, &console.reports.frontiers, FRONTIER_PERIOD, build_frontiers)
+        .await
 }
 
 async fn build_overview(client: Client) -> Result<Value> {
@@ -117,9 +134,10 @@ async fn build_frontiers(client: Client) -> Result<Value> {
     let descriptions = client.describe_collections(&collections).await?;
     let mut uppers: Vec<_> =
         descriptions.iter().map(|description| description.upper).zip(&collections).collect();
-    uppers.sort_by_key(|(upper, _)| *upper);
+    uppers.sort_by_key(|(upper, _)| (*upper < MIN_CLOCK_UPPER, *upper));
     let lagging = uppers.iter().take(MAX_LISTED_ROWS).map(|(upper, collection)| {
-        let lag_secs = (upper.0 > 0).then(|| present.duration_since(*upper).as_secs_f64());
+        let lag_secs =
+            (*upper >= MIN_CLOCK_UPPER).then(|| present.duration_since(*upper).as_secs_f64());
         json!({"collection": collection.to_string(), "upper": upper, "lag_secs": lag_secs})
     });
     let mut holds = client.report_holds(&[]).await?;

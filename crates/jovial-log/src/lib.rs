@@ -117,6 +117,7 @@ pub struct Log {
     sealed_limit: usize,
     record: RecordBuilder,
     has_failed: bool,
+    corruption_count: u64,
     pool: SegmentPool,
     _lock: File,
 }
@@ -175,6 +176,7 @@ impl Log {
             sealed_limit: 0,
             record: RecordBuilder::default(),
             has_failed: false,
+            corruption_count: recovered.is_corrupt.into(),
             pool,
             _lock: lock,
         };
@@ -222,6 +224,11 @@ impl Log {
         Ok(())
     }
 
+    /// Returns how often opening and scrubbing have found damage.
+    pub fn corruption_count(&self) -> u64 {
+        self.corruption_count
+    }
+
     /// Marks a segment that the scrubber found damaged, and gives the scrubber its next one.
     fn advance_scrub(&mut self) {
         if let Some(first_sequence) = self.scrubber.take_damaged_segment()
@@ -230,6 +237,7 @@ impl Log {
         {
             let path = segment.file.path.display();
             tracing::error!(%path, "a log segment is corrupt, and will be rewritten from memory");
+            self.corruption_count += u64::from(!segment.file.is_damaged);
             segment.file.is_damaged = true;
         }
         let sealed = self.sealed.iter().map(|segment| segment.to_scrub_target(true));

@@ -35,6 +35,8 @@ pub struct RecoveredLog {
     pub is_end_unknown: bool,
     /// The segments are damaged or outdated, so all of `groups` must be written again.
     pub needs_rewrite: bool,
+    /// The files have damage that a torn write does not explain.
+    pub is_corrupt: bool,
     /// The oldest first.
     pub live_segments: VecDeque<Segment>,
     pub free_files: Vec<SegmentFile>,
@@ -184,9 +186,10 @@ pub fn recover_log(config: &LogConfig) -> Result<RecoveredLog, LogError> {
             "the watermark of the write-ahead log is corrupt or missing"
         );
     }
-    recovered.needs_rewrite = is_damaged
-        || recovered.is_truncated
-        || recovered.has_unreadable_bytes
-        || format == Format::Version1;
+    let has_lost_bytes = is_damaged || recovered.is_truncated || recovered.has_unreadable_bytes;
+    recovered.needs_rewrite = has_lost_bytes || format == Format::Version1;
+    recovered.is_corrupt = has_lost_bytes
+        || recovered.is_end_unknown
+        || recovered.free_files.iter().any(|file| file.is_damaged);
     Ok(recovered)
 }

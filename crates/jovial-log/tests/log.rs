@@ -316,6 +316,16 @@ fn damaged_synced_tail_is_stale() {
 }
 
 #[test]
+fn count_corruption_found_at_open() {
+    let mut fixture = Fixture::new(0);
+    assert_eq!(fixture.open().log.corruption_count(), 0);
+    fixture.append(&mut fixture.open().log, "acknowledged");
+    assert_eq!(fixture.open().log.corruption_count(), 0);
+    fixture.damage_text("acknowledged");
+    assert_eq!(fixture.open().log.corruption_count(), 1);
+}
+
+#[test]
 fn corruption_in_the_middle_is_detected_without_a_marker() {
     let mut fixture = Fixture::new(0);
     let mut log = fixture.open().log;
@@ -450,6 +460,7 @@ fn scrub_repairs_a_damaged_or_deleted_segment() {
             assert!(Instant::now() < deadline, "is_deleted={is_deleted}");
             fixture.append(&mut log, "tick");
         }
+        assert_eq!(log.corruption_count(), 1);
         drop(log);
         assert_eq!(fixture.open().groups, fixture.expected);
     }

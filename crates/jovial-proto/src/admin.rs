@@ -82,7 +82,7 @@ pub struct NodeStatus {
     /// The client connections that pass through a relay.
     pub relayed_connection_count: u64,
     pub counters: NodeCounters,
-    /// Checksum failures in collection data since the process started.
+    /// Damage found in data files, manifests and the log since the process started.
     pub corruption_count: u64,
     /// By the name of the stage.
     pub latencies: Vec<(String, LatencyHistogram)>,
@@ -130,7 +130,7 @@ impl ReplicaStatus {
 pub struct DataStatus {
     pub hold_count: u64,
     pub undecided_count: u64,
-    /// The furthest that a partition's closed timestamp is behind the present.
+    /// The furthest that a table's upper is behind the present, also in leaderless partitions.
     pub closed_lag: Duration,
     /// The furthest that holds keep a since behind its retention window.
     pub compaction_lag: Duration,

@@ -3,7 +3,6 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use jovial_client::ErrorKind;
 use jovial_reconciler::metrics::register_lease_metrics;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -28,8 +27,7 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
-    pub fn record_call(&self, call: &'static str, failure: Option<ErrorKind>, latency: Duration) {
-        let outcome = failure.map_or("ok", ErrorKind::as_str);
+    pub fn record_call(&self, call: &'static str, outcome: &'static str, latency: Duration) {
         self.calls.get_or_create(&[("call", call), ("outcome", outcome)]).inc();
         self.call_seconds.get_or_create(&[("call", call)]).observe(latency.as_secs_f64());
     }
@@ -40,7 +38,7 @@ pub fn register_session_metrics(registry: &mut Registry) {
     register_lease_metrics(registry);
     let registry = registry.sub_registry_with_prefix("session");
     registry.register("connections", "Open connections of callers", METRICS.connections.clone());
-    registry.register("calls", "Calls answered, by outcome", METRICS.calls.clone());
+    registry.register("calls", "Calls, by outcome", METRICS.calls.clone());
     let help = "Time until the response to a call begins";
     registry.register("call_seconds", help, METRICS.call_seconds.clone());
 }

@@ -111,8 +111,9 @@ fn scrub_manifest(shared: &Shared, group: &Group) -> Result<()> {
     let mut state = group.state.lock();
     // A newer version has replaced the file, or soon will.
     if Arc::ptr_eq(&state.version, &version) && !state.is_corrupt {
-        state.needs_manifest_rewrite = true;
+        let is_new = !std::mem::replace(&mut state.needs_manifest_rewrite, true);
         drop(state);
+        shared.metrics.corruption_count.fetch_add(is_new.into(), Relaxed);
         tracing::error!(
             group = group.id.0,
             reason,

@@ -107,7 +107,8 @@ pub async fn get_node_status(node: &Arc<Node>) -> NodeStatus {
     if let Some(member) = node.member.get() {
         (status.node, status.cluster_id) =
             (Some(member.dialer.node), Some(member.dialer.cluster_id));
-        status.corruption_count = member.engine.statistics().corruption_count;
+        status.corruption_count = member.engine.statistics().corruption_count
+            + node.counters.log_corruptions.load(Ordering::Relaxed);
         status.write_refusal =
             member.engine.write_pressure().map(|pressure| describe_pressure(pressure).message);
         status.unfit_reason = member.unfit_reason.lock().clone();
@@ -171,13 +172,20 @@ fn summarize_data(plane: &DataPlane, now: Now) -> DataStatus {
         compaction_lag: plane.get_compaction_lag(),
         ..DataStatus::default()
     };
-    for partition in partitions.iter().filter(|partition| partition.is_leader) {
-        data.hold_count += partition.hold_count as u64;
-        data.undecided_count += partition.undecided_count as u64;
-        if partition.collection_count > 0 {
-            data.closed_lag = data
-                .closed_lag
-                .max(timeline.current_timestamp(now).duration_since(partition.closed));
+    // The current timestamp stops at the ceiling while the authority is unavailable.
+    let present = timeline.current_timestamp(now).max(timeline.get_clock(now));
+    let mut statuses = plane.replicas().list_statuses();
+    statuses.retain(|status| status.leader.is_none());
+    for partition in partitions {
+        if partition.is_leader {
+            data.hold_count += partition.hold_count as u64;
+            data.undecided_count += partition.undecided_count as u64;
+        }
+        // A follower may be behind by itself, so it leaves this to its leader if it has one.
+        let is_leaderless = statuses.iter().any(|status| status.group == partition.partition);
+        if (partition.is_leader || is_leaderless) && partition.collection_count > 0 {
+            let upper = partition.lowest_proposal.unwrap_or(partition.closed).min(partition.closed);
+            data.closed_lag = data.closed_lag.max(present.duration_since(upper));
         }
     }
     data

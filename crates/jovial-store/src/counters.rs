@@ -15,6 +15,7 @@ pub struct Counters {
     pub frontier_bytes: AtomicU64,
     pub overloaded_requests: AtomicU64,
     pub denied_requests: AtomicU64,
+    pub log_corruptions: AtomicU64,
     /// From decoding a commit until the data plane takes it.
     pub commit_queue_latency: Histogram,
     /// From then until its reply: the floor read, replication and publishing.

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use jovial_cluster::AdminClient;
 use jovial_core::catalog::create_initial_topology;
 use jovial_core::control::ControlMessage;
 use jovial_core::data::DataPlane;
@@ -169,24 +170,63 @@ pub async fn establish_identity(node: &Node) -> anyhow::Result<(Identity, Topolo
     }
 }
 
+/// What a node that is about to upgrade its directory finds at another node's address.
+#[derive(PartialEq)]
+enum PeerRelease {
+    Current,
+    /// A process accepts connections, and does not tell its release.
+    Unknown,
+    Unreachable,
+}
+
+/// Fails if the node at `address` runs another release.
+async fn probe_release(node: &Node, address: &str) -> Result<PeerRelease> {
+    let timeout = node.seed_client.timeout;
+    let client = AdminClient { timeout: 2 * timeout, ..node.seed_client.clone() };
+    match tokio::time::timeout(timeout, client.call(address, AdminRequest::Ping)).await {
+        Ok(Ok(_)) => Ok(PeerRelease::Current),
+        Ok(Err(error)) if error.kind == ErrorKind::Invalid => Err(error),
+        Ok(Err(error)) if error.kind == ErrorKind::Unavailable => Ok(PeerRelease::Unreachable),
+        _ => match jovial_net::open_socket(client.address_map.translate(address)).await {
+            Ok(_) => Ok(PeerRelease::Unknown),
+            Err(_) => Ok(PeerRelease::Unreachable),
+        },
+    }
+}
+
 /// Marks the directory, after which the earlier release refuses it. Leaves it as it is while another
-/// node runs that release, so that an attempt at a rolling upgrade can be undone.
+/// node runs that release, so that an attempt at a rolling upgrade can be undone. A silent node may
+/// run it too, and so may the unreachable ones if this node is the one that is cut off.
 async fn upgrade_directory(
     node: &Node,
     identity: &Identity,
     topology: Option<&Topology>,
 ) -> anyhow::Result<()> {
-    let peers = topology.iter().flat_map(|topology| &topology.nodes);
-    let checks = peers.filter(|peer| peer.id != identity.node).map(async |peer| {
-        match node.seed_client.get_node_status(&peer.address).await {
-            Err(error) if error.kind == ErrorKind::Invalid => Err(error),
-            _ => Ok(()),
+    let nodes = topology.iter().flat_map(|topology| &topology.nodes);
+    let peers = Vec::from_iter(nodes.filter(|it| it.id != identity.node).map(|it| &it.address));
+    let mut reported_addresses = Vec::new();
+    loop {
+        let probes = peers.iter().map(|address| probe_release(node, address));
+        let releases = futures::future::try_join_all(probes).await.context(
+            "another node runs an earlier release: stop all nodes before you start this one on any. \
+             The data directory is unchanged",
+        )?;
+        let unconfirmed =
+            peers.iter().zip(&releases).filter(|(_, it)| **it != PeerRelease::Current);
+        let addresses = Vec::from_iter(unconfirmed.map(|(address, _)| *address));
+        if !releases.contains(&PeerRelease::Unknown) && 2 * addresses.len() <= peers.len() + 1 {
+            break;
         }
-    });
-    futures::future::try_join_all(checks).await.context(
-        "another node runs an earlier release: stop all nodes before you start this one on any. \
-         The data directory is unchanged",
-    )?;
+        if addresses != reported_addresses {
+            tracing::warn!(
+                ?addresses,
+                "the upgrade of the data directory waits until half of the nodes run this release, \
+                 and each other node is stopped"
+            );
+            reported_addresses = addresses;
+        }
+        tokio::time::sleep(SEED_POLL_INTERVAL).await;
+    }
     node.directory.write_identity(identity)?;
     tracing::info!("upgraded the data directory, which earlier releases now refuse");
     Ok(())

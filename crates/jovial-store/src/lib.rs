@@ -43,4 +43,4 @@ mod write_pressure;
 mod writes;
 
 pub use config::StoreConfig;
-pub use node::run_store;
+pub use node::{NodeHandle, run_store};

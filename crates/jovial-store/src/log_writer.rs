@@ -1,12 +1,13 @@
 //! The thread that writes the log. All commands that arrive during one sync share the next.
 
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use jovial_core::replica::LogCommand;
 use jovial_core::{Input, PlaneKind};
 use jovial_log::{Log, LogError};
 
-use crate::counters::Histogram;
+use crate::counters::Counters;
 use crate::mailbox::Mailbox;
 use crate::plane::PlaneMailboxes;
 
@@ -15,10 +16,11 @@ pub fn run_log_writer(
     mut log: Log,
     commands: &Mailbox<LogCommand>,
     planes: &PlaneMailboxes,
-    sync_latency: &Histogram,
+    counters: &Counters,
 ) -> LogError {
     let mut batch = Vec::new();
     loop {
+        counters.log_corruptions.store(log.corruption_count(), Ordering::Relaxed);
         commands.block_until_nonempty(None);
         commands.take_all(&mut batch);
         if batch.is_empty() {
@@ -28,7 +30,7 @@ pub fn run_log_writer(
         if let Err(error) = log.write(&batch) {
             return error;
         }
-        sync_latency.record(started_at.elapsed());
+        counters.log_sync_latency.record(started_at.elapsed());
         for plane in [PlaneKind::Data, PlaneKind::Control] {
             if let Some(command) = batch.iter().rfind(|command| command.plane == plane) {
                 planes.send_input(plane, Input::Log(command.to_event()));

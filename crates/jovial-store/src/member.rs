@@ -114,7 +114,7 @@ impl Member {
                 log,
                 &member.log_commands,
                 &member.planes,
-                &counters.log_sync_latency,
+                &counters,
             ));
         })?;
         tokio::spawn(measure_load(member.clone(), node.runtimes.data.metrics()));

@@ -8,6 +8,8 @@ use anyhow::{Context, Result, ensure};
 use jovial_cluster::AdminClient;
 use jovial_link::WriteBudget;
 use jovial_net::{AddressMap, Role, Security, raise_descriptor_limit, start_runtime};
+use jovial_proto::admin::NodeStatus;
+use jovial_types::{Error, ErrorKind};
 use tokio::runtime::Handle;
 
 use crate::client_limits::ClientLimits;
@@ -42,6 +44,21 @@ pub struct Node {
     pub initializer: Initializer,
     /// Set once the node has an identity and has opened its disk.
     pub member: OnceLock<Arc<Member>>,
+}
+
+/// Gives other threads of the process the status of the node, without a connection.
+#[derive(Clone, Default)]
+pub struct NodeHandle(Arc<OnceLock<Arc<Node>>>);
+
+impl NodeHandle {
+    /// Runs on the node's main thread, as a client's request does. Has no timeout.
+    pub async fn get_status(self) -> Result<NodeStatus, Error> {
+        let describe = |message| Error::new(ErrorKind::Unavailable, message);
+        let node = self.0.get().cloned().ok_or_else(|| describe("the node is starting"))?;
+        let runtime = node.runtimes.main.clone();
+        let task = runtime.spawn(async move { crate::admin::get_node_status(&node).await });
+        task.await.map_err(|_| describe("the node is stopping"))
+    }
 }
 
 /// One single-threaded runtime per thread, so that no task waits behind another thread's work.
@@ -84,6 +101,7 @@ pub async fn run_store(
     config: StoreConfig,
     security: Security,
     address_map: AddressMap,
+    handle: NodeHandle,
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
     config.validate()?;
@@ -123,6 +141,7 @@ pub async fn run_store(
         relayed_connection_count: AtomicU64::new(0),
         member: OnceLock::new(),
     });
+    handle.0.get_or_init(|| node.clone());
     tokio::spawn(listener::accept_connections(node.clone(), socket));
 
     let mut serve = std::pin::pin!(async {

@@ -266,6 +266,15 @@ fn merge_parts_from_network_and_from_directories() {
     ]);
     assert_eq!(merged[0]["commit_to_visible_ms"], report["commit_to_visible_ms"]);
     assert!(std::fs::read_to_string(html_path).unwrap().contains("<h1>&lt;b&gt;&amp;</h1>"));
+    let mut built =
+        jovial_bench::Report::build(&["1", "2"].map(|it| format_path(it).into())).unwrap();
+    built.timeline.iter_mut().for_each(|entry| entry.store_rss_bytes_max = 1 << 30);
+    built.timeline[1].store_rss_bytes_max = 0;
+    let page = built.render_html();
+    assert!(page.contains(r#"<p class="pass">0 violations"#));
+    assert!(page.contains("largest node at 0 s") && !page.contains("largest node at 1 s"));
+    built.collections_not_audited = 1;
+    assert!(built.render_html().contains(r#"<p class="fail">Not verified: the final audit"#));
     let incomplete = cluster.run_with_input(&["bench", "merge", &format_path("1")], "");
     assert!(incomplete.expect_error("invalid").contains("parts 1 to 2"));
 }

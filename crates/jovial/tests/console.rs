@@ -99,7 +99,7 @@ async fn collect_service_metrics(cluster: &mut TestCluster) -> String {
         start_service(cluster, "worker", &["worker", "--cluster=c1", "--relay", &relay_address]);
     let api_address = cluster.allocate_address().unwrap();
     let session = start_service(cluster, "session", &["session", "--listen", &api_address]);
-    wait_for_body(&session, "/metrics", "jovial_ready 1").await;
+    wait_for_body(&session, "/metrics", "\njovial_ready 1").await;
     let mut stub = connect_session(&api_address).unwrap();
     stub.list_views(jovial_api::ListViewsRequest::default()).await.unwrap();
     stub.drop_view(jovial_api::DropViewRequest { name: "acme/missing".into() }).await.unwrap_err();
@@ -107,7 +107,7 @@ async fn collect_service_metrics(cluster: &mut TestCluster) -> String {
 
     let mut metrics = String::new();
     for (address, expected) in [
-        (&controller, "jovial_controller_elected 1"),
+        (&controller, "\njovial_controller_elected 1"),
         (&controller, "jovial_controller_views 1"),
         (&controller, "jovial_controller_workers 1"),
         (&worker, "jovial_worker_views 1"),
@@ -125,12 +125,12 @@ async fn collect_service_metrics(cluster: &mut TestCluster) -> String {
 async fn report_service_as_ready_only_while_lease_is_renewed() {
     let (mut cluster, _) = start_cluster(1, false);
     let worker = start_service(&mut cluster, "worker", &["worker", "--cluster", "c1"]);
-    wait_for_body(&worker, "/metrics", "jovial_ready 1").await;
+    wait_for_body(&worker, "/metrics", "\njovial_ready 1").await;
     cluster.nodes[0].kill();
     wait_for_body(&worker, "/readyz", "not ready: its lease has not been renewed").await;
     wait_for_body(&worker, "/healthz", "ok").await;
     cluster.nodes[0].restart().unwrap();
-    wait_for_body(&worker, "/metrics", "jovial_ready 1").await;
+    wait_for_body(&worker, "/metrics", "\njovial_ready 1").await;
 }
 
 #[tokio::test]
@@ -228,6 +228,10 @@ async fn export_every_metric_that_alerts_use() {
     assert!(metrics.contains("jovial_commits_total 1"), "{metrics}");
     assert!(metrics.contains(r#"jovial_latency_seconds_count{stage="commit"} 1"#), "{metrics}");
 
+    let last_bucket = metrics.lines().rfind(|line| line.contains("latency_seconds_bucket"));
+    assert!(last_bucket.unwrap().contains(r#"le="+Inf""#), "{metrics}");
+    assert!(metrics.contains("jovial_corruptions_total 0"), "{metrics}");
+
     metrics += &collect_service_metrics(&mut cluster).await;
 
     let (rules, runbook) = (
@@ -274,6 +278,54 @@ async fn report_lost_quorum() {
     tokio::time::timeout(TIMEOUT, wait_until_unavailable).await.unwrap();
     assert_eq!(get("/healthz").await.0, 200);
     assert!(get("/metrics").await.1.contains("jovial_ready 0"));
+    let get_lag = || cluster.get_node_status(0).unwrap().data.closed_lag;
+    wait_until("the lag to grow", || get_lag() > Duration::from_secs(5));
+}
+
+#[tokio::test]
+async fn describe_own_node_wherever_its_address_leads() {
+    let (mut cluster, _) = start_cluster(1, false);
+    let [listen, address] = [(); 2].map(|()| cluster.allocate_address().unwrap());
+    let directory = cluster.directory().join("blank").display().to_string();
+    let mut command = common::create_command(&["store", "--data-dir", &directory]);
+    command.args(["--listen", &listen, "--http", &address, "--advertise", &cluster.addresses()[0]]);
+    let _node = common::Running::spawn(command);
+    wait_until("the HTTP port", || std::net::TcpStream::connect(&address).is_ok());
+    wait_for_body(&address, "/readyz", "belongs to no cluster yet").await;
+    wait_for_body(&address, "/metrics", "jovial_ready 0").await;
+    wait_for_body(&address, "/api/overview", "belongs to no cluster yet").await;
+}
+
+#[tokio::test]
+async fn count_call_that_its_caller_abandons() {
+    let (mut cluster, _) = start_cluster(1, false);
+    let api_address = cluster.allocate_address().unwrap();
+    let session = start_service(&mut cluster, "session", &["session", "--listen", &api_address]);
+    wait_for_body(&session, "/metrics", "\njovial_ready 1").await;
+    let mut stub = connect_session(&api_address).unwrap();
+    stub.list_views(jovial_api::ListViewsRequest::default()).await.unwrap();
+    cluster.nodes[0].kill();
+    let deadline = Instant::now() + TIMEOUT;
+    let get_metrics =
+        async || get_path(&Security::plaintext(), &session, &session, "/metrics").await.1;
+    while !get_metrics().await.contains(r#"{call="list_views",outcome="cancelled"}"#) {
+        assert!(Instant::now() < deadline, "no call was counted as cancelled");
+        let call = stub.list_views(jovial_api::ListViewsRequest::default());
+        let _ = tokio::time::timeout(Duration::from_millis(100), call).await;
+    }
+}
+
+#[tokio::test]
+async fn list_unwritten_sources_after_other_uppers() {
+    let (cluster, address) = start_cluster(1, false);
+    for index in 0..10 {
+        cluster.run(&["collection", "create", &format!("acme/s{index}"), "--kind=source"]);
+    }
+    let hold = cluster.spawn(&["hold", "acquire", "acme/s0"]);
+    hold.read_line();
+    let report: Value = wait_for_body(&address, "/api/frontiers", "lagging").await.parse().unwrap();
+    assert_eq!(report["lagging"][0]["collection"], MARKUP_NAME, "{report}");
+    assert!(report["holds"][0]["lag_secs"].as_f64().unwrap() < 60.0, "{report}");
 }
 
 #[tokio::test]

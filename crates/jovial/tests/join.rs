@@ -90,3 +90,33 @@ fn find_the_cluster_through_seeds_when_the_saved_nodes_do_not_answer() {
         std::fs::read_to_string(&path).unwrap().contains(&addresses[seed])
     });
 }
+
+#[test]
+fn upgrade_directory_only_when_releases_of_other_nodes_are_known() {
+    use jovial_cluster::Signal;
+
+    let mut cluster = TestCluster::start(3);
+    let path = cluster.get_data_directory(0).join("identity");
+    let read_identity = || std::fs::read_to_string(&path).unwrap();
+    // One paused node, and then no reachable node at all.
+    for (signal, indexes) in [(Signal::SIGSTOP, 1..2), (Signal::SIGKILL, 1..3)] {
+        cluster.nodes[0].kill();
+        let outdated = format!("jovial 3 {}", read_identity().splitn(3, ' ').last().unwrap());
+        std::fs::write(&path, &outdated).unwrap();
+        cluster.nodes[indexes.clone()].iter_mut().for_each(|node| node.send_signal(signal));
+        cluster.nodes[0].restart().unwrap();
+        wait_until("the warning", || {
+            let log = cluster.nodes[0].read_log_tail();
+            log.lines()
+                .last()
+                .is_some_and(|line| line.contains("upgrade of the data directory waits"))
+        });
+        assert_eq!(read_identity(), outdated);
+        for node in &mut cluster.nodes[indexes] {
+            node.kill();
+            node.restart().unwrap();
+        }
+        cluster.wait_until_ready().unwrap();
+        assert_ne!(read_identity(), outdated);
+    }
+}

@@ -40,6 +40,10 @@ impl Axis {
     }
 }
 
+fn has_node_sample(entry: &TimelineEntry) -> bool {
+    entry.store_rss_bytes_max > 0
+}
+
 fn render_table<const N: usize>(header: [&str; N], rows: &[[String; N]]) -> String {
     fn render_row(tag: &str, cells: &[impl AsRef<str>]) -> String {
         let cells =
@@ -61,6 +65,7 @@ impl Report {
             self.render_chart(
                 "Table writes per second",
                 false,
+                |_| true,
                 &[
                     ("acknowledged", |entry| Some(entry.table_writes_per_sec as f64)),
                     ("offered", |entry| Some(entry.offered_table_writes_per_sec as f64)),
@@ -69,6 +74,7 @@ impl Report {
             self.render_chart(
                 "p99 latency (ms); a dot at the top is infinite",
                 true,
+                |_| true,
                 &[
                     ("commit to visible", |entry| entry.p99_ms),
                     ("commit", |entry| entry.commit_p99_ms),
@@ -77,25 +83,31 @@ impl Report {
             self.render_chart(
                 "Store CPU (cores)",
                 false,
+                has_node_sample,
                 &[("all nodes", |entry| Some(entry.store_cpu_cores))],
             ),
             self.render_chart(
                 "Store memory (MiB)",
                 false,
+                has_node_sample,
                 &[("largest node", |entry| Some((entry.store_rss_bytes_max >> 20) as f64))],
             ),
         ];
-        let (name, verdict) =
-            (encode_text(&self.name), if self.violations == 0 { "pass" } else { "fail" });
+        let name = encode_text(&self.name);
+        let (class, verdict) = match self.ensure_verified() {
+            Ok(()) => {
+                ("pass", format!("0 violations in {} checked operations", self.operations_checked))
+            }
+            Err(error) => ("fail", format!("Not verified: {error}")),
+        };
         format!(
             "<!doctype html>\n<html lang=\"en\"><meta charset=\"utf-8\">\
              <meta name=\"viewport\" content=\"width=device-width\">\
              <title>jovial bench: {name}</title><style>{STYLE}</style>\
-             <h1>{name}</h1><p class=\"{verdict}\">{} violations in {} checked operations</p>\
+             <h1>{name}</h1><p class=\"{class}\">{}</p>\
              <div class=\"columns\">{}{}{}</div>{}{}<h2>History check</h2><pre>{}</pre>\
              <details><summary>Workload</summary><pre>{}</pre></details></html>\n",
-            self.violations,
-            self.operations_checked,
+            encode_text(&verdict),
             render_table(["result", ""], &self.list_summary_rows()),
             render_table(LATENCY_HEADER, &self.list_latency_rows()),
             render_table(ROUND_TRIP_HEADER, &self.list_round_trip_rows()),
@@ -106,7 +118,14 @@ impl Report {
         )
     }
 
-    fn render_chart(&self, title: &str, is_logarithmic: bool, series: &[Series]) -> String {
+    /// The lines have a gap at each second for which `has_sample` is false.
+    fn render_chart(
+        &self,
+        title: &str,
+        is_logarithmic: bool,
+        has_sample: fn(&TimelineEntry) -> bool,
+        series: &[Series],
+    ) -> String {
         let values =
             series.iter().flat_map(|(_, get_value)| self.timeline.iter().filter_map(get_value));
         let axis = Axis::new(values.fold(0.0, f64::max), is_logarithmic);
@@ -137,19 +156,21 @@ impl Report {
         let mut legend = String::new();
         for (index, (name, get_value)) in series.iter().enumerate().rev() {
             legend.insert_str(0, &format!(r#" <span class="series{index}">{name}</span>"#));
-            let mut points = Vec::new();
-            for entry in &self.timeline {
-                let (x, value) = (compute_x(entry.second as f64 + 0.5), get_value(entry));
-                let y = axis.compute_y(value.unwrap_or(f64::INFINITY));
-                points.push(format!("{x:.1},{y:.1}"));
-                let class = if value.is_some() { "finite" } else { "infinite" };
-                let tooltip = format!("{name} at {} s: {}", entry.second, format_number(value));
-                shapes.push(format!(r#"<circle class="series{index} {class}" cx="{x:.1}" cy="{y:.1}" r="4"><title>{tooltip}</title></circle>"#));
+            for entries in self.timeline.split(|entry| !has_sample(entry)) {
+                let mut points = Vec::new();
+                for entry in entries {
+                    let (x, value) = (compute_x(entry.second as f64 + 0.5), get_value(entry));
+                    let y = axis.compute_y(value.unwrap_or(f64::INFINITY));
+                    points.push(format!("{x:.1},{y:.1}"));
+                    let class = if value.is_some() { "finite" } else { "infinite" };
+                    let tooltip = format!("{name} at {} s: {}", entry.second, format_number(value));
+                    shapes.push(format!(r#"<circle class="series{index} {class}" cx="{x:.1}" cy="{y:.1}" r="4"><title>{tooltip}</title></circle>"#));
+                }
+                shapes.push(format!(
+                    r#"<polyline class="series{index}" points="{}"/>"#,
+                    points.join(" ")
+                ));
             }
-            shapes.push(format!(
-                r#"<polyline class="series{index}" points="{}"/>"#,
-                points.join(" ")
-            ));
         }
         let view_box = format!("-60 -18 {} {}", CHART_WIDTH + 85.0, CHART_HEIGHT + 42.0);
         format!(

@@ -76,7 +76,11 @@ impl Client {
             is_upper_current: present.duration_since(description.upper) <= CURRENT_UPPER_LAG,
             upper_reason: explain_upper(collection.kind(), &description, present, &writer_name),
             since: Some(description.since),
-            since_reason: explain_since(&description, present, holds.first()),
+            since_reason: explain_since(
+                &description,
+                present,
+                holds.iter().min_by_key(|hold| hold.since),
+            ),
             writer,
             holds,
             ..explanation

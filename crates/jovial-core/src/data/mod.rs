@@ -64,6 +64,8 @@ pub struct PartitionStats {
     pub collection_count: usize,
     pub hold_count: usize,
     pub undecided_count: usize,
+    /// Among the undecided transactions, which keep the uppers of their tables back.
+    pub lowest_proposal: Option<Timestamp>,
     /// Table writes, appends and reads per second. Zero on a follower.
     pub load_per_sec: u64,
 }
@@ -162,6 +164,7 @@ impl DataPlane {
             collection_count: replica.state.collections().len(),
             hold_count: replica.state.hold_count(),
             undecided_count: replica.state.undecided().len(),
+            lowest_proposal: replica.state.undecided().values().map(|it| it.proposal).min(),
             load_per_sec: replica.leader.as_ref().map_or(0, Leader::load_per_sec),
         };
         self.partitions.iter().map(summarize).collect()

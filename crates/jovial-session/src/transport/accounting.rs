@@ -18,12 +18,24 @@ macro_rules! list_call_names {
 
 const CALL_NAMES: &[&str] = for_unary_calls!(list_call_names);
 
-pub async fn record_call(request: Request, next: Next) -> Response {
-    let (call, started_at) = (find_call_name(request.uri().path()), Instant::now());
-    let response = next.run(request).await;
-    if let Some(call) = call {
-        METRICS.record_call(call, get_failure(&response), started_at.elapsed());
+/// Records a call when it is dropped, which also happens if the caller gives up before the response.
+struct CallRecord {
+    call: &'static str,
+    outcome: &'static str,
+    started_at: Instant,
+}
+
+impl Drop for CallRecord {
+    fn drop(&mut self) {
+        METRICS.record_call(self.call, self.outcome, self.started_at.elapsed());
     }
+}
+
+pub async fn record_call(request: Request, next: Next) -> Response {
+    let Some(call) = find_call_name(request.uri().path()) else { return next.run(request).await };
+    let mut record = CallRecord { call, outcome: "cancelled", started_at: Instant::now() };
+    let response = next.run(request).await;
+    record.outcome = get_failure(&response).map_or("ok", ErrorKind::as_str);
     response
 }
 

@@ -234,6 +234,7 @@ fn rewrite_a_damaged_missing_or_superseded_manifest() {
         damage(&node.disk, &name, old_contents);
         let shared = &node.engine.shared;
         scrub_group(shared, &shared.get_group(GROUP), || true).unwrap();
+        assert_eq!(node.engine.statistics().corruption_count, 1);
         node.run_background(1);
         let node = TestEngine::open(node.disk.restart_process(), get_small_tuning()).unwrap();
         assert_eq!((node.count_rows(10), node.recovered), (5, Some(create_checkpoint(2))));

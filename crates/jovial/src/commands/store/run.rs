@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use jovial_cluster::AdminClient;
 use jovial_net::{SecurityArgs, parse_address};
-use jovial_store::StoreConfig;
+use jovial_store::{NodeHandle, StoreConfig};
 use serde::Serialize;
 
 use crate::options::GlobalOptions;
@@ -82,14 +82,17 @@ pub fn run_node(arguments: StoreArgs, options: &GlobalOptions) -> Result<()> {
     config.cluster_id = options.cluster_id.or(config.cluster_id);
     config.validate()?;
     crate::allocator::configure_for_store(config.memory_limit.0)?;
+    let handle = NodeHandle::default();
     if let Some(address) = &config.http {
         let (security, address_map) = (security.clone(), options.address_map.clone());
         let admin = AdminClient::new(security, address_map, options.timeout);
-        jovial_console::start_console(address, config.get_node_address().address, admin)?;
+        let (node_address, handle) = (config.get_node_address().address, handle.clone());
+        let request_status = move || handle.clone().get_status();
+        jovial_console::start_console(address, &node_address, admin, request_status)?;
     }
     runtime::block_on(async {
         let stop = runtime::catch_server_signals()?;
-        jovial_store::run_store(config, security, options.address_map.clone(), stop).await
+        jovial_store::run_store(config, security, options.address_map.clone(), handle, stop).await
     })
 }
 
