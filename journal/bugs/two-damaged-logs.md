@@ -10,5 +10,6 @@
 **Fix.** Each write records the position of the group's last entry. If that write survives, the replica keeps its term and vote, takes the
 position as its vote floor, and is unverified. It votes as it would have with the whole log, and does not campaign until it is repaired.
 
-**Tests.** `elect_the_intact_log_when_two_others_know_what_they_lost`. Four tests of `jovial-log` expected `Stale` for such a group, and now
+**Tests.** `elect_the_intact_log_when_two_others_know_what_they_lost`, the model's scenario `TWO_DAMAGED_RECORDS`, and a fault of the
+simulator. Four tests of `jovial-log` expected `Stale` for such a group, and now
 expect the exact term, vote and floor.

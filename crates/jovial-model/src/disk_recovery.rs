@@ -26,6 +26,8 @@ enum Rule {
     /// A replica ignores a confirmation that is meant for an earlier incarnation.
     AddressIncarnation,
     CommitRejoinEntry,
+    /// A voter that has lost entries and knows the last one votes for no log without it, not even its own.
+    KeepVoteFloor,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,6 +67,7 @@ struct Node {
     /// The term of each entry.
     log: Vec<u8>,
     trust: Trust,
+    vote_floor: (Option<u8>, usize),
     role: Role,
     /// By candidate. It is stored with the voter, so that voters can be sorted.
     progress: [Progress; CANDIDATE_COUNT],
@@ -84,6 +87,8 @@ struct Budget {
     wipes: u8,
     /// Rollbacks that the node takes for a reboot.
     rollbacks: u8,
+    /// Losses of entries that leave the term, the vote and the position of the last entry known.
+    damaged_records: u8,
 }
 
 #[derive(Clone, Debug, Hash, PartialEq, Eq)]
@@ -150,6 +155,7 @@ impl Group {
     fn lose_writes(&mut self, index: usize, entry_count: usize, trust: Trust) {
         let node = &mut self.nodes[index];
         node.log.truncate(entry_count);
+        node.vote_floor = Default::default();
         (node.term, node.vote) = (node.log.last().copied().unwrap_or(0), None);
         self.restart_node(index, trust);
     }
@@ -219,7 +225,7 @@ impl Group {
             let is_repeated = voter.vote == Some(candidate) && !rules.has(VoteOncePerTerm);
             let is_free = voter.term == own.term && (voter.vote.is_none() || is_repeated);
             if (voter.term < own.term || is_free)
-                && voter.get_last_position() <= own.get_last_position()
+                && voter.get_last_position().max(voter.vote_floor) <= own.get_last_position()
             {
                 steps.add(("vote", index), |next| {
                     next.follow_term(index, own.term);
@@ -255,7 +261,7 @@ impl Group {
         }
     }
 
-    fn add_fault_steps(&self, steps: &mut Steps<'_, Self>) {
+    fn add_fault_steps(&self, rules: Rules<Rule>, steps: &mut Steps<'_, Self>) {
         if self.budget.power_losses > 0 {
             steps.add(("lose power", 0), |next| {
                 next.budget.power_losses -= 1;
@@ -267,6 +273,17 @@ impl Group {
                 steps.add(("wipe", index), |next| {
                     next.budget.wipes -= 1;
                     next.lose_writes(index, 0, Trust::Stale);
+                });
+            }
+            for entry_count in (0..node.log.len()).filter(|_| self.budget.damaged_records > 0) {
+                steps.add(("damage a record", index), |next| {
+                    next.budget.damaged_records -= 1;
+                    if rules.has(KeepVoteFloor) {
+                        next.nodes[index].vote_floor =
+                            node.vote_floor.max(node.get_last_position());
+                    }
+                    next.nodes[index].log.truncate(entry_count);
+                    next.restart_node(index, Trust::Unverified);
                 });
             }
             for entry_count in (0..=node.log.len()).filter(|_| self.budget.rollbacks > 0) {
@@ -294,9 +311,9 @@ impl Model for Scenario {
     }
 
     fn add_steps(&self, rules: Rules<Rule>, state: &Group, steps: &mut Steps<'_, Group>) {
-        state.add_fault_steps(steps);
+        state.add_fault_steps(rules, steps);
         for (index, node) in state.nodes.iter().enumerate().take(CANDIDATE_COUNT) {
-            if node.term < state.budget.max_term {
+            if node.term < state.budget.max_term && node.get_last_position() >= node.vote_floor {
                 steps.add(("campaign", index), |next| {
                     next.set_role(index, Role::Candidate);
                     (next.nodes[index].term, next.nodes[index].vote) = (node.term + 1, Some(index));
@@ -315,8 +332,8 @@ impl Model for Scenario {
     }
 
     fn is_goal(&self, state: &Group) -> bool {
-        let Budget { power_losses, wipes, rollbacks, max_term } = state.budget;
-        power_losses + wipes + rollbacks == 0
+        let Budget { power_losses, wipes, rollbacks, damaged_records, max_term } = state.budget;
+        power_losses + wipes + rollbacks + damaged_records == 0
             && state.committed.last() == Some(&max_term)
             && state.nodes.iter().all(|node| node.trust == Trust::Trusted)
     }
@@ -326,7 +343,8 @@ impl Model for Scenario {
     }
 }
 
-const NO_FAULT: Budget = Budget { max_term: 2, power_losses: 0, wipes: 0, rollbacks: 0 };
+const NO_FAULT: Budget =
+    Budget { max_term: 2, power_losses: 0, wipes: 0, rollbacks: 0, damaged_records: 0 };
 const ROLLBACK: Scenario =
     Scenario { voter_count: 3, budget: Budget { max_term: 3, rollbacks: 1, ..NO_FAULT } };
 const POWER_LOSS: Scenario =
@@ -334,12 +352,16 @@ const POWER_LOSS: Scenario =
 const TWO_WIPES: Scenario = Scenario { voter_count: 3, budget: Budget { wipes: 2, ..NO_FAULT } };
 const WIPE_AND_ROLLBACK: Scenario =
     Scenario { voter_count: 3, budget: Budget { wipes: 1, rollbacks: 1, ..NO_FAULT } };
+const TWO_DAMAGED_RECORDS: Scenario =
+    Scenario { voter_count: 3, budget: Budget { damaged_records: 2, ..NO_FAULT } };
 const FIVE_VOTERS: Scenario =
     Scenario { voter_count: 5, budget: Budget { rollbacks: 1, ..NO_FAULT } };
 
 #[test]
 fn keep_committed_entries_with_three_voters() {
-    [ROLLBACK, POWER_LOSS, TWO_WIPES, WIPE_AND_ROLLBACK].into_iter().for_each(assert_safe);
+    [ROLLBACK, POWER_LOSS, TWO_WIPES, WIPE_AND_ROLLBACK, TWO_DAMAGED_RECORDS]
+        .into_iter()
+        .for_each(assert_safe);
 }
 
 #[test]
@@ -366,6 +388,7 @@ fn fail_without_each_rule() {
         (ROLLBACK, Property::SingleLeader, &[VoteOncePerTerm]),
         (TWO_WIPES, Property::NoAcknowledgedLoss, &[OutvoteEveryStaleVoter]),
         (WIPE_AND_ROLLBACK, Property::NoAcknowledgedLoss, &[OutvoteUnverifiedBesideStaleVoter]),
+        (TWO_DAMAGED_RECORDS, Property::NoAcknowledgedLoss, &[KeepVoteFloor]),
         (TWO_WIPES, Property::SingleLeader, &[ResetProgress, AddressIncarnation]),
         (FIVE_VOTERS, Property::NoAcknowledgedLoss, &[OutvoteRecoveringVoter, CommitRejoinEntry]),
     ]);

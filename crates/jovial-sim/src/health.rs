@@ -87,7 +87,7 @@ impl World {
             let replicas = statuses.range((group, NodeId(0))..=(group, NodeId(u32::MAX)));
             let newest = replicas.clone().map(|(_, status)| status).max_by_key(|it| it.last_entry);
             let has_stale_member = newest.iter().flat_map(|status| &status.members).any(|member| {
-                statuses.get(&(group, member.node)).is_some_and(|it| it.trust == Trust::Stale)
+                self.nodes.get(&member.node).is_some_and(|node| node.disk.has_known_loss(group))
             });
             if has_stale_member && replicas.clone().all(|(_, status)| status.leader.is_none()) {
                 for host in self.nodes.values_mut().filter_map(|node| node.get_host(group)) {

@@ -95,6 +95,24 @@ impl Disk {
         &self.topology
     }
 
+    /// Keeps only the first half of each log, as after damage to a record before each group's last write.
+    pub fn lose_entries(&mut self) {
+        for GroupLog { state, entries } in self.logs.values_mut() {
+            let Some(last) = entries.last() else { continue };
+            state.vote_floor = state.vote_floor.max(last.position());
+            entries.truncate(entries.len() / 2);
+            state.commit = state.commit.min(state.truncated.index + entries.len() as u64);
+        }
+    }
+
+    /// Returns whether the replica of `group` is stale, or knows of entries that it lacks.
+    pub fn has_known_loss(&self, group: GroupId) -> bool {
+        self.logs.get(&group).is_some_and(|GroupLog { state, entries }| {
+            let last = entries.last().map_or(state.truncated, |entry| entry.position());
+            !state.is_removed && (state.trust == Trust::Stale || last < state.vote_floor)
+        })
+    }
+
     /// Takes the write-ahead log of `image`, as after corruption in the middle of the log.
     pub fn roll_back_log(&mut self, image: &Self) {
         self.logs = image.logs.clone();

@@ -152,6 +152,37 @@ fn fence_leases_when_only_partitions_are_rebuilt() {
     assert!(!holder.wait_for_exit().success());
 }
 
+/// An open bug: see `journal/bugs/recover-leaves-partial-transaction.md`.
+#[test]
+#[should_panic(expected = "the transaction is partial")]
+fn keep_a_transaction_whole_when_one_partition_is_rebuilt() {
+    let mut cluster = TestCluster::start(5);
+    cluster.run(&["collection", "create", "acme/orders", "acme/items"]);
+    wait_until_groups_have_started(&cluster);
+    let (_, voters) = find_partition(&cluster);
+    let mut others = list_voter_indexes(&cluster).into_iter();
+    let (other, _) =
+        others.find(|(_, it)| it.iter().filter(|it| !voters.contains(it)).count() == 2).unwrap();
+    cluster.run(&["collection", "move", "acme/items", "--to", &other.to_string()]);
+    (0..5).for_each(|index| wait_until_caught_up(&cluster, index, &[0, 1, 2, 3, 4]));
+    cluster.nodes[voters[0]].kill();
+    let writes = ["acme/orders", "acme/items"]
+        .map(|it| serde_json::json!({"table": it, "key": "a", "value": ""}));
+    cluster
+        .run_with_input(&["commit"], serde_json::json!({"writes": writes}).to_string())
+        .expect_success();
+    let running = Vec::from_iter((0..5).filter(|index| *index != voters[0]));
+    running.iter().for_each(|index| wait_until_caught_up(&cluster, *index, &running));
+    assert_eq!(cluster.read_keys("acme/items"), ["a"]);
+
+    voters[1..].iter().for_each(|index| cluster.nodes[*index].kill());
+    restart_node(&mut cluster, voters[0]);
+    wipe_nodes(&mut cluster, &voters[1..]);
+    cluster.run(&["recover", "quorum", "--accept-risk"]);
+    let keys = ["acme/orders", "acme/items"].map(|table| cluster.read_keys(table));
+    assert_eq!(keys[0], keys[1], "the transaction is partial");
+}
+
 #[test]
 fn name_groups_without_a_replica_before_and_after_acting() {
     let mut cluster = TestCluster::start(5);

@@ -97,6 +97,10 @@ impl Injector {
                     let trust = if is_last_loss { Trust::Unverified } else { Trust::Stale };
                     (node.disk, node.trust) = (image.with_topology(topology), trust)
                 }
+                Some(_) if is_log_only && is_noticed => {
+                    node.disk.lose_entries();
+                    node.trust = Trust::Unverified;
+                }
                 Some(image) if is_log_only => node.disk.roll_back_log(&image),
                 Some(image) if is_noticed => node.disk = image,
                 Some(image) => (node.disk, node.trust) = (image, Trust::Unverified),

@@ -25,6 +25,16 @@ fn repair_leader_in_place_while_another_voter_is_down() {
     assert_eq!(node.commands, ["first", "second"]);
 }
 
+/// An open bug: see `journal/bugs/every-replica-damaged.md`.
+#[test]
+#[should_panic(expected = "no replica was repaired")]
+fn repair_replicas_that_are_all_damaged_in_different_blocks() {
+    let mut cluster = start_with_checkpoints();
+    (1..=3).for_each(|id| cluster.send_storage_event(id, CORRUPT));
+    cluster.run_for(5000);
+    assert!((1..=3).any(|id| !cluster.get_status(id).is_corrupt), "no replica was repaired");
+}
+
 #[test]
 fn keep_data_while_no_peer_is_intact() {
     let mut cluster = start_with_checkpoints();
