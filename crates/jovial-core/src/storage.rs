@@ -31,6 +31,17 @@ pub struct StageId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SnapshotId(pub u64);
 
+/// How much of a node's disk is in use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum DiskLevel {
+    #[default]
+    Normal,
+    /// The node counts toward no quorum for new rows.
+    NearlyFull,
+    /// Further rows would take the space that is needed to free any.
+    Full,
+}
+
 #[derive(Clone, Debug)]
 pub enum StorageCommand {
     /// Adds updates. The timestamps of one collection arrive in any order.
@@ -65,6 +76,9 @@ pub enum StorageCommand {
     /// Streams the latest durable checkpoint, with its data, to node `to`.
     SendSnapshot {
         to: NodeId,
+        /// The group has an intact quorum without `to`. If `to` is short of space, it may therefore
+        /// refuse the snapshot, or delete its own data to make room for it.
+        is_optional: bool,
         header: Bytes,
     },
     /// Replaces the group's data and checkpoint with the snapshot, atomically and durably.

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crossbeam_channel::{Receiver, Sender};
 use jovial_core::replica::Entry;
-use jovial_core::storage::StorageEvent;
+use jovial_core::storage::{DiskLevel, StorageEvent};
 use jovial_types::GroupId;
 
 use crate::engine::Shared;
@@ -25,6 +25,8 @@ pub(crate) enum ArchiveTask {
     Store(Vec<Entry>),
     /// Stands for a `Store` that found the queue full.
     Overflow,
+    /// The disk is nearly full, so the group's archive is dropped if it has one.
+    FreeSpace,
     Load {
         first_index: u64,
     },
@@ -81,6 +83,8 @@ impl Archives {
                 result
             }
             ArchiveTask::Overflow => Err(StorageError::Aborted("the disk is too slow".into())),
+            ArchiveTask::FreeSpace if !self.0.contains_key(&group) => return,
+            ArchiveTask::FreeSpace => Err(StorageError::Aborted("the disk is nearly full".into())),
             ArchiveTask::Load { first_index } => (self.0.entry(group).or_default())
                 .load(first_index)
                 .map(|entries| (shared.on_event)(StorageEvent::ArchiveLoaded { group, entries })),
@@ -107,7 +111,10 @@ impl GroupArchive {
         }
         // An archive must not be the reason for refusing writes.
         let space = policy::measure_space(&shared.store)?;
-        if space.free_bytes < 2 * (policy::compute_reserve_bytes(space) + data_bytes) {
+        let required_bytes = shared.metrics.working_bytes.load(Relaxed)
+            + tuning.memtable_limit_bytes
+            + count_bytes(entries);
+        if policy::compute_disk_level(space, required_bytes) != DiskLevel::Normal {
             let message = format!("the disk is filling up: free_bytes={}", space.free_bytes);
             return Err(StorageError::Aborted(message));
         }

@@ -53,6 +53,7 @@ pub(crate) struct Compaction {
     /// The input files, with the sinces to consolidate them to.
     inputs: Version,
     is_full: bool,
+    estimated_bytes: u64,
     written_bytes: Arc<AtomicU64>,
 }
 
@@ -77,7 +78,7 @@ impl Compaction {
             output: None,
         });
         let (group, generation) = (group.clone(), state.generation);
-        Self { group, generation, input_ids, inputs, is_full, written_bytes }
+        Self { group, generation, input_ids, inputs, is_full, estimated_bytes, written_bytes }
     }
 
     /// Writes the output and hands it to the flush threads. Calls `pause` after each
@@ -114,7 +115,8 @@ impl Compaction {
             if !pause() || self.group.state.lock().generation != self.generation {
                 return Err(StorageError::Aborted("the compaction is no longer needed".into()));
             }
-            policy::check_space_for_bulk_write(&shared.store)
+            let remaining_bytes = self.estimated_bytes.abs_diff(written_bytes);
+            policy::check_space_for_bulk_write(&shared.store, remaining_bytes)
         };
         let runs = self.inputs.batches.iter().flat_map(Batch::list_live_runs);
         let owners: BTreeSet<_> = runs.map(|(owner, ..)| owner).collect();

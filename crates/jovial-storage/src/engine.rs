@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread::ThreadId;
+use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
-use jovial_core::storage::{Checkpoint, StorageCommand, StorageEvent};
+use jovial_core::storage::{Checkpoint, DiskLevel, StorageCommand, StorageEvent};
 use jovial_proto::read::Query;
 use jovial_types::{CollectionId, GroupId, Timestamp};
 use parking_lot::RwLock;
@@ -41,6 +43,8 @@ pub struct Statistics {
     pub file_count: u64,
     pub disk_bytes: u64,
     pub free_disk_bytes: u64,
+    /// The size that all replicas, and a second copy of the largest, may reach before rows are refused.
+    pub replica_capacity_bytes: u64,
     /// The row bytes of all commands. Write amplification is the next two counters over this one.
     pub ingested_bytes: u64,
     pub flushed_bytes: u64,
@@ -50,7 +54,10 @@ pub struct Statistics {
 
 #[derive(Default)]
 pub(crate) struct Metrics {
-    pub is_disk_nearly_full: AtomicBool,
+    pub disk_level: RwLock<DiskLevel>,
+    /// The space that the next flushes and a full merge need, beyond what running merges have taken.
+    pub working_bytes: AtomicU64,
+    pub replica_capacity_bytes: AtomicU64,
     pub has_backlog: AtomicBool,
     pub free_disk_bytes: AtomicU64,
     /// The input that each running compaction may consume.
@@ -59,6 +66,12 @@ pub(crate) struct Metrics {
     pub compacted_bytes: AtomicU64,
     pub corruption_count: AtomicU64,
     pub snapshot_count: AtomicU64,
+}
+
+impl Metrics {
+    pub fn is_disk_nearly_full(&self) -> bool {
+        *self.disk_level.read() != DiskLevel::Normal
+    }
 }
 
 pub(crate) struct Shared {
@@ -224,11 +237,26 @@ impl Engine {
     /// Returns why new rows must be refused, if they must. Cheap enough to call for every request.
     pub fn write_pressure(&self) -> Option<WritePressure> {
         let metrics = &self.shared.metrics;
-        if metrics.is_disk_nearly_full.load(Relaxed) {
+        if metrics.is_disk_nearly_full() {
             Some(WritePressure::DiskNearlyFull)
         } else {
             metrics.has_backlog.load(Relaxed).then_some(WritePressure::FlushBacklog)
         }
+    }
+
+    /// Returns the threads that have been waiting for one read of a file for at least `duration`.
+    pub fn list_blocked_threads(&self, duration: Duration) -> Vec<ThreadId> {
+        let reads = self.shared.store.active_reads.lock();
+        reads
+            .iter()
+            .filter(|(_, started_at)| started_at.elapsed() >= duration)
+            .map(|it| it.0)
+            .collect()
+    }
+
+    /// Returns the latest measurement.
+    pub fn get_disk_level(&self) -> DiskLevel {
+        *self.shared.metrics.disk_level.read()
     }
 
     /// Returns the totals over all groups.
@@ -237,6 +265,7 @@ impl Engine {
         let mut statistics = Statistics {
             cache_bytes: self.shared.store.cache_bytes(),
             free_disk_bytes: metrics.free_disk_bytes.load(Relaxed),
+            replica_capacity_bytes: metrics.replica_capacity_bytes.load(Relaxed),
             flushed_bytes: metrics.flushed_bytes.load(Relaxed),
             compacted_bytes: metrics.compacted_bytes.load(Relaxed),
             corruption_count: metrics.corruption_count.load(Relaxed),

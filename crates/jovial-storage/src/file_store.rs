@@ -7,10 +7,13 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, ThreadId};
+use std::time::Instant;
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
 use jovial_types::GroupId;
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
@@ -87,6 +90,8 @@ pub(crate) struct FileStore {
     /// The files to delete. It has at most one entry for each file on disk.
     pub obsolete_files: Receiver<FileName>,
     obsolete_sender: Sender<FileName>,
+    /// The threads that wait for a read of a file, and since when.
+    pub active_reads: Mutex<Vec<(ThreadId, Instant)>>,
     descriptors: Cache<FileId, Arc<dyn OpenFile>>,
     blocks: Cache<(FileId, CacheKey), Bytes, ByteWeighter>,
 }
@@ -102,7 +107,15 @@ impl FileStore {
         let blocks = Cache::with_options(options, ByteWeighter, <_>::default(), <_>::default());
         let descriptors = Cache::new(MAX_OPEN_FILE_COUNT);
         let (obsolete_sender, obsolete_files) = crossbeam_channel::unbounded();
-        Arc::new(Self { directory, tuning, obsolete_files, obsolete_sender, descriptors, blocks })
+        Arc::new(Self {
+            directory,
+            tuning,
+            obsolete_files,
+            obsolete_sender,
+            active_reads: Mutex::default(),
+            descriptors,
+            blocks,
+        })
     }
 
     pub fn cache_bytes(&self) -> u64 {
@@ -206,10 +219,12 @@ impl StoredFile {
 
     fn access_file<T>(&self, access: impl FnOnce(&dyn OpenFile) -> io::Result<T>) -> Result<T> {
         let open_file = || self.store.directory.open_file(&self.name().to_string());
+        let key = (thread::current().id(), Instant::now());
+        self.store.active_reads.lock().push(key);
         let descriptor = self.store.descriptors.get_or_insert_with(&self.id, open_file);
-        descriptor
-            .and_then(|descriptor| access(&*descriptor))
-            .map_err(|error| self.record_read_error(error))
+        let result = descriptor.and_then(|descriptor| access(&*descriptor));
+        self.store.active_reads.lock().retain(|other| *other != key);
+        result.map_err(|error| self.record_read_error(error))
     }
 
     /// Returns the verified payload of a frame, bypassing the cache.

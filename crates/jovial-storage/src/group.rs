@@ -1,6 +1,7 @@
 //! The state of one group, and the effect of each command on it.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use jovial_core::storage::{Checkpoint, SnapshotId, StorageEvent};
 use jovial_types::{CollectionId, GroupId, Rows, Timestamp};
@@ -24,6 +25,8 @@ pub(crate) struct Group {
     pub manifest: Mutex<ManifestFile>,
     /// Held while a chunk is written. Taken before `state`.
     pub incoming_snapshot: Mutex<Option<IncomingSnapshot>>,
+    /// The bytes of `incoming_snapshot` that are on disk.
+    pub incoming_bytes: Arc<AtomicU64>,
 }
 
 /// The newest checkpoint that is not durable. It covers all frozen memtables.
@@ -78,8 +81,8 @@ impl Group {
             checkpoint_count: 0,
             ingested_bytes: 0,
         };
-        let (manifest, incoming_snapshot) = Default::default();
-        Self { id, state: Mutex::new(state), manifest, incoming_snapshot }
+        let (manifest, incoming_snapshot, incoming_bytes) = Default::default();
+        Self { id, state: Mutex::new(state), manifest, incoming_snapshot, incoming_bytes }
     }
 }
 
@@ -122,6 +125,13 @@ impl GroupState {
         self.is_corrupt = false;
         self.sinces = version.sinces.clone();
         self.version = Arc::new(version);
+    }
+
+    /// Deletes the data of `group` to make room for a snapshot. Until that is installed, the group is corrupt.
+    pub fn discard_data(&mut self, group: GroupId) {
+        self.replace_version(Version::default());
+        self.is_corrupt = true;
+        self.replacement_events.push(StorageEvent::Corrupt { group });
     }
 
     fn start_generation(&mut self) {

@@ -5,9 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use jovial_core::storage::StorageEvent;
+use jovial_core::storage::{DiskLevel, StorageEvent};
 use jovial_types::GroupId;
 
+use crate::archive::ArchiveTask;
 use crate::compaction::Compaction;
 use crate::engine::Shared;
 use crate::file_store::FileId;
@@ -61,6 +62,8 @@ struct Usage {
     ingested_bytes: u64,
     /// The mutable memtables for which no checkpoint was requested.
     unrequested: Vec<(u64, GroupId)>,
+    /// The files of all groups, with the snapshots that are being received.
+    replica_bytes: u64,
     max_group_bytes: u64,
     max_file_count: usize,
     compaction_count: usize,
@@ -129,6 +132,7 @@ impl Scheduler {
                 usage.unrequested.push((state.active.byte_count, group.id));
             }
             usage.add_group(&state);
+            usage.replica_bytes += group.incoming_bytes.load(Relaxed);
         }
         usage
     }
@@ -141,14 +145,25 @@ impl Scheduler {
         metrics.free_disk_bytes.store(space.free_bytes, Relaxed);
 
         // Any group must fit a second time, or its garbage could never be freed.
-        let required_bytes =
-            policy::compute_reserve_bytes(space) + usage.memtable_bytes + usage.max_group_bytes;
-        let free_bytes = space.free_bytes;
-        let is_nearly_full = free_bytes + usage.compaction_written_bytes < required_bytes;
-        match (metrics.is_disk_nearly_full.swap(is_nearly_full, Relaxed), is_nearly_full) {
-            (false, true) => tracing::warn!(free_bytes, required_bytes, "the disk is nearly full"),
-            (true, false) => tracing::info!(free_bytes, "the disk has enough space again"),
-            _ => {}
+        let working_bytes = usage.memtable_bytes + usage.max_group_bytes;
+        metrics
+            .working_bytes
+            .store(working_bytes.saturating_sub(usage.compaction_written_bytes), Relaxed);
+        let free_bytes = space.free_bytes + usage.compaction_written_bytes;
+        let reserve_bytes = policy::compute_reserve_bytes(space);
+        let capacity_bytes = (free_bytes + usage.replica_bytes).saturating_sub(reserve_bytes);
+        metrics.replica_capacity_bytes.store(capacity_bytes, Relaxed);
+
+        let level = policy::compute_disk_level(DiskSpace { free_bytes, ..space }, working_bytes);
+        let previous = std::mem::replace(&mut *metrics.disk_level.write(), level);
+        if level > previous {
+            let required_bytes = reserve_bytes + working_bytes;
+            tracing::warn!(free_bytes, required_bytes, ?level, "the disk is nearly full");
+            for group in self.groups.keys() {
+                self.shared.archive_queue.push(*group, ArchiveTask::FreeSpace);
+            }
+        } else if level < previous && level == DiskLevel::Normal {
+            tracing::info!(free_bytes, "the disk has enough space again");
         }
     }
 
@@ -162,7 +177,7 @@ impl Scheduler {
         };
         self.last_rate_update = Some((now, usage.ingested_bytes));
         let metrics = &self.shared.metrics;
-        let is_full = metrics.is_disk_nearly_full.load(Relaxed);
+        let is_full = metrics.is_disk_nearly_full();
         let rate =
             policy::compute_compaction_rate(ingested_bytes_per_sec, usage.max_file_count, is_full);
         metrics
@@ -189,7 +204,9 @@ impl Usage {
     fn add_group(&mut self, state: &GroupState) {
         self.memtable_bytes += state.memtable_bytes();
         self.ingested_bytes += state.ingested_bytes;
-        self.max_group_bytes = self.max_group_bytes.max(state.version.disk_bytes());
+        let disk_bytes = state.version.disk_bytes();
+        self.replica_bytes += disk_bytes;
+        self.max_group_bytes = self.max_group_bytes.max(disk_bytes);
         self.max_file_count = self.max_file_count.max(state.version.batches.len());
         for record in &state.compactions {
             let written_bytes = record.written_bytes.load(Relaxed);
@@ -275,7 +292,7 @@ impl GroupHistory {
         drop(state);
 
         let is_idle = now >= self.last_write + shared.store.tuning.idle_delay;
-        let is_eager = is_idle || shared.metrics.is_disk_nearly_full.load(Relaxed);
+        let is_eager = is_idle || shared.metrics.is_disk_nearly_full();
         let time_since_full_merge = now.duration_since(self.last_full_merge);
         let activity = GroupActivity { is_eager, time_since_full_merge };
         let estimate = self.durable_estimate.get_or_compute(&version, &version.sinces);

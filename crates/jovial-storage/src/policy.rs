@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use jovial_core::storage::DiskLevel;
+
 use crate::edits::{Edits, Owner};
 use crate::error::{Result, StorageError};
 use crate::file_store::{FileId, FileStore};
@@ -115,9 +117,20 @@ pub(crate) fn compute_reserve_bytes(space: DiskSpace) -> u64 {
     (space.capacity_bytes / 8).min(2 << 30)
 }
 
-/// Returns the free space that compaction and snapshots may use: all but half of the reserve.
+/// Returns the free space that compaction and snapshots may use: all but half of the reserve, and
+/// at least half, since they are what frees space.
 pub(crate) fn compute_bulk_write_bytes(space: DiskSpace) -> u64 {
-    space.free_bytes.saturating_sub(compute_reserve_bytes(space) / 2)
+    space.free_bytes - compute_reserve_bytes(space).min(space.free_bytes) / 2
+}
+
+/// `working_bytes` is the space that the next flushes and a full merge need.
+pub(crate) fn compute_disk_level(space: DiskSpace, working_bytes: u64) -> DiskLevel {
+    let reserve_bytes = compute_reserve_bytes(space);
+    match space.free_bytes.saturating_sub(working_bytes) {
+        spare_bytes if spare_bytes < reserve_bytes / 2 => DiskLevel::Full,
+        spare_bytes if spare_bytes < reserve_bytes => DiskLevel::NearlyFull,
+        _ => DiskLevel::Normal,
+    }
 }
 
 pub(crate) fn measure_space(store: &FileStore) -> Result<DiskSpace> {
@@ -125,10 +138,13 @@ pub(crate) fn measure_space(store: &FileStore) -> Result<DiskSpace> {
     store.directory.measure_space().map_err(|cause| StorageError::Io { path: path(), cause })
 }
 
-/// Fails if a compaction or a snapshot must stop writing, to leave room for the write-ahead log.
-pub(crate) fn check_space_for_bulk_write(store: &FileStore) -> Result<()> {
+/// Fails if a compaction or a snapshot that is `remaining_bytes` from its expected size must stop
+/// writing, to leave room for the write-ahead log.
+pub(crate) fn check_space_for_bulk_write(store: &FileStore, remaining_bytes: u64) -> Result<()> {
     let space = measure_space(store)?;
-    if compute_bulk_write_bytes(space) == 0 {
+    if space.free_bytes <= compute_reserve_bytes(space) / 2
+        && remaining_bytes > compute_bulk_write_bytes(space)
+    {
         let message = format!("the disk is nearly full: free_bytes={}", space.free_bytes);
         return Err(StorageError::Aborted(message));
     }

@@ -7,18 +7,21 @@
 //!
 //! Both ends verify every frame, so damage on the sender's disk is reported there.
 
+use std::mem::take;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use jovial_core::storage::{SnapshotId, StorageEvent};
+use jovial_core::storage::{DiskLevel, SnapshotId, StorageEvent};
 use jovial_types::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::archive::ArchiveTask;
 use crate::engine::Shared;
 use crate::error::{Result, StorageError};
 use crate::file_store::{FileId, FileWriter};
+use crate::file_system::DiskSpace;
 use crate::frame::Salt;
 use crate::group::Group;
 use crate::manifest::{DecodedManifest, encode_manifest};
@@ -29,14 +32,24 @@ use crate::version::Version;
 const RESUME_TIMEOUT: Duration = Duration::from_secs(600);
 /// Far above the number of files at which a group refuses writes.
 const MAX_OFFERED_FILE_COUNT: usize = 1024;
+/// A snapshot frees space if it is smaller than the replica by one part in this many.
+const MIN_SAVING_DIVISOR: u64 = 20;
 
 /// The files of a snapshot. It is the sender's first message.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SnapshotOffer {
     /// The group whose data it is.
     pub group: GroupId,
+    /// As in `StorageCommand::SendSnapshot`.
+    pub is_optional: bool,
     /// The identifier, the salt and the size of each batch file.
     pub(crate) files: Vec<(FileId, Salt, u64)>,
+}
+
+impl SnapshotOffer {
+    fn count_bytes(&self) -> u64 {
+        self.files.iter().map(|(.., size)| *size).fold(0, u64::saturating_add)
+    }
 }
 
 /// What the receiver already has. It is the answer to the offer.
@@ -84,7 +97,7 @@ impl SnapshotSource {
     pub fn offer(&self) -> SnapshotOffer {
         let files = self.version.batches.iter().map(|batch| &batch.file);
         let files = files.map(|batch| (batch.file.id, batch.file.salt, batch.size()));
-        SnapshotOffer { group: self.group.id, files: files.collect() }
+        SnapshotOffer { group: self.group.id, is_optional: false, files: files.collect() }
     }
 
     /// Skips what the receiver has. Call it before the first `read_chunk`.
@@ -140,6 +153,11 @@ struct IncomingFile {
 }
 
 impl IncomingFile {
+    /// Returns its entry in an offer.
+    fn describe(&self) -> (FileId, Salt, u64) {
+        (self.sender_id, self.writer.file.salt, self.size)
+    }
+
     fn append(&mut self, data: &[u8]) -> Result<()> {
         self.writer.append_bytes(data)?;
         while self.verified_bytes < self.writer.size() {
@@ -159,9 +177,25 @@ pub(crate) struct IncomingSnapshot {
     files: Vec<IncomingFile>,
     manifest: Vec<u8>,
     last_activity: Instant,
+    /// The group's `incoming_bytes`.
+    received_bytes: Arc<AtomicU64>,
+}
+
+impl Drop for IncomingSnapshot {
+    fn drop(&mut self) {
+        self.received_bytes.store(0, Relaxed);
+    }
 }
 
 impl IncomingSnapshot {
+    /// Updates `received_bytes`, and returns the bytes of batch files that are still to come.
+    fn measure_remaining_bytes(&self) -> u64 {
+        let received_bytes = self.files.iter().map(|file| file.writer.size()).sum();
+        self.received_bytes.store(received_bytes, Relaxed);
+        let total_bytes = self.files.iter().map(|file| file.size).fold(0, u64::saturating_add);
+        total_bytes.saturating_sub(received_bytes)
+    }
+
     fn write_chunk(&mut self, chunk: &SnapshotChunk) -> Result<()> {
         let SnapshotChunk { file_index, offset, ref data } = *chunk;
         self.last_activity = Instant::now();
@@ -177,6 +211,38 @@ impl IncomingSnapshot {
             ))),
         }
     }
+}
+
+/// Fails unless the disk should take `offer`, of which `missing_bytes` are still to come. If it has
+/// room only in the place of the group's data, deletes that, so that a later offer succeeds.
+fn make_room(
+    shared: &Shared,
+    group: &Arc<Group>,
+    offer: &SnapshotOffer,
+    missing_bytes: u64,
+) -> Result<()> {
+    let space = policy::measure_space(&shared.store)?;
+    let is_full = *shared.metrics.disk_level.read() == DiskLevel::Full;
+    let mut state = group.state.lock();
+    let (offered_bytes, replica_bytes) = (offer.count_bytes(), state.version.disk_bytes());
+    // A leader offers each checkpoint to a full follower, which waits for one that frees space.
+    let frees_space = offered_bytes <= replica_bytes - replica_bytes / MIN_SAVING_DIVISOR;
+    let is_useful = !(offer.is_optional && is_full) || frees_space || state.is_corrupt;
+    if is_useful && missing_bytes <= policy::compute_bulk_write_bytes(space) {
+        return Ok(());
+    }
+    let emptied = DiskSpace { free_bytes: space.free_bytes + replica_bytes, ..space };
+    if is_useful && offer.is_optional && missing_bytes <= policy::compute_bulk_write_bytes(emptied)
+    {
+        tracing::warn!(group = %group.id, replica_bytes, offered_bytes, "deleting an outdated replica's data to make room for its snapshot");
+        shared.archive_queue.push(group.id, ArchiveTask::Discard);
+        state.discard_data(group.id);
+        shared.schedule_flush(group, &mut state);
+    }
+    Err(StorageError::Aborted(format!(
+        "the disk has no room for a snapshot: snapshot_bytes={offered_bytes}, free_bytes={}",
+        space.free_bytes
+    )))
 }
 
 /// Deletes the files of a transfer that was not resumed within `RESUME_TIMEOUT`.
@@ -204,12 +270,13 @@ impl SnapshotSink {
         }
         let group = shared.get_group(offer.group);
         let mut incoming = group.incoming_snapshot.lock();
-        let mut kept_files = incoming.take().map_or_else(Vec::new, |incoming| incoming.files);
+        let mut kept_files = incoming.take().map_or_else(Vec::new, |mut it| take(&mut it.files));
+        kept_files.retain(|file| offer.files.contains(&file.describe()));
+        let kept_bytes = kept_files.iter().map(|file| file.writer.size()).sum();
+        make_room(&shared, &group, &offer, offer.count_bytes().saturating_sub(kept_bytes))?;
         let mut files = Vec::new();
         for (sender_id, salt, size) in offer.files {
-            let is_same = |file: &IncomingFile| {
-                (file.sender_id, file.writer.file.salt, file.size) == (sender_id, salt, size)
-            };
+            let is_same = |file: &IncomingFile| file.describe() == (sender_id, salt, size);
             files.push(match kept_files.iter().position(is_same) {
                 Some(index) => kept_files.swap_remove(index),
                 None => {
@@ -220,8 +287,14 @@ impl SnapshotSink {
         }
         let offsets = files.iter().map(|file| (file.writer.size(), file.verified_bytes)).collect();
         let id = SnapshotId(shared.metrics.snapshot_count.fetch_add(1, Relaxed));
-        let last_activity = Instant::now();
-        *incoming = Some(IncomingSnapshot { id, files, manifest: Vec::new(), last_activity });
+        let (last_activity, received_bytes) = (Instant::now(), group.incoming_bytes.clone());
+        *incoming = Some(IncomingSnapshot {
+            id,
+            files,
+            manifest: Vec::new(),
+            last_activity,
+            received_bytes,
+        });
         drop(incoming);
         Ok(Self { shared, group, id, progress: SnapshotProgress { offsets } })
     }
@@ -242,7 +315,7 @@ impl SnapshotSink {
     pub fn write_chunk(&mut self, chunk: SnapshotChunk) -> Result<()> {
         let mut slot = self.group.incoming_snapshot.lock();
         let mut incoming = self.take_state(&mut slot)?;
-        policy::check_space_for_bulk_write(&self.shared.store)?;
+        policy::check_space_for_bulk_write(&self.shared.store, incoming.measure_remaining_bytes())?;
         incoming.write_chunk(&chunk)?;
         *slot = Some(incoming);
         Ok(())
@@ -250,10 +323,10 @@ impl SnapshotSink {
 
     /// Syncs the files, and emits `SnapshotReceived` with `from` and `header`. Blocks on I/O.
     pub fn finish(self, from: NodeId, header: Bytes) -> Result<()> {
-        let incoming = self.take_state(&mut self.group.incoming_snapshot.lock())?;
+        let mut incoming = self.take_state(&mut self.group.incoming_snapshot.lock())?;
         let (group, snapshot) = (self.group.id, self.id);
         let mut files = Vec::new();
-        for IncomingFile { sender_id, size, writer, verified_bytes } in incoming.files {
+        for IncomingFile { sender_id, size, writer, verified_bytes } in take(&mut incoming.files) {
             if verified_bytes != size {
                 return Err(StorageError::Aborted(format!(
                     "snapshot file is incomplete: received_bytes={verified_bytes}, size={size}"

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use jovial_core::control::ControlPlane;
 use jovial_core::data::DataPlane;
+use jovial_core::storage::DiskLevel;
 use jovial_storage::WritePressure;
 use parking_lot::Mutex;
 
@@ -15,6 +16,8 @@ use crate::reachability::check_reachability;
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// During a backlog, a disk that works finishes a data file sooner, however overloaded it is.
 const MAX_STALL_DURATION: Duration = Duration::from_secs(5);
+/// The longest that a client may wait for one read of a file.
+const MAX_READ_DURATION: Duration = Duration::from_secs(1);
 /// A check costs the cluster two handshakes.
 const REACHABILITY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -33,9 +36,22 @@ pub async fn monitor_fitness(node: Arc<Node>, member: Arc<Member>) {
     let monitor_disk = async {
         let mut stall = None;
         loop {
-            let pressure = measure_pressure(&member).await;
-            let disk_reason = check_disk(pressure, || count_written_bytes(&member), &mut stall);
-            set_unfit_reason(&member, disk_reason.or_else(|| unreachable_reason.lock().clone()));
+            let has_backlog = has_backlog(&member).await;
+            let failure = check_reads(&member)
+                .await
+                .or(check_flushes(has_backlog, || count_written_bytes(&member), &mut stall))
+                .or_else(|| unreachable_reason.lock().clone());
+            // The planes know the disk's level, and rank a nearly full node above one that has failed.
+            let is_unfit = failure.is_some();
+            member
+                .planes
+                .update(move |plane: &mut ControlPlane| plane.host_mut().set_unfit(is_unfit));
+            member
+                .planes
+                .update(move |plane: &mut DataPlane| plane.replicas_mut().set_unfit(is_unfit));
+            let is_nearly_full = member.engine.get_disk_level() != DiskLevel::Normal;
+            let space_reason = is_nearly_full.then(|| "its disk is nearly full".into());
+            set_unfit_reason(&member, space_reason.or(failure));
             tokio::time::sleep(CHECK_INTERVAL).await;
         }
     };
@@ -43,13 +59,24 @@ pub async fn monitor_fitness(node: Arc<Node>, member: Arc<Member>) {
 }
 
 /// If checkpoints fail or hang, a Raft log can reach its memory limit before the memtables do.
-async fn measure_pressure(member: &Member) -> Option<WritePressure> {
+async fn has_backlog(member: &Member) -> bool {
     let groups: Vec<_> = member.topology.borrow().groups.iter().map(|it| it.group).collect();
     let has_full_log = member.planes.inspect(move |plane: &mut DataPlane| {
         groups.into_iter().any(|group| plane.replicas().is_backlogged(group))
     });
-    let log_pressure = has_full_log.await.then_some(WritePressure::FlushBacklog);
-    member.engine.write_pressure().or(log_pressure)
+    has_full_log.await || member.engine.write_pressure() == Some(WritePressure::FlushBacklog)
+}
+
+/// Returns why the disk cannot serve reads, if it cannot. The node's connections are healthy, so its
+/// clients would wait: their reads are refused once other nodes lead the partitions.
+async fn check_reads(member: &Member) -> Option<String> {
+    let blocked_threads = member.engine.list_blocked_threads(MAX_READ_DURATION);
+    blocked_threads.into_iter().find(|thread| member.reads.is_reading(*thread))?;
+    let partitions = member.planes.inspect(|plane: &mut DataPlane| plane.list_partition_stats());
+    if partitions.await.iter().all(|partition| !partition.is_leader) {
+        member.reads.abort_reads();
+    }
+    Some(format!("a read of a data file has taken over {MAX_READ_DURATION:?}"))
 }
 
 fn count_written_bytes(member: &Member) -> u64 {
@@ -59,14 +86,14 @@ fn count_written_bytes(member: &Member) -> u64 {
 
 /// Returns why the disk cannot take a leader's writes, if it cannot. `stall` has the bytes written
 /// to data files, and since when they have not changed during a backlog.
-fn check_disk(
-    pressure: Option<WritePressure>,
+fn check_flushes(
+    has_backlog: bool,
     count_written_bytes: impl FnOnce() -> u64,
     stall: &mut Option<(u64, Instant)>,
 ) -> Option<String> {
     let previous = stall.take();
-    if pressure? == WritePressure::DiskNearlyFull {
-        return Some("its disk is nearly full".into());
+    if !has_backlog {
+        return None;
     }
     let written_bytes = count_written_bytes();
     let unchanged = previous.filter(|(previous_bytes, _)| *previous_bytes == written_bytes);
@@ -85,8 +112,6 @@ fn set_unfit_reason(member: &Member, reason: Option<String>) {
         Some(reason) => tracing::warn!(reason, "the node is unfit to lead"),
         None => tracing::info!("the node is fit to lead again"),
     }
-    member.planes.update(move |plane: &mut ControlPlane| plane.host_mut().set_unfit(is_unfit));
-    member.planes.update(move |plane: &mut DataPlane| plane.replicas_mut().set_unfit(is_unfit));
 }
 
 #[cfg(test)]
@@ -94,15 +119,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn report_full_disk_at_once_and_backlog_only_without_progress() {
-        assert!(check_disk(Some(WritePressure::DiskNearlyFull), || 0, &mut None).is_some());
-        let backlog = Some(WritePressure::FlushBacklog);
+    fn report_backlog_only_without_progress() {
         let old_stall = Some((7, Instant::now() - MAX_STALL_DURATION));
-        assert_eq!(check_disk(backlog, || 7, &mut None), None);
-        assert!(check_disk(backlog, || 7, &mut old_stall.clone()).is_some());
-        assert_eq!(check_disk(backlog, || 8, &mut old_stall.clone()), None);
+        assert_eq!(check_flushes(true, || 7, &mut None), None);
+        assert!(check_flushes(true, || 7, &mut old_stall.clone()).is_some());
+        assert_eq!(check_flushes(true, || 8, &mut old_stall.clone()), None);
         let mut stall = old_stall;
-        assert_eq!(check_disk(None, || 7, &mut stall), None);
-        assert_eq!(check_disk(backlog, || 7, &mut stall), None);
+        assert_eq!(check_flushes(false, || 7, &mut stall), None);
+        assert_eq!(check_flushes(true, || 7, &mut stall), None);
     }
 }

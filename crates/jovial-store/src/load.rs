@@ -25,7 +25,13 @@ pub async fn measure_load(member: Arc<Member>, data_thread: RuntimeMetrics) {
         let busy_percent = (100.0 * (current.1 - earlier.1).div_duration_f64(current.0 - earlier.0))
             .min(100.0) as u8;
         let is_unfit = member.unfit_reason.lock().is_some();
-        let usage = NodeUsage { busy_percent, is_unfit, stored_bytes: stored_bytes.clone() };
+        let capacity_bytes = Some(member.engine.statistics().replica_capacity_bytes);
+        let usage = NodeUsage {
+            busy_percent,
+            is_unfit,
+            capacity_bytes,
+            stored_bytes: stored_bytes.clone(),
+        };
         let measurements = member.planes.inspect(move |plane: &mut DataPlane| {
             plane.set_usage(usage);
             plane.list_partition_stats()

@@ -34,11 +34,15 @@ pub trait HostedPlane: Plane + Send + 'static {
     const KIND: PlaneKind;
 
     /// Passes the driver's measurements to the plane, before each batch.
-    fn prepare_batch(&mut self, _member: &Member) {}
+    fn prepare_batch(&mut self, member: &Member);
 }
 
 impl HostedPlane for ControlPlane {
     const KIND: PlaneKind = PlaneKind::Control;
+
+    fn prepare_batch(&mut self, member: &Member) {
+        self.host_mut().set_disk_level(member.engine.get_disk_level());
+    }
 }
 
 impl HostedPlane for DataPlane {
@@ -46,6 +50,7 @@ impl HostedPlane for DataPlane {
 
     fn prepare_batch(&mut self, member: &Member) {
         self.set_storage_refusal(member.engine.write_pressure().map(describe_pressure));
+        self.replicas_mut().set_disk_level(member.engine.get_disk_level());
     }
 }
 

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use jovial_core::storage::StorageEvent;
 use jovial_core::{Input, PlaneKind};
 use jovial_net::{Connection, Purpose};
-use jovial_storage::{Engine, SnapshotChunk, SnapshotOffer, SnapshotSource};
+use jovial_storage::{Engine, SnapshotChunk, SnapshotOffer, SnapshotProgress, SnapshotSource};
 use jovial_types::{GroupId, NodeId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -29,6 +29,9 @@ const FINISH_TIMEOUT: Duration = Duration::from_secs(120);
 /// The most partitions in transfer to one node. The authority and the catalog never wait.
 const MAX_TRANSFERS_PER_PEER: usize = 4;
 const MAX_QUEUED_BYTES: usize = 1 << 20;
+
+/// What the receiver already has, or why it refuses.
+type OfferAnswer = Result<SnapshotProgress, String>;
 
 pub struct SnapshotSender {
     engine: Arc<Engine>,
@@ -55,11 +58,17 @@ impl SnapshotSender {
     }
 
     /// Starts a transfer, which ends with `StorageEvent::SnapshotSent`.
-    pub fn start_transfer(self: &Arc<Self>, group: GroupId, to: NodeId, header: Bytes) {
+    pub fn start_transfer(
+        self: &Arc<Self>,
+        group: GroupId,
+        to: NodeId,
+        is_optional: bool,
+        header: Bytes,
+    ) {
         let (sender, source) = (self.clone(), self.engine.open_snapshot(group));
         self.runtime.spawn(async move {
             let result = match source.context("the group has no checkpoint") {
-                Ok(source) => sender.send_snapshot(group, to, header, source).await,
+                Ok(source) => sender.send_snapshot(group, to, is_optional, header, source).await,
                 Err(error) => Err(error),
             };
             match &result {
@@ -75,6 +84,7 @@ impl SnapshotSender {
         &self,
         group: GroupId,
         to: NodeId,
+        is_optional: bool,
         header: Bytes,
         mut source: SnapshotSource,
     ) -> Result<usize> {
@@ -84,8 +94,11 @@ impl SnapshotSender {
         let purpose = Purpose::Snapshot { from: self.dialer.node, to };
         let connection = timeout(STEP_TIMEOUT, self.dialer.dial(to, purpose)).await??;
         let (mut reader, sender) = connection.split(usize::MAX);
-        let mut sent_bytes = sender.send(&(header, source.offer()))?;
-        source.resume_from(timeout(STEP_TIMEOUT, reader.receive()).await??);
+        let mut offer = source.offer();
+        offer.is_optional = is_optional;
+        let mut sent_bytes = sender.send(&(header, offer))?;
+        let answer: OfferAnswer = timeout(STEP_TIMEOUT, reader.receive()).await??;
+        source.resume_from(answer.map_err(anyhow::Error::msg)?);
         loop {
             let chunk;
             (chunk, source) = spawn_blocking(move || (source.read_chunk(), source)).await?;
@@ -118,8 +131,10 @@ pub async fn receive_snapshot(
 ) -> Result<()> {
     let (mut reader, sender) = connection.split(usize::MAX);
     let (header, offer): (Bytes, SnapshotOffer) = timeout(STEP_TIMEOUT, reader.receive()).await??;
-    let mut sink = spawn_blocking(move || engine.receive_snapshot(offer)).await??;
-    sender.send(&sink.progress())?;
+    let sink = spawn_blocking(move || engine.receive_snapshot(offer)).await?;
+    let answer: OfferAnswer = sink.as_ref().map(|it| it.progress()).map_err(ToString::to_string);
+    sender.send(&answer)?;
+    let mut sink = sink?;
     // The sender's rate limit is shared with its other transfers, so a chunk can take long.
     while let Some(chunk) =
         timeout(FINISH_TIMEOUT, reader.receive::<Option<SnapshotChunk>>()).await??

@@ -40,8 +40,8 @@ impl StorageTask {
     /// Returns the client for which it queued a response. The caller flushes its sender.
     fn run(self, member: &Member) -> Option<Arc<ClientHandle>> {
         match self {
-            Self::Command(group, StorageCommand::SendSnapshot { to, header }) => {
-                member.snapshots.start_transfer(group, to, header)
+            Self::Command(group, StorageCommand::SendSnapshot { to, is_optional, header }) => {
+                member.snapshots.start_transfer(group, to, is_optional, header)
             }
             Self::Command(group, command) => member.engine.execute(group, command),
             Self::Read(read) => return read.start(member),

@@ -29,6 +29,7 @@ pub(super) struct NodeObservation {
     pub known_at: Monotonic,
     pub is_stopping: bool,
     pub is_unfit: bool,
+    pub capacity_bytes: Option<u64>,
     /// The smoothed share of time in which its data plane was busy.
     pub busy_percent: u64,
 }
@@ -92,7 +93,7 @@ impl ClusterHealth {
         let observation = self.nodes.entry(node).or_insert(known);
         observation.heard_at = Some(now);
         observation.is_stopping = report.is_stopping;
-        observation.is_unfit = usage.is_unfit;
+        (observation.is_unfit, observation.capacity_bytes) = (usage.is_unfit, usage.capacity_bytes);
         observation.busy_percent =
             smooth(observation.busy_percent, usage.busy_percent.into(), SMOOTHING_DIVISOR);
         for mut partition in report.partitions {

@@ -48,7 +48,7 @@ pub fn create_initial_topology(bootstrap: &Bootstrap) -> Topology {
     add_control_groups(&mut topology, &usable);
     let (hosts, mut cells) = (list_partition_hosts(&topology, &usable), Cells::default());
     cells.update(&topology, hosts.clone());
-    add_partitions(&mut topology, &hosts, &cells);
+    add_partitions(&mut topology, &hosts, &usable, &cells);
     topology
 }
 
@@ -65,18 +65,29 @@ fn add_control_groups(topology: &mut Topology, nodes: &[NodeId]) {
 }
 
 /// Adds partitions until there are `PARTITIONS_PER_NODE` for each of `hosts`, which `cells` divides.
-pub(super) fn add_partitions(topology: &mut Topology, hosts: &[NodeId], cells: &Cells) {
+/// Only `usable` nodes get replicas, so a cell with too few of them borrows others.
+pub(super) fn add_partitions(
+    topology: &mut Topology,
+    hosts: &[NodeId],
+    usable: &[NodeId],
+    cells: &Cells,
+) {
     let mut counts = ReplicaCounts::new(topology);
-    while topology.partitions().len() < hosts.len() * PARTITIONS_PER_NODE {
+    let select_usable =
+        |nodes: &[NodeId]| Vec::from_iter(nodes.iter().copied().filter(|it| usable.contains(it)));
+    let (partition_count, usable_hosts) = (hosts.len() * PARTITIONS_PER_NODE, select_usable(hosts));
+    let replica_count = get_replica_count(GroupId::FIRST_PARTITION, hosts.len());
+    while topology.partitions().len() < partition_count && usable_hosts.len() >= replica_count {
         let group = GroupId(topology.groups.len() as u32);
         let get_counts = |&node: &NodeId| (counts.get(node).leaders, counts.get(node).replicas);
-        let preferred_leader = hosts.iter().copied().min_by_key(get_counts).expect("a host exists");
-        let members = cells.find_members(preferred_leader);
+        let preferred_leader =
+            usable_hosts.iter().copied().min_by_key(get_counts).expect("a host exists");
+        let members = select_usable(cells.find_members(preferred_leader));
+        let members = if members.len() >= replica_count { &members } else { &usable_hosts };
         // Counting from the group's id varies the peers of each node in a large cell.
         let get_order = |node: NodeId| {
             (counts.get(node).replicas, (node.0 as usize + group.0 as usize / 2) % members.len())
         };
-        let replica_count = get_replica_count(group, hosts.len());
         let replicas =
             choose_replicas(topology, vec![preferred_leader], members, replica_count, get_order);
         let placement =

@@ -155,6 +155,8 @@ pub struct NodeUsage {
     pub busy_percent: u8,
     /// The node cannot do its job, so it should lead no group and receive no replica.
     pub is_unfit: bool,
+    /// The size that its replicas, and a second copy of the largest, may reach before it refuses rows.
+    pub capacity_bytes: Option<u64>,
     /// The size of each partition that the node leads.
     pub stored_bytes: Vec<(GroupId, u64)>,
 }

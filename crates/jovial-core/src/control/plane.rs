@@ -28,6 +28,7 @@ const PAYLOAD_VALIDATOR: PayloadValidator = PayloadValidator {
         GroupId::AUTHORITY => AuthorityState::is_entry_valid(data),
         _ => CatalogState::is_entry_valid(data),
     },
+    adds_rows: |_| false,
     is_state_valid: |group, data| match group {
         GroupId::AUTHORITY => AuthorityState::try_decode(data).is_some(),
         _ => CatalogState::try_decode(data).is_some(),

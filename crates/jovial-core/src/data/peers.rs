@@ -10,6 +10,7 @@ use super::leader::Responder;
 use super::outbox::Outgoing;
 use super::{DataMessage, DataPlane, PartitionRequest, PartitionResponse, create_context};
 use crate::partition::{Command, Decision};
+use crate::replica::RowRefusal;
 use crate::transaction::CoordinatorAction;
 use crate::{Caller, Monotonic, Now, Output, PeerMessage, PlaneKind};
 
@@ -95,9 +96,17 @@ impl DataPlane {
                 leader.export_backlogs.record_pull(&pull);
                 self.exports.handle_pull(&mut context, from, id, partition, *pull, proposals);
             }
-            PartitionRequest::Import(page) => {
-                leader.imports.accept_page(now.monotonic, page, proposals)
-            }
+            PartitionRequest::Import(page) => match self.replicas.get_row_refusal(id) {
+                None => leader.imports.accept_page(now.monotonic, page, proposals),
+                Some(RowRefusal::DiskSpace) => {
+                    let (collection, move_id) = (page.collection, page.move_id);
+                    let reason = "the disks of its destination are nearly full".to_owned();
+                    let failure = Command::FailMove { collection, move_id, reason };
+                    proposals.submit_command(failure, Responder::Nobody)
+                }
+                // The page is pulled again.
+                Some(RowRefusal::RepeatedSnapshots) => {}
+            },
         }
     }
 

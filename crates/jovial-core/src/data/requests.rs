@@ -16,11 +16,13 @@ use super::{
 };
 use crate::gateway::MAX_DEFERRAL;
 use crate::partition::{Command, Transaction, TransactionId};
+use crate::replica::RowRefusal;
 use crate::timeline::Batch;
 use crate::transaction::Reservation;
 use crate::{Caller, Monotonic, Now};
 
 const BACKLOG_RETRY_AFTER: Duration = Duration::from_millis(50);
+const REPLICA_RETRY_AFTER: Duration = Duration::from_secs(1);
 
 fn trace_commit(hop: &str, request: &DataRequest) {
     if let DataRequest::Commit { attempt, .. } = request {
@@ -103,6 +105,16 @@ impl DataPlane {
             None => StateLimits::check_attempt(state, attempt),
             Some(it) => leader.state_limits.admit_mutation(state, self.link.catalog(), attempt, it),
         }
+    }
+
+    /// Refuses rows that the replicas of `id` cannot take.
+    fn check_replicas(&self, id: GroupId, has_rows: bool) -> Result<(), Error> {
+        let problem = match self.replicas.get_row_refusal(id).filter(|_| has_rows) {
+            None => return Ok(()),
+            Some(RowRefusal::DiskSpace) => "the disk is nearly full on the replicas",
+            Some(RowRefusal::RepeatedSnapshots) => "writes wait for the snapshot of a replica",
+        };
+        Err(Error::overloaded(format!("{problem} of partition {id}"), REPLICA_RETRY_AFTER))
     }
 
     fn is_leaving(&self) -> bool {
@@ -233,12 +245,12 @@ impl DataPlane {
                 return Err(rejection);
             }
             let capacity = match &request {
-                DataRequest::Commit { attempt, .. } => {
-                    self.check_capacity(partition, attempt, None)
-                }
-                DataRequest::Mutate { attempt, mutation, .. } => {
-                    self.check_capacity(partition, attempt, Some(mutation))
-                }
+                DataRequest::Commit { attempt, parts } => self
+                    .check_replicas(partition, !parts[0].writes.is_empty())
+                    .and_then(|()| self.check_capacity(partition, attempt, None)),
+                DataRequest::Mutate { attempt, mutation, .. } => self
+                    .check_replicas(partition, adds_rows(mutation))
+                    .and_then(|()| self.check_capacity(partition, attempt, Some(mutation))),
                 _ => Ok(()),
             };
             capacity.map_err(Rejection::Failed)?;
@@ -266,6 +278,7 @@ impl DataPlane {
         let (partition, id) = (transaction.part.partition, transaction.id());
         hops::trace_attempt("forwarded", id.lease, id.sequence);
         let capacity = validate_share(&transaction)
+            .and_then(|()| self.check_replicas(partition, !transaction.part.writes.is_empty()))
             .and_then(|()| self.check_capacity(partition, &transaction.attempt, None))
             .and_then(|()| {
                 self.admission.admit_part(now.monotonic, self.link.catalog(), &transaction)

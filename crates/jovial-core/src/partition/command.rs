@@ -28,6 +28,18 @@ impl Entry {
     }
 }
 
+impl Command {
+    /// Returns whether it carries rows for the storage engine.
+    pub(super) fn adds_rows(&self) -> bool {
+        match self {
+            Self::Transaction(transaction) => !transaction.part.writes.is_empty(),
+            Self::Mutate(_, Mutation::Append(append)) => !append.updates.is_empty(),
+            Self::Mutate(_, Mutation::Stage { .. }) | Self::Import(_) => true,
+            _ => false,
+        }
+    }
+}
+
 /// A step of a transaction with several participants, for checkers of the log.
 pub enum TransactionStep {
     Prepare { participants: Vec<GroupId>, tables: Vec<CollectionId> },

@@ -184,7 +184,9 @@ impl Replica {
             Body::CheckMembership { sender } => self.handle_check_membership(origin.node, sender),
             Body::NotMember { recipient, applied } => self.handle_not_member(recipient, applied),
             Body::RequestSnapshot { truncated } => {
-                handle_snapshot_request(&mut raft.core, origin.node, truncated)
+                let progress = raft.as_leader().and_then(|it| it.get_progress(origin.node));
+                let is_optional = progress.is_some_and(|it| it.is_optional);
+                handle_snapshot_request(&mut raft.core, origin.node, truncated, is_optional)
             }
             Body::SnapshotPending => self.repair.record_acceptance(origin.node),
         }
@@ -384,7 +386,7 @@ impl Replica {
                 events.push(ReplicaEvent::LeaderReady { group, term: core.term });
             }
             leader.complete_reads(core, events);
-            leader.send_messages(core);
+            leader.send_messages(core, node_state);
         }
         let index = core.log.applied().index;
         // A checkpoint of the first entry could be durable before the replica itself, which would then look wiped.

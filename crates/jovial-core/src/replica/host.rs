@@ -12,7 +12,7 @@ use super::durable::{
 };
 use super::group::Replica;
 use super::interface::{
-    GroupStatus, GroupTarget, NodeConfig, NotLeader, PayloadValidator, ReplicaEvent,
+    GroupStatus, GroupTarget, NodeConfig, NotLeader, PayloadValidator, ReplicaEvent, RowRefusal,
 };
 use super::message::{Body, GroupMessage, Origin, ReplicaMessage};
 use super::node_state::NodeState;
@@ -20,7 +20,7 @@ use super::raft_core::WriteProgress;
 use super::retention::limit_log_memory;
 use super::sync_queue::SyncQueue;
 use super::timing::{CONTROL_KEEPALIVE_INTERVAL, DATA_KEEPALIVE_INTERVAL, TICK};
-use crate::storage::{StorageCommand, StorageEvent};
+use crate::storage::{DiskLevel, StorageCommand, StorageEvent};
 use crate::{Monotonic, Output, PeerMessage, PlaneKind};
 
 /// The entry data at which the messages for one peer are split. One entry may exceed it.
@@ -140,7 +140,8 @@ impl ReplicaHost {
     }
 
     /// Drops the appends and snapshots whose contents `validator` refuses.
-    pub fn with_validator(self, validator: PayloadValidator) -> Self {
+    pub fn with_validator(mut self, validator: PayloadValidator) -> Self {
+        self.node_state.adds_rows = validator.adds_rows;
         Self { validator: Some(validator), ..self }
     }
 
@@ -331,6 +332,18 @@ impl ReplicaHost {
     /// While `is_unfit`, transfers every leadership, and accepts none while another voter can lead.
     pub fn set_unfit(&mut self, is_unfit: bool) {
         self.node_state.is_unfit = is_unfit;
+    }
+
+    /// Above `Normal`, transfers every leadership that a voter with space can take.
+    pub fn set_disk_level(&mut self, level: DiskLevel) {
+        self.node_state.disk_level = level;
+    }
+
+    /// Returns why the replicas of `group`, which this node leads, cannot take new rows.
+    pub fn get_row_refusal(&self, group: GroupId) -> Option<RowRefusal> {
+        let leader = self.replicas.by_group.get(&group)?.raft.as_leader()?;
+        let is_nearly_full = self.node_state.disk_level != DiskLevel::Normal;
+        is_nearly_full.then_some(RowRefusal::DiskSpace).or(leader.row_refusal)
     }
 
     /// Transfers the leadership of `group` as soon as another voter can take it.

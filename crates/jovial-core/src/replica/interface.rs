@@ -29,6 +29,17 @@ impl NodeConfig {
 pub struct PayloadValidator {
     pub is_command_valid: fn(GroupId, &Bytes) -> bool,
     pub is_state_valid: fn(GroupId, &Bytes) -> bool,
+    /// Tells whether a valid command takes disk space for good. A full follower is spared those.
+    pub adds_rows: fn(&Bytes) -> bool,
+}
+
+/// Why a group's followers cannot take new rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RowRefusal {
+    /// Too few of them have disk space.
+    DiskSpace,
+    /// One of them has been overtaken by the writes during each of its snapshots.
+    RepeatedSnapshots,
 }
 
 /// The desired placement of a group.

@@ -8,7 +8,7 @@ use jovial_types::NodeId;
 
 use super::catch_up::CatchUpBudget;
 use super::durable::{Entry, EntryKind, Position, Trust};
-use super::interface::ReplicaEvent;
+use super::interface::{ReplicaEvent, RowRefusal};
 use super::log::count_memory;
 use super::message::{
     Append, AppendResponse, Body, Heartbeat, HeartbeatResponse, Identity, Notice,
@@ -20,6 +20,7 @@ use super::timing::{
     HEARTBEAT_TICKS, MAX_ROUND_TRIP_HEARTBEATS, MAX_TIMEOUT, MAX_TIMEOUT_TICKS, STABLE_TICKS, TICK,
     TRANSFER_TICKS,
 };
+use crate::storage::DiskLevel;
 
 #[derive(Default)]
 pub struct Leader {
@@ -38,6 +39,8 @@ pub struct Leader {
     has_aborted_transfer: bool,
     /// The plane wants another voter to lead.
     pub is_yielding: bool,
+    /// As of the latest tick.
+    pub row_refusal: Option<RowRefusal>,
     age_ticks: u32,
     /// The commit indexes at the latest heartbeat ticks, the newest first.
     recent_commits: [u64; MAX_ROUND_TRIP_HEARTBEATS + 2],
@@ -220,12 +223,12 @@ impl Leader {
     }
 
     /// Sends the entries, notices and heartbeats that accumulated since the last poll.
-    pub fn send_messages(&mut self, core: &mut RaftCore) {
+    pub fn send_messages(&mut self, core: &mut RaftCore, node_state: &NodeState) {
         let last_index = core.log.last().index;
         let synced = if core.is_trusted() { core.log.synced_index() } else { 0 };
         let notice = Notice { commit: core.log.commit().index, synced };
         for (node, progress) in &mut self.followers {
-            send_entries(core, *node, progress, notice, &mut self.catch_up);
+            send_entries(core, *node, progress, notice, &mut self.catch_up, node_state.adds_rows);
             let can_commit =
                 progress.is_trusted() && core.get_quorum().can_commit_on_follower(core.node, *node);
             if progress.take_notice(notice, can_commit.then_some(self.membership_index)) {
@@ -368,9 +371,42 @@ impl Leader {
             }
         }
         self.renew_catch_up(core, recent_commit, node_state);
+        self.review_disk_space(core, node_state);
         self.age_ticks < MAX_TIMEOUT_TICKS
             || self.has_quorum(core, |_, progress| progress.is_active())
                 && !self.has_faster_quorum(core)
+    }
+
+    /// Keeps rows off full disks: it spares a full follower if it can, and otherwise refuses new rows.
+    fn review_disk_space(&mut self, core: &RaftCore, node_state: &NodeState) {
+        let get_level = |node| node_state.get_peer_disk_level(node);
+        let (mut has_nearly_full_voter, mut needs_full_voter) = (false, false);
+        for node in Vec::from_iter(self.followers.keys().copied()) {
+            // Two full followers that are both caught up must not stand in for each other.
+            let can_replace = |other, _: &Progress| {
+                other != node
+                    && self.is_caught_up(core, other)
+                    && node_state.is_reachable(other)
+                    && (get_level(other) != DiskLevel::Full || !self.is_caught_up(core, node))
+            };
+            let is_optional = self.has_quorum(core, can_replace);
+            let progress = self.followers.get_mut(&node).expect("the node is a follower");
+            progress.is_optional = is_optional;
+            progress.set_spared(is_optional && get_level(node) == DiskLevel::Full);
+            if progress.is_active() && core.membership.voters.contains(&node) {
+                has_nearly_full_voter |= get_level(node) != DiskLevel::Normal;
+                needs_full_voter |= get_level(node) == DiskLevel::Full && !is_optional;
+            }
+        }
+        let has_space =
+            |node, it: &Progress| it.is_active() && get_level(node) == DiskLevel::Normal;
+        self.row_refusal =
+            if needs_full_voter || (has_nearly_full_voter && !self.has_quorum(core, has_space)) {
+                Some(RowRefusal::DiskSpace)
+            } else {
+                let is_throttled = self.followers.values().any(Progress::has_repeated_snapshots);
+                is_throttled.then_some(RowRefusal::RepeatedSnapshots)
+            };
     }
 
     /// A follower lags if it lacks entry `recent_commit`.
@@ -418,20 +454,24 @@ fn send_entries(
     progress: &mut Progress,
     notice: Notice,
     catch_up: &mut CatchUpBudget,
+    adds_rows: fn(&Bytes) -> bool,
 ) {
     while let Some(index) =
         progress.get_due_index(core.log.last().index).filter(|it| catch_up.allows(*it))
     {
         let retained = core.log.get_position(index - 1);
-        let Some(previous) = retained.or_else(|| core.archive.find_position(index - 1)) else {
+        let previous = retained.or_else(|| core.archive.find_position(index - 1));
+        // Only a snapshot brings a spared follower the drops that follow a withheld entry.
+        let can_skip = progress.can_skip_withheld_entry(core.checkpoints.durable_index);
+        let Some(previous) = previous.filter(|_| !can_skip) else {
             // A follower that has not answered in this term may be down, or have the entries after all.
             if progress.identity.is_some() {
                 progress.start_snapshot(core.checkpoints.durable_index);
-                core.send_snapshot(node);
+                core.send_snapshot(node, progress.is_optional);
             }
             return;
         };
-        let entries = if progress.is_window_full() {
+        let mut entries = if progress.is_window_full() {
             Vec::new()
         } else if retained.is_some() {
             select_entries(core.log.entries_after(previous.index))
@@ -441,6 +481,7 @@ fn send_entries(
                 loaded => select_entries(loaded.iter()),
             }
         };
+        progress.withhold_entries(&mut entries, adds_rows);
         catch_up.record_append(index, entries.iter().map(|entry| entry.data.len()).sum());
         progress.record_append(
             entries.len() as u64,

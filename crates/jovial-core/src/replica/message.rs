@@ -7,12 +7,14 @@ use serde::{Deserialize, Serialize};
 
 use super::durable::{Entry, EntryKind, MAX_TERM_OR_INDEX, Position, Trust};
 use super::membership::Membership;
+use crate::storage::DiskLevel;
 
 /// What one host has to tell another after a poll. Without group messages, it is a keepalive.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaMessage {
     /// The sender's log syncs promptly, and the sender is not shutting down.
     pub(super) is_healthy: bool,
+    pub(super) disk_level: DiskLevel,
     /// The sender does not find the recipient silent. Reveals a one-way partition.
     pub(super) hears_recipient: bool,
     /// The sender's monotonic clock.

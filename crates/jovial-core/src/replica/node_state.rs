@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use jovial_link::{FailureDetector, RunningClock};
 use jovial_types::NodeId;
 use rand::{Rng, SeedableRng};
@@ -14,6 +15,7 @@ use super::timing::{
     STABLE_TICKS,
 };
 use crate::Monotonic;
+use crate::storage::DiskLevel;
 
 struct Peer {
     /// The nodes share a group, and so exchange keepalives.
@@ -26,6 +28,7 @@ struct Peer {
     /// The time of the first of these reports.
     unheard_since: Option<Duration>,
     is_healthy: bool,
+    disk_level: DiskLevel,
     /// How long it has been reachable and healthy.
     healthy_ticks: u32,
     /// The ticks for which it still counts as catching up on a group that this node leads.
@@ -65,8 +68,11 @@ pub struct NodeState {
     pub random: ChaCha8Rng,
     pub is_shutting_down: bool,
     pub is_sync_stalled: bool,
-    /// The driver has found that this node cannot serve, as with a full disk.
+    /// The driver has found that this node cannot serve, as with a disk that hangs.
     pub is_unfit: bool,
+    pub disk_level: DiskLevel,
+    /// As in `PayloadValidator`.
+    pub adds_rows: fn(&Bytes) -> bool,
     /// Leadership transfers that may still start in this tick, which spreads their elections out.
     pub transfer_budget: u32,
     /// The time of the latest poll.
@@ -89,6 +95,8 @@ impl NodeState {
             is_shutting_down: false,
             is_sync_stalled: false,
             is_unfit: false,
+            disk_level: DiskLevel::Normal,
+            adds_rows: |_| false,
             transfer_budget: 0,
             now,
             clock: RunningClock::new(keepalive_interval * 3 / 2, now),
@@ -109,6 +117,7 @@ impl NodeState {
             is_cut_off: false,
             unheard_since: None,
             is_healthy: false,
+            disk_level: DiskLevel::Normal,
             healthy_ticks: 0,
             lagging_ticks: 0,
             busy_ticks: 0,
@@ -138,6 +147,10 @@ impl NodeState {
 
     pub fn is_peer_healthy(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.is_healthy && peer.is_reachable())
+    }
+
+    pub fn get_peer_disk_level(&self, node: NodeId) -> DiskLevel {
+        self.peers.get(&node).map_or(DiskLevel::Normal, |peer| peer.disk_level)
     }
 
     pub fn is_peer_stable(&self, node: NodeId) -> bool {
@@ -206,6 +219,7 @@ impl NodeState {
         let now = self.clock.running_time();
         let peer = self.get_or_add_peer(from);
         (peer.is_silent, peer.is_healthy) = (false, message.is_healthy);
+        peer.disk_level = message.disk_level;
         peer.arrival = Some((message.sent_micros, message.echo_micros));
         if message.hears_recipient {
             (peer.is_cut_off, peer.unheard_since) = (false, None);
@@ -279,6 +293,7 @@ impl NodeState {
         let (is_healthy, sent_micros) = (self.is_healthy(), self.now.as_micros() as u64);
         let mut message = ReplicaMessage {
             is_healthy,
+            disk_level: self.disk_level,
             hears_recipient: true,
             sent_micros,
             echo_micros: None,

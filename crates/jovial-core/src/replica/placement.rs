@@ -10,6 +10,7 @@ use super::leader::Leader;
 use super::membership::Membership;
 use super::node_state::NodeState;
 use super::raft_core::RaftCore;
+use crate::storage::DiskLevel;
 
 /// Starts the next leadership transfer or membership change, if none is in progress.
 pub fn reconcile_placement(leader: &mut Leader, core: &mut RaftCore, node_state: &mut NodeState) {
@@ -40,9 +41,18 @@ fn choose_successor(
     let is_preferred = |node: &NodeId| target.preferred_leader == Some(*node);
     let is_eligible = |node: &NodeId| *node != core.node && leader.is_caught_up(core, *node);
     let eligible = core.membership.voters.iter().copied().filter(is_eligible);
+    let has_space = |node: &NodeId| node_state.get_peer_disk_level(*node) == DiskLevel::Normal;
+    let healthy = eligible.clone().filter(|node| node_state.is_peer_healthy(*node));
+    let get_rank =
+        |node: &NodeId| (has_space(node), is_preferred(node), leader.get_matched(core, *node));
     if leader.is_yielding || !node_state.is_healthy() || core.is_corrupt() {
-        let healthy = eligible.filter(|node| node_state.is_peer_healthy(*node));
-        return healthy.max_by_key(|node| (is_preferred(node), leader.get_matched(core, *node)));
+        return healthy.max_by_key(get_rank);
+    }
+    if node_state.disk_level != DiskLevel::Normal
+        && let staying = healthy.filter(|node| has_space(node) && target.voters.contains(node))
+        && let Some(successor) = staying.max_by_key(get_rank)
+    {
+        return Some(successor);
     }
     let is_leaving = !target.voters.contains(&core.node);
     let successor = eligible
@@ -50,10 +60,11 @@ fn choose_successor(
         .filter(|node| {
             is_leaving
                 || (is_preferred(node)
+                    && has_space(node)
                     && !node_state.is_peer_lagging(*node)
                     && !leader.is_slower(core, *node))
         })
-        .max_by_key(|node| (!leader.is_slower(core, *node), is_preferred(node)))?;
+        .max_by_key(|node| (has_space(node), !leader.is_slower(core, *node), is_preferred(node)))?;
     node_state.transfer_budget = node_state.transfer_budget.checked_sub(1)?;
     Some(successor)
 }

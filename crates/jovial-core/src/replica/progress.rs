@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::durable::Trust;
+use bytes::Bytes;
+
+use super::durable::{Entry, EntryKind, Trust};
 use super::message::{Identity, Notice};
 use super::timing::{MAX_TIMEOUT_TICKS, SNAPSHOT_INSTALL_TICKS, SNAPSHOT_RETRY_TICKS};
 
@@ -16,6 +18,8 @@ const MAX_CATCH_UP_WINDOW_BYTES: usize = 16 * MAX_APPEND_BYTES;
 /// The same for a follower that keeps up. A limit on the number of appends would instead make small
 /// entries wait on a long round trip.
 const REPLICATION_WINDOW_BYTES: usize = 64 * MAX_APPEND_BYTES;
+/// A follower that needs more snapshots in a row is overtaken by the writes, which must then wait for it.
+const MAX_UNTHROTTLED_SNAPSHOT_COUNT: u32 = 2;
 
 #[derive(Debug, PartialEq, Eq)]
 enum Mode {
@@ -48,6 +52,14 @@ pub struct Progress {
     pub identity: Option<Identity>,
     pub silent_ticks: u32,
     pub is_corrupt: bool,
+    /// The other members are an intact quorum.
+    pub is_optional: bool,
+    /// Its disk is full and it is optional, so it is sent no entry with rows.
+    is_spared: bool,
+    /// The first such entry that it lacks.
+    withheld_index: Option<u64>,
+    /// The snapshots that were started since it was last close, or a transfer failed.
+    snapshot_count: u32,
     /// The time in which a majority of the voters answers it.
     pub quorum_round_trip: Option<Duration>,
     /// What it has acknowledged by now if it keeps up, given its distance.
@@ -74,6 +86,10 @@ impl Progress {
             identity: None,
             silent_ticks: 0,
             is_corrupt: false,
+            is_optional: false,
+            is_spared: false,
+            withheld_index: None,
+            snapshot_count: 0,
             quorum_round_trip: None,
             expected_index: last_index,
             acknowledged_sequence: 0,
@@ -97,8 +113,37 @@ impl Progress {
         self.matched >= self.expected_index
     }
 
+    pub fn set_spared(&mut self, is_spared: bool) {
+        self.is_spared = is_spared;
+        self.withheld_index.take_if(|_| !is_spared);
+    }
+
+    /// Removes from `entries`, which start at `get_due_index`, those that a spared follower is not sent.
+    pub fn withhold_entries(&mut self, entries: &mut Vec<Entry>, adds_rows: fn(&Bytes) -> bool) {
+        // The follower may have the entries of a probe already.
+        let is_probe = matches!(self.mode, Mode::Probe { .. }) && self.next > self.matched + 1;
+        let has_rows = |entry: &Entry| entry.kind == EntryKind::Command && adds_rows(&entry.data);
+        if self.is_spared
+            && !is_probe
+            && let Some(offset) = entries.iter().position(has_rows)
+        {
+            self.withheld_index = Some(entries[offset].index);
+            entries.truncate(offset);
+        }
+    }
+
+    /// Returns whether it has every entry before a withheld one, and a snapshot at `index` would pass that.
+    pub fn can_skip_withheld_entry(&self, index: u64) -> bool {
+        self.withheld_index.is_some_and(|it| it == self.matched + 1 && it <= index)
+    }
+
+    pub fn has_repeated_snapshots(&self) -> bool {
+        self.snapshot_count > MAX_UNTHROTTLED_SNAPSHOT_COUNT && self.is_active()
+    }
+
     pub fn is_window_full(&self) -> bool {
-        matches!(self.mode, Mode::Replicate { in_flight_bytes, .. } if in_flight_bytes >= self.window_bytes)
+        self.withheld_index == Some(self.next)
+            || matches!(self.mode, Mode::Replicate { in_flight_bytes, .. } if in_flight_bytes >= self.window_bytes)
     }
 
     /// Returns the first index of the append that is due, for a log that ends at `last_index`.
@@ -189,6 +234,9 @@ impl Progress {
     /// Sets the window by the follower's lag. `is_prompt` says that it answered the previous heartbeat.
     pub fn prepare_heartbeat(&mut self, last_index: u64, is_prompt: bool) {
         let is_close = self.is_close();
+        if is_close || self.is_spared {
+            self.snapshot_count = 0;
+        }
         self.needs_probe = self.matched < last_index;
         let window_bytes = if is_prompt && !is_close {
             self.catch_up_window_bytes + MAX_APPEND_BYTES
@@ -213,9 +261,13 @@ impl Progress {
 
     pub fn start_snapshot(&mut self, index: u64) {
         self.mode = Mode::Snapshot { index, remaining_ticks: None };
+        self.snapshot_count = self.snapshot_count.saturating_add(1);
     }
 
     pub fn record_snapshot_sent(&mut self, is_delivered: bool) {
+        if !is_delivered {
+            self.snapshot_count = 0;
+        }
         if let Mode::Snapshot { index, remaining_ticks } = &mut self.mode {
             (*index, *remaining_ticks) = match is_delivered {
                 true => (*index, Some(SNAPSHOT_INSTALL_TICKS)),

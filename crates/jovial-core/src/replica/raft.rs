@@ -18,6 +18,7 @@ use super::node_state::NodeState;
 use super::placement::reconcile_placement;
 use super::raft_core::{Corruption, RaftCore};
 use super::timing::{MAX_TIMEOUT, TICK};
+use crate::storage::DiskLevel;
 
 pub enum Role {
     Follower(Follower),
@@ -222,8 +223,12 @@ impl Raft {
         };
         let rank = if is_staggered { self.get_campaign_rank(node_state) } else { 0 };
         // An unfit replica still campaigns in the end, since it may have the only complete log.
-        let penalty =
-            if self.is_fit_to_lead(node_state) { Duration::ZERO } else { 2 * MAX_TIMEOUT };
+        let has_space = node_state.disk_level == DiskLevel::Normal;
+        let penalty = if self.is_fit_to_lead(node_state) && has_space {
+            Duration::ZERO
+        } else {
+            2 * MAX_TIMEOUT
+        };
         started_at + delay + rank * campaign_duration + penalty
     }
 

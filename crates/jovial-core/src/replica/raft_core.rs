@@ -143,10 +143,14 @@ impl RaftCore {
     }
 
     /// Has the latest durable checkpoint sent to `to`, unless a transfer to it is in progress.
-    pub fn send_snapshot(&mut self, to: NodeId) {
+    pub fn send_snapshot(&mut self, to: NodeId, is_optional: bool) {
         if self.snapshot_recipients.insert(to) {
             tracing::info!(group = %self.group, %to, index = self.checkpoints.durable_index, "sending a snapshot");
-            self.storage_commands.push(StorageCommand::SendSnapshot { to, header: Bytes::new() });
+            self.storage_commands.push(StorageCommand::SendSnapshot {
+                to,
+                is_optional,
+                header: Bytes::new(),
+            });
         }
     }
 

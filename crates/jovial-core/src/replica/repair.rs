@@ -65,7 +65,12 @@ pub fn get_required_index(truncated: Position) -> u64 {
     truncated.index.max(2)
 }
 
-pub fn handle_snapshot_request(core: &mut RaftCore, from: NodeId, truncated: Position) {
+pub fn handle_snapshot_request(
+    core: &mut RaftCore,
+    from: NodeId,
+    truncated: Position,
+    is_optional: bool,
+) {
     // Only committed entries are truncated, which this replica may not know of that one.
     core.log.commit_if_present(truncated);
     let required_index = get_required_index(truncated);
@@ -73,7 +78,7 @@ pub fn handle_snapshot_request(core: &mut RaftCore, from: NodeId, truncated: Pos
         return;
     }
     if core.checkpoints.durable_index >= required_index {
-        core.send_snapshot(from);
+        core.send_snapshot(from, is_optional);
     } else if core.checkpoints.requested_index < required_index {
         core.checkpoints.is_due = true;
     }

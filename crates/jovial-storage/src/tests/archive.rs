@@ -103,3 +103,18 @@ fn delete_archive_at_restart() {
     restarted.delete_obsolete_files();
     assert_eq!(fixture.count_files(), 0);
 }
+
+#[test]
+fn keep_archive_until_the_disk_is_nearly_full() {
+    let mut fixture = Fixture::new();
+    fixture.node.write_keys(0..20_000, 10, 1);
+    fixture.node.write_checkpoint(1);
+    let data_bytes = fixture.node.engine.statistics().disk_bytes;
+    fixture.node.disk.lock().capacity_bytes = 3 * data_bytes;
+    fixture.node.run_background(1);
+    assert!(fixture.run(StorageCommand::ArchiveEntries(create_entries(1..10))).is_none());
+
+    fixture.node.disk.lock().capacity_bytes = 2 * data_bytes;
+    fixture.node.run_background(1);
+    assert_eq!(fixture.load(1), None);
+}

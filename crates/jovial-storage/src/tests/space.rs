@@ -1,12 +1,13 @@
 //! The use of disk space and memory, and the bytes that reads and writes cost.
 
-use jovial_core::storage::{StageId, StorageCommand};
+use jovial_core::storage::{DiskLevel, StageId, StorageCommand};
 use jovial_proto::read::Query;
 use jovial_types::{CollectionId, KeyRange, LeaseId, Row, Timestamp};
 
 use super::harness::{GROUP, TABLE, TestEngine, get_default_tuning, query_table};
 use super::simulated_disk::SimulatedDisk;
 use crate::WritePressure;
+use crate::file_system::Directory;
 use crate::options::Tuning;
 
 fn advance_since(node: &TestEngine, since: u64) {
@@ -217,4 +218,77 @@ fn free_a_dropped_collection_while_small_writes_continue() {
     }
     let used_bytes = node.disk.lock().used_bytes();
     assert!(used_bytes < initial_bytes / 100, "used_bytes={used_bytes}");
+}
+
+/// Returns an engine with `row_count` flushed rows of 100 bytes.
+fn create_replica(row_count: u32) -> TestEngine {
+    let node = TestEngine::new();
+    node.write_keys(0..row_count, 10, 1);
+    node.write_checkpoint(1);
+    node
+}
+
+/// Leaves `free_bytes` on the disk of `node`.
+fn shrink_disk(node: &mut TestEngine, free_bytes: u64) {
+    let space = node.disk.measure_space().unwrap();
+    node.disk.lock().capacity_bytes = space.capacity_bytes - space.free_bytes + free_bytes;
+    node.run_background(1);
+}
+
+fn offer_snapshot(sender: &TestEngine, receiver: &TestEngine, is_optional: bool) -> bool {
+    let mut offer = sender.engine.open_snapshot(GROUP).unwrap().offer();
+    offer.is_optional = is_optional;
+    receiver.engine.receive_snapshot(offer).is_ok()
+}
+
+#[test]
+fn merge_away_a_dropped_table_below_half_of_the_reserve() {
+    let mut node = TestEngine::new();
+    let (collection, timestamp) = (CollectionId(2), Timestamp(10));
+    let rows = (0..100).map(|_| Row { key: b"key", value: b"value", diff: 1 }).collect();
+    node.execute(StorageCommand::Write { collection, timestamp, rows });
+    node.write_keys(0..50_000, 10, 1);
+    node.write_checkpoint(1);
+    shrink_disk(&mut node, 100_000);
+    assert_eq!(node.engine.get_disk_level(), DiskLevel::Full);
+    node.execute(StorageCommand::DropCollection { collection: TABLE });
+    node.run_background(4);
+    assert_eq!(node.engine.get_disk_level(), DiskLevel::Normal);
+}
+
+#[test]
+fn receive_a_small_snapshot_below_half_of_the_reserve() {
+    let (sender, mut receiver) = (create_replica(100), create_replica(50_000));
+    shrink_disk(&mut receiver, 100_000);
+    assert!(sender.send_snapshot(&receiver, usize::MAX).unwrap().is_some());
+}
+
+#[test]
+fn delete_an_outdated_replica_only_for_an_optional_snapshot_that_then_fits() {
+    let (sender, mut receiver) = (create_replica(20_000), create_replica(50_000));
+    shrink_disk(&mut receiver, 100_000);
+    assert!(!offer_snapshot(&sender, &receiver, false));
+    assert!(!offer_snapshot(&create_replica(60_000), &receiver, true));
+    receiver.run_flushes();
+    assert_eq!(receiver.count_rows(10), 50_000);
+
+    assert!(!offer_snapshot(&sender, &receiver, true));
+    receiver.run_flushes();
+    assert!(receiver.take_corruption());
+    assert!(receiver.read(10, &query_table(TABLE)).is_err());
+    assert!(offer_snapshot(&sender, &receiver, true));
+    let snapshot = sender.send_snapshot(&receiver, usize::MAX).unwrap().unwrap();
+    receiver.execute(StorageCommand::InstallSnapshot { snapshot });
+    assert_eq!(receiver.count_rows(10), 20_000);
+}
+
+#[test]
+fn refuse_an_optional_snapshot_that_frees_nothing_on_a_full_disk() {
+    let (sender, mut receiver) = (create_replica(10_000), create_replica(10_000));
+    let replica_bytes = receiver.engine.statistics().disk_bytes;
+    shrink_disk(&mut receiver, replica_bytes + replica_bytes / 10);
+    assert_eq!(receiver.engine.get_disk_level(), DiskLevel::Full);
+    assert!(!offer_snapshot(&sender, &receiver, true));
+    receiver.run_flushes();
+    assert_eq!(receiver.count_rows(10), 10_000);
 }

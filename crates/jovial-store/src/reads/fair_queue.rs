@@ -45,6 +45,13 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
         Ok(())
     }
 
+    pub fn take_all(&self) -> Vec<T> {
+        let mut state = self.state.lock();
+        state.item_count = 0;
+        state.rotation.clear();
+        state.queues.drain().flat_map(|(_, queue)| queue).collect()
+    }
+
     /// Blocks until there is an item.
     pub fn pop(&self) -> T {
         let mut guard = self.state.lock();

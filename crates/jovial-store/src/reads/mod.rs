@@ -8,6 +8,7 @@ mod fair_queue;
 
 use std::io;
 use std::sync::Arc;
+use std::thread::ThreadId;
 use std::time::Duration;
 
 use jovial_core::gateway::{Flow, Permit, is_unbounded};
@@ -16,7 +17,9 @@ use jovial_proto::data::DataResponse;
 use jovial_proto::read::{Query, ReadPage};
 use jovial_proto::{Rejection, Response};
 use jovial_storage::PinnedRead;
-use jovial_types::{Error, Result};
+use jovial_types::{Error, ErrorKind, Result};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 
 use self::fair_queue::FairQueue;
 use crate::config::get_core_count;
@@ -40,14 +43,6 @@ pub enum Reader {
 }
 
 impl Reader {
-    fn read_page(self, read: PinnedRead) {
-        let page = match &self {
-            Self::Client(responder) => check_congestion(responder).and_then(|()| read.read_page()),
-            Self::Plane { .. } => read.read_page(),
-        };
-        self.deliver_page(page);
-    }
-
     pub fn deliver_page(self, result: Result<ReadPage>) {
         match self {
             Self::Client(responder) => {
@@ -83,7 +78,11 @@ pub fn is_scan(query: &Query) -> bool {
 /// Listens and moves have no flow, so they share one turn.
 type ReadQueue = FairQueue<Option<Flow>, (PinnedRead, Reader, Option<Permit>)>;
 
+/// The reader whose page each thread is reading, unless it was answered already.
+type ActiveReaders = Arc<Mutex<FxHashMap<ThreadId, Option<Reader>>>>;
+
 pub struct ReadPool {
+    active_readers: ActiveReaders,
     small_reads: Arc<ReadQueue>,
     scans: Arc<ReadQueue>,
 }
@@ -91,10 +90,27 @@ pub struct ReadPool {
 impl ReadPool {
     pub fn start() -> io::Result<Self> {
         let thread_count = get_core_count().min(MAX_SMALL_READ_THREAD_COUNT);
+        let active_readers = ActiveReaders::default();
         Ok(Self {
-            small_reads: start_threads("read", thread_count)?,
-            scans: start_threads("scan", SCAN_THREAD_COUNT)?,
+            small_reads: start_threads("read", thread_count, &active_readers)?,
+            scans: start_threads("scan", SCAN_THREAD_COUNT, &active_readers)?,
+            active_readers,
         })
+    }
+
+    /// Returns whether `thread` is reading a page for this pool.
+    pub fn is_reading(&self, thread: ThreadId) -> bool {
+        self.active_readers.lock().contains_key(&thread)
+    }
+
+    /// Answers every queued and running read as `unavailable`, so that its client asks the new leader.
+    pub fn abort_reads(&self) {
+        let running =
+            Vec::from_iter(self.active_readers.lock().values_mut().filter_map(Option::take));
+        let queued = [&self.small_reads, &self.scans].into_iter().flat_map(|it| it.take_all());
+        for reader in running.into_iter().chain(queued.map(|(_, reader, _)| reader)) {
+            reader.deliver_page(Err(Error::new(ErrorKind::Unavailable, "the node's disk hangs")));
+        }
     }
 
     /// Answers `overloaded` if the reader's flow has its share of the queue.
@@ -108,13 +124,28 @@ impl ReadPool {
     }
 }
 
-fn start_threads(name: &str, thread_count: usize) -> io::Result<Arc<ReadQueue>> {
+fn start_threads(
+    name: &str,
+    thread_count: usize,
+    active_readers: &ActiveReaders,
+) -> io::Result<Arc<ReadQueue>> {
     let queue = Arc::new(ReadQueue::new(QUEUE_CAPACITY));
     for queue in std::iter::repeat_n(queue.clone(), thread_count) {
+        let active_readers = active_readers.clone();
         std::thread::Builder::new().name(name.into()).spawn(move || {
+            let thread = std::thread::current().id();
             loop {
                 let (read, reader, _permit) = queue.pop();
-                reader.read_page(read);
+                let admission = match &reader {
+                    Reader::Client(responder) => check_congestion(responder),
+                    Reader::Plane { .. } => Ok(()),
+                };
+                active_readers.lock().insert(thread, Some(reader));
+                let page = admission.and_then(|()| read.read_page());
+                let reader = active_readers.lock().remove(&thread).flatten();
+                if let Some(reader) = reader {
+                    reader.deliver_page(page);
+                }
             }
         })?;
     }

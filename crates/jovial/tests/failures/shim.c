@@ -20,11 +20,13 @@ struct faults {
     _Atomic int64_t sync_countdown;
     _Atomic int64_t sync_errno;
     _Atomic int64_t is_disk_full;
+    _Atomic int64_t are_reads_blocked;
 };
 
 static struct faults *faults;
 static int (*real_clock_gettime)(clockid_t, struct timespec *);
 static int (*real_fsync)(int), (*real_fdatasync)(int);
+static ssize_t (*real_pread64)(int, void *, size_t, off64_t);
 static int (*real_statvfs)(const char *, struct statvfs *), (*real_fstatvfs)(int, struct statvfs *);
 
 __attribute__((constructor)) static void initialize_shim(void) {
@@ -35,6 +37,7 @@ __attribute__((constructor)) static void initialize_shim(void) {
     real_clock_gettime = dlsym(RTLD_NEXT, "clock_gettime");
     real_fsync = dlsym(RTLD_NEXT, "fsync");
     real_fdatasync = dlsym(RTLD_NEXT, "fdatasync");
+    real_pread64 = dlsym(RTLD_NEXT, "pread64");
     real_statvfs = dlsym(RTLD_NEXT, "statvfs");
     real_fstatvfs = dlsym(RTLD_NEXT, "fstatvfs");
 }
@@ -57,6 +60,11 @@ static int sync_file(int (*real_sync)(int), int file) {
 
 int fsync(int file) { return sync_file(real_fsync, file); }
 int fdatasync(int file) { return sync_file(real_fdatasync, file); }
+
+ssize_t pread64(int file, void *buffer, size_t size, off64_t offset) {
+    while (faults->are_reads_blocked) usleep(10000);
+    return real_pread64(file, buffer, size, offset);
+}
 
 static int hide_free_space(int result, struct statvfs *status) {
     if (faults->is_disk_full) status->f_bavail = status->f_bfree = 0;

@@ -27,6 +27,7 @@ pub enum Fault {
     SyncCountdown,
     SyncErrno,
     IsDiskFull,
+    AreReadsBlocked,
 }
 
 pub struct Store {

@@ -3,7 +3,7 @@
 use jovial_types::{GroupId, NodeId};
 
 use super::plan::Plan;
-use super::spread::{MAX_INCOMING, evaluate_transfer};
+use super::spread::evaluate_transfer;
 use crate::catalog::cells::CellIndex;
 use crate::catalog::placement::{PARTITION_REPLICA_COUNT, count_in_zone};
 
@@ -38,9 +38,7 @@ impl Plan<'_> {
             let others: Vec<NodeId> = replicas.iter().copied().filter(|&it| it != from).collect();
             let count_peers = move |node| count_in_zone(&self.topology, &others, node);
             let destinations = members.iter().copied().filter(move |&to| {
-                !replicas.contains(&to)
-                    && self.get_cost(to).incoming_count < MAX_INCOMING
-                    && count_peers(to) <= count_peers(from)
+                count_peers(to) <= count_peers(from) && self.can_receive(to, group)
             });
             destinations.map(move |to| (from, to))
         });
@@ -65,7 +63,9 @@ impl Plan<'_> {
         sources.sort_by_key(|&cell| costs[cell]);
         for from in sources.into_iter().rev() {
             let to = (0..cell_count).min_by_key(|&cell| costs[cell]).expect("`from` is a cell");
-            let gains = movable[from].iter().filter_map(|&group| {
+            let members = &self.cells.members()[to];
+            let has_room = |group: &&GroupId| members.iter().all(|&it| self.can_host(it, **group));
+            let gains = movable[from].iter().filter(has_room).filter_map(|&group| {
                 let weights = [from, to].map(|cell| self.get_cost_per_member(group, cell));
                 let weight = weights[0].midpoint(weights[1]);
                 Some((evaluate_transfer(weight, costs[from], costs[to], mean)?, group))

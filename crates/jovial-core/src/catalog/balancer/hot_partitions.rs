@@ -47,7 +47,7 @@ impl Balancer {
             self.moving_at
                 .extend([entry.partition].into_iter().chain(entry.moving_to).map(|it| (it, now)));
         }
-        let node_count = self.usable.0.len() as u64;
+        let node_count = self.usable.len() as u64;
         if node_count < 2 || !self.is_stable(now) {
             return Vec::new();
         }
@@ -60,7 +60,7 @@ impl Balancer {
                 self.moving_at.get(&placement.group).is_none_or(|&it| now >= it + MOVE_COOLDOWN);
             if is_measured
                 && group.replicas.voters == placement.replicas
-                && self.usable.0.contains(&group.leader)
+                && self.usable.contains(&group.leader)
             {
                 eligible.push(group);
             }
@@ -70,7 +70,10 @@ impl Balancer {
         eligible.sort_by_key(|group| Reverse(get_sustained_load(group)));
         let hot = eligible.iter().filter(|group| self.is_hot(now, group, health));
         let mut plans = hot.map(|source| {
-            let others = eligible.iter().filter(|group| group.leader != source.leader);
+            let others = eligible.iter().filter(|group| {
+                group.leader != source.leader
+                    && group.replicas.voters.iter().all(|node| self.usable.contains(node))
+            });
             let destinations = others.map(|group| Destination {
                 partition: group.replicas.group,
                 leader: group.leader,
@@ -107,7 +110,7 @@ impl Balancer {
         let is_busy =
             health.nodes.get(&group.leader).is_some_and(|node| node.busy_percent >= BUSY_PERCENT);
         // If every node has a replica, a split takes no write off any of them, and adds votes to all.
-        self.usable.0.len() > group.replicas.voters.len()
+        self.usable.len() > group.replicas.voters.len()
             && loaded_since.is_some_and(|&since| now >= since + MIN_HOT_DURATION)
             && is_busy
     }

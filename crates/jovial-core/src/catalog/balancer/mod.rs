@@ -1,6 +1,6 @@
 //! Decides where replicas, leaders and collections should be.
 //!
-//! Each round edits a copy of the topology: first repairs, and then, only in a healthy cluster,
+//! Each round edits a copy of the topology: first repairs, and then, only while no node is silent,
 //! balancing. A group gets its next change of replicas only after it has reached its previous target.
 //!
 //! # Why it does not oscillate
@@ -14,6 +14,7 @@
 //! group, absorb noise. Collections move only off a partition that is overloaded, and only to one
 //! that stays well below that limit.
 
+mod capacity;
 mod cell_moves;
 mod hot_partitions;
 mod plan;
@@ -35,7 +36,7 @@ use super::health::ClusterHealth;
 use super::placement::{add_partitions, list_partition_hosts};
 use crate::Monotonic;
 
-/// How long the usable nodes must stay the same before partitions are added or balanced.
+/// How long the live nodes must stay the same before partitions are added or balanced.
 const STABLE_PERIOD: Duration = Duration::from_secs(3);
 const BALANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long balancing leaves a group alone after it changed it.
@@ -44,7 +45,9 @@ const GROUP_COOLDOWN: Duration = Duration::from_secs(10);
 #[derive(Debug)]
 pub(super) struct Balancer {
     /// The nodes that are active and live, and since when.
-    usable: (Vec<NodeId>, Monotonic),
+    live: (Vec<NodeId>, Monotonic),
+    /// Those of them that are fit.
+    usable: Vec<NodeId>,
     balanced_at: Monotonic,
     cells: Cells,
     /// When each group's placement last changed.
@@ -59,7 +62,8 @@ impl Balancer {
     pub fn new(now: Monotonic) -> Self {
         let (cells, changed_at, moving_at, loaded_since) = Default::default();
         Self {
-            usable: (Vec::new(), now),
+            live: (Vec::new(), now),
+            usable: Vec::new(),
             balanced_at: now,
             cells,
             changed_at,
@@ -69,7 +73,7 @@ impl Balancer {
     }
 
     fn is_stable(&self, now: Monotonic) -> bool {
-        now >= self.usable.1 + STABLE_PERIOD
+        now >= self.live.1 + STABLE_PERIOD
     }
 
     /// Returns a changed topology, with a message for each change that an operator should see.
@@ -81,16 +85,18 @@ impl Balancer {
     ) -> Option<(Topology, Vec<String>)> {
         let mut cells = std::mem::take(&mut self.cells);
         let (topology, mut plan) = (view.topology(), Plan::new(now, view, health, &mut cells));
-        if plan.usable != self.usable.0 {
-            self.usable = (plan.usable.clone(), now);
+        let staying = plan.list_staying_nodes();
+        let live = Vec::from_iter(staying.iter().copied().filter(|&node| plan.is_live(node)));
+        if live != self.live.0 {
+            self.live = (live, now);
         }
+        self.usable.clone_from(&plan.usable);
         plan.mark_started_groups();
         if health.is_complete(now) {
             plan.repair_groups();
             plan.delete_removed_nodes();
         }
-        let is_healthy =
-            plan.messages.is_empty() && self.is_stable(now) && !plan.has_suspect_node();
+        let is_healthy = plan.messages.is_empty() && self.is_stable(now) && self.live.0 == staying;
         if is_healthy && now >= self.balanced_at + BALANCE_INTERVAL {
             self.balanced_at = now;
             self.balance(now, &mut plan);
@@ -112,11 +118,12 @@ impl Balancer {
 
     fn balance(&self, now: Monotonic, plan: &mut Plan) {
         let group_count = plan.topology.groups.len();
-        let hosts = list_partition_hosts(&plan.topology, &plan.usable);
-        add_partitions(&mut plan.topology, &hosts, plan.cells);
+        let hosts = list_partition_hosts(&plan.topology, &self.live.0);
+        add_partitions(&mut plan.topology, &hosts, &plan.usable, plan.cells);
         if let added_count @ 1.. = plan.topology.groups.len() - group_count {
             return plan.messages.push(format!("added {added_count} partitions"));
         }
+        plan.relieve_full_nodes();
         // The average loads lag behind a move of collections.
         if self.moving_at.values().any(|&moving_at| now < moving_at + GROUP_COOLDOWN) {
             return;

@@ -68,8 +68,7 @@ impl<'a> Plan<'a> {
             view,
             costs: BTreeMap::new(),
         };
-        let nodes = topology.nodes.iter().map(|node| node.id);
-        let staying: Vec<NodeId> = nodes.filter(|&node| !plan.is_leaving(node)).collect();
+        let staying = plan.list_staying_nodes();
         plan.cells.update(topology, list_partition_hosts(topology, &staying));
         for placement in &topology.groups {
             let (weight, report) =
@@ -123,8 +122,13 @@ impl<'a> Plan<'a> {
             || self.health.get_liveness(self.now, node) == Liveness::Dead
     }
 
-    pub fn has_suspect_node(&self) -> bool {
-        self.topology.nodes.iter().any(|node| !self.is_usable(node.id) && !self.is_leaving(node.id))
+    /// Returns the nodes that stay, in order of id.
+    pub fn list_staying_nodes(&self) -> Vec<NodeId> {
+        self.topology.nodes.iter().map(|it| it.id).filter(|&it| !self.is_leaving(it)).collect()
+    }
+
+    pub fn is_live(&self, node: NodeId) -> bool {
+        self.health.get_liveness(self.now, node) == Liveness::Live
     }
 
     /// Returns whether `group` has exactly its target voters, and all of them are healthy.

@@ -32,7 +32,7 @@ impl Plan<'_> {
         let leaving = leaving
             .min_by_key(|it| (report.voters.contains(it), report.healthy_voters.contains(it)));
         if report.voters != replicas && leaving.is_none_or(|node| report.voters.contains(&node)) {
-            return;
+            return self.replace_unable_destination(report, &replicas);
         }
         if replicas.len() > expected_count {
             let preferred_leader = self.get_placement(group).preferred_leader;
@@ -74,6 +74,20 @@ impl Plan<'_> {
         }
     }
 
+    /// Replaces a destination that is unfit or too small, if another node is not.
+    fn replace_unable_destination(&mut self, report: &GroupReport, replicas: &[NodeId]) {
+        let group = report.group;
+        let is_unable = |node: &&NodeId| {
+            !report.voters.contains(node) && self.is_live(**node) && !self.can_host(**node, group)
+        };
+        if let Some(&from) = replicas.iter().find(is_unable)
+            && let Some(to) = self.choose_destination(group, replicas, Some(from))
+            && self.can_host(to, group)
+        {
+            self.change_replica(group, Some(from), Some(to), "the node cannot take it");
+        }
+    }
+
     /// Moves a replica to a zone that has fewer of them, if there is one.
     fn repair_zones(&mut self, group: GroupId, replicas: &[NodeId]) {
         let count_peers = |node| count_in_zone(&self.topology, replicas, node);
@@ -83,6 +97,7 @@ impl Plan<'_> {
         if let Some(from) = redundant.filter(|&from| count_peers(from) > 1)
             && let Some(to) = self.choose_destination(group, replicas, Some(from))
             && count_peers(to) + 1 < count_peers(from)
+            && self.can_receive(to, group)
         {
             self.change_replica(group, Some(from), Some(to), "to spread over zones");
         }
@@ -106,6 +121,7 @@ impl Plan<'_> {
         let best = candidates.min_by_key(|&node| {
             let cost = self.get_cost(node);
             (
+                !self.can_host(node, group),
                 count_in_zone(&self.topology, &others, node),
                 !self.cells.get_assigned_nodes(group).contains(&node),
                 cost.incoming_count >= MAX_INCOMING,

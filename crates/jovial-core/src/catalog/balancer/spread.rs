@@ -94,9 +94,7 @@ impl Plan<'_> {
         }
         let count_peers = |node| count_in_zone(&self.topology, &others, node);
         let destinations = self.cells.get_assigned_nodes(group).iter().copied().filter(|&node| {
-            !replicas.contains(&node)
-                && self.get_cost(node).incoming_count < MAX_INCOMING
-                && count_peers(node) <= count_peers(from)
+            count_peers(node) <= count_peers(from) && self.can_receive(node, group)
         });
         destinations.collect()
     }

@@ -25,6 +25,10 @@ struct Cluster {
     now: Monotonic,
     stopped: BTreeSet<NodeId>,
     unfit: BTreeSet<NodeId>,
+    capacities: BTreeMap<NodeId, u64>,
+    /// The nodes whose replicas never become voters.
+    stalled: BTreeSet<NodeId>,
+    voters: BTreeMap<GroupId, Vec<NodeId>>,
     collection_loads: BTreeMap<CollectionId, u64>,
     busy_percent: u8,
     stored_bytes: Vec<(GroupId, u64)>,
@@ -40,6 +44,9 @@ impl Cluster {
             now: Monotonic::ZERO,
             stopped: BTreeSet::new(),
             unfit: BTreeSet::new(),
+            capacities: BTreeMap::new(),
+            stalled: BTreeSet::new(),
+            voters: BTreeMap::new(),
             collection_loads: BTreeMap::new(),
             busy_percent: 0,
             stored_bytes: Vec::new(),
@@ -88,7 +95,10 @@ impl Cluster {
         let (view, mut reports) = (&self.catalog.state.view, BTreeMap::<NodeId, NodeReport>::new());
         self.health.update_nodes(self.now, view.topology());
         for placement in &view.topology().groups {
-            let (group, voters) = (placement.group, placement.replicas.clone());
+            if placement.is_new || !placement.replicas.iter().any(|it| self.stalled.contains(it)) {
+                self.voters.insert(placement.group, placement.replicas.clone());
+            }
+            let (group, voters) = (placement.group, self.voters[&placement.group].clone());
             let running: Vec<NodeId> =
                 voters.iter().copied().filter(|it| !self.stopped.contains(it)).collect();
             assert!(running.len() > voters.len() / 2, "no quorum: {placement:?}");
@@ -126,6 +136,7 @@ impl Cluster {
             let usage = NodeUsage {
                 busy_percent: self.busy_percent,
                 is_unfit: self.unfit.contains(&node.id),
+                capacity_bytes: self.capacities.get(&node.id).copied(),
                 stored_bytes: self.stored_bytes.clone(),
             };
             self.health.record_node(self.now, node.id, report, &usage);
@@ -424,4 +435,59 @@ fn move_leaders_off_an_unfit_node_and_back() {
     cluster.unfit.clear();
     cluster.run_for(120);
     assert!(count_leaders(&cluster) >= 3);
+}
+
+/// Returns three nodes with 1 GiB in each of their 12 partitions.
+fn create_loaded_cluster() -> Cluster {
+    let mut cluster = Cluster::new(&[""; 3]);
+    cluster.stored_bytes =
+        cluster.topology().partitions().iter().map(|it| (it.group, 1 << 30)).collect();
+    cluster.run_for(5);
+    cluster
+}
+
+fn count_loaded_replicas(cluster: &Cluster, node: u32) -> usize {
+    let loaded = cluster.topology().partitions()[..12].iter();
+    loaded.filter(|it| it.replicas.contains(&NodeId(node))).count()
+}
+
+#[test]
+fn move_replicas_off_full_nodes_and_not_back() {
+    let mut cluster = create_loaded_cluster();
+    cluster.capacities = (1..=3).map(|node| (NodeId(node), 6 << 30)).collect();
+    (0..3).for_each(|_| cluster.add_node(""));
+    for _ in 0..120 {
+        let full = (1..=3).filter(|node| count_loaded_replicas(&cluster, *node) >= 5);
+        cluster.unfit = full.map(NodeId).collect();
+        cluster.run_for(1);
+    }
+    cluster.assert_replicated(5);
+    assert!(cluster.unfit.is_empty(), "{:?}", cluster.topology());
+    assert_eq!(cluster.topology().partitions().len(), 24);
+    assert_eq!(cluster.run_for(120), 0);
+}
+
+#[test]
+fn balance_beside_an_unfit_node() {
+    let mut cluster = create_loaded_cluster();
+    cluster.unfit.insert(NodeId(1));
+    (0..3).for_each(|_| cluster.add_node(""));
+    cluster.run_for(120);
+    assert!(count_loaded_replicas(&cluster, 6) > 0);
+    let added = &cluster.topology().partitions()[12..];
+    assert!(added.len() == 12 && added.iter().all(|it| !it.replicas.contains(&NodeId(1))));
+}
+
+#[test]
+fn replace_a_destination_that_is_too_small() {
+    let mut cluster = create_loaded_cluster();
+    cluster.stopped.insert(NodeId(1));
+    cluster.capacities.insert(NodeId(4), 1 << 29);
+    cluster.stalled.insert(NodeId(4));
+    cluster.add_node("");
+    cluster.run_for(DEFAULT_REBUILD_DELAY.as_secs() + 5);
+    assert!(count_loaded_replicas(&cluster, 4) > 0);
+    cluster.add_node("");
+    cluster.run_for(30);
+    assert_eq!([4, 5].map(|node| count_loaded_replicas(&cluster, node)), [0, 12]);
 }

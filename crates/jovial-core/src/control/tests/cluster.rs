@@ -219,7 +219,7 @@ impl Cluster {
                 checkpoints.insert(group, checkpoint);
                 StorageEvent::CheckpointDurable { group, index }
             }
-            StorageCommand::SendSnapshot { to, header } => {
+            StorageCommand::SendSnapshot { to, header, .. } => {
                 let (checkpoint, snapshot) =
                     (checkpoints[&group].clone(), SnapshotId(self.snapshots.len() as u64));
                 self.snapshots.push(checkpoint.clone());

@@ -62,6 +62,7 @@ fn fail_decoding(bytes: &[u8]) -> ! {
 /// Keeps out of the log what a partition could not apply.
 pub const PAYLOAD_VALIDATOR: PayloadValidator = PayloadValidator {
     is_command_valid: |_, bytes| Entry::try_decode(bytes).is_some(),
+    adds_rows: |bytes| Entry::decode(bytes).commands.iter().any(super::Command::adds_rows),
     is_state_valid: |_, bytes| decode_versioned::<version_1::Partition, Partition>(bytes).is_some(),
 };
 

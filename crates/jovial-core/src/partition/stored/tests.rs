@@ -61,7 +61,7 @@ fn replay_version_2_entries_to_the_migrated_checkpoints() {
 #[test]
 fn refuse_truncated_payloads_and_unknown_versions() {
     let (_, entry, state) = list_steps(include_bytes!("version_1.bin")).remove(0);
-    let PayloadValidator { is_command_valid, is_state_valid } = PAYLOAD_VALIDATOR;
+    let PayloadValidator { is_command_valid, is_state_valid, .. } = PAYLOAD_VALIDATOR;
     for (is_valid, payload) in [(is_command_valid, entry), (is_state_valid, state)] {
         let is_valid = |payload: &Bytes| is_valid(jovial_types::GroupId(2), payload);
         assert!(is_valid(&payload));

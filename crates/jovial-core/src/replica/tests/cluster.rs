@@ -45,6 +45,8 @@ pub struct Cluster {
     pub snapshots: Vec<Checkpoint>,
     target: GroupTarget,
     start_count: u64,
+    /// For the nodes that are started from now on.
+    pub log_memory_bytes: Option<usize>,
 }
 
 /// Returns whether `message` has an entry with `data`.
@@ -68,6 +70,7 @@ impl Cluster {
             snapshots: Vec::new(),
             target: GroupTarget::default(),
             start_count: 0,
+            log_memory_bytes: None,
         };
         (1..=voters.len().max(4) as u32)
             .for_each(|id| cluster.start_node(id, GroupLog::default(), None));
@@ -82,10 +85,12 @@ impl Cluster {
         self.start_count += 1;
         let checkpoints = checkpoint.iter().map(|it| (GROUP, it.clone())).collect();
         let restored = RestoredState::new([(GROUP, log.clone())].into(), checkpoints);
-        let config = NodeConfig::new(NodeId(id), self.start_count);
+        let mut config = NodeConfig::new(NodeId(id), self.start_count);
+        config.log_memory_bytes = self.log_memory_bytes.unwrap_or(config.log_memory_bytes);
         let mut host = ReplicaHost::new(&config, PlaneKind::Data, self.now, restored)
             .with_validator(PayloadValidator {
                 is_command_valid: |_, data| data != "undecodable",
+                adds_rows: |data| data.starts_with(b"rows"),
                 is_state_valid: |_, state| postcard::from_bytes::<Vec<Bytes>>(state).is_ok(),
             });
         host.set_target(GROUP, self.target.clone());

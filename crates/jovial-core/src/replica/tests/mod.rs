@@ -5,6 +5,7 @@ mod commit;
 mod corruption;
 mod disks;
 mod failover;
+mod full_disks;
 mod malformed;
 mod membership;
 mod slow_links;
