@@ -4,7 +4,7 @@
 //!
 //! Rows are written in the order of the backup, so an interrupted restore leaves a prefix in each
 //! hidden table, which the next one recognizes by its checksum. An election fences the interrupted
-//! one, so none of its writes can arrive later.
+//! one, so none of its writes or changes of the catalog can arrive later.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
@@ -13,9 +13,9 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt};
 use jovial_client::{
     Client, Collection, CollectionId, CollectionKind, CollectionSpec, Epoch, Error, ErrorKind,
-    Lease, LeaseId, Quota, Timestamp, validate_name,
+    Leadership, Lease, LeaseId, Quota, Timestamp, validate_name,
 };
-use jovial_proto::control::Floors;
+use jovial_proto::control::{CatalogMutation, Floors, RestoreStep};
 use jovial_reconciler::{CollectionReference, ViewDefinition, define_views, list_views};
 
 use crate::archive::{Backup, CONCURRENCY, CollectionRecord, Manifest, ViewRecord};
@@ -87,6 +87,10 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
          store_timestamp={present}, backup_timestamp={timestamp}"
     );
     let leadership = lease.open_election(ROLE).campaign().await?;
+    let epoch = leadership.epoch();
+    let send_step =
+        async |step| client.change_catalog(CatalogMutation::Restore { epoch, step }).await;
+    send_step(RestoreStep::Begin).await?;
     let mut progress = RestoreProgress::read(&leadership, backup).await?;
     let visible = index_by_name(client.list_collections(None).await?);
     let defined = list_views(client).await?.into_iter().map(|it| (it.output.name.clone(), it));
@@ -99,6 +103,9 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
     }));
     client.raise_epoch_floor(Epoch(present.0)).await?;
     let result = async {
+        if backup.manifest.cluster_id != Some(client.get_cluster_id()) {
+            send_step(RestoreStep::RecordEarlierCluster(present)).await?;
+        }
         let destinations = restore.prepare_destinations(&missing).await?;
         futures::stream::iter(destinations.iter().map(Ok))
             .try_for_each_concurrent(CONCURRENCY, async |destination: &Destination<'_>| {
@@ -113,7 +120,6 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
                 restore_import_progress(&leadership, collection, &record.imports, &progress_tables)
             })
             .await?;
-        restore.restore_quotas().await?;
 
         let loaded = destinations.iter().map(|it| (it.record, &it.collection));
         let restored = Vec::from_iter(restore.iter_visible_pairs().chain(loaded));
@@ -121,9 +127,8 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
             progress.update(&restored, true).await?;
         }
         let collections = Vec::from_iter(destinations.iter().map(|it| it.collection.clone()));
-        if !collections.is_empty() {
-            client.publish_collections(&collections).await?;
-        }
+        let quotas = restore.select_quotas().await?;
+        client.publish_restored_collections(epoch, &collections, quotas).await?;
         restore.restore_views(&collections, &deferred_views).await?;
         ensure!(
             deferred_views.is_empty(),
@@ -148,7 +153,7 @@ fn index_by_name(collections: Vec<Collection>) -> HashMap<String, Collection> {
 }
 
 struct Restore<'a> {
-    lease: &'a Lease,
+    lease: &'a Leadership,
     backup: &'a Backup,
     /// The collections and the views that the store had at the start, by name.
     visible: HashMap<String, Collection>,
@@ -239,7 +244,8 @@ impl<'a> Restore<'a> {
         let specs = records.iter().map(|CollectionRecord { name, kind, retention, .. }| {
             CollectionSpec { name: name.clone(), kind: *kind, retention: *retention }
         });
-        let created = self.client().create_hidden_collections(&specs.collect::<Vec<_>>()).await?;
+        let specs = Vec::from_iter(specs);
+        let created = self.client().create_restored_collections(self.lease.epoch(), &specs).await?;
         let created = records.into_iter().zip(created);
         let created = created.map(|(record, collection)| Destination {
             record,
@@ -293,26 +299,26 @@ impl<'a> Restore<'a> {
         Ok(())
     }
 
-    /// Sets the quotas of the tenants that have neither a quota nor a collection of their own.
-    /// This follows the rows, so that it does not slow the restore.
-    async fn restore_quotas(&self) -> Result<()> {
+    /// Returns the saved quotas of the tenants that have neither a quota nor a collection.
+    async fn select_quotas(&self) -> Result<Vec<(String, Quota)>> {
         // An interrupted restore may have created a progress table.
         let collections = self.visible.values().filter(|it| !is_progress_table(it));
         let names = collections.filter_map(|it| it.name().split_once('/'));
         let live_tenants: HashSet<_> = names.map(|(tenant, _)| tenant).collect();
         let entries = self.client().list_tenants().await?.into_iter().map(|it| it.entry);
         let quotas: HashMap<_, _> = entries.map(|entry| (entry.name, entry.quota)).collect();
+        let mut selected = Vec::new();
         for (tenant, saved_quota) in &self.backup.manifest.tenants {
             let quota = quotas.get(tenant.as_str()).copied().unwrap_or_default();
             if quota == *saved_quota {
                 continue;
             } else if quota == Quota::default() && !live_tenants.contains(tenant.as_str()) {
-                self.client().set_quota(tenant, *saved_quota).await?;
+                selected.push((tenant.clone(), *saved_quota));
             } else {
                 tracing::warn!(tenant, ?quota, ?saved_quota, "keeping the tenant's present quota");
             }
         }
-        Ok(())
+        Ok(selected)
     }
 
     /// Defines the views that are neither defined nor `deferred`, on the visible collections and

@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use jovial_proto::control::{
     CatalogMutation, CatalogRequest, CollectionChanges, CollectionEntry, CollectionPage,
-    ControlRequest, ControlResponse, DEFAULT_RETENTION, MAX_CATALOG_BATCH, NewCollection,
-    create_catalog_token, split_collection_name,
+    ControlRequest, ControlResponse, DEFAULT_RETENTION, MAX_CATALOG_BATCH, NewCollection, Quota,
+    RestoreStep, create_catalog_token, split_collection_name,
 };
 use jovial_proto::data::{CollectionDescription, DataRequest, DataResponse};
 use jovial_types::limits::MAX_TRANSACTION_COLLECTIONS;
-use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, GroupId, Result, Timestamp};
+use jovial_types::{
+    CollectionId, CollectionKind, Epoch, Error, ErrorKind, GroupId, Result, Timestamp,
+};
 use rand::seq::IndexedRandom;
 use tokio::time::Instant;
 
@@ -77,7 +79,7 @@ impl Client {
 
     /// Like [`Self::create_collections`], but no name lookup, listing or watch shows them until
     /// [`Self::publish_collections`]. They occupy their names and can be written and dropped.
-    /// Hidden collections with the same names are dropped. Needs an operator's credential.
+    /// Hidden collections with the same names are dropped, unless a restore created them. Needs an operator's credential.
     pub async fn create_hidden_collections(
         &self,
         specs: &[CollectionSpec],
@@ -89,6 +91,33 @@ impl Client {
     pub async fn publish_collections(&self, collections: &[Collection]) -> Result<()> {
         let ids = collections.iter().map(Collection::id).collect();
         self.complete_mutation(CatalogMutation::PublishCollections(ids)).await.map(drop)
+    }
+
+    /// Like [`Self::create_hidden_collections`], for the restore whose election has `epoch`. Only
+    /// another restore can replace them. Fails with `Fenced` once a later one has begun.
+    pub async fn create_restored_collections(
+        &self,
+        epoch: Epoch,
+        specs: &[CollectionSpec],
+    ) -> Result<Vec<Collection>> {
+        let build = |collections| CatalogMutation::Restore {
+            epoch,
+            step: RestoreStep::Create(collections),
+        };
+        self.create_in_batches(specs, build).await
+    }
+
+    /// Like [`Self::publish_collections`], and fenced like [`Self::create_restored_collections`]. In
+    /// the same step, each tenant of `quotas` gets its quota unless it has one.
+    pub async fn publish_restored_collections(
+        &self,
+        epoch: Epoch,
+        collections: &[Collection],
+        quotas: Vec<(String, Quota)>,
+    ) -> Result<()> {
+        let collections = collections.iter().map(Collection::id).collect();
+        let step = RestoreStep::Publish { collections, quotas };
+        self.complete_mutation(CatalogMutation::Restore { epoch, step }).await.map(drop)
     }
 
     /// Returns the hidden collections of `tenant`, or of every tenant, in order of name.

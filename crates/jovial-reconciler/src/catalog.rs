@@ -294,7 +294,11 @@ async fn drop_undefined_output(client: &Client, name: &str) -> Result<bool> {
     if outputs.is_empty() {
         return Ok(false);
     }
-    client.drop_collections(&outputs).await.map(|()| true)
+    // Only the catalog knows whether a restore owns the source, and then refuses to replace it.
+    match client.create_hidden_collections(&[CollectionSpec::source(name)]).await {
+        Err(error) if error.kind == ErrorKind::AlreadyExists => Ok(false),
+        replacement => client.drop_collections(&replacement?).await.map(|()| true),
+    }
 }
 
 /// Returns every view, in order of name.

@@ -22,8 +22,10 @@ const SPILL_COLLECTION_COUNT: usize = 16_384;
 pub(super) enum Creation {
     Exclusive,
     AllowExisting,
-    /// Exclusive, except that it replaces hidden collections.
+    /// Exclusive, except that it replaces hidden collections that no restore has created.
     Hidden,
+    /// Like `Hidden`, but replaces all hidden collections.
+    Restored,
 }
 
 /// The number of collections in each partition that may get more.
@@ -139,7 +141,9 @@ impl CatalogState {
             || self.view.find_hidden_collection(name).is_some()
         {
             Predecessor::Recent
-        } else if recorded_count < u64::from(self.last_collection.0) {
+        } else if self.restores.earlier_cluster_end.is_some()
+            || recorded_count < u64::from(self.last_collection.0)
+        {
             Predecessor::Unrecorded
         } else {
             Predecessor::None
@@ -182,7 +186,10 @@ impl CatalogState {
         let mut change = Change::default();
         for (_, new) in &missing {
             let Some(hidden) = self.view.find_hidden_collection(&new.name) else { continue };
-            if creation != Creation::Hidden {
+            // Version 2 has no record of restores, but only a restore hides a table.
+            let is_reserved = version >= StoredVersion::V3
+                && (self.restores.has_created(hidden.id) || hidden.kind != new.kind);
+            if creation != Creation::Restored && (creation != Creation::Hidden || is_reserved) {
                 let message = format!(
                     "an unfinished restore has this name; repeat it, or drop the collection: \
                      name={:?}",
@@ -221,7 +228,7 @@ impl CatalogState {
                 is_dropped: false,
                 arrival: None,
                 predecessor: self.find_predecessor(version, &new.name),
-                is_hidden: creation == Creation::Hidden,
+                is_hidden: matches!(creation, Creation::Hidden | Creation::Restored),
             });
         }
         Ok(change)

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use jovial_proto::control::{
     CatalogMutation, CatalogRequest, CollectionEntry, CollectionPage, ControlResponse,
-    MAX_CATALOG_BATCH, MAX_COLLECTIONS, MAX_LISTED_ENTRIES, TenantDescription, Topology,
-    split_collection_name, validate_name,
+    MAX_CATALOG_BATCH, MAX_COLLECTIONS, MAX_LISTED_ENTRIES, RestoreStep, TenantDescription,
+    Topology, split_collection_name, validate_name,
 };
 use jovial_types::limits::MAX_NAME_BYTES;
 use jovial_types::{CollectionId, Error, GroupId, NodeId, Result, TenantId};
@@ -165,7 +165,8 @@ impl CatalogLeader {
         let CatalogRequest::Mutate {
             mutation:
                 CatalogMutation::CreateCollections { collections, .. }
-                | CatalogMutation::CreateHiddenCollections(collections),
+                | CatalogMutation::CreateHiddenCollections(collections)
+                | CatalogMutation::Restore { step: RestoreStep::Create(collections), .. },
             ..
         } = request
         else {
@@ -455,13 +456,17 @@ fn uses_collections(request: &CatalogRequest) -> bool {
 fn count_collections(mutation: &CatalogMutation) -> usize {
     match mutation {
         CatalogMutation::CreateCollections { collections, .. }
-        | CatalogMutation::CreateHiddenCollections(collections) => collections.len(),
+        | CatalogMutation::CreateHiddenCollections(collections)
+        | CatalogMutation::Restore { step: RestoreStep::Create(collections), .. } => {
+            collections.len()
+        }
         CatalogMutation::DropCollections(collections)
         | CatalogMutation::CancelMoves(collections)
         | CatalogMutation::SetRetention { collections, .. }
         | CatalogMutation::MoveCollections { collections, .. } => collections.len(),
         // A publication is larger than a batch, and must not take the whole capacity.
-        CatalogMutation::PublishCollections(collections) => {
+        CatalogMutation::PublishCollections(collections)
+        | CatalogMutation::Restore { step: RestoreStep::Publish { collections, .. }, .. } => {
             collections.len().min(MAX_CATALOG_BATCH)
         }
         _ => 0,
@@ -486,9 +491,12 @@ fn create_page<'a>(
 
 fn validate_request(request: &CatalogRequest) -> Result<()> {
     let limit = match request {
-        CatalogRequest::Mutate { mutation: CatalogMutation::PublishCollections(_), .. } => {
-            MAX_COLLECTIONS
-        }
+        CatalogRequest::Mutate {
+            mutation:
+                CatalogMutation::PublishCollections(_)
+                | CatalogMutation::Restore { step: RestoreStep::Publish { .. }, .. },
+            ..
+        } => MAX_COLLECTIONS,
         _ => MAX_CATALOG_BATCH,
     };
     let check_count = |collection_count: usize| match collection_count {
@@ -502,7 +510,8 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
     match request {
         CatalogRequest::Mutate { mutation, .. } => match mutation {
             CatalogMutation::CreateCollections { collections, .. }
-            | CatalogMutation::CreateHiddenCollections(collections) => {
+            | CatalogMutation::CreateHiddenCollections(collections)
+            | CatalogMutation::Restore { step: RestoreStep::Create(collections), .. } => {
                 check_count(collections.len())?;
                 collections.iter().map(|new| &new.name).try_for_each(check_name)
             }
@@ -513,6 +522,12 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
             | CatalogMutation::MoveCollections { collections, .. } => {
                 check_count(collections.len())
             }
+            CatalogMutation::Restore {
+                step: RestoreStep::Publish { collections, quotas }, ..
+            } => {
+                check_count(collections.len().max(quotas.len()))?;
+                quotas.iter().try_for_each(|(tenant, _)| validate_tenant(tenant))
+            }
             CatalogMutation::SetQuota { tenant, .. }
             | CatalogMutation::UpdateQuota { tenant, .. } => validate_tenant(tenant),
             CatalogMutation::RegisterNode(node) if node.zone.is_empty() => {
@@ -521,7 +536,9 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
             CatalogMutation::RegisterNode(node) => {
                 validate_name("node", &node.address).and(validate_name("zone", &node.zone))
             }
-            CatalogMutation::DrainNode { .. } | CatalogMutation::RemoveNode { .. } => Ok(()),
+            CatalogMutation::DrainNode { .. }
+            | CatalogMutation::RemoveNode { .. }
+            | CatalogMutation::Restore { .. } => Ok(()),
         },
         CatalogRequest::ResolveNames(names) => {
             check_count(names.len())?;

@@ -15,6 +15,7 @@ mod nodes;
 mod placement;
 mod recovery;
 mod reports;
+mod restores;
 mod state;
 #[cfg(test)]
 mod tests;

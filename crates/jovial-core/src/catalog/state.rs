@@ -6,14 +6,15 @@ use std::sync::Arc;
 
 use jovial_proto::control::{
     Bootstrap, CatalogMutation, ClusterSecret, CollectionChanges, CollectionEntry, ControlResponse,
-    EventKind, IdempotencyToken, MAX_CATALOG_BATCH, NewCollection, Quota, TenantEntry, Topology,
-    get_token_outcome_count,
+    EventKind, IdempotencyToken, MAX_CATALOG_BATCH, NewCollection, Quota, RestoreStep, TenantEntry,
+    Topology, get_token_outcome_count,
 };
 use jovial_types::{CollectionId, Error, ErrorKind, GroupId, NodeId, Result, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::collections::Creation;
 use super::recovery::Reconciliation;
+use super::restores::Restores;
 use super::tombstones::Tombstones;
 use super::{CatalogDelta, CatalogView, create_initial_topology, v1};
 use crate::control::{
@@ -103,6 +104,8 @@ pub(crate) struct CatalogState {
     /// `last_collection` before the latest recovery. No lost entry has created a collection up to it.
     #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub(super) last_known_collection: CollectionId,
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    pub(super) restores: Restores,
     /// Replaces [`MAX_OUTCOMES`].
     #[serde(skip)]
     pub(crate) max_outcomes: Option<usize>,
@@ -289,6 +292,9 @@ impl CatalogState {
                 self.plan_creation(version, collections, Creation::Hidden)
             }
             CatalogMutation::PublishCollections(collections) => self.plan_publication(collections),
+            CatalogMutation::Restore { epoch, step } => {
+                self.apply_restore_step(version, *epoch, step)
+            }
             CatalogMutation::DropCollections(collections) => self.plan_drop(collections),
             CatalogMutation::SetRetention { collections, retention } => {
                 self.plan_retention(collections, *retention)
@@ -336,7 +342,8 @@ impl CatalogState {
         let get_entry = |&id: &CollectionId| self.view.get_collection(id);
         Ok(match mutation {
             CatalogMutation::CreateCollections { collections, .. }
-            | CatalogMutation::CreateHiddenCollections(collections) => {
+            | CatalogMutation::CreateHiddenCollections(collections)
+            | CatalogMutation::Restore { step: RestoreStep::Create(collections), .. } => {
                 let entries = self.find_created(collections, created).ok_or_else(|| {
                     let message = "an earlier send of this creation took effect, and one of its \
                                    collections has been dropped since";
@@ -354,11 +361,13 @@ impl CatalogState {
                 let entries = collections.iter().map(get_entry);
                 self.describe_entries(entries.clone(), list_partitions(entries.flatten()))
             }
-            CatalogMutation::PublishCollections(collections) => {
+            CatalogMutation::PublishCollections(collections)
+            | CatalogMutation::Restore { step: RestoreStep::Publish { collections, .. }, .. } => {
                 self.describe_entries([], list_partitions(collections.iter().filter_map(get_entry)))
             }
             CatalogMutation::RegisterNode(node) => self.describe_registration(node)?,
-            CatalogMutation::SetQuota { .. }
+            CatalogMutation::Restore { .. }
+            | CatalogMutation::SetQuota { .. }
             | CatalogMutation::UpdateQuota { .. }
             | CatalogMutation::DrainNode { .. }
             | CatalogMutation::RemoveNode { .. } => ControlResponse::Done,

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_types::limits::MAX_NAME_BYTES;
-use jovial_types::{CollectionId, CollectionKind, Error, GroupId, NodeId, Result, TenantId};
+use jovial_types::{
+    CollectionId, CollectionKind, Epoch, Error, GroupId, NodeId, Result, TenantId, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{IdempotencyToken, NodeAddress};
@@ -76,7 +78,7 @@ pub enum CatalogMutation {
     /// Returns `Done`. Drains the node, alive or dead, and then deletes it from the topology.
     RemoveNode { node: NodeId },
     /// Like `CreateCollections`, but the collections are hidden until `PublishCollections`. Drops
-    /// the hidden collections that have these names.
+    /// the hidden collections that have these names and kinds, unless a restore created them.
     CreateHiddenCollections(Vec<NewCollection>),
     /// Returns `Collections` with no entries. Reveals up to [`MAX_COLLECTIONS`] at one version.
     PublishCollections(Vec<CollectionId>),
@@ -89,6 +91,21 @@ pub enum CatalogMutation {
         storage_bytes: Option<Option<u64>>,
         write_bytes_per_sec: Option<Option<u64>>,
     },
+    /// Fails with `fenced` if a step of a higher `epoch`, which is that of the restore's election,
+    /// has been applied.
+    Restore { epoch: Epoch, step: RestoreStep },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestoreStep {
+    /// Returns `Done`. Only fences the earlier restores.
+    Begin,
+    /// Returns `Done`. Declares that another cluster may have used any name until this timestamp.
+    RecordEarlierCluster(Timestamp),
+    /// Like `CreateHiddenCollections`, but only another restore can replace these.
+    Create(Vec<NewCollection>),
+    /// Like `PublishCollections`. Also gives each tenant of `quotas` its quota, unless it has one.
+    Publish { collections: Vec<CollectionId>, quotas: Vec<(String, Quota)> },
 }
 
 impl CatalogMutation {
@@ -99,9 +116,11 @@ impl CatalogMutation {
             | Self::SetRetention { collections, .. }
             | Self::MoveCollections { collections, .. }
             | Self::PublishCollections(collections)
+            | Self::Restore { step: RestoreStep::Publish { collections, .. }, .. }
             | Self::CancelMoves(collections) => collections,
             Self::CreateCollections { .. }
             | Self::CreateHiddenCollections(_)
+            | Self::Restore { .. }
             | Self::SetQuota { .. }
             | Self::UpdateQuota { .. }
             | Self::RegisterNode(_)
