@@ -232,6 +232,9 @@ def test_resume_listen_only_with_current_history_version(client: jovial.Client, 
     assert next(resumed).history_version == version
     with pytest.raises(jovial.CompactedError):
         next(client.listen(view, from_timestamp=batch.upper, history_version=version - 1))
+    assert client.read(view, timestamp=batch.upper - 1, history_version=version).rows == []
+    with pytest.raises(jovial.CompactedError):
+        client.read(view, timestamp=batch.upper - 1, history_version=version - 1)
 
 
 def test_commit_transactions_without_writes(client: jovial.Client, table: str) -> None:

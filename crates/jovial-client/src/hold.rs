@@ -47,6 +47,9 @@ pub enum HoldMode {
     Exact,
     /// Hold the collection at its since, or at the end of the gap that has the timestamp.
     AtLeast,
+    /// Like `AtLeast`, but a source's writer may still skip the timestamp, unless the same `ReadHold`
+    /// has a hold of another mode. Use it to wait for a source without blocking its writer.
+    Skippable,
 }
 
 /// Holds on a set of collections, each at its own timestamp. While the lease lives, no collection
@@ -113,6 +116,7 @@ impl Lease {
         collections: &[Collection],
         time: ReadTime,
     ) -> Result<(Timestamp, ReadHold)> {
+        let versions = self.client().describe_history_versions(collections, time).await?;
         let deadline = self.client().get_deadline();
         let mut timestamp = self.client().choose_timestamp(collections, time, deadline).await?;
         // It stops the sinces, so that only a new gap can refuse the next `Exact` acquire.
@@ -123,7 +127,13 @@ impl Lease {
                     if error.kind == ErrorKind::Compacted
                         && !matches!(time, ReadTime::At(_))
                         && Instant::now() < deadline => {}
-                result => return Ok((timestamp, result?)),
+                result => {
+                    let hold = result?;
+                    for (source, history_version) in versions {
+                        source.record_held_history(history_version, timestamp);
+                    }
+                    return Ok((timestamp, hold));
+                }
             }
             let (readable_timestamp, hold) = self.hold_at_least(collections, timestamp).await?;
             (timestamp, _lower_hold) = (readable_timestamp, Some(hold));
@@ -140,7 +150,7 @@ impl Lease {
         // What one collection was granted may be in another's gap, so it is acquired on all.
         let mut _lower_hold = None;
         loop {
-            let hold = self.hold_all_at(collections, timestamp, HoldMode::AtLeast).await?;
+            let hold = self.hold_all_at(collections, timestamp, HoldMode::Skippable).await?;
             let highest = hold.0.state.lock().holds.values().map(|hold| hold.since).max();
             match highest.filter(|highest| *highest > timestamp) {
                 None => return Ok((timestamp, hold)),
@@ -425,8 +435,11 @@ impl HoldSet {
         let acquire = |partition, indexes: Vec<usize>| async move {
             let sinces =
                 indexes.iter().map(|index| (collections[*index].id(), requested[*index])).collect();
-            let mutation =
-                Mutation::AcquireHolds { hold: self.id, sinces, is_exact: mode == HoldMode::Exact };
+            let (hold, is_exact) = (self.id, mode == HoldMode::Exact);
+            let mutation = match mode {
+                HoldMode::Skippable => Mutation::AcquireSkippableHolds { hold, sinces },
+                _ => Mutation::AcquireHolds { hold, sinces, is_exact },
+            };
             let outcome = loop {
                 match self.lease.mutate_partition(partition, mutation.clone(), deadline).await {
                     Err(Failure::Refused(Refusal::NotComputed { collection, timestamp })) => {

@@ -147,6 +147,8 @@ pub enum Mutation {
         updates: Vec<(Timestamp, Rows)>,
         is_derived: bool,
     },
+    /// Like an `AcquireHolds` that is not exact, but a source's writer may skip the timestamps.
+    AcquireSkippableHolds { hold: u64, sinces: CollectionTimes },
 }
 
 impl Mutation {
@@ -207,8 +209,12 @@ pub struct CollectionDescription {
     /// The ranges `start..end` above `since` that were not computed or were lost.
     pub gaps: Vec<(Timestamp, Timestamp)>,
     /// Rises whenever the timestamps of a source may have been given other updates: by a drop and a
-    /// create, a restore or a forced recovery. It is 0 for a table.
+    /// create, a restore or a forced recovery. A table has one too, since it may replace a source.
     pub history_version: u64,
+    /// Below this, every history version has the same updates. It is `MAX` for a table.
+    pub stable_upper: Timestamp,
+    /// The source is a view, whose upper never passes the present.
+    pub is_derived: bool,
     /// The undecided transaction that keeps a table's upper back: its lease and its participants.
     pub undecided: Option<(LeaseId, Vec<GroupId>)>,
     /// The lowest hold: its owner and its timestamp.
@@ -230,6 +236,18 @@ pub struct HoldDescription {
     pub hold: u64,
     pub acquired_at: Timestamp,
     pub sinces: CollectionTimes,
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    pub gap_protection: GapProtection,
+}
+
+/// Which timestamps of a hold set a source's writer may not skip. A set has the highest of its acquires.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum GapProtection {
+    None,
+    /// A hold at 0 stands for whichever time becomes readable first.
+    #[default]
+    AboveZero,
+    All,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -339,9 +339,16 @@ async fn refuse_to_resume_from_an_offset_of_a_replaced_history() {
         let writer = lease.open_writer(&source).await.unwrap();
         let updates = [3, 7].map(|offset| (Timestamp(offset), build_rows("key"))).into();
         writer.compare_and_append(Timestamp::MIN, Timestamp(10), updates).await.unwrap();
-        let lines = cluster.run(&["listen", name, "--at", "5", "--until", "5"]);
-        let version = lines.last().unwrap()["history_version"].as_u64().unwrap();
-        assert_eq!(client.describe_collection(&source).await.unwrap().history_version, version);
+        let version = client.describe_collection(&source).await.unwrap().history_version;
+        let option = format!("--history-version={version}");
+        let lines = cluster.run(&["listen", name, "--at", "5", "--until", "5", &option]);
+        assert_eq!(lines.last().unwrap()["history_version"], version);
+        let unversioned = cluster.run_with_input(&["read", name, "--at", "9"], "");
+        match previous_version {
+            None => drop(unversioned.expect_success()),
+            Some(_) => drop(unversioned.expect_error("compacted")),
+        }
+        assert_eq!(cluster.run(&["read", name, "--at", "9", &option])[0]["rows"][0]["count"], 2);
         let resume = ["listen", name, "--after", "5", "--until", "9", "--history-version"];
         assert_eq!(
             cluster.run(&[&resume[..], &[&version.to_string()]].concat())[0]["timestamp"],
@@ -383,8 +390,10 @@ async fn refuse_to_resume_from_a_replaced_history_ahead_of_the_timeline() {
         let version = snapshot.unwrap().history_version();
         assert!(version > previous_version, "{version:?} after {previous_version:?}");
         assert_eq!(resume(version).await.unwrap(), (upper.next(), version));
-        assert_eq!(resume(None).await.unwrap(), (upper.next(), version));
-        if previous_version.is_some() {
+        if previous_version.is_none() {
+            assert_eq!(resume(None).await.unwrap(), (upper.next(), version));
+        } else {
+            assert_eq!(resume(None).await.unwrap_err().kind, ErrorKind::Compacted);
             assert_eq!(resume(previous_version).await.unwrap_err().kind, ErrorKind::Compacted);
         }
         previous_version = version;

@@ -158,6 +158,8 @@ async fn refuse_listen_from_lost_offset() {
     let (targets, start) = ([ReadTarget::all(&source)], ListenStart::resume_at(Timestamp(10)));
     let mut listen = lease.listen(&targets, start).await.unwrap();
     assert_eq!(listen.next_batch().await.unwrap_err().kind, ErrorKind::Compacted);
+    let read = client.read(&targets, ReadTime::At(Timestamp(9))).await;
+    assert_eq!(read.unwrap_err().kind, ErrorKind::Compacted);
     let history_version = Some(client.describe_collection(&source).await.unwrap().history_version);
     let options = ListenOptions { history_version, ..ListenOptions::default() };
     let mut listen = lease.listen_with(&targets, start, options).await.unwrap();

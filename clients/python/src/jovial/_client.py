@@ -121,20 +121,33 @@ class Client:
                     request.reserve = True
 
     def read(
-        self, *targets: Target | str, timestamp: int | None = None, freshness: Freshness = "latest"
+        self,
+        *targets: Target | str,
+        timestamp: int | None = None,
+        freshness: Freshness = "latest",
+        history_version: int | None = None,
     ) -> Snapshot:
-        """Reads `targets` at one timestamp, into memory."""
-        pages = self._read_pages(_create_read_request(targets, timestamp, freshness))
+        """Reads `targets` at one timestamp, into memory.
+
+        Raises `CompactedError` if a target's history version is above `history_version`. A source
+        that was created again, restored or recovered needs it at an offset or a future time.
+        """
+        request = _create_read_request(targets, timestamp, freshness, history_version)
+        pages = self._read_pages(request)
         return Snapshot(pages[0].timestamp, list(decode_rows(pages)))
 
     def scan(
-        self, *targets: Target | str, timestamp: int | None = None, freshness: Freshness = "latest"
+        self,
+        *targets: Target | str,
+        timestamp: int | None = None,
+        freshness: Freshness = "latest",
+        history_version: int | None = None,
     ) -> Generator[Row, None, None]:
         """Yields the rows of `targets` at one timestamp, in bounded memory.
 
         The rows are complete only if the iteration ends without an error.
         """
-        request = _create_read_request(targets, timestamp, freshness)
+        request = _create_read_request(targets, timestamp, freshness, history_version)
         with self._open_stream(request, api.ReadResponse) as pages:
             yield from decode_rows(pages)
 
@@ -269,13 +282,17 @@ class Client:
 
 
 def _create_read_request(
-    targets: Iterable[Target | str], timestamp: int | None, freshness: Freshness
+    targets: Iterable[Target | str],
+    timestamp: int | None,
+    freshness: Freshness,
+    history_version: int | None = None,
 ) -> api.ReadRequest:
     return api.ReadRequest(
         targets=[encode_target(target) for target in targets],
         timestamp=timestamp,
         freshness=f"FRESHNESS_{freshness.upper()}",
         as_batches=True,
+        history_version=history_version,
     )
 
 

@@ -154,6 +154,7 @@ mod tests {
         let find_worst = |sinces: &[(CollectionId, Timestamp)]| {
             let (lease, acquired_at) = (LeaseId(1), subtract_secs(5));
             let set = HoldDescription {
+                gap_protection: Default::default(),
                 lease,
                 hold: 1,
                 acquired_at,

@@ -35,8 +35,11 @@ const MIN_CATCH_UP_WAIT: Duration = Duration::from_millis(250);
 pub enum ListenStart {
     /// With the contents at this time, as updates at that timestamp.
     Snapshot(ReadTime),
-    /// With the updates above this timestamp.
+    /// With the updates above this timestamp. After 0, the listen fails with `Invalid` if a target
+    /// has rows at 0, because `upper.previous()` is also 0 before a snapshot is complete.
     After(Timestamp),
+    /// With the updates at and above this timestamp, which must not be 0.
+    From(Timestamp),
 }
 
 impl ListenStart {
@@ -45,7 +48,7 @@ impl ListenStart {
     pub fn resume_at(upper: Timestamp) -> Self {
         match upper {
             Timestamp::MIN => Self::Snapshot(ReadTime::Latest),
-            upper => Self::After(upper.previous()),
+            upper => Self::From(upper),
         }
     }
 }
@@ -61,9 +64,9 @@ pub struct ListenOptions {
     /// Whether the listen holds its targets at what it has delivered, which is the default. With
     /// `false`, the caller must hold them, or a slow listen fails with `Compacted`.
     pub is_held: bool,
-    /// For a start `After` a timestamp: the [`Listen::history_version`] under which that timestamp
-    /// was read. If a source's is higher, the listen fails with `Compacted`. `None`, the default,
-    /// means 0 after an offset, and the current version after a time.
+    /// For a start at a given timestamp: the [`Listen::history_version`] under which that timestamp
+    /// was read. If a target's is higher, the listen fails with `Compacted`. With `None`, the default,
+    /// it also fails wherever an earlier history of a source may have had that timestamp.
     pub history_version: Option<u64>,
     /// Whether a source that is closed or ahead of the timeline is followed only up to the present,
     /// so that the upper never passes its drop or a forced recovery. A listen with a table among its
@@ -151,6 +154,10 @@ impl Lease {
         let time = match start {
             ListenStart::Snapshot(time) => time,
             ListenStart::After(timestamp) => ReadTime::At(timestamp),
+            ListenStart::From(Timestamp::MIN) => {
+                return Err(Error::invalid("a listen from timestamp 0 must start with a snapshot"));
+            }
+            ListenStart::From(timestamp) => ReadTime::At(timestamp.previous()),
         };
         let mut start_timestamp =
             client.choose_timestamp(&collections, time, client.get_deadline()).await?;
@@ -165,15 +172,20 @@ impl Lease {
             hold = Some(held);
         }
         let sources = list_sources(&collections);
-        let history_version = match (start, options.history_version) {
+        let history_version = match (options.history_version, start) {
+            (Some(version), ListenStart::After(_) | ListenStart::From(_)) => Some(version),
+            (Some(version), ListenStart::Snapshot(ReadTime::At(_))) => Some(version),
             _ if sources.is_empty() => None,
-            (ListenStart::After(_), Some(version)) => Some(version),
-            (ListenStart::After(offset), None) if offset < Timestamp::TIMELINE_START => Some(0),
-            // Versions are timestamps, so a later one of any source is above the highest.
-            _ => {
-                let descriptions = client.describe_collections(&sources).await?;
-                descriptions.iter().map(|source| source.history_version).max()
+            (_, ListenStart::Snapshot(ReadTime::At(_))) => {
+                match client.choose_read_version(&collections, None, time).await? {
+                    None => client.choose_listen_version(&collections, None).await?,
+                    version => version,
+                }
             }
+            (_, ListenStart::Snapshot(_)) => {
+                client.choose_listen_version(&collections, None).await?
+            }
+            _ => client.choose_listen_version(&collections, Some(start_timestamp)).await?,
         };
         let query_options = QueryOptions {
             history_version,
@@ -185,7 +197,7 @@ impl Lease {
             .into_iter()
             .map(Feed::new)
             .collect();
-        let snapshot_targets = matches!(start, ListenStart::Snapshot(_)).then(|| targets.to_vec());
+        let targets = targets.to_vec();
         let (sender, batches) = mpsc::channel(1);
         let progress_interval =
             options.progress_interval.clamp(Duration::from_millis(1), MAX_PROGRESS_INTERVAL);
@@ -204,7 +216,7 @@ impl Lease {
         };
         let task = client.router().runtime().spawn(async move {
             let Err(error) =
-                merger.deliver_all(snapshot_targets, start_timestamp, query_options).await;
+                merger.deliver_all(&targets, start, start_timestamp, query_options).await;
             let _ = merger.sender.send(Err(error)).await;
         });
         Ok(Listen {
@@ -225,7 +237,7 @@ impl Lease {
         collections: &[Collection],
         start: Timestamp,
     ) -> Result<ReadHold> {
-        let hold = self.hold_all_at(collections, start, HoldMode::AtLeast).await?;
+        let hold = self.hold_all_at(collections, start, HoldMode::Skippable).await?;
         let Some((collection, since)) =
             hold.list_sinces().into_iter().find(|(_, since)| *since > start)
         else {
@@ -247,7 +259,7 @@ impl Listen {
     }
 
     /// Returns the [`ListenOptions::history_version`] with which to resume from any upper of this
-    /// listen, or `None` if no target is a source.
+    /// listen, or `None` if no target is a source and none was given.
     pub fn history_version(&self) -> Option<u64> {
         self.history_version
     }
@@ -362,33 +374,46 @@ struct Merger {
 }
 
 impl Merger {
+    /// Starts to read `targets` at `timestamp`, without a deadline.
+    async fn start_snapshot(
+        &mut self,
+        targets: &[ReadTarget],
+        timestamp: Timestamp,
+        options: QueryOptions,
+    ) -> Result<Scan> {
+        let (client, time) = (self.client.with_timeout(Duration::MAX), ReadTime::At(timestamp));
+        let start_scan =
+            || client.start_scan(targets, None, time, options, true, client.get_deadline());
+        let collections = list_collections(targets);
+        // One partition may wait for a stalled source after the others have answered.
+        tokio::select! {
+            biased;
+            scan = crate::backoff::retry_transient(start_scan) => scan,
+            error = self.client.wait_for_drop(&collections) => Err(error),
+        }
+    }
+
     async fn deliver_all(
         &mut self,
-        snapshot_targets: Option<Vec<ReadTarget>>,
-        start: Timestamp,
+        targets: &[ReadTarget],
+        start: ListenStart,
+        start_timestamp: Timestamp,
         options: QueryOptions,
     ) -> Result<std::convert::Infallible> {
-        if let Some(targets) = snapshot_targets {
-            // The timeout of a page must not end a listen, which has no deadline.
-            let client = self.client.with_timeout(Duration::MAX);
-            let start_scan = || {
-                client.start_scan(
-                    &targets,
-                    None,
-                    ReadTime::At(start),
-                    options,
-                    true,
-                    client.get_deadline(),
-                )
-            };
-            let collections = list_collections(&targets);
-            // One partition may wait for a stalled source after the others have answered.
-            let scan = tokio::select! {
-                biased;
-                scan = crate::backoff::retry_transient(start_scan) => scan?,
-                error = self.client.wait_for_drop(&collections) => return Err(error),
-            };
-            deliver_snapshot(scan, &self.sender).await?;
+        match start {
+            ListenStart::Snapshot(_) => {
+                let scan = self.start_snapshot(targets, start_timestamp, options).await?;
+                deliver_snapshot(scan, &self.sender).await?;
+            }
+            ListenStart::After(Timestamp::MIN) => {
+                let mut scan = self.start_snapshot(targets, start_timestamp, options).await?;
+                if scan.next_chunk().await?.is_some() {
+                    return Err(Error::invalid(
+                        "a listen after timestamp 0 would skip the rows at 0: use ListenStart::resume_at",
+                    ));
+                }
+            }
+            ListenStart::After(_) | ListenStart::From(_) => {}
         }
         loop {
             let batch = self.take_batch();

@@ -1,5 +1,6 @@
 //! Reads of several collections at one timestamp. A read is exact or refused.
 
+mod history;
 mod listen;
 mod pager;
 mod refresh;
@@ -148,7 +149,17 @@ fn build_stopped_error() -> Error {
 impl Client {
     /// Reads `targets` at one timestamp, into memory. See [`Self::scan`].
     pub async fn read(&self, targets: &[ReadTarget], time: ReadTime) -> Result<Snapshot> {
-        self.scan(targets, time).await?.collect_rows(targets.len()).await
+        self.read_with(targets, time, QueryOptions::default()).await
+    }
+
+    /// Like [`Self::read`], with `options`, such as a history version.
+    pub async fn read_with(
+        &self,
+        targets: &[ReadTarget],
+        time: ReadTime,
+        options: QueryOptions,
+    ) -> Result<Snapshot> {
+        self.scan_with(targets, time, options).await?.collect_rows(targets.len()).await
     }
 
     /// Reads `targets` at one timestamp, page by page. The timeout applies to each page.
@@ -162,7 +173,7 @@ impl Client {
         self.scan_with(targets, time, QueryOptions::default()).await
     }
 
-    /// Like [`Self::scan`], with the `options` that a copy of a collection needs.
+    /// Like [`Self::scan`], with a history version or the other `options` that a copy needs.
     pub async fn scan_with(
         &self,
         targets: &[ReadTarget],
@@ -238,12 +249,17 @@ impl Client {
         targets: &[ReadTarget],
         after: Option<Timestamp>,
         time: ReadTime,
-        options: QueryOptions,
+        mut options: QueryOptions,
         is_held: bool,
         deadline: Instant,
     ) -> Result<Scan> {
         // While one target lags, compaction could pass the timestamp in the others.
         let has_source = targets.iter().any(|it| it.collection.kind() == CollectionKind::Source);
+        if has_source && options.history_version.is_none() {
+            let collections = list_collections(targets);
+            options.history_version =
+                Box::pin(self.choose_read_version(&collections, after, time)).await?;
+        }
         let mut early_hold = None;
         let hold_while_waiting = async {
             if has_source && targets.len() > 1 && !is_held {

@@ -133,6 +133,7 @@ fn validate_mutation(mutation: &Mutation) -> Result<()> {
             validate_rows(updates.iter().map(|(_, rows)| rows))
         }
         Mutation::AcquireHolds { sinces, .. }
+        | Mutation::AcquireSkippableHolds { sinces, .. }
         | Mutation::DowngradeHolds { sinces, .. }
         | Mutation::DowngradeHoldsUnlogged { sinces, .. } => {
             check_limit("collection_count", sinces.len(), MAX_MUTATION_COLLECTIONS)

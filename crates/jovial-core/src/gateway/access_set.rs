@@ -125,7 +125,8 @@ impl<'a> AccessSet<'a> {
                 Mutation::StageUpdates { collection, updates, is_derived, .. } => {
                     visit(Touch::from_updates(*collection, updates, *is_derived))
                 }
-                Mutation::AcquireHolds { sinces, .. } => {
+                Mutation::AcquireHolds { sinces, .. }
+                | Mutation::AcquireSkippableHolds { sinces, .. } => {
                     sinces.iter().try_for_each(|(id, _)| touch(*id, Access::Read, 0))
                 }
                 Mutation::SetMetadata { collection, metadata, .. }

@@ -7,7 +7,6 @@ use jovial_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::HoldSetId;
 use super::metadata_history::MetadataVersion;
 
 /// The replicated state of one collection, apart from its data and its holds.
@@ -34,7 +33,7 @@ pub struct Collection {
     /// While set, `since` stays where it is, so that the destination can copy the history.
     pub export: Option<Export>,
     /// The next metadata version and generation are above this, which a predecessor may have used.
-    /// It is also the history version of a source.
+    /// It is also the history version.
     pub version_floor: u64,
     /// When the collection got its name. `MAX` while a restore loads it, and `MIN` in version 1.
     pub created_at: Timestamp,
@@ -49,9 +48,13 @@ pub struct Collection {
     /// From the catalog, which needs both after a forced recovery. Version 1 has no name.
     pub name: Arc<str>,
     pub move_count: u32,
-    /// The sets that were granted an exact hold at 0 while the source was unwritten.
+    /// Below this, every history version of a source has the same updates. See `get_stable_upper`.
     #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
-    pub exact_holds_at_zero: Vec<HoldSetId>,
+    pub stable_upper: Timestamp,
+    /// The source is a view, whose upper never passes the present: its latest append was marked as
+    /// derived, or it was created hidden and has had none.
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    pub is_derived: bool,
 }
 
 /// A move of a collection to `destination`.
@@ -87,7 +90,8 @@ impl Collection {
             unconfirmed_append: Default::default(),
             name: Arc::default(),
             move_count: 0,
-            exact_holds_at_zero: Vec::new(),
+            stable_upper: Timestamp::MIN,
+            is_derived: false,
         }
     }
 
@@ -132,24 +136,21 @@ impl Collection {
         self.gaps.iter().fold(timestamp, skip_gap)
     }
 
-    /// Returns a number that rises whenever a source's timestamps may have been given other updates.
-    /// Gaps cannot show that: the replaced history may have had offsets, or been ahead of the
-    /// timeline. A table's never is, so its version is 0.
-    pub fn get_history_version(&self) -> u64 {
-        match self.kind {
-            CollectionKind::Source => self.version_floor,
-            CollectionKind::Table => 0,
-        }
+    /// Returns the first timestamp that an earlier history version may have had other updates for.
+    pub fn get_stable_upper(&self) -> Timestamp {
+        let is_replaced = self.kind == CollectionKind::Source && self.version_floor > 0;
+        if is_replaced && !self.is_hidden() { self.stable_upper } else { Timestamp::MAX }
     }
 
     /// Returns `compacted` if the history has been replaced since the reader learned `known_version`.
+    /// Gaps cannot show that: the replaced history may have had offsets, or been ahead of the timeline.
     pub fn check_history_version(&self, id: CollectionId, known_version: u64) -> Result<()> {
-        let current_version = self.get_history_version();
+        let current_version = self.version_floor;
         if known_version >= current_version {
             return Ok(());
         }
         let message = format!(
-            "source {id} was created again, restored or recovered after the listen's history version, so the listen must start with a new snapshot: history_version={known_version}, current_history_version={current_version}"
+            "collection {id} was created again, restored or recovered after the reader's history version, so the reader must start with a new snapshot: history_version={known_version}, current_history_version={current_version}"
         );
         Err(Error::new(ErrorKind::Compacted, message))
     }

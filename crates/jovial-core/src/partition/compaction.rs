@@ -13,7 +13,10 @@ use crate::storage::StorageCommand;
 /// Lists the holds that `command` may add, at or below the timestamps that they get.
 fn list_new_holds(command: &Command) -> Vec<(CollectionId, Timestamp)> {
     match command {
-        Command::Mutate(_, Mutation::AcquireHolds { sinces, .. }) => sinces.to_vec(),
+        Command::Mutate(
+            _,
+            Mutation::AcquireHolds { sinces, .. } | Mutation::AcquireSkippableHolds { sinces, .. },
+        ) => sinces.to_vec(),
         Command::Import(page) => {
             let sets = page.moved.iter().flat_map(|moved| &moved.holds);
             sets.flat_map(|set| set.sinces.iter().copied()).collect()

@@ -20,6 +20,7 @@ impl Partition {
         let stamp = self.take_stamp();
         state.created_at = if placement.is_hidden { Timestamp::MAX } else { stamp };
         state.protects_holds = !placement.is_hidden;
+        state.is_derived = placement.is_hidden && self.rules >= Rules::Version3;
         let predecessor_end = match placement.predecessor {
             _ if placement.is_hidden => Some(stamp),
             Predecessor::Recent => Some(stamp),
@@ -48,6 +49,9 @@ impl Partition {
         let (stamp, has_undecided) = (self.take_stamp(), self.find_lowest_undecided(id).is_some());
         let state = self.collections.get_mut(&id).expect("the collection exists");
         state.created_at = stamp;
+        if self.rules >= Rules::Version3 {
+            state.stable_upper = state.source_upper;
+        }
         match state.kind {
             CollectionKind::Table => {
                 state.add_gap(state.since, if has_undecided { stamp } else { state.last_write })
@@ -92,6 +96,10 @@ impl Partition {
             self.fail_move(id, export.move_id, "its origin had a forced recovery", effects);
         }
         for (id, state) in self.collections.iter_mut() {
+            if self.rules >= Rules::Version3 {
+                let confirmed_upper = state.get_confirmed_upper(self.confirmed);
+                state.stable_upper = state.get_stable_upper().min(confirmed_upper);
+            }
             state.version_floor = state.version_floor.max(end.0);
             // Another leader may have given this version to other metadata.
             if state.metadata_changed_at > self.confirmed {

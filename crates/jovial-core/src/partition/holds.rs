@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use jovial_proto::CollectionTimes;
-use jovial_proto::data::{HoldDescription, HoldPage};
+use jovial_proto::data::{GapProtection, HoldDescription, HoldPage};
 use jovial_types::{CollectionId, LeaseId, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,8 @@ struct HoldSet {
     acquired_at: Timestamp,
     /// Never empty.
     sinces: CollectionTimes,
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    gap_protection: GapProtection,
     /// Empty, or for each of `sinces` a timestamp that is at least as high.
     #[serde(skip)]
     unlogged: Vec<Timestamp>,
@@ -67,8 +69,14 @@ impl HoldSet {
             let indexes = collections.iter().filter_map(|collection| self.find_index(*collection));
             indexes.map(|index| self.get_hold(index, Durability::Unlogged)).collect()
         };
-        let acquired_at = self.acquired_at;
-        (!sinces.is_empty()).then_some(HoldDescription { lease, hold, acquired_at, sinces })
+        let Self { acquired_at, gap_protection, .. } = *self;
+        (!sinces.is_empty()).then_some(HoldDescription {
+            lease,
+            hold,
+            acquired_at,
+            sinces,
+            gap_protection,
+        })
     }
 
     fn add_holds(&mut self, sinces: &[(CollectionId, Timestamp)]) {
@@ -133,9 +141,15 @@ impl HoldTable {
         id: HoldSetId,
         sinces: &[(CollectionId, Timestamp)],
         acquired_at: Timestamp,
+        gap_protection: GapProtection,
     ) {
         if !sinces.is_empty() {
-            let set = self.sets.entry(id).or_insert(HoldSet { acquired_at, ..HoldSet::default() });
+            let set = self.sets.entry(id).or_insert(HoldSet {
+                acquired_at,
+                gap_protection,
+                ..HoldSet::default()
+            });
+            set.gap_protection = set.gap_protection.max(gap_protection);
             set.add_holds(sinces);
         }
     }
@@ -262,7 +276,7 @@ impl HoldTable {
         page
     }
 
-    /// Returns the owner of a logged hold on `collection` in `start..end`.
+    /// Returns the owner of a logged hold on `collection` that forbids the gap `start..end`.
     pub fn find_owner_between(
         &self,
         collection: CollectionId,
@@ -270,6 +284,11 @@ impl HoldTable {
         end: Timestamp,
     ) -> Option<LeaseId> {
         let is_covered = |set: &HoldSet| {
+            let start = match set.gap_protection {
+                GapProtection::None => return false,
+                GapProtection::AboveZero => start.max(Timestamp(1)),
+                GapProtection::All => start,
+            };
             set.find_index(collection)
                 .is_some_and(|index| (start..end).contains(&set.sinces[index].1))
         };

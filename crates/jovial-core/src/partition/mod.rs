@@ -343,7 +343,9 @@ impl Partition {
                 metadata: metadata.metadata,
                 writer: state.writer,
                 gaps: state.gaps.clone(),
-                history_version: state.get_history_version(),
+                history_version: state.version_floor,
+                stable_upper: state.get_stable_upper(),
+                is_derived: state.is_derived,
                 undecided: undecided
                     .map(|transaction| (transaction.id().lease, transaction.participants.clone())),
                 lowest_hold,

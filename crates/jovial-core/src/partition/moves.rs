@@ -304,7 +304,12 @@ impl Partition {
         self.collections.insert(collection, state);
         self.index_dropped_table(collection);
         for set in &moved.holds {
-            self.holds.acquire_holds((set.lease, set.hold), &set.sinces, set.acquired_at);
+            self.holds.acquire_holds(
+                (set.lease, set.hold),
+                &set.sinces,
+                set.acquired_at,
+                set.gap_protection,
+            );
         }
         if self.rules == Rules::Version1 {
             self.imports.remove(&collection);

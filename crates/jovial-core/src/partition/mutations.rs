@@ -1,6 +1,6 @@
 //! Appends, write handles, hold changes, metadata and staging. A refused mutation changes nothing.
 
-use jovial_proto::data::{Append, Attempt, Mutation, Outcome};
+use jovial_proto::data::{Append, Attempt, GapProtection, Mutation, Outcome};
 use jovial_proto::{CollectionTimes, Refusal};
 use jovial_types::{CollectionId, CollectionKind, ErrorKind, LeaseId, Timestamp};
 
@@ -93,7 +93,12 @@ impl Partition {
         match mutation {
             Mutation::OpenWriters(sources) => return self.open_writers(lease, sequence, sources),
             Mutation::AcquireHolds { hold, sinces, is_exact } => {
-                return self.acquire_holds((lease, *hold), sinces, *is_exact, stamp);
+                let protection =
+                    if *is_exact { GapProtection::All } else { GapProtection::AboveZero };
+                return self.acquire_holds((lease, *hold), sinces, protection, stamp);
+            }
+            Mutation::AcquireSkippableHolds { hold, sinces } => {
+                return self.acquire_holds((lease, *hold), sinces, GapProtection::None, stamp);
             }
             Mutation::DowngradeHolds { hold, sinces }
             | Mutation::DowngradeHoldsUnlogged { hold, sinces } => {
@@ -238,14 +243,12 @@ impl Partition {
         }
         let (stamp, confirmed) = (self.closed, self.confirmed);
         let state = self.get_checked_mut(source);
+        state.is_derived = append.is_derived;
         if is_current {
             state.unconfirmed_append = (stamp, state.get_confirmed_upper(confirmed));
         }
         let is_first = state.source_upper == Timestamp::MIN && append.new_upper > Timestamp::MIN;
         state.protects_holds |= is_first && gap_end.is_none() && is_current;
-        if is_first {
-            state.exact_holds_at_zero = Vec::new();
-        }
         state.source_upper = append.new_upper;
         if let Some(gap_end) = gap_end {
             match state.gaps.iter_mut().find(|(_, end)| *end == append.expected_upper) {
@@ -266,18 +269,17 @@ impl Partition {
         end: Timestamp,
     ) -> Result<(), Refusal> {
         let start = state.source_upper;
-        // Unless it is exact, a hold at 0 stands for whichever time becomes readable first.
-        let exact_owner = self.list_exact_holds_at_zero(source).first().map(|(lease, _)| *lease);
         if state.protects_holds
-            && let Some(owner) =
-                exact_owner.or(self.holds.find_owner_between(source, start.max(Timestamp(1)), end))
+            && let Some(owner) = self.holds.find_owner_between(source, start, end)
         {
             let message = format!(
                 "lease {owner} holds source {source} at a time that the append skips: gap_start={start}, gap_end={end}"
             );
             return Err(refuse(ErrorKind::Conflict, message));
         }
-        if state.gaps.len() >= MAX_GAP_COUNT {
+        let is_extension =
+            self.rules >= Rules::Version3 && state.gaps.iter().any(|(_, end)| *end == start);
+        if state.gaps.len() >= MAX_GAP_COUNT && !is_extension {
             let message =
                 format!("source {source} has too many gaps above its since: limit={MAX_GAP_COUNT}");
             return Err(refuse(ErrorKind::Invalid, message));
@@ -285,25 +287,14 @@ impl Partition {
         Ok(())
     }
 
-    /// Lists the sets that still have an exact hold at 0 on the unwritten `source`. Every downgrade
-    /// of such a hold is logged.
-    fn list_exact_holds_at_zero(&self, source: CollectionId) -> Vec<HoldSetId> {
-        let granted = &self.collections[&source].exact_holds_at_zero;
-        if granted.is_empty() {
-            return Vec::new();
-        }
-        let sets = self.holds.describe_sets(source).into_iter();
-        let at_zero = sets.filter(|set| set.sinces[0].1 == Timestamp::MIN);
-        at_zero.map(|set| (set.lease, set.hold)).filter(|id| granted.contains(id)).collect()
-    }
-
     fn acquire_holds(
         &mut self,
         id: HoldSetId,
         sinces: &CollectionTimes,
-        is_exact: bool,
+        protection: GapProtection,
         stamp: Timestamp,
     ) -> Result<Outcome, Refusal> {
+        let is_exact = protection == GapProtection::All;
         let grant_hold = |&(collection, requested): &(CollectionId, Timestamp)| {
             let state = self.get_served(collection)?;
             // A dropped collection is readable while it is held, and a long read takes a hold.
@@ -353,17 +344,8 @@ impl Partition {
                 (collection, last_stored.max(requested).max(state.since).min(granted))
             };
         let held: CollectionTimes = sinces.iter().zip(granted.iter()).map(choose_held).collect();
-        for (source, _) in held.iter().filter(|(_, since)| *since == Timestamp::MIN) {
-            let state = &self.collections[source];
-            let is_unwritten =
-                state.kind == CollectionKind::Source && state.source_upper == Timestamp::MIN;
-            if self.rules >= Rules::Version3 && is_unwritten {
-                let mut sets = self.list_exact_holds_at_zero(*source);
-                sets.extend(is_exact.then_some(id));
-                self.get_checked_mut(*source).exact_holds_at_zero = sets;
-            }
-        }
-        self.holds.acquire_holds(id, &held, stamp);
+        let protection = if self.rules >= Rules::Version3 { protection } else { <_>::default() };
+        self.holds.acquire_holds(id, &held, stamp, protection);
         Ok(Outcome::Sinces(granted))
     }
 }

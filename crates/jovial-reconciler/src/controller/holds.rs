@@ -146,7 +146,7 @@ impl InputHolds {
     async fn update_hold(&mut self, sinces: BTreeMap<Collection, Timestamp>) -> Result<()> {
         let hold = match &mut self.hold {
             Some(hold) => hold,
-            None => self.hold.insert(self.lease.acquire_holds(&[], HoldMode::AtLeast).await?),
+            None => self.hold.insert(self.lease.acquire_holds(&[], HoldMode::Skippable).await?),
         };
         let is_lowered = |(input, since): &(Collection, Timestamp)| {
             self.requested_sinces.get(input).is_some_and(|requested| since < requested)
@@ -155,7 +155,7 @@ impl InputHolds {
         // A hold cannot be lowered, so it is acquired again below, while another set covers it.
         let mut covering_hold = None;
         if !lowered.is_empty() {
-            let result = self.lease.acquire_holds(&lowered, HoldMode::AtLeast).await;
+            let result = self.lease.acquire_holds(&lowered, HoldMode::Skippable).await;
             covering_hold = tolerate_failure(result)?;
         }
         let mut requested_sinces = sinces.clone();
@@ -174,8 +174,8 @@ impl InputHolds {
         let missing = sinces.into_iter().filter(|(input, _)| hold.get_since(input).is_none());
         let missing: Vec<_> = missing.collect();
         // A batch is all or none, so after a failure each input is acquired by itself.
-        if !missing.is_empty() && hold.add(&missing, HoldMode::AtLeast).await.is_err() {
-            let calls = missing.chunks(1).map(|entry| hold.add(entry, HoldMode::AtLeast));
+        if !missing.is_empty() && hold.add(&missing, HoldMode::Skippable).await.is_err() {
+            let calls = missing.chunks(1).map(|entry| hold.add(entry, HoldMode::Skippable));
             for result in join_all(calls).await {
                 tolerate_failure(result)?;
             }

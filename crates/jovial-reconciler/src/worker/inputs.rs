@@ -111,7 +111,7 @@ impl ViewInputs {
 
 async fn hold_inputs(lease: &Lease, inputs: &[Collection], since: Timestamp) -> Result<ReadHold> {
     let sinces: Vec<_> = inputs.iter().map(|input| (input.clone(), since)).collect();
-    lease.acquire_holds(&sinces, HoldMode::AtLeast).await
+    lease.acquire_holds(&sinces, HoldMode::Skippable).await
 }
 
 /// Fails with `compacted` if the present is in a gap of an input.

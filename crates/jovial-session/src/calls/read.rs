@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use futures::{StreamExt, TryStreamExt};
 use jovial_api as api;
 use jovial_client::{
-    Collection, Error, ListenOptions, ListenStart, ReadChunk, ReadTarget, ReadTime, Result,
-    Timestamp,
+    Collection, CollectionKind, Error, ListenOptions, ListenStart, QueryOptions, ReadChunk,
+    ReadTarget, ReadTime, Result, Timestamp,
 };
 
 use super::page::{Page, PageBuilder};
@@ -52,8 +52,16 @@ impl Session {
         let time = to_read_time(request.timestamp, request.freshness)?;
         let names = list_names(&request.targets)?;
         caller.authorize_collections(&names)?;
-        let targets =
-            to_read_targets(&request.targets, self.client.resolve_collections(&names).await?)?;
+        let mut collections = self.client.resolve_collections(&names).await?;
+        // The store refuses a dropped source only at a time between its drop and the present.
+        let timeline = Timestamp::TIMELINE_START..=self.client.estimate_timestamp();
+        if let ReadTime::At(timestamp) = time
+            && (request.history_version.is_some() || !timeline.contains(&timestamp))
+            && collections.iter().any(|collection| collection.kind() == CollectionKind::Source)
+        {
+            collections = self.client.resolve_current_collections(&names).await?;
+        }
+        let targets = to_read_targets(&request.targets, collections)?;
         let permit = self.take_target_memory(caller, &targets)?;
         let page_bytes = count_page_bytes(&targets);
         let mut reservation = 0;
@@ -62,7 +70,9 @@ impl Session {
             reservation = self.reservations.insert_handle(caller, handle)?;
         }
         let _first_page_permit = self.read_state.take_units(caller, page_bytes)?;
-        let mut scan = self.client.scan(&targets, time).await?;
+        let options =
+            QueryOptions { history_version: request.history_version, ..QueryOptions::default() };
+        let mut scan = self.client.scan_with(&targets, time, options).await?;
         let timestamp = scan.timestamp();
 
         let mut builder = PageBuilder::new(targets, request.as_batches);

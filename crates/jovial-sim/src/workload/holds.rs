@@ -125,17 +125,22 @@ impl<'a> HoldSet<'a> {
     /// Below the upper, `NotFound` says that the data is gone, as `Compacted` does.
     async fn read_held_timestamp(&self, collection: &Collection, since: Timestamp) -> Result<()> {
         let process = self.process;
-        if process.describe_collection(collection).await?.upper <= since {
+        let description = process.describe_collection(collection).await?;
+        if description.upper <= since {
             return Ok(());
         }
         let (targets, time) = ([ReadTarget::all(collection)], ReadTime::At(since));
+        let history_version = Some(description.history_version);
+        let options = jovial_client::QueryOptions { history_version, ..Default::default() };
         let read = async {
-            process.client.read(&targets, time).await.map_err(|error| match error.kind {
-                ErrorKind::NotFound => Error { kind: ErrorKind::Compacted, ..error },
-                _ => error,
+            process.client.read_with(&targets, time, options).await.map_err(|error| {
+                match error.kind {
+                    ErrorKind::NotFound => Error { kind: ErrorKind::Compacted, ..error },
+                    _ => error,
+                }
             })
         };
-        process.record_read(from_ref(collection), time, read).await?;
+        process.record_read(from_ref(collection), time, history_version, read).await?;
         process.simulation.record_coverage("reads under a hold");
         Ok(())
     }

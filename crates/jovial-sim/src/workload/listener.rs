@@ -44,7 +44,8 @@ impl Mirror {
 
     fn record_contents(&self, process: &Process, collections: &[Collection], timestamp: Timestamp) {
         let contents = collections.iter().map(Collection::id).zip(&self.contents);
-        process.record_contents(timestamp, KeyRange::ALL, contents);
+        let history_version = self.history_version.unwrap_or_default();
+        process.record_versioned_contents(timestamp, history_version, KeyRange::ALL, contents);
     }
 
     /// Applies `updates`, which complete the timestamps below `upper`.
@@ -85,7 +86,8 @@ impl Mirror {
         };
         let options = ListenOptions {
             is_held: simulation.draw_bool(0.7),
-            history_version: self.history_version,
+            // A consumer that has lost its version must be refused, not given another history.
+            history_version: self.history_version.filter(|_| simulation.draw_bool(0.8)),
             ..Default::default()
         };
         let mut listen = lease.listen_with(&build_targets(&collections), start, options).await?;

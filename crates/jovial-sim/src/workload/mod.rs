@@ -152,7 +152,12 @@ async fn read_name(process: &Process, name: &str) {
                 {
                     return Ok(Timestamp::MIN);
                 }
-                source => ReadTime::At(source.upper.previous()),
+                source => {
+                    let time = ReadTime::At(source.upper.previous());
+                    return process
+                        .read_versioned_snapshot(&[collection], time, Some(source.history_version))
+                        .await;
+                }
             },
         };
         process.read_snapshot(&[collection], time).await

@@ -24,7 +24,7 @@ pub struct Fleet {
     pub simulation: Simulation,
     pub history: History,
     /// The whole contents that clients have received, in `Profile::Recovery`.
-    pub answers: RefCell<BTreeMap<(CollectionId, Timestamp), Contents>>,
+    pub answers: RefCell<BTreeMap<(CollectionId, Timestamp, u64), Contents>>,
     pub insertion_count: Cell<u64>,
     pub has_failed_creation: Cell<bool>,
     process_count: Cell<u32>,

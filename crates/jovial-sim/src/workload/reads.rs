@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use jovial_check::history::{self, Call, Reply, Slice, SliceBuilder};
 use jovial_client::{
-    Collection, CollectionDescription, CollectionId, ReadTarget, ReadTime, Result, Row, Snapshot,
-    Timestamp,
+    Collection, CollectionDescription, CollectionId, QueryOptions, ReadTarget, ReadTime, Result,
+    Row, Snapshot, Timestamp,
 };
 
 use super::process::Process;
@@ -59,19 +59,27 @@ impl Process {
         &self,
         collection: CollectionId,
         timestamp: Timestamp,
+        history_version: u64,
         contents: &Contents,
     ) {
+        // A source's writer may replay its offsets after a recovery, under a new history version.
+        let history_version =
+            if timestamp < Timestamp::TIMELINE_START { history_version } else { 0 };
         let mut answers = self.fleet.answers.borrow_mut();
-        let first = answers.entry((collection, timestamp)).or_insert_with(|| contents.clone());
+        let first = answers
+            .entry((collection, timestamp, history_version))
+            .or_insert_with(|| contents.clone());
         assert!(
             first == contents,
             "an answer changed: collection={collection}, timestamp={timestamp}, first={first:?}, second={contents:?}"
         );
     }
 
+    /// `history_version` is 0 for a read that gave none.
     fn build_read_reply<'a>(
         &self,
         timestamp: Timestamp,
+        history_version: u64,
         range: history::KeyRange,
         contents: impl IntoIterator<Item = (CollectionId, &'a Contents)>,
     ) -> Reply {
@@ -79,11 +87,8 @@ impl Process {
         let mut slices = Vec::new();
         for (collection, contents) in contents {
             invariants.record_read(collection, timestamp);
-            // A lower timestamp is a source's offset, which its writer may replay after a recovery.
-            if self.simulation.scenario.profile == Profile::Recovery
-                && timestamp >= Timestamp::TIMELINE_START
-            {
-                self.check_repeatable(collection, timestamp, contents);
+            if self.simulation.scenario.profile == Profile::Recovery {
+                self.check_repeatable(collection, timestamp, history_version, contents);
             }
             slices.extend(contents.build_slices(collection, range));
         }
@@ -97,10 +102,24 @@ impl Process {
         range: history::KeyRange,
         contents: impl IntoIterator<Item = (CollectionId, &'a Contents), IntoIter: Clone>,
     ) {
+        self.record_versioned_contents(timestamp, 0, range, contents);
+    }
+
+    /// Like [`Self::record_contents`], for contents that were obtained under `history_version`.
+    pub fn record_versioned_contents<'a>(
+        &self,
+        timestamp: Timestamp,
+        history_version: u64,
+        range: history::KeyRange,
+        contents: impl IntoIterator<Item = (CollectionId, &'a Contents), IntoIter: Clone>,
+    ) {
         let contents = contents.into_iter();
         let collections = contents.clone().map(|(collection, _)| collection.0).collect();
         let call_id = self.record_call(Call::Read { collections, timestamp: Some(timestamp.0) });
-        self.record_reply(call_id, self.build_read_reply(timestamp, range, contents));
+        self.record_reply(
+            call_id,
+            self.build_read_reply(timestamp, history_version, range, contents),
+        );
     }
 
     pub async fn read_snapshot(
@@ -108,8 +127,19 @@ impl Process {
         collections: &[Collection],
         time: ReadTime,
     ) -> Result<Timestamp> {
+        self.read_versioned_snapshot(collections, time, None).await
+    }
+
+    pub async fn read_versioned_snapshot(
+        &self,
+        collections: &[Collection],
+        time: ReadTime,
+        history_version: Option<u64>,
+    ) -> Result<Timestamp> {
         let targets = build_targets(collections);
-        self.record_read(collections, time, self.client.read(&targets, time)).await
+        let options = QueryOptions { history_version, ..QueryOptions::default() };
+        let read = self.client.read_with(&targets, time, options);
+        self.record_read(collections, time, history_version, read).await
     }
 
     /// Records `read`, which reads all of `collections` at `time`.
@@ -117,6 +147,7 @@ impl Process {
         &self,
         collections: &[Collection],
         time: ReadTime,
+        history_version: Option<u64>,
         read: impl Future<Output = Result<Snapshot>>,
     ) -> Result<Timestamp> {
         let ids = collections.iter().map(Collection::id);
@@ -125,6 +156,7 @@ impl Process {
             let contents = Vec::from_iter((0..collections.len()).map(decode));
             self.build_read_reply(
                 snapshot.timestamp(),
+                history_version.unwrap_or_default(),
                 history::KeyRange::ALL,
                 ids.clone().zip(&contents),
             )

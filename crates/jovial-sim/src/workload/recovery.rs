@@ -3,6 +3,7 @@
 //! What must still hold is that lost history is refused and never rewritten:
 //!
 //! - Two answers for one collection and timestamp are equal, whether from a read or from a listen.
+//!   Only a listen with a later history version may get another answer for an offset.
 //! - A precondition passes only if the range still has what was read.
 //! - A metadata version, a generation, an epoch or a lease id is never used for two things.
 
@@ -46,10 +47,10 @@ async fn choose_earlier_answer(
 ) -> Result<Option<(Collection, Timestamp, Contents)>> {
     let collection = process.choose_collection(None).await?;
     let answers = process.fleet.answers.borrow();
-    let range =
-        answers.range((collection.id(), Timestamp::MIN)..=(collection.id(), Timestamp::MAX));
+    let range = answers
+        .range((collection.id(), Timestamp::MIN, 0)..=(collection.id(), Timestamp::MAX, u64::MAX));
     let answer = process.simulation.choose(&Vec::from_iter(range));
-    Ok(answer.map(|((_, timestamp), contents)| (collection, *timestamp, contents.clone())))
+    Ok(answer.map(|((_, timestamp, _), contents)| (collection, *timestamp, contents.clone())))
 }
 
 async fn repeat_read(process: &Process) -> Result<()> {

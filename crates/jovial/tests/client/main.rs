@@ -7,6 +7,7 @@ mod drops;
 mod examples;
 mod faults;
 mod frontiers;
+mod history_versions;
 mod holds;
 mod large_writes;
 mod leases;

@@ -152,18 +152,20 @@ class GetOutcomeResponse(_message.Message):
     def __init__(self, is_committed: _Optional[bool] = ..., timestamp: _Optional[int] = ..., attempt_id: _Optional[str] = ..., is_timestamp_inexact: _Optional[bool] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("targets", "timestamp", "freshness", "reserve", "as_batches")
+    __slots__ = ("targets", "timestamp", "freshness", "reserve", "as_batches", "history_version")
     TARGETS_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     FRESHNESS_FIELD_NUMBER: _ClassVar[int]
     RESERVE_FIELD_NUMBER: _ClassVar[int]
     AS_BATCHES_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_VERSION_FIELD_NUMBER: _ClassVar[int]
     targets: _containers.RepeatedCompositeFieldContainer[Target]
     timestamp: int
     freshness: Freshness
     reserve: bool
     as_batches: bool
-    def __init__(self, targets: _Optional[_Iterable[_Union[Target, _Mapping]]] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., reserve: _Optional[bool] = ..., as_batches: _Optional[bool] = ...) -> None: ...
+    history_version: int
+    def __init__(self, targets: _Optional[_Iterable[_Union[Target, _Mapping]]] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., reserve: _Optional[bool] = ..., as_batches: _Optional[bool] = ..., history_version: _Optional[int] = ...) -> None: ...
 
 class Row(_message.Message):
     __slots__ = ("collection", "key", "value", "count")

@@ -161,7 +161,8 @@ impl StateLimits {
     ) -> Result<()> {
         Self::check_attempt(partition, attempt)?;
         match mutation {
-            Mutation::AcquireHolds { sinces, .. } => {
+            Mutation::AcquireHolds { sinces, .. }
+            | Mutation::AcquireSkippableHolds { sinces, .. } => {
                 let (per_tenant, per_partition) = (MAX_TENANT_HOLDS, MAX_PARTITION_HOLDS);
                 let limit = Limit { name: "hold_count", per_tenant, per_partition };
                 let measure = || {

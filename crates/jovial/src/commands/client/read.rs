@@ -10,7 +10,7 @@ use clap::builder::NonEmptyStringValueParser;
 use jovial_api::json::text;
 use jovial_client::{
     Client, Collection, Error, ErrorKind, FrontierOptions, KeyRange, ListenOptions, ListenStart,
-    ReadChunk, ReadTarget, ReadTime, Scan, Timestamp,
+    QueryOptions, ReadChunk, ReadTarget, ReadTime, Scan, Timestamp,
 };
 use serde::Serialize;
 
@@ -71,11 +71,15 @@ impl TargetArguments {
 #[derive(Debug, Args)]
 struct TimeArguments {
     /// Read at this timestamp [default: at or above every acknowledged commit]
-    #[arg(long, value_name = "TIMESTAMP", value_parser = parse_timestamp)]
+    #[arg(long, value_name = "TIMESTAMP", value_parser = parse_timestamp, group = "timestamp")]
     at: Option<Timestamp>,
     /// Read at the latest timestamp that needs no wait for a source or a view
     #[arg(long, conflicts_with = "at")]
     freshest: bool,
+    /// The history version under which the given timestamp was read. An offset of a source that was
+    /// created again, restored or recovered needs it
+    #[arg(long, value_name = "VERSION", requires = "timestamp")]
+    history_version: Option<u64>,
 }
 
 impl TimeArguments {
@@ -139,7 +143,9 @@ pub struct ReadArguments {
 impl ReadArguments {
     pub async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         let targets = self.targets.resolve_targets(client, self.time.at.is_some()).await?;
-        let mut scan = client.scan(&targets, self.time.get_read_time()).await?;
+        let options =
+            QueryOptions { history_version: self.time.history_version, ..QueryOptions::default() };
+        let mut scan = client.scan_with(&targets, self.time.get_read_time(), options).await?;
         let mut stdout = io::BufWriter::with_capacity(64 << 10, io::stdout());
         let mut batch = collect_batch(&mut scan).await?;
         if output.is_json() {
@@ -200,11 +206,8 @@ pub struct ListenArguments {
     time: TimeArguments,
     /// Skip the contents, and print the updates above this timestamp
     #[arg(long, value_name = "TIMESTAMP", value_parser = parse_timestamp)]
-    #[arg(conflicts_with_all = ["at", "freshest"])]
+    #[arg(conflicts_with_all = ["at", "freshest"], group = "timestamp")]
     after: Option<Timestamp>,
-    /// With --after: the `history_version` that was printed with its upper
-    #[arg(long, value_name = "VERSION", requires = "after")]
-    history_version: Option<u64>,
     /// Exit after the updates at this timestamp
     #[arg(long, value_name = "TIMESTAMP", value_parser = parse_timestamp)]
     until: Option<Timestamp>,
@@ -223,10 +226,16 @@ impl ListenArguments {
         let mut stop = pin!(catch_stop_signals()?);
         let targets = self.targets.resolve_targets(client, false).await?;
         let lease = client.open_lease(super::build_lease_options("listen")).await?;
-        let start =
-            self.after.map_or(ListenStart::Snapshot(self.time.get_read_time()), ListenStart::After);
-        let options =
-            ListenOptions { history_version: self.history_version, ..ListenOptions::default() };
+        let start = match self.after {
+            None => ListenStart::Snapshot(self.time.get_read_time()),
+            // No upper is printed within a snapshot, so this follows an upper of 1.
+            Some(Timestamp::MIN) => ListenStart::From(Timestamp::MIN.next()),
+            Some(after) => ListenStart::After(after),
+        };
+        let options = ListenOptions {
+            history_version: self.time.history_version,
+            ..ListenOptions::default()
+        };
         let mut listen = lease.listen_with(&targets, start, options).await?;
         let history_version = listen.history_version();
         let print_upper = |upper| output.print(&Progress { upper, history_version }, "");

@@ -1,0 +1,163 @@
+//! Timestamps that a caller keeps while a source is replaced, and the boundaries at timestamp 0.
+
+use std::slice;
+
+use jovial_client::{
+    HoldMode, ListenBatch, ListenOptions, ListenStart, QueryOptions, Row, Rows, WriteHandle,
+};
+
+use super::*;
+
+const NAME: &str = "a/source";
+
+/// Creates the source with one row of `key` at `upper - 1`.
+async fn load_source(fixture: &Fixture, key: &str, upper: Timestamp) -> WriteHandle {
+    let source = fixture.create(CollectionSpec::source(NAME).with_retention(10 * TIMEOUT)).await;
+    let writer = fixture.lease.open_writer(&source).await.unwrap();
+    let rows = Rows::from_iter([Row { key: key.as_bytes(), value: b"", diff: 1 }]);
+    writer.compare_and_append(Timestamp::MIN, upper, vec![(upper.previous(), rows)]).await.unwrap();
+    writer
+}
+
+async fn drop_source(fixture: &Fixture, writer: WriteHandle) {
+    fixture.client.drop_collections(slice::from_ref(writer.source())).await.unwrap();
+}
+
+async fn receive_first_batch(
+    fixture: &Fixture,
+    collection: &Collection,
+    start: ListenStart,
+    history_version: Option<u64>,
+) -> Result<ListenBatch> {
+    let options = ListenOptions { history_version, ..ListenOptions::default() };
+    let listen = fixture.lease.listen_with(&[ReadTarget::all(collection)], start, options).await;
+    within_timeout(listen?.next_batch()).await
+}
+
+#[tokio::test]
+async fn refuse_offset_or_future_time_of_replaced_source_without_its_version() {
+    for is_offset in [true, false] {
+        let fixture = Fixture::start().await;
+        let future = fixture.client.get_timestamp().await.unwrap() + 100 * TIMEOUT;
+        let upper = if is_offset { Timestamp(10) } else { future };
+        let time = ReadTime::At(upper.previous());
+        let writer = load_source(&fixture, "old", upper).await;
+        assert_eq!(fixture.read_keys(writer.source(), time).await.unwrap(), ["old"]);
+        drop_source(&fixture, writer).await;
+        let source = load_source(&fixture, "new", upper).await.source().clone();
+
+        assert_error_kind(fixture.read_keys(&source, time).await, ErrorKind::Compacted);
+        let listen =
+            receive_first_batch(&fixture, &source, ListenStart::Snapshot(time), None).await;
+        assert_error_kind(listen, ErrorKind::Compacted);
+        let read_version = async |version| {
+            let options = QueryOptions { history_version: Some(version), ..<_>::default() };
+            fixture.client.read_with(&[ReadTarget::all(&source)], time, options).await
+        };
+        assert_error_kind(read_version(0).await, ErrorKind::Compacted);
+        let version = fixture.client.describe_collection(&source).await.unwrap().history_version;
+        assert_eq!(read_version(version).await.unwrap().rows(0).next().unwrap().key, b"new");
+
+        // A timestamp that the client picks belongs to the present history.
+        assert_eq!(fixture.read_keys(&source, ReadTime::Freshest).await.unwrap(), ["new"]);
+        let hold = fixture.lease.hold_timestamp(slice::from_ref(&source), ReadTime::Freshest);
+        let (timestamp, _hold) = hold.await.unwrap();
+        assert_eq!(fixture.read_keys(&source, ReadTime::At(timestamp)).await.unwrap(), ["new"]);
+    }
+}
+
+#[tokio::test]
+async fn refuse_to_resume_from_passed_upper_of_replaced_source() {
+    for is_table in [false, true] {
+        let fixture = Fixture::start().await;
+        let get_timestamp = async || fixture.client.get_timestamp().await.unwrap();
+        let upper = get_timestamp().await + Duration::from_secs(2);
+        drop_source(&fixture, load_source(&fixture, "old", upper).await).await;
+        let (successor, history_version) = match is_table {
+            true => (fixture.create_table(NAME).await, Some(0)),
+            false => (load_source(&fixture, "new", Timestamp::MAX).await.source().clone(), None),
+        };
+        wait_until("the upper to pass", async || get_timestamp().await > upper).await;
+        let start = ListenStart::resume_at(upper);
+        let batch = receive_first_batch(&fixture, &successor, start, history_version).await;
+        assert_error_kind(batch, ErrorKind::Compacted);
+    }
+}
+
+#[tokio::test]
+async fn refuse_listen_after_zero_that_would_skip_rows() {
+    let fixture = Fixture::start().await;
+    let writer = load_source(&fixture, "zero", Timestamp(1)).await;
+    writer.compare_and_append(Timestamp(1), Timestamp(5), Vec::new()).await.unwrap();
+    let receive = async |start| receive_first_batch(&fixture, writer.source(), start, None).await;
+    assert_error_kind(receive(ListenStart::After(Timestamp::MIN)).await, ErrorKind::Invalid);
+    assert_eq!(receive(ListenStart::resume_at(Timestamp(1))).await.unwrap().upper, Timestamp(5));
+}
+
+#[tokio::test]
+async fn let_writer_skip_the_start_of_a_waiting_listen() {
+    let fixture = Fixture::start().await;
+    let get_timestamp = async || fixture.client.get_timestamp().await.unwrap();
+    let writer = load_source(&fixture, "key", get_timestamp().await).await;
+    let (targets, start) =
+        ([ReadTarget::all(writer.source())], ListenStart::Snapshot(ReadTime::Latest));
+    let mut listen = fixture.lease.listen(&targets, start).await.unwrap();
+    let sinces = [(writer.source().clone(), listen.start_timestamp())];
+    let _skippable = fixture.lease.acquire_holds(&sinces, HoldMode::Skippable).await.unwrap();
+    let blocking = fixture.lease.acquire_holds(&sinces, HoldMode::AtLeast).await.unwrap();
+    fixture.move_collection(writer.source()).await;
+    let skip_outage = async || {
+        let (mut append, end) = (writer.begin_append(), listen.start_timestamp().next());
+        append.set_readable_from(end);
+        append.compare_and_append(writer.upper(), end).await.map_err(Into::into)
+    };
+    assert_error_kind(skip_outage().await, ErrorKind::Conflict);
+    blocking.release().await.unwrap();
+    skip_outage().await.unwrap();
+    assert_error_kind(within_timeout(listen.next_batch()).await, ErrorKind::Compacted);
+}
+
+#[tokio::test]
+async fn extend_last_gap_of_source_at_the_limit() {
+    let fixture = Fixture::start().await;
+    let writer = load_source(&fixture, "key", Timestamp(1)).await;
+    let append_gap = async |readable_count: u64| {
+        let (mut append, end) = (writer.begin_append(), writer.upper().next());
+        append.set_readable_from(end);
+        let new_upper = Timestamp(end.0 + readable_count);
+        append.compare_and_append(writer.upper(), new_upper).await.map_err(Into::into)
+    };
+    for _ in 0..1023 {
+        append_gap(1).await.unwrap();
+    }
+    for readable_count in [0, 0, 1] {
+        append_gap(readable_count).await.unwrap();
+    }
+    assert_error_kind(append_gap(1).await, ErrorKind::Invalid);
+}
+
+/// A known issue: only the history version tells the two answers apart.
+#[tokio::test]
+#[should_panic(expected = "the answer has changed")]
+async fn refuse_passed_time_that_replaced_source_answered_in_advance() {
+    let fixture = Fixture::start().await;
+    let get_timestamp = async || fixture.client.get_timestamp().await.unwrap();
+    let mut lead = Duration::from_secs(1);
+    let (successor, time) = loop {
+        let upper = get_timestamp().await + lead;
+        let time = upper.previous();
+        let writer = load_source(&fixture, "old", upper).await;
+        let first = fixture.read_keys(writer.source(), ReadTime::Freshest).await;
+        drop_source(&fixture, writer).await;
+        let writer = load_source(&fixture, "new", upper).await;
+        if get_timestamp().await < time {
+            assert_eq!(first.unwrap(), ["old"]);
+            break (writer.source().clone(), time);
+        }
+        drop_source(&fixture, writer).await;
+        lead *= 2;
+    };
+    wait_until("the time to pass", async || get_timestamp().await > time).await;
+    let second = fixture.read_keys(&successor, ReadTime::At(time)).await;
+    assert!(second.is_err(), "the answer has changed: {second:?}");
+}
