@@ -14,6 +14,7 @@ from pathlib import Path
 
 import pytest
 from conftest import BINARY, Cluster, find_free_ports, start_cluster, wait_until
+from test_client import commit_row
 
 import jovial
 
@@ -238,3 +239,46 @@ def test_keep_hold_when_renewed_credential_expires(secure_cluster: Cluster, tmp_
         wait_until(lambda: observer.describe_collection("held/witness").since > since)
         assert observer.describe_collection("own/table").since <= hold.timestamp
         hold.release()
+
+
+def test_serve_callers_after_session_is_renamed() -> None:
+    with start_cluster("--tls") as cluster:
+        operator, session = (cluster.directory / "tls" / name for name in ("operator", "session-1"))
+        command = [str(BINARY), "lease", "list", "--json", "--store", ",".join(cluster.store)]
+
+        def list_leases() -> set[int]:
+            output = subprocess.check_output([*command, "--tls-dir", operator])
+            return {json.loads(line)["lease"] for line in output.splitlines()}
+
+        with jovial.Client(cluster.sessions[0], tls_directory=operator) as client:
+            client.create_collections("own/table")
+            commit_row(client, "own/table", "first")
+            leases = list_leases()
+            old_certificate = Path(shutil.copy(session / "tls.crt", cluster.directory))
+            issue_credential(cluster, "session", session, "--host", "127.0.0.1")
+            # The revocation ends the connections that have the previous name.
+            for directory in cluster.directory.glob("tls/store-*"):
+                revoke_credential(cluster, old_certificate, directory)
+            wait_until(lambda: commit_row(client, "own/table", "key") and list_leases() - leases)
+            commit_row(client, "own/table", "last")
+
+
+def test_leave_session_that_store_has_revoked() -> None:
+    with start_cluster("--tls") as cluster:
+        operator, session = (cluster.directory / "tls" / name for name in ("operator", "session-1"))
+        with jovial.Client(cluster.sessions, tls_directory=operator) as client:
+            client.create_collections("own/table")
+            for directory in cluster.directory.glob("tls/store-*"):
+                revoke_credential(cluster, session, directory)
+            end = client.read("own/table").timestamp + 3_000_000
+            wait_until(lambda: client.read("own/table").timestamp > end)
+
+
+def test_report_status_beside_node_with_refused_certificate() -> None:
+    with start_cluster("--tls") as cluster:
+        operator = cluster.directory / "tls/operator"
+        revoke_credential(cluster, cluster.directory / "tls/store-3", operator)
+        command = [str(BINARY), "status", "--json", "--store", ",".join(cluster.store)]
+        report = json.loads(subprocess.check_output([*command, "--tls-dir", operator]))
+        assert report["health"] != "healthy"
+        assert any(cluster.store[2] in line for line in report["attention"])

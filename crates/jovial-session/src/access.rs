@@ -7,6 +7,9 @@ use jovial_reconciler::SYSTEM_TENANT;
 
 use crate::idempotency;
 
+/// Starts the message of each refusal by the session itself.
+const DENIAL_PREFIX: &str = "the caller";
+
 /// The authenticated other side of a connection.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Caller(pub Principal);
@@ -63,9 +66,19 @@ impl Caller {
         self.authorize_tenant(tenant).map(|()| Some(tenant))
     }
 
-    fn deny(&self, subject: &str) -> Error {
-        Error::new(ErrorKind::Denied, format!("{} may not use {subject}", self.0))
+    pub fn deny(&self, subject: &str) -> Error {
+        Error::new(ErrorKind::Denied, format!("{DENIAL_PREFIX} {} may not use {subject}", self.0))
     }
+}
+
+/// A refusal of the session's own credential by the store is no fault of the caller's, and another
+/// session can serve it.
+pub fn translate_store_denial(error: Error) -> Error {
+    if error.kind != ErrorKind::Denied || error.message.starts_with(DENIAL_PREFIX) {
+        return error;
+    }
+    let message = format!("the store refuses the session's credential: {}", error.message);
+    Error::new(ErrorKind::Unavailable, message)
 }
 
 #[cfg(test)]

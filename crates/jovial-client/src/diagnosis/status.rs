@@ -145,7 +145,10 @@ impl Client {
     pub async fn report_status(&self) -> Result<StatusReport> {
         let answers = self.get_node_statuses().await?;
         let mut errors = answers.iter().filter_map(|(_, status)| status.as_ref().err());
-        if let Some(denial) = errors.find(|error| error.kind == ErrorKind::Denied) {
+        // A node with a bad certificate or clock refuses a caller that the others accept.
+        if !answers.iter().any(|(_, status)| status.is_ok())
+            && let Some(denial) = errors.find(|error| error.kind == ErrorKind::Denied)
+        {
             return Err(denial.clone());
         }
         let mut report = StatusReport::from_nodes(&self.router().get_topology().groups, &answers);

@@ -75,6 +75,11 @@ impl Lease {
                         "a participant did not vote, or another transaction uses the same keys";
                     backoff.wait_within(call.deadline, reason).await?;
                 }
+                Err(Failure::Error(error)) if error.kind == ErrorKind::Denied => {
+                    self.owner.heartbeat.check_principal();
+                    self.get_lease_token()?;
+                    return Err(error.into());
+                }
                 result => {
                     return Ok(
                         extract_response!(result?, Response::Data(DataResponse::Outcome(outcome)) => outcome)?,

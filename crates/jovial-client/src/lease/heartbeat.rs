@@ -12,6 +12,7 @@ use jovial_types::{ErrorKind, GroupId, Result, Timestamp};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use super::{LeaseRecord, LeaseState};
 use crate::Client;
@@ -99,6 +100,8 @@ pub(super) struct Heartbeat {
     watchdog_reset_at: Mutex<Instant>,
     /// Set once the owner has dropped the lease.
     is_abandoned: AtomicBool,
+    /// The lease belongs to the name and the role that opened it.
+    principal_change: CancellationToken,
     renewal_requested: Notify,
     last_renewal_number: AtomicU64,
     /// The campaigns whose resignations the authority has not acknowledged.
@@ -114,6 +117,7 @@ impl Heartbeat {
         sent_at: Instant,
         duration: Duration,
         watchdog: Option<Duration>,
+        principal_change: CancellationToken,
     ) -> Arc<Self> {
         client.shared.clock.record_sample(grant.present, sent_at);
         let valid_until = get_valid_until(&grant.lease_token, grant.present, sent_at);
@@ -125,6 +129,7 @@ impl Heartbeat {
             children: Mutex::default(),
             duration,
             watchdog,
+            principal_change,
             watchdog_reset_at: Mutex::new(Instant::now()),
             is_abandoned: AtomicBool::new(false),
             renewal_requested: Notify::new(),
@@ -136,9 +141,18 @@ impl Heartbeat {
             tokio::select! {
                 () = task.record.wait_until_ended() => {}
                 () = task.renew_until_fenced(sent_at) => {}
+                () = task.principal_change.cancelled() => task.check_principal(),
             }
         });
         heartbeat
+    }
+
+    /// Ends the lease if the process's credential has another name or role now, since the store
+    /// then refuses every use of it.
+    pub fn check_principal(&self) {
+        if self.principal_change.is_cancelled() {
+            self.end_all(LeaseState::Fenced);
+        }
     }
 
     pub fn lane(&self) -> &AuthorityLane {

@@ -184,11 +184,20 @@ impl Client {
         let thread =
             self.shared.leases.thread.get_or_init(|| HeartbeatThread::spawn(self.router()));
         let deadline = self.get_deadline();
+        let principal_change = self.router().config().security.watch_principal();
         // A lease whose grant is lost is never used, and expires.
         let send = |request| thread.lane().call(Effect::Query, request, deadline);
         let (response, sent_at) = request_grant(&owner, duration, deadline, send).await?;
         let grant = extract_response!(response, ControlResponse::Lease(grant) => grant)?;
-        let heartbeat = Heartbeat::start(self, thread.lane(), &grant, sent_at, duration, watchdog);
+        let heartbeat = Heartbeat::start(
+            self,
+            thread.lane(),
+            &grant,
+            sent_at,
+            duration,
+            watchdog,
+            principal_change,
+        );
         let record = heartbeat.record().clone();
         let owner = Ownership { client: self.clone(), record, heartbeat, parent: None };
         let lease = Lease::new(owner, None);

@@ -69,12 +69,12 @@ async fn serve_within_budget(
     request: Request,
     next: Next,
 ) -> Result<Response> {
-    // A web page could otherwise write to a plaintext session on its visitor's loopback address.
-    if request.headers().contains_key(header::ORIGIN) {
-        return Err(Error::new(ErrorKind::Denied, "requests with an Origin header are refused"));
-    }
     let caller =
         request.extensions().get::<Caller>().expect("each connection has a caller").clone();
+    // A web page could otherwise write to a plaintext session on its visitor's loopback address.
+    if request.headers().contains_key(header::ORIGIN) {
+        return Err(caller.deny("an Origin header"));
+    }
     let has_window = request.version() == Version::HTTP_2
         && STREAMED_REQUEST_PATHS.iter().any(|path| request.uri().path().ends_with(path));
     let window_bytes = if has_window { STREAM_WINDOW_BYTES } else { 0 };

@@ -15,7 +15,7 @@ use tonic::{Code, Request, Response, Status, Streaming};
 use tonic_health::ServingStatus;
 
 use super::for_unary_calls;
-use crate::access::Caller;
+use crate::access::{Caller, translate_store_denial};
 use crate::calls::ResponseStream;
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::session::Session;
@@ -54,7 +54,8 @@ pub fn create_router(session: &Arc<Session>) -> (Router, impl Future<Output = ()
     (routes.into_axum_router(), report_health)
 }
 
-pub fn to_status(mut error: Error) -> Status {
+pub fn to_status(error: Error) -> Status {
+    let mut error = translate_store_denial(error);
     let code = match error.kind {
         ErrorKind::Invalid => Code::InvalidArgument,
         ErrorKind::NotFound => Code::NotFound,

@@ -22,7 +22,7 @@ use tokio_util::codec::{FramedRead, LinesCodec};
 use tokio_util::io::StreamReader;
 
 use super::for_unary_calls;
-use crate::access::Caller;
+use crate::access::{Caller, translate_store_denial};
 use crate::calls::ResponseStream;
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::session::Session;
@@ -59,7 +59,7 @@ struct HttpError(Error);
 
 impl From<Error> for HttpError {
     fn from(error: Error) -> Self {
-        Self(error)
+        Self(translate_store_denial(error))
     }
 }
 
@@ -210,7 +210,7 @@ async fn handle_listen(
     let messages = session.listen(&caller, read_request(body).await?).await?;
     let lines = messages.map(|message| match message {
         Ok(message) => Ok::<_, Infallible>(encode_line(&message)),
-        Err(error) => Ok(encode_error(&error)),
+        Err(error) => Ok(encode_error(&translate_store_denial(error))),
     });
     Ok(to_response(JSON_LINES, Body::from_stream(lines)))
 }
