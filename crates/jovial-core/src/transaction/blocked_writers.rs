@@ -96,3 +96,77 @@ impl BlockedWriters {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use jovial_proto::LeaseToken;
+    use jovial_proto::data::{Attempt, Outcome, Precondition};
+    use jovial_types::{GroupId, KeyRange, LeaseId, Row, Rows, Timestamp};
+
+    use super::*;
+
+    const TABLE: CollectionId = CollectionId(1);
+    const START: Monotonic = Monotonic::ZERO;
+
+    fn build_share(sequence: u64, read_key: &'static str, written_key: &str) -> Transaction {
+        let lease_token =
+            LeaseToken { lease: LeaseId(1), expiry: Timestamp::MAX, signature: [0; 16] };
+        let rows = Rows::from_iter([Row { key: written_key.as_bytes(), value: b"", diff: 1 }]);
+        let read = Precondition {
+            collection: TABLE,
+            range: KeyRange::single(read_key),
+            read_timestamp: Timestamp::MIN,
+        };
+        Transaction {
+            attempt: Attempt { lease_token, sequence, watermark: 0 },
+            part: TransactionPart {
+                writes: vec![(TABLE, rows)],
+                preconditions: vec![read],
+                metadata_versions: vec![(TABLE, 0)],
+                ..TransactionPart::default()
+            },
+            participants: vec![GroupId(2), GroupId(3)],
+            is_conditional: true,
+            conflict: None,
+        }
+    }
+
+    #[test]
+    fn refuse_guards_of_aborted_writer_until_its_retry_commits_or_is_overdue() {
+        let (mut writers, aborted) = (
+            BlockedWriters::default(),
+            Applied::Vote(Vote::No(Rejection::Refused(Refusal::Aborted))),
+        );
+        writers.record_result(START, &Command::Transaction(build_share(1, "a", "a")), &aborted);
+        let (guard, retry) = (build_share(2, "a", "z"), build_share(3, "a", "a"));
+        assert!(writers.is_obstructed_by(START, &guard));
+        assert!(!writers.is_obstructed_by(START + TURN_TIMEOUT, &guard));
+        assert!(!writers.is_obstructed_by(START, &build_share(4, "b", "z")));
+        assert!(!writers.is_obstructed_by(START, &retry));
+
+        let decide = Command::Decide { id: retry.id(), decision: Decision::Commit(Timestamp(1)) };
+        writers.record_result(
+            START,
+            &Command::Transaction(retry),
+            &Applied::Vote(Vote::Yes { proposal: Timestamp(1) }),
+        );
+        assert!(writers.is_obstructed_by(START, &guard));
+        writers.record_result(START, &decide, &Applied::Done);
+        assert!(!writers.is_obstructed_by(START, &guard));
+    }
+
+    #[test]
+    fn refuse_guards_of_metadata_for_as_long_as_its_writer_waits() {
+        let (mut writers, guard) = (BlockedWriters::default(), build_share(1, "a", "z"));
+        let mutation = Mutation::SetMetadata {
+            collection: TABLE,
+            expected_version: 0,
+            metadata: "new".into(),
+        };
+        let command = Command::Mutate(Attempt { sequence: 2, ..guard.attempt }, mutation);
+        writers.record_result(START, &command, &Applied::Blocked);
+        assert!(writers.is_obstructed_by(START + 100 * TURN_TIMEOUT, &guard));
+        writers.record_result(START, &command, &Applied::Outcome(Ok(Outcome::MetadataVersion(1))));
+        assert!(!writers.is_obstructed_by(START, &guard));
+    }
+}

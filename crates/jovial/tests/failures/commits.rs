@@ -164,7 +164,11 @@ async fn stay_atomic_when_table_is_dropped_between_vote_and_decision() {
         };
         let drop_table = async {
             tokio::time::sleep(Duration::from_millis(200)).await;
+            // The other participant's votes then come from its next leader, after the drop.
+            let leader = store.find_leader(kept.partition(), &[]).await;
+            store.cluster.nodes[leader].send_signal(jovial_cluster::Signal::SIGSTOP);
             store.client.drop_collections(from_ref(dropped)).await.unwrap();
+            store.cluster.nodes[leader].send_signal(jovial_cluster::Signal::SIGCONT);
             let spec =
                 CollectionSpec::table(dropped.name()).with_retention(Duration::from_secs(600));
             store.client.create_collections(&[spec]).await.unwrap().remove(0)
@@ -184,8 +188,8 @@ async fn stay_atomic_when_table_is_dropped_between_vote_and_decision() {
         }
         assert!(store.get_since(&successor).await > last);
         hold.release().await.unwrap();
+        store.wait_until_ready();
     }
-    store.wait_until_ready();
 }
 
 /// The votes of two different transactions with one id must not add up to an invalid decision.
@@ -206,6 +210,17 @@ async fn survive_client_that_reuses_a_sequence_number() {
         "{keys:?}"
     );
     store.wait_until_ready();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "the second transaction was acknowledged"]
+async fn refuse_transaction_that_reuses_a_sequence_number() {
+    let store = Store::start().await;
+    let tables = store.create_table_pair("t").await;
+    let attempt = Attempt { lease_token: store.open_raw_lease(1).await, sequence: 1, watermark: 0 };
+    store.send_attempt(&build_commit(attempt, &tables[..1], 1)).await.unwrap();
+    let answer = store.send_attempt(&build_commit(attempt, &tables[..1], 2)).await;
+    assert!(answer.is_err(), "the second transaction was acknowledged: {answer:?}");
 }
 
 /// Such a participant never votes, so a yes from the other would stay undecided for good.
