@@ -197,7 +197,7 @@ pub async fn accept(transport: impl Into<Transport>, security: &Security) -> Res
     }
 }
 
-/// Authenticates a socket that carries another protocol, such as HTTP, under the same rules.
+/// Authenticates a socket that carries another protocol, such as HTTP. The caller authorizes it.
 /// Reads and writes fail once the other side's credential expires or is revoked.
 pub async fn accept_foreign_protocol(
     socket: TcpStream,
@@ -208,9 +208,6 @@ pub async fn accept_foreign_protocol(
     let stream =
         accept_tls(socket.into(), security, security.get_credentials(), alpn_protocols).await?;
     let principal = get_peer_principal(&stream)?;
-    if principal.role == Role::Relay {
-        return Err(Error::new(ErrorKind::Denied, format!("{principal} may only relay")));
-    }
     Ok((stream, principal))
 }
 

@@ -217,6 +217,12 @@ async fn probe_relay_and_count_refusals_with_tls() {
     let directory = cluster.issue_credential("viewer", &Role::Worker).unwrap().unwrap();
     let worker = Security::from_directory(&directory).unwrap();
     assert_eq!(get_path(&worker, &relay, Security::MONITORING_DNS_NAME, "/metrics").await.0, 403);
+
+    // A relay's pod has no other credential for its probe.
+    let directory = cluster.issue_credential("probe", &Role::Relay).unwrap().unwrap();
+    cluster.run(&["ready", "--service", &relay, "--tls-dir", directory.to_str().unwrap()]);
+    let own = Security::from_directory(&directory).unwrap();
+    assert_eq!(get_path(&own, &relay, Security::MONITORING_DNS_NAME, "/metrics").await.0, 403);
 }
 
 #[tokio::test]
