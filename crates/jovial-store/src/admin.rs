@@ -115,6 +115,12 @@ pub async fn get_node_status(node: &Arc<Node>) -> NodeStatus {
         status.unready_reason =
             Some(format!("a plane did not answer within {INSPECTION_TIMEOUT:?}"));
         let _ = tokio::time::timeout(INSPECTION_TIMEOUT, add_replicas(member, &mut status)).await;
+        // Two nodes that nobody can dial have no link, so the next stop of a node could end a quorum.
+        let address_reason = match &*node.reachability.lock() {
+            Some(result) => result.clone().err(),
+            None => Some("no other node has probed its advertised address yet".into()),
+        };
+        status.unready_reason = status.unready_reason.or(address_reason);
     }
     let now = node.clock.read();
     NodeStatus { uptime: now.monotonic, wall_clock: now.wall, ..status }
@@ -126,6 +132,9 @@ async fn add_replicas(member: &Member, status: &mut NodeStatus) {
         .planes
         .inspect(move |plane: &mut DataPlane| summarize_data(plane, clock.read()))
         .await;
+    if status.write_refusal.is_none() {
+        status.write_refusal = member.planes.inspect(describe_log_backlog).await;
+    }
     let plane_reason = member.planes.inspect(get_unready_reason).await;
     status.has_timeline_estimate =
         member.planes.inspect(|plane: &mut DataPlane| plane.link().has_timeline_estimate()).await;
@@ -156,6 +165,13 @@ async fn add_replicas(member: &Member, status: &mut NodeStatus) {
     status.led_groups = led.map(|replica| replica.group).collect();
     status.replicas = replicas;
     status.has_listed_replicas = true;
+}
+
+/// If checkpoints fail or hang, a Raft log can reach its memory limit before the memtables do.
+fn describe_log_backlog(plane: &mut DataPlane) -> Option<String> {
+    let mut partitions = plane.list_partition_stats().into_iter().map(|stats| stats.partition);
+    let partition = partitions.find(|partition| plane.replicas().is_backlogged(*partition))?;
+    Some(format!("the log of partition {partition} is growing faster than it is stored"))
 }
 
 fn get_unready_reason(plane: &mut DataPlane) -> Option<&'static str> {

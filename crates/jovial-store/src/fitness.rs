@@ -7,7 +7,6 @@ use jovial_core::control::ControlPlane;
 use jovial_core::data::DataPlane;
 use jovial_core::storage::DiskLevel;
 use jovial_storage::WritePressure;
-use parking_lot::Mutex;
 
 use crate::member::Member;
 use crate::node::Node;
@@ -23,14 +22,11 @@ const REACHABILITY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Runs until the process exits.
 pub async fn monitor_fitness(node: Arc<Node>, member: Arc<Member>) {
-    let unreachable_reason = Mutex::new(None);
     let monitor_reachability = async {
         loop {
-            tokio::time::sleep(REACHABILITY_INTERVAL).await;
             let topology = member.topology.borrow().clone();
-            if let Some(result) = check_reachability(&node, &topology).await {
-                *unreachable_reason.lock() = result.err();
-            }
+            check_reachability(&node, &topology).await;
+            tokio::time::sleep(REACHABILITY_INTERVAL).await;
         }
     };
     let monitor_disk = async {
@@ -40,7 +36,7 @@ pub async fn monitor_fitness(node: Arc<Node>, member: Arc<Member>) {
             let failure = check_reads(&member)
                 .await
                 .or(check_flushes(has_backlog, || count_written_bytes(&member), &mut stall))
-                .or_else(|| unreachable_reason.lock().clone());
+                .or_else(|| node.reachability.lock().clone()?.err());
             // The planes know the disk's level, and rank a nearly full node above one that has failed.
             let is_unfit = failure.is_some();
             member

@@ -10,6 +10,7 @@ use jovial_link::WriteBudget;
 use jovial_net::{AddressMap, Role, Security, raise_descriptor_limit, start_runtime};
 use jovial_proto::admin::NodeStatus;
 use jovial_types::{Error, ErrorKind};
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use crate::client_limits::ClientLimits;
@@ -42,6 +43,8 @@ pub struct Node {
     pub runtimes: Runtimes,
     pub planes: PlaneMailboxes,
     pub initializer: Initializer,
+    /// Whether other nodes reach the advertised address. `None` until the first check has ended.
+    pub reachability: Mutex<Option<Result<(), String>>>,
     /// Set once the node has an identity and has opened its disk.
     pub member: OnceLock<Arc<Member>>,
 }
@@ -139,6 +142,7 @@ pub async fn run_store(
         client_limits,
         client_connection_count: AtomicU64::new(0),
         relayed_connection_count: AtomicU64::new(0),
+        reachability: Mutex::default(),
         member: OnceLock::new(),
     });
     handle.0.get_or_init(|| node.clone());

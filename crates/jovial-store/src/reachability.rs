@@ -33,9 +33,17 @@ pub async fn probe_address(node: &Node, address: &str) -> Result<Result<u64, Str
     }
 }
 
-/// Asks up to `MAX_PROBER_COUNT` other nodes to probe this one, until one reaches it. Returns
-/// `None` if no probe is conclusive.
+/// Updates `node.reachability`, and returns the new result. Returns `None` if no probe is conclusive,
+/// which keeps an earlier result, and otherwise counts as reachable: there may be no other node.
 pub async fn check_reachability(node: &Node, topology: &Topology) -> Option<Result<(), String>> {
+    let result = request_probes(node, topology).await;
+    let mut known = node.reachability.lock();
+    *known = result.clone().or(known.take()).or(Some(Ok(())));
+    result
+}
+
+/// Asks up to `MAX_PROBER_COUNT` other nodes to probe this one, until one reaches it.
+async fn request_probes(node: &Node, topology: &Topology) -> Option<Result<(), String>> {
     let address = node.config.get_node_address().address;
     let client = AdminClient { timeout: PROBE_REQUEST_TIMEOUT, ..node.seed_client.clone() };
     let mut probers: Vec<_> = topology.nodes.iter().filter(|it| it.address != address).collect();

@@ -103,8 +103,15 @@ fn give_up_leaderships_while_unreachable() {
             && status.led_groups.is_empty()
     });
     cluster.commit_row("acme/identity", "second", "");
+    cluster.nodes[0].kill();
+    cluster.nodes[0].restart().unwrap();
+    wait_until("the address to be the reason", || {
+        let Ok(status) = cluster.get_node_status(0) else { return false };
+        status.unready_reason.expect("the node is ready").contains("cannot reach its advertised")
+    });
     restart_peers(&mut cluster, &|argv| drop(argv.pop()));
     wait_until("the node to be fit", || cluster.get_node_status(0).unwrap().unfit_reason.is_none());
+    cluster.wait_until_ready().unwrap();
 }
 
 #[test]

@@ -188,3 +188,20 @@ async fn refuse_new_rows_on_a_full_disk_and_resume_after_a_drop() {
     commit_batch(&lease, &kept, 1, 1).await.unwrap();
     assert_batches(&lease, &kept, ReadTime::Latest, 2).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_refusal_of_writes_while_checkpoints_fail() {
+    let cluster = TestCluster::start_with(1, |options| {
+        options.store_arguments.extend(["--memory-limit".into(), "64MiB".into()]);
+    });
+    let (lease, table) = create_table(&cluster, "acme/orders").await;
+    let directory = cluster.get_data_directory(0).join("data");
+    wait_until("the removal of the directory", || std::fs::remove_dir_all(&directory).is_ok());
+    let deadline = std::time::Instant::now() + TIMEOUT;
+    while cluster.get_node_status(0).unwrap().unfit_reason.is_none() {
+        assert!(std::time::Instant::now() < deadline, "the node takes rows without checkpoints");
+        let _ =
+            tokio::time::timeout(Duration::from_secs(1), commit_batch(&lease, &table, 0, 1)).await;
+    }
+    assert!(cluster.get_node_status(0).unwrap().write_refusal.is_some());
+}
