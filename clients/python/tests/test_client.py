@@ -340,3 +340,25 @@ def test_return_result_of_plan_that_commits(client: jovial.Client, table: str) -
 
     timestamp = client.read_then_write([table], commit_early)
     assert [row.row_count for row in client.read(table, timestamp=timestamp).rows] == [1]
+
+
+def test_keep_scan_open_only_while_rows_are_taken(client: jovial.Client, table: str) -> None:
+    abandoned_table, row_count = f"{table}-abandoned", 4 * LARGE_ROW_COUNT
+    client.create_collections(abandoned_table)
+    for name in (table, abandoned_table):
+        with client.transaction() as transaction:
+            for index in range(row_count):
+                transaction.write(name, f"{index:05}", LARGE_VALUE)
+    steady_rows, abandoned_rows, keys = client.scan(table), client.scan(abandoned_table), []
+
+    def take_row_until_abandoned_scan_ends() -> bool:
+        keys.append(next(steady_rows).key)
+        return client.describe_collection(abandoned_table).since > timestamp
+
+    keys.append(next(steady_rows).key)
+    next(abandoned_rows)
+    timestamp = commit_row(client, abandoned_table, "later")
+    wait_until(take_row_until_abandoned_scan_ends)
+    assert len(keys) + sum(1 for _ in steady_rows) == row_count
+    with pytest.raises(jovial.UnavailableError, match="not read"):
+        list(abandoned_rows)

@@ -54,6 +54,10 @@ impl<T> Registry<T> {
         Some(entry.handle.clone())
     }
 
+    pub fn has_handle(&self, owner: &Caller, is_match: impl Fn(&T) -> bool) -> bool {
+        self.entries.lock().values().any(|entry| is_match(&entry.handle) && entry.owner == *owner)
+    }
+
     pub fn remove_handle(&self, owner: &Caller, id: u64) -> Option<T> {
         let mut entries = self.entries.lock();
         entries.get(&id).filter(|entry| entry.owner == *owner)?;

@@ -4,7 +4,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jovial_client::{Client, Error, ErrorKind, Lease, LeaseState, ReadHold, Reservation, Result};
+use jovial_client::{
+    Client, Error, ErrorKind, Lease, LeaseState, ReadHold, Reservation, Result, Timestamp,
+};
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -29,11 +31,19 @@ const EXPIRY_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a call waits for the session to open a lease, at its start or after it was fenced.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// What `AcquireHold` has granted.
+pub struct CallerHold {
+    pub lease: Lease,
+    pub hold: ReadHold,
+    pub timestamp: Timestamp,
+    pub _permit: Permit,
+}
+
 pub struct Session {
     pub client: Client,
     pub options: SessionOptions,
     pub shutdown: CancellationToken,
-    pub holds: Registry<Arc<(Lease, ReadHold, Permit)>>,
+    pub holds: Arc<Registry<Arc<CallerHold>>>,
     pub reservations: Registry<Reservation>,
     pub streams: Budget,
     pub listings: Budget,
@@ -55,7 +65,7 @@ impl Session {
             client,
             options,
             shutdown,
-            holds: Registry::new("max_holds", CALLER_TIMEOUT),
+            holds: Arc::new(Registry::new("max_holds", CALLER_TIMEOUT)),
             reservations: Registry::new("max_reservations", RESERVATION_TIMEOUT),
             streams: Budget::new("max_streams", MAX_STREAMS),
             listings: Budget::new("max_listings", MAX_LISTINGS),
@@ -82,7 +92,7 @@ impl Session {
 
     async fn expire_handles(&self) -> Infallible {
         loop {
-            self.holds.remove_expired(Instant::now(), |hold| !has_ended(&hold.0));
+            self.holds.remove_expired(Instant::now(), |hold| !has_ended(&hold.lease));
             self.reservations.remove_expired(Instant::now(), |_| true);
             tokio::time::sleep(EXPIRY_INTERVAL).await;
         }

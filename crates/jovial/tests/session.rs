@@ -491,3 +491,26 @@ async fn create_no_key_table_for_commit_to_dropped_table() {
     assert_eq!(status.metadata().get("jovial-error-kind").unwrap(), "not_found", "{status}");
     assert_eq!(fleet.client.list_collections(Some("t")).await.unwrap(), []);
 }
+
+#[tokio::test]
+async fn keep_history_of_recent_messages_of_listen() {
+    let (mut fleet, table) = start_store().await;
+    let witness = CollectionSpec::table("t/witness").with_retention(Duration::ZERO);
+    let witness = fleet.client.create_collections(&[witness]).await.unwrap().remove(0);
+    fleet.client.set_retention(&table, Duration::ZERO).await.unwrap();
+    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    let targets = vec![api::Target { collection: "t/table".into(), ..Default::default() }];
+    let request = api::ListenRequest { targets, ..Default::default() };
+    let mut listen = session.listen(request).await.unwrap().into_inner();
+    let upper = listen.message().await.unwrap().unwrap().upper.unwrap();
+    let get_since = async |table| fleet.client.describe_collection(table).await.unwrap().since.0;
+    let check_sinces = async {
+        poll_until(async || get_since(&witness).await > upper + 3_000_000).await;
+        assert!(get_since(&table).await < upper);
+        poll_until(async || get_since(&table).await > upper).await;
+    };
+    tokio::select! {
+        () = check_sinces => {}
+        () = async { while listen.message().await.unwrap().is_some() {} } => panic!("the listen ended"),
+    }
+}

@@ -145,11 +145,26 @@ class Client:
     ) -> Generator[Row, None, None]:
         """Yields the rows of `targets` at one timestamp, in bounded memory.
 
-        The rows are complete only if the iteration ends without an error.
+        The rows are complete only if the iteration ends without an error. It fails if no row is
+        taken for about 20 s.
         """
         request = _create_read_request(targets, timestamp, freshness, history_version)
+        row_count = checked_row_count = 0
+
+        def has_advanced() -> bool:
+            nonlocal checked_row_count
+            return checked_row_count != (checked_row_count := row_count)
+
         with self._open_stream(request, api.ReadResponse) as pages:
-            yield from decode_rows(pages)
+            # The channel's buffers hide a slow caller's progress. A hold keeps its read open.
+            first = next(pages)
+            names = {target.collection for target in request.targets}
+            hold_request = api.AcquireHoldRequest(collections=names, timestamp=first.timestamp)
+            acquire_hold = functools.partial(Hold, self._connection, hold_request, has_advanced)
+            with self._deferred_holds.defer_hold(acquire_hold):
+                for row in decode_rows(itertools.chain([first], pages)):
+                    row_count += 1
+                    yield row
 
     def listen(
         self,

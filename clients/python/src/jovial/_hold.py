@@ -24,7 +24,13 @@ class Hold:
     early. A read at `timestamp` is then still exact, or raises `CompactedError`.
     """
 
-    def __init__(self, connection: Connection, request: api.AcquireHoldRequest) -> None:
+    def __init__(
+        self,
+        connection: Connection,
+        request: api.AcquireHoldRequest,
+        is_in_use: Callable[[], bool] = lambda: True,
+    ) -> None:
+        self._is_in_use = is_in_use
         self._connection = connection
         # The session that has the hold, and its response.
         self._grant = connection.query(request, api.AcquireHoldResponse)
@@ -58,7 +64,8 @@ class Hold:
         while not (self._is_released.wait(delay) or self._connection.is_closed):
             delay = self._interval
             try:
-                self._renew_or_move()
+                if self._is_in_use():
+                    self._renew_or_move()
             except TRANSIENT_ERRORS:
                 delay = RETRY_DELAY_SECS
             except JovialError:
@@ -82,7 +89,8 @@ class DeferredHolds:
     """Acquires holds for blocks that run long. A short block costs no request and no thread."""
 
     def __init__(self) -> None:
-        self._lock = threading.Lock()
+        # The garbage collector may end a generator's block on a thread that has the lock.
+        self._lock = threading.RLock()
         # The start time and the function of each block that has no hold yet, by its end event.
         self._pending: dict[threading.Event, tuple[float, Callable[[], Hold]]] = {}
         self._is_polling = False
@@ -109,7 +117,7 @@ class DeferredHolds:
             with self._lock:
                 for has_ended, (started_at, acquire_hold) in list(self._pending.items()):
                     if time.monotonic() - started_at >= HOLD_DELAY_SECS:
-                        del self._pending[has_ended]
+                        self._pending.pop(has_ended, None)
                         start_thread(_keep_hold, acquire_hold, has_ended)
                 if not self._pending:
                     self._is_polling = False

@@ -117,6 +117,9 @@ pub struct Listen {
     /// The `upper` of the previous batch.
     upper: Timestamp,
     hold: Option<ReadHold>,
+    hold_delay: Duration,
+    /// The uppers that the hold has yet to move to, and when each was consumed.
+    delayed_uppers: VecDeque<(Instant, Timestamp)>,
     batches: mpsc::Receiver<Result<ListenBatch>>,
     controls: watch::Sender<Controls>,
     task: AbortOnDropHandle<()>,
@@ -226,6 +229,8 @@ impl Lease {
             history_version,
             upper: start_timestamp,
             hold,
+            hold_delay: Duration::ZERO,
+            delayed_uppers: VecDeque::new(),
             batches,
             controls,
             task: AbortOnDropHandle::new(task),
@@ -280,6 +285,12 @@ impl Listen {
         });
     }
 
+    /// Moves the hold up to a batch only `delay` after the next one was asked for. A consumer that
+    /// passes batches on without acknowledgements uses it, so that their receiver can still resume.
+    pub fn set_hold_delay(&mut self, delay: Duration) {
+        self.hold_delay = delay;
+    }
+
     /// Waits, without a deadline, for updates or progress. The hold moves up to the previous batch.
     /// Cancelling the call loses nothing.
     ///
@@ -299,7 +310,14 @@ impl Listen {
 
     async fn receive_batch(&mut self) -> Result<ListenBatch> {
         if let Some(hold) = &self.hold {
-            hold.downgrade_all(self.upper.previous());
+            let (uppers, now) = (&mut self.delayed_uppers, Instant::now());
+            if uppers.back().is_none_or(|(_, upper)| *upper < self.upper) {
+                uppers.push_back((now, self.upper));
+            }
+            let due_count = uppers.partition_point(|(time, _)| now - *time >= self.hold_delay);
+            if let Some((_, upper)) = uppers.drain(..due_count).next_back() {
+                hold.downgrade_all(upper.previous());
+            }
         }
         let batch = tokio::select! {
             biased;

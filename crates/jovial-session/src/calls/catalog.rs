@@ -60,7 +60,7 @@ impl Session {
     ) -> Result<api::ListCollectionsResponse> {
         let tenant = caller.authorize_listing(&request.tenant)?;
         let _permit = self.listings.take_units(caller, 1)?;
-        let _slot = self.listing_slots.wait_for_slot(self.client.timeout()).await?;
+        let _slot = self.listing_slots.wait_for_slot(caller, self.client.timeout()).await?;
         let mut entries = self.client.list_catalog_entries(tenant).await?;
         entries.retain(|entry| caller.authorize_collection(&entry.name).is_ok());
         let collections = entries.into_iter().map(|entry| api::Collection {
@@ -117,7 +117,7 @@ impl Session {
         let api::CreateViewRequest { name, cluster, op, inputs } = request;
         let specs = [ViewSpec { name, cluster, plan: op, inputs }];
         let (lease, workload) = (self.get_lease().await?, self.options.workload.clone());
-        let slot = self.view_slots.wait_for_slot(self.client.timeout()).await?;
+        let slot = self.view_slots.wait_for_slot(caller, self.client.timeout()).await?;
         let create = async move {
             let _slot = slot;
             jovial_reconciler::create_views(&lease, &*workload, &specs).await
@@ -134,7 +134,7 @@ impl Session {
         caller.authorize_collection(&request.name)?;
         let lease = self.get_lease().await?;
         let permit = self.take_name_memory(caller, std::slice::from_ref(&request.name))?;
-        let slot = self.view_slots.wait_for_slot(self.client.timeout()).await?;
+        let slot = self.view_slots.wait_for_slot(caller, self.client.timeout()).await?;
         let remove = async move {
             let _slot = slot;
             jovial_reconciler::drop_view(&lease, &request.name).await
@@ -150,7 +150,7 @@ impl Session {
     ) -> Result<api::ListViewsResponse> {
         let tenant = caller.authorize_listing(&request.tenant)?;
         let _permit = self.listings.take_units(caller, 1)?;
-        let _slot = self.view_slots.wait_for_slot(self.client.timeout()).await?;
+        let _slot = self.view_slots.wait_for_slot(caller, self.client.timeout()).await?;
         let mut views = jovial_reconciler::list_views(&self.client).await?;
         views.retain(|view| {
             let name = split_collection_name(&view.output.name);

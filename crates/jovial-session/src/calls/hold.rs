@@ -8,7 +8,9 @@ use jovial_client::{Error, ErrorKind, LeaseState, ReadHold, Result};
 use super::{check_entry_count, to_read_time};
 use crate::access::Caller;
 use crate::limits::{CALLER_TIMEOUT, MAX_TARGETS, TARGET_OVERHEAD_BYTES};
-use crate::session::{Session, describe_lease_state, run_under_lease, translate_fenced};
+use crate::session::{
+    CallerHold, Session, describe_lease_state, run_under_lease, translate_fenced,
+};
 
 impl Session {
     pub async fn acquire_hold(
@@ -25,7 +27,10 @@ impl Session {
         let (timestamp, hold) =
             lease.hold_timestamp(&collections, time).await.map_err(translate_fenced)?;
         Ok(api::AcquireHoldResponse {
-            hold: self.holds.insert_handle(caller, Arc::new((lease, hold, permit)))?,
+            hold: self.holds.insert_handle(
+                caller,
+                Arc::new(CallerHold { lease, hold, timestamp, _permit: permit }),
+            )?,
             timestamp: timestamp.0,
             timeout_ms: CALLER_TIMEOUT.as_millis() as u32,
         })
@@ -42,7 +47,7 @@ impl Session {
             let message = "the hold has expired or belongs to another session";
             Error::new(ErrorKind::NotFound, format!("{message}: hold={}", request.hold))
         })?;
-        let (lease, hold, _) = &*handle;
+        let CallerHold { lease, hold, .. } = &*handle;
         run_under_lease(lease, self.check_readable(caller, hold)).await?;
         match lease.state() {
             LeaseState::Active => Ok(api::RenewHoldResponse {}),

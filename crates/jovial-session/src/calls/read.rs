@@ -12,6 +12,7 @@ use jovial_client::{
 };
 
 use super::page::{Page, PageBuilder};
+use super::stream::StreamKind;
 use super::{
     ResponseStream, check_entry_count, count_key_bytes, retry_stale_names, to_key_range,
     to_read_time,
@@ -19,8 +20,8 @@ use super::{
 use crate::access::Caller;
 use crate::budget::Permit;
 use crate::limits::{
-    MAX_STREAMS, MAX_TARGETS, PAGE_BYTES, PARTITIONS_PER_STREAM, TARGET_OVERHEAD_BYTES,
-    TENANT_SHARE_DIVISOR,
+    CALLER_TIMEOUT, MAX_STREAMS, MAX_TARGETS, PAGE_BYTES, PARTITIONS_PER_STREAM,
+    TARGET_OVERHEAD_BYTES, TENANT_SHARE_DIVISOR,
 };
 use crate::session::{Session, run_under_lease, translate_fenced};
 
@@ -98,7 +99,12 @@ impl Session {
             let _permit = &page_permit;
             to_response(page)
         }));
-        Ok(self.spawn_stream(caller, self.streams.take_units(caller, 1)?, None, responses))
+        Ok(self.spawn_stream(
+            caller,
+            self.streams.take_units(caller, 1)?,
+            StreamKind::Read { timestamp },
+            responses,
+        ))
     }
 
     pub async fn listen(
@@ -126,12 +132,14 @@ impl Session {
             ListenOptions { history_version: request.history_version, ..ListenOptions::default() };
         let mut listen =
             lease.listen_with(&targets, start, options).await.map_err(translate_fenced)?;
+        // What was sent may be lost in a connection that has failed silently.
+        listen.set_hold_delay(CALLER_TIMEOUT);
         let min_prefetch_bytes = PREFETCH_PAGE_COUNT * count_page_bytes(&targets);
         let prefetch_bytes = Arc::new(AtomicUsize::new(min_prefetch_bytes));
         Ok(self.spawn_stream(
             caller,
             stream_permit,
-            Some(prefetch_bytes.clone()),
+            StreamKind::Listen { prefetch_bytes: prefetch_bytes.clone() },
             async_stream::try_stream! {
                 let _permit = permit;
                 // The start is not progress, and during a snapshot there is none.
