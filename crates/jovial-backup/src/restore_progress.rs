@@ -2,19 +2,20 @@
 //!
 //! Clients may change a published collection at once, so a repeat cannot recognize it by its contents.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use jovial_client::{Collection, CollectionSpec, ErrorKind, Lease, ReadTarget, ReadTime, Result};
 use jovial_reconciler::{SYSTEM_TENANT, ensure_table};
 
 use crate::archive::{Backup, CollectionRecord};
 
-/// The rows of `system/restores`. A key names a collection, and the record that it has received.
+/// The rows of `system/restores`. A key is the id of a collection, and its value names the record
+/// that the collection has received.
 pub(crate) struct RestoreProgress<'a> {
     /// The leadership of the restores, so no other writes the table.
     lease: &'a Lease,
     backup: &'a Backup,
-    keys: HashSet<Vec<u8>>,
+    rows: HashMap<Vec<u8>, Vec<u8>>,
 }
 
 fn get_table_spec() -> CollectionSpec {
@@ -24,46 +25,56 @@ fn get_table_spec() -> CollectionSpec {
 impl<'a> RestoreProgress<'a> {
     pub async fn read(lease: &'a Lease, backup: &'a Backup) -> Result<Self> {
         let client = lease.client();
-        let keys = match client.resolve_current_collections(&[get_table_spec().name]).await {
-            Err(error) if error.kind == ErrorKind::NotFound => HashSet::new(),
+        let rows = match client.resolve_current_collections(&[get_table_spec().name]).await {
+            Err(error) if error.kind == ErrorKind::NotFound => HashMap::new(),
             tables => {
                 let snapshot =
                     client.read(&[ReadTarget::all(&tables?[0])], ReadTime::Latest).await?;
-                snapshot.rows(0).filter(|row| row.diff > 0).map(|row| row.key.to_vec()).collect()
+                snapshot
+                    .rows(0)
+                    .filter(|row| row.diff > 0)
+                    .map(|row| (row.key.to_vec(), row.value.to_vec()))
+                    .collect()
             }
         };
-        Ok(Self { lease, backup, keys })
+        Ok(Self { lease, backup, rows })
     }
 
-    fn build_key(&self, record: &CollectionRecord, collection: &Collection) -> Vec<u8> {
-        let (timestamp, checksum) =
-            (self.backup.manifest.timestamp, record.compute_final_checksum());
-        format!("{}/{timestamp}/{checksum}", collection.id()).into()
+    fn build_row(&self, record: &CollectionRecord, collection: &Collection) -> (Vec<u8>, Vec<u8>) {
+        let value =
+            format!("{}/{}", self.backup.manifest.timestamp, record.compute_final_checksum());
+        (collection.id().to_string().into(), value.into())
     }
 
     /// Returns whether an unfinished restore has found or put `record` in `collection`.
     pub fn contains(&self, record: &CollectionRecord, collection: &Collection) -> bool {
-        self.keys.contains(&self.build_key(record, collection))
+        let (key, value) = self.build_row(record, collection);
+        self.rows.get(&key) == Some(&value)
     }
 
-    /// Adds or removes `pairs`, so that [`Self::contains`] returns `is_contained` for each.
+    /// Removes what any restore has recorded for the collections of `pairs`, and records `pairs` if
+    /// `is_unfinished`.
     pub async fn update(
         &mut self,
         pairs: &[(&CollectionRecord, &Collection)],
-        is_contained: bool,
+        is_unfinished: bool,
     ) -> Result<()> {
-        let keys = pairs.iter().map(|(record, collection)| self.build_key(record, collection));
-        let keys = Vec::from_iter(keys.filter(|key| self.keys.contains(key) != is_contained));
-        if keys.is_empty() {
+        let mut updates = Vec::new();
+        for (record, collection) in pairs {
+            let (key, value) = self.build_row(record, collection);
+            updates.extend(self.rows.remove_entry(&key).map(|row| (row, -1)));
+            if is_unfinished {
+                self.rows.insert(key.clone(), value.clone());
+                updates.push(((key, value), 1));
+            }
+        }
+        if updates.is_empty() {
             return Ok(());
         }
         let table = ensure_table(self.lease.client(), get_table_spec()).await?;
         let mut transaction = self.lease.begin_transaction();
-        for key in keys {
-            transaction.write(&table, &key, b"", if is_contained { 1 } else { -1 });
-            if !self.keys.remove(&key) {
-                self.keys.insert(key);
-            }
+        for ((key, value), diff) in updates {
+            transaction.write(&table, &key, &value, diff);
         }
         transaction.commit().await.map(drop)
     }

@@ -166,7 +166,7 @@ impl RowBuffer {
         let is_new_timestamp = previous_bytes == 0 && collection.kind() == CollectionKind::Source;
         self.buffered_bytes += row_bytes + usize::from(is_new_timestamp) * TIMESTAMP_OVERHEAD_BYTES;
         self.total_bytes += row_bytes as u64;
-        if self.total_bytes > MAX_STAGED_BYTES {
+        if self.total_bytes > MAX_STAGED_BYTES && !self.is_derived {
             self.error =
                 Some(Error::invalid(format!("write is too large: limit_bytes={MAX_STAGED_BYTES}")));
         } else if self.buffered_bytes > MAX_REQUEST_ROW_BYTES {

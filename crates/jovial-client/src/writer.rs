@@ -190,7 +190,7 @@ impl WriteHandle {
 
     /// Declares that the source is computed from collections that its writer holds, as a view is.
     /// Its appends then pass a storage quota as retractions do, because they let those be compacted.
-    /// If the source was created hidden, the writer may also leave gaps under holds.
+    /// They may exceed 2 GiB. If the source was created hidden, they may leave gaps under holds.
     #[must_use]
     pub fn mark_derived(self) -> Self {
         Self { is_derived: true, ..self }

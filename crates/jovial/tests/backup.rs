@@ -10,8 +10,9 @@ use common::{TIMEOUT, TestCluster, create_command, run_command, wait_for, wait_u
 use jovial_backup::{Backup, SavedCollection, create_backup, import_file};
 use jovial_client::limits::{MAX_METADATA_BYTES, MAX_TENANT_METADATA_BYTES};
 use jovial_client::{
-    Client, ClientConfig, CollectionSpec, Error, ErrorKind, Lease, LeaseOptions, ListenOptions,
-    ListenStart, OwnerKind, QueryOptions, ReadTarget, ReadTime, Row, Rows, Timestamp,
+    Client, ClientConfig, CollectionSpec, Error, ErrorKind, HoldMode, Lease, LeaseOptions,
+    ListenOptions, ListenStart, OwnerKind, QueryOptions, ReadTarget, ReadTime, Row, Rows,
+    Timestamp,
 };
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -932,4 +933,20 @@ async fn recompute_a_view_that_was_ahead_of_the_backup() {
     cluster.commit_row("acme/orders", "current", "");
     let _services = ["controller", "worker"].map(|role| cluster.spawn(&[role, "--cluster", "c1"]));
     assert_eq!(cluster.read_keys("acme/all"), ["current"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn grant_an_exact_hold_above_the_upper_of_a_restored_source() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let lease = open_lease(cluster.addresses()).await;
+    let client = lease.client();
+    let sources =
+        client.create_collections(&[CollectionSpec::source("acme/events")]).await.unwrap();
+    let (writer, upper) = (lease.open_writer(&sources[0]).await, client.get_timestamp().await);
+    writer.unwrap().compare_and_append(Timestamp::MIN, upper.unwrap(), Vec::new()).await.unwrap();
+    cluster.run(&["backup", &files.get_path("backup")]);
+    cluster.run(&["restore", &files.get_path("backup"), "--tenant", "acme", "--as", "copy"]);
+    let copy = client.resolve_collection("copy/events").await.unwrap();
+    let sinces = [(copy, client.get_timestamp().await.unwrap())];
+    lease.acquire_holds(&sinces, HoldMode::Exact).await.unwrap();
 }

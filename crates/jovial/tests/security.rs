@@ -173,6 +173,12 @@ fn list_collection_requests(lease_token: LeaseToken, entry: &CollectionEntry) ->
         }),
         mutate(Mutation::SetMetadata { collection, expected_version: 0, metadata: "m".into() }),
         mutate(Mutation::Stage { collection, stage: 1, rows: create_rows() }),
+        mutate(Mutation::StageUpdates {
+            collection,
+            stage: 2,
+            updates: vec![(Timestamp(1), create_rows())],
+            is_derived: true,
+        }),
         Request::Data(DataRequest::Read(ReadRequest {
             partition,
             time: ReadTime::Latest,
@@ -573,6 +579,12 @@ async fn limit_hidden_collections_to_their_creators() {
     assert!(own.is_denied(list.clone()).await && !session.is_denied(list).await);
     assert!(rival.is_denied(publish(0)).await && worker.is_denied(publish(0)).await);
     assert!(controller.is_denied(publish(1)).await);
+    // It would exceed the limit on metadata.
+    let mutation =
+        Mutation::RestoreMetadata { collection: hidden[1].id(), version: 1, metadata: "m".into() };
+    let attempt = Attempt { lease_token: own.open_lease().await, sequence: 1, watermark: 1 };
+    let restore = DataRequest::Mutate { partition: hidden[1].partition(), attempt, mutation };
+    assert!(own.is_denied(Request::Data(restore)).await);
     assert!(controller.send(publish(0)).await.is_ok() && own.send(publish(1)).await.is_ok());
 }
 

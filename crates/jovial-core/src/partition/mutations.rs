@@ -144,9 +144,10 @@ impl Partition {
                 let stage = StageId { lease, stage: *stage };
                 self.stage_chunk(stage, *collection, Chunk::Rows(rows), stamp, effects)?;
             }
-            Mutation::StageUpdates { collection, stage, updates, .. } => {
+            Mutation::StageUpdates { collection, stage, updates, is_derived } => {
+                let chunk = Chunk::Updates { updates, is_derived: *is_derived };
                 let stage = StageId { lease, stage: *stage };
-                self.stage_chunk(stage, *collection, Chunk::Updates(updates), stamp, effects)?;
+                self.stage_chunk(stage, *collection, chunk, stamp, effects)?;
             }
             Mutation::DropStage { stage } => {
                 self.drop_stage(StageId { lease, stage: *stage }, effects);
@@ -241,12 +242,13 @@ impl Partition {
         for (timestamp, staged) in &append.staged_updates {
             self.commit_stage(StageId { lease, stage: staged.stage }, source, *timestamp, effects);
         }
-        let (stamp, confirmed) = (self.closed, self.confirmed);
+        let (stamp, confirmed, rules) = (self.closed, self.confirmed, self.rules);
         let state = self.get_checked_mut(source);
         state.is_derived = append.is_derived;
         if is_current {
             state.unconfirmed_append = (stamp, state.get_confirmed_upper(confirmed));
         }
+        state.protects_holds |= rules >= Rules::Version3 && !append.is_derived;
         let is_first = state.source_upper == Timestamp::MIN && append.new_upper > Timestamp::MIN;
         state.protects_holds |= is_first && gap_end.is_none() && is_current;
         state.source_upper = append.new_upper;

@@ -28,7 +28,10 @@ struct Stage {
 pub(super) enum Chunk<'a> {
     /// They get the timestamp of the commit.
     Rows(&'a Rows),
-    Updates(&'a [(Timestamp, Rows)]),
+    Updates {
+        updates: &'a [(Timestamp, Rows)],
+        is_derived: bool,
+    },
 }
 
 /// The stages that no transaction has claimed. A yes vote takes its stages out of this table, so
@@ -63,7 +66,7 @@ impl StageTable {
         }
         let (updates, has_timestamps) = match chunk {
             Chunk::Rows(rows) => (&[(Timestamp::MIN, rows.clone())][..], false),
-            Chunk::Updates(updates) => (updates, true),
+            Chunk::Updates { updates, .. } => (updates, true),
         };
         if stage.chunk_count > 0 && stage.bounds.is_some() != has_timestamps {
             let message = format!("stage {} mixes rows with and without timestamps", id.stage);
@@ -71,7 +74,9 @@ impl StageTable {
         }
         let chunk_bytes: usize = updates.iter().map(|(_, rows)| rows.byte_count()).sum();
         let staged_bytes = stage.byte_count + chunk_bytes as u64;
-        if staged_bytes > MAX_STAGED_BYTES {
+        // A view can grow to any size, and must retract all its rows to stop or be recomputed.
+        let is_derived = matches!(chunk, Chunk::Updates { is_derived: true, .. });
+        if staged_bytes > MAX_STAGED_BYTES && !is_derived {
             let message = format!(
                 "write is too large: staged_bytes={staged_bytes}, limit={MAX_STAGED_BYTES}"
             );
@@ -209,7 +214,7 @@ impl Partition {
     ) -> Result<(), Refusal> {
         match chunk {
             Chunk::Rows(_) => self.get_live(collection)?,
-            Chunk::Updates(_) => self.get_writable(collection, CollectionKind::Source)?,
+            Chunk::Updates { .. } => self.get_writable(collection, CollectionKind::Source)?,
         };
         if self.is_stage_claimed(stage) {
             let message = format!("stage {} is being committed", stage.stage);

@@ -68,6 +68,12 @@ fn list_mutations(table: CollectionId, source: CollectionId, now: Timestamp) -> 
         Mutation::ReleaseHolds { hold: 1, collections: vec![table, source] },
         Mutation::SetMetadata { collection: table, expected_version: 0, metadata: "m".into() },
         Mutation::Stage { collection: table, stage: 1, rows: build_rows() },
+        Mutation::StageUpdates {
+            collection: source,
+            stage: 2,
+            updates: vec![(Timestamp(1), build_rows())],
+            is_derived: false,
+        },
         Mutation::DropStage { stage: 1 },
     ]
 }

@@ -27,6 +27,7 @@ impl Fixture {
             expected_upper: state.source_upper,
             new_upper: Timestamp(new_upper),
             readable_from: readable_from.map(Timestamp),
+            is_derived: true,
             ..Append::default()
         };
         self.mutate_at(stamp, Mutation::Append(append))

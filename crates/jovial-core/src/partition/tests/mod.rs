@@ -518,3 +518,18 @@ fn late_open_does_not_fence_a_newer_handle_of_its_lease() {
     assert_eq!(late, refused_with(Refusal::Aborted));
     assert_eq!(fixture.describe(SOURCE).unwrap().writer, Some((1, LEASE)));
 }
+
+#[test]
+fn limit_the_size_of_a_stage_unless_its_source_is_derived() {
+    let rows = create_rows(&"k".repeat(4 << 20));
+    let updates =
+        vec![(Timestamp(1), rows); (jovial_types::limits::MAX_STAGED_BYTES >> 22) as usize];
+    let mut fixture = Fixture::new();
+    let mut stage_updates = |stage, is_derived| {
+        let (collection, updates) = (SOURCE, updates.clone());
+        fixture
+            .mutate(100 + stage, Mutation::StageUpdates { collection, stage, updates, is_derived })
+    };
+    assert_error_kind(stage_updates(1, false), ErrorKind::Invalid);
+    assert_eq!(stage_updates(2, true), Applied::Outcome(Ok(Outcome::Done)));
+}
