@@ -178,3 +178,13 @@ async fn renew_lease_after_other_clients_take_all_connections() {
     assert_eq!(state.await.unwrap(), LeaseState::Active);
     tokio::time::timeout(TIMEOUT, lease.close()).await.unwrap().unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn serve_client_that_reaches_only_drained_node() {
+    let mut cluster = TestCluster::start(4);
+    let (addresses, unused) = (cluster.addresses().to_vec(), cluster.allocate_address().unwrap());
+    cluster.run(&["node", "drain", &addresses[3]]);
+    let entries = addresses[..3].iter().map(|address| (address.clone(), unused.clone())).collect();
+    let mut session = Session::start(&addresses[3..], AddressMap { entries }).await;
+    session.commit_to_each_table().await;
+}

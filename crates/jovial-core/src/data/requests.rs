@@ -119,7 +119,7 @@ impl DataPlane {
 
     fn is_leaving(&self) -> bool {
         let entry = self.link.catalog().topology().get_node(self.node);
-        self.is_stopping || entry.is_some_and(|entry| entry.state != NodeState::Active)
+        self.is_stopping || entry.is_some_and(|entry| entry.state == NodeState::Removing)
     }
 
     /// Handles a request of one of this node's clients.
@@ -389,9 +389,12 @@ impl DataPlane {
                 }
             }
             DataRequest::Read(read) => {
+                let start_at =
+                    self.admission.schedule_read(now.monotonic, self.link.catalog(), &read.query);
                 let leader = self.get_leader(read.partition)?;
                 leader.count_operation(read.query.targets[0].collection);
-                leader.reads.add_read(now.monotonic, caller, read, floor);
+                let start_at = start_at.map_err(Rejection::Failed)?;
+                leader.reads.add_read(now.monotonic, start_at, caller, read, floor);
             }
             DataRequest::AwaitReader { partition, source, above, max_wait } => {
                 let reads = &mut self.get_leader(partition)?.reads;

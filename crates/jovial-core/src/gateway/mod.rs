@@ -13,6 +13,7 @@ mod control_requests;
 mod deferral;
 mod leader_admission;
 mod limiter;
+mod listen_pacer;
 mod quotas;
 mod signature;
 mod tenants;

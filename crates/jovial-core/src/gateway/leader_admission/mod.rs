@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jovial_proto::data::{DataRequest, Mutation};
+use jovial_proto::read::Query;
 use jovial_types::{Error, GroupId, Result};
 use rustc_hash::FxHashMap;
 
@@ -16,6 +17,7 @@ use super::charge::{
     REQUEST_OVERHEAD_BYTES, estimate_data_memory, get_data_charge, get_part_charge,
     measure_encoded_bytes,
 };
+use super::listen_pacer::ListenPacer;
 use super::quotas::{PartId, Quotas, TenantBytes};
 use crate::catalog::CatalogView;
 use crate::partition::{Transaction, TransactionId};
@@ -30,6 +32,7 @@ const WRITE_SAMPLE_PERIOD: u64 = 61;
 pub struct LeaderAdmission {
     admission: Admission,
     quotas: Quotas,
+    listen_pacer: ListenPacer,
     pub tenant_bytes: TenantBytes,
     /// The error that new rows get while the node's storage cannot take them.
     pub storage_refusal: Option<Error>,
@@ -47,6 +50,7 @@ impl LeaderAdmission {
         Self {
             admission: Admission::new(limits),
             quotas: Quotas::default(),
+            listen_pacer: ListenPacer::default(),
             tenant_bytes: TenantBytes::new(),
             storage_refusal: None,
             requests: FxHashMap::default(),
@@ -85,6 +89,20 @@ impl LeaderAdmission {
         }
         self.requests.insert(caller, permit);
         Ok(())
+    }
+
+    /// Returns when the leader may first look at the targets of an admitted `query`.
+    pub fn schedule_read(
+        &mut self,
+        now: Monotonic,
+        catalog: &CatalogView,
+        query: &Query,
+    ) -> Result<Monotonic> {
+        let first = query.targets.first().filter(|_| query.updates_after.is_some());
+        match first.and_then(|target| catalog.get_collection(target.collection)) {
+            Some(entry) => self.listen_pacer.schedule_poll(now, entry.tenant, query.targets.len()),
+            None => Ok(now),
+        }
     }
 
     /// Like `admit_request`, until `release_part`. A copy of a part that is in flight is free.
