@@ -5,9 +5,12 @@
 //! until a refusal, and then a window: the number of calls that the store did accept. Further calls
 //! wait in order. When the queue would take long to empty, new calls fail at once, without a send.
 //!
+//! A queue can also grow where no node refuses anything. Then slow successes make new commits fail.
+//!
 //! The backlog of a stall is not overload, so no flow starts to fail calls during one or soon after.
 //! journal/isolation.md has the measurements.
 
+mod congestion;
 mod flow;
 mod stall;
 
@@ -20,6 +23,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tokio::time::Instant;
 
+use self::congestion::CongestionDetector;
 use self::flow::{Flow, Queue};
 use self::stall::StallDetector;
 use crate::Collection;
@@ -69,6 +73,7 @@ pub(crate) enum OverloadPolicy {
 #[derive(Default)]
 struct Destination {
     stalls: StallDetector,
+    congestion: CongestionDetector,
     /// By tenant hash. A flow exists while it has a call.
     flows: FxHashMap<u64, Flow>,
 }
@@ -89,16 +94,25 @@ impl Throttle {
         mut send: impl FnMut() -> F,
     ) -> Result<T, Failure> {
         let (mut call, mut queue) = ThrottledCall::begin(self, key, policy)?;
+        // A send shortly before the deadline would turn a refusal into an unknown outcome.
+        let send_deadline = match policy {
+            OverloadPolicy::Fail => deadline - (deadline - Instant::now()) / 2,
+            OverloadPolicy::Wait => deadline,
+        };
         let mut refusal_count = 0;
         loop {
             if let Some(queue) = &queue {
-                Box::pin(call.wait_for_window(queue, deadline)).await?;
+                Box::pin(call.wait_for_window(queue, send_deadline)).await?;
             }
+            let sent_at = Instant::now();
             // Boxed, so that a call that waits or fails here takes little memory.
             let refusal = match Box::pin(send()).await {
                 Err(Failure::Error(error)) if is_brief_refusal(&error) => error,
                 result => {
                     call.has_succeeded = result.is_ok();
+                    if call.has_succeeded && key.class == CallClass::Commit {
+                        self.record_success(key, sent_at);
+                    }
                     return result;
                 }
             };
@@ -113,9 +127,28 @@ impl Throttle {
 
     /// Fails if a new call of the flow would fail without a send.
     pub fn check_capacity(&self, key: FlowKey) -> Result<(), Error> {
+        self.check_congestion(key)?;
         self.update_flow(key, |flow, stalls, now| {
             flow.check_capacity(now, stalls.is_recovering(now))
         })
+    }
+
+    /// A tenant with no call passes, so the busiest are refused first.
+    fn check_congestion(&self, key: FlowKey) -> Result<(), Error> {
+        match self.destinations.lock().get_mut(&(key.partition, key.class)) {
+            Some(Destination { stalls, congestion, flows })
+                if flows.contains_key(&key.tenant_hash) =>
+            {
+                congestion.check_capacity(Instant::now(), stalls.get_in_flight_count())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn record_success(&self, key: FlowKey, sent_at: Instant) {
+        let (mut destinations, now) = (self.destinations.lock(), Instant::now());
+        let destination = destinations.entry((key.partition, key.class)).or_default();
+        destination.congestion.record_success(now, now - sent_at);
     }
 
     fn update_flow<T>(
@@ -124,7 +157,7 @@ impl Throttle {
         update: impl FnOnce(&mut Flow, &mut StallDetector, Instant) -> T,
     ) -> T {
         let mut destinations = self.destinations.lock();
-        let Destination { stalls, flows } =
+        let Destination { stalls, flows, .. } =
             destinations.entry((key.partition, key.class)).or_default();
         let flow = flows.entry(key.tenant_hash).or_default();
         let result = update(flow, stalls, Instant::now());
@@ -154,6 +187,9 @@ impl<'a> ThrottledCall<'a> {
         key: FlowKey,
         policy: OverloadPolicy,
     ) -> Result<(Self, Option<Arc<Queue>>), Error> {
+        if policy == OverloadPolicy::Fail {
+            throttle.check_congestion(key)?;
+        }
         let queue = throttle.update_flow(key, |flow, stalls, now| {
             if policy == OverloadPolicy::Fail {
                 flow.check_capacity(now, stalls.is_recovering(now))?;

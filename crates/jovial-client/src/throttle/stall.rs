@@ -21,6 +21,10 @@ pub struct StallDetector {
 }
 
 impl StallDetector {
+    pub fn get_in_flight_count(&self) -> usize {
+        self.in_flight_count
+    }
+
     pub fn record_send(&mut self, now: Instant) {
         self.in_flight_count += 1;
         self.silent_since.get_or_insert(now);

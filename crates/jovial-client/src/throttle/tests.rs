@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use futures::FutureExt;
 use jovial_types::{CollectionId, CollectionKind};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, sleep_until};
@@ -144,4 +145,51 @@ async fn return_long_refusal_without_retry() {
         throttle.run_call(build_key("a/t"), OverloadPolicy::Fail, start + TIMEOUT, send).await;
     assert_eq!(Error::from(result.unwrap_err()).retry_after, Some(TIMEOUT));
     assert_eq!(start.elapsed(), Duration::ZERO);
+}
+
+/// Offers `calls_per_ms` for 20 s to a node that refuses nothing, serves one call per millisecond
+/// in order, and starts after `stall_duration`. Returns the longest latency and the refusal count.
+async fn offer_load_to_queue(calls_per_ms: f64, stall_duration: Duration) -> (Duration, usize) {
+    let (throttle, start) = (Arc::new(Throttle::default()), Instant::now());
+    let busy_until = Arc::new(Mutex::new(start + stall_duration));
+    let mut calls = tokio::task::JoinSet::new();
+    for elapsed_ms in 0..20_000 {
+        while (calls.len() as f64) < f64::from(elapsed_ms) * calls_per_ms {
+            let (throttle, busy_until, now) =
+                (throttle.clone(), busy_until.clone(), Instant::now());
+            calls.spawn(async move {
+                let send = || {
+                    let mut busy_until = busy_until.lock();
+                    *busy_until = Instant::now().max(*busy_until) + Duration::from_millis(1);
+                    sleep_until(*busy_until).map(Ok)
+                };
+                let call =
+                    throttle.run_call(build_key("a/t"), OverloadPolicy::Fail, now + TIMEOUT, send);
+                call.await.ok().map(|()| now.elapsed())
+            });
+        }
+        sleep(Duration::from_millis(1)).await;
+    }
+    let latencies = calls.join_all().await;
+    (*latencies.iter().flatten().max().unwrap(), latencies.iter().filter(|it| it.is_none()).count())
+}
+
+#[tokio::test(start_paused = true)]
+async fn bound_queue_that_node_never_refuses() {
+    let (max_latency, refusal_count) = offer_load_to_queue(4.0, Duration::ZERO).await;
+    assert!(max_latency < Duration::from_secs(4), "max_latency={max_latency:?}");
+    assert!((58_000..62_000).contains(&refusal_count), "refusal_count={refusal_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuse_nothing_while_backlog_of_stall_drains() {
+    assert_eq!(offer_load_to_queue(0.7, Duration::from_secs(3)).await.1, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_no_waiting_call_in_second_half_of_timeout() {
+    let (node, start) = (Node::new(1, 2 * TIMEOUT), Instant::now());
+    let calls = (0..1000).map(|_| node.clone().call(OverloadPolicy::Fail));
+    let failures = futures::future::join_all(calls).await.into_iter().filter_map(Result::err);
+    assert_eq!(failures.max(), Some(TIMEOUT / 2), "elapsed={:?}", start.elapsed());
 }

@@ -1,0 +1,62 @@
+//! Detects a queue that no node refuses, as in sockets or on a starved thread, and bounds it.
+//!
+//! Only successes count, so an outage never looks like congestion.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use jovial_types::Error;
+use tokio::time::Instant;
+
+/// A partition is congested once every success for this long has also taken this long, and
+/// no less than the first of them. The backlog of a stall has falling latencies.
+const SLOW_LATENCY: Duration = Duration::from_millis(500);
+/// It then gets as many calls in flight as succeeded in this time, which by Little's law is about
+/// their latency. The congestion ends when no success was slow for as long.
+const MAX_LATENCY: Duration = Duration::from_secs(1);
+const MIN_IN_FLIGHT_COUNT: usize = 16;
+
+#[derive(Default)]
+pub struct CongestionDetector {
+    /// The first success of the present series of slow ones, and its latency.
+    slow_since: Option<(Instant, Duration)>,
+    /// The successes of the latest `MAX_LATENCY`, while `slow_since` is set or there is congestion.
+    successes: VecDeque<Instant>,
+    congested_until: Option<Instant>,
+}
+
+impl CongestionDetector {
+    pub fn record_success(&mut self, now: Instant, latency: Duration) {
+        self.forget_old_successes(now);
+        let (is_slow, is_congested) = (latency >= SLOW_LATENCY, Some(now) < self.congested_until);
+        let series = self.slow_since.filter(|it| latency >= it.1 && !self.successes.is_empty());
+        let series = series.unwrap_or((now, latency));
+        self.slow_since = is_slow.then_some(series);
+        if is_slow && (is_congested || now >= series.0 + SLOW_LATENCY) {
+            self.congested_until = Some(now + MAX_LATENCY);
+        }
+        if is_slow || is_congested {
+            self.successes.push_back(now);
+        } else {
+            self.successes.clear();
+        }
+    }
+
+    /// Fails with `Overloaded` if one more call than `in_flight_count` would only lengthen the queue.
+    pub fn check_capacity(&mut self, now: Instant, in_flight_count: usize) -> Result<(), Error> {
+        self.forget_old_successes(now);
+        let limit = self.successes.len().max(MIN_IN_FLIGHT_COUNT);
+        if Some(now) >= self.congested_until || in_flight_count < limit {
+            return Ok(());
+        }
+        let message = format!(
+            "the partition's commits take over {SLOW_LATENCY:?}: \
+             in_flight_count={in_flight_count}, limit={limit}"
+        );
+        Err(Error::overloaded(message, MAX_LATENCY))
+    }
+
+    fn forget_old_successes(&mut self, now: Instant) {
+        while self.successes.pop_front_if(|at| *at + MAX_LATENCY <= now).is_some() {}
+    }
+}

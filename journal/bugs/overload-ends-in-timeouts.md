@@ -1,0 +1,24 @@
+# Overload ended in timeouts, not in refusals
+
+**Found by** the benchmark, and by a tester of limits: far above the peak, commits ended as `indeterminate` or `unavailable` after their whole timeout.
+
+**Cause.** A client limited its calls only after a node's refusal, but requests also queue in sockets and on starved threads, where no node
+sees them. And a call that had waited in the client was sent even just before its deadline.
+
+**Fix.** Slow successes whose latency does not fall limit a partition's commits to those that succeed in a second, and the rest fail at once.
+A waiting call is not sent in the second half of its timeout.
+
+| 3 nodes on 2 cores, 6 sessions, 120,000 table writes a second for 25 s, timeout 10 s; one run each on a busy machine | `overloaded` | `unavailable` | `indeterminate` |
+|---|---|---|---|
+| Before | 313,364 | 214,246 | 33,310 |
+| Slow successes, whether or not their latency falls | 531,571 | 1,452 | 344 |
+| After | 493,899 | 2,212 | 2,223 |
+
+The second row would also refuse commits while the backlog of a failover drains, so it was not kept.
+
+**Cost.** Commits that take over a second for another reason, 16 or more at once on one partition, may be refused too.
+
+**Still open.** Some calls time out, since reads, appends and hold changes have no such limit, and a partition with no success shows no latency.
+A machine that is starved of CPU can still end leases; see [overload](../overload.md).
+
+**Tests.** `bound_queue_that_node_never_refuses`, `refuse_nothing_while_backlog_of_stall_drains` and `send_no_waiting_call_in_second_half_of_timeout`.
