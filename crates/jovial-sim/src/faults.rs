@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use jovial_core::replica::Trust;
-use jovial_core::storage::StorageEvent;
+use jovial_core::storage::{DiskLevel, StorageEvent};
 use jovial_core::{Input, PlaneKind};
-use jovial_types::NodeId;
+use jovial_types::{GroupId, NodeId};
 
 pub use self::disks::force_recovery;
 use crate::connection::ConnectionFilter;
@@ -85,6 +85,8 @@ pub enum Fault {
     StaleLeader,
     /// The timeline messages that one node sends are delayed, so its stamps are not published.
     MuteTimeline,
+    /// The node's disk is nearly full or full, until the fault ends or the node restarts.
+    FillDisk,
 }
 
 impl Fault {
@@ -118,6 +120,7 @@ impl Fault {
         Self::StallInDrop,
         Self::StaleLeader,
         Self::MuteTimeline,
+        Self::FillDisk,
     ];
     /// The faults that must cause no outage when they come one at a time.
     pub(crate) const OF_ONE_NODE: &[Self] = Self::ALL.split_at(10).0;
@@ -241,6 +244,15 @@ impl Injector {
                     until,
                 });
             }
+            Fault::FillDisk => {
+                let is_full = simulation.draw_bool(0.7);
+                self.set_disk_level(
+                    id,
+                    if is_full { DiskLevel::Full } else { DiskLevel::NearlyFull },
+                );
+                simulation.sleep_until(until).await;
+                self.set_disk_level(id, DiskLevel::Normal);
+            }
             Fault::StallInDrop => self.stall_in_drop(id).await,
             Fault::StallMessages => {
                 let class = simulation.choose(&MessageClass::ALL).expect("the list is not empty");
@@ -335,6 +347,12 @@ impl Injector {
             }
         }
         simulation.sleep_until(until).await;
+    }
+
+    fn set_disk_level(&self, id: NodeId, level: DiskLevel) {
+        for group in [GroupId::AUTHORITY, GroupId::FIRST_PARTITION] {
+            self.with_node(id, |node, _| node.get_host(group).map(|it| it.set_disk_level(level)));
+        }
     }
 
     fn draw_connection_filter(&self, node: NodeId) -> ConnectionFilter {
