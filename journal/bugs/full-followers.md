@@ -9,6 +9,7 @@
 - **Fix:** Peers exchange a disk level. A leader refuses rows and imports without a quorum that has space, and sends no rows
   to a full follower that it does not need. It offers that follower its checkpoints instead, and one that frees space is
   accepted, in the place of the old data if the other voters are intact. Merges and snapshots may always use half of the free space.
+  A ballast file is deleted when a drop finds no free byte for its manifest.
 - **Rejected:** Refusing rows when any replica is full would let one disk stop a cell. Destroying the full replica would lose
   its vote and its trust; deleting only its data keeps both.
 - **Cost:** While one follower is full, rows are committed on two disks, and status is `degraded`. Rows are refused when one

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, select_biased};
 
 use crate::archive::Archives;
+use crate::ballast::replenish_ballast;
 use crate::compaction::Compaction;
 use crate::consolidation::PROGRESS_INTERVAL_BYTES;
 use crate::engine::Shared;
@@ -20,6 +21,7 @@ use crate::manifest::ignore_not_found;
 use crate::scrub::{recheck_unreadable_files, scrub_group};
 
 const FLUSH_THREAD_COUNT: usize = 2;
+const BALLAST_INTERVAL: Duration = Duration::from_secs(1);
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// A file system frees a file's blocks in one journal transaction, which a sync of the write-ahead
 /// log may have to wait for. So a large file is truncated in steps of this size, with pauses.
@@ -78,6 +80,7 @@ impl BackgroundThreads {
             run_scheduler(shared, stop, &compaction_sender);
         })?;
         threads.spawn("storage-archive", run_archives)?;
+        threads.spawn("storage-ballast", run_ballast)?;
         threads.spawn("storage-delete", run_deletions)?;
         threads.spawn("storage-scrub", run_scrubber)?;
         threads.spawn("storage-recheck", run_rechecker)?;
@@ -154,6 +157,14 @@ fn run_archives(shared: &Arc<Shared>, stop: &StopSignal) {
     let mut archives = Archives::default();
     while let Some((group, task)) = stop.receive(&shared.archive_queue.tasks) {
         archives.run_task(shared, group, task);
+    }
+}
+
+fn run_ballast(shared: &Arc<Shared>, stop: &StopSignal) {
+    while stop.sleep(BALLAST_INTERVAL) {
+        if let Err(error) = replenish_ballast(shared) {
+            tracing::debug!(%error, "cannot write the ballast file");
+        }
     }
 }
 

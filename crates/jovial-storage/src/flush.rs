@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use jovial_core::storage::StorageEvent;
 use parking_lot::MutexGuard;
 
+use crate::ballast::release_ballast;
 use crate::batch::BatchFile;
 use crate::consolidation::Consolidator;
 use crate::edits::{Edits, Owner};
@@ -43,9 +44,10 @@ pub(crate) fn flush_group(shared: &Shared, group: &Arc<Group>) -> Result<()> {
         drop(state);
         Ok(())
     };
+    let can_go_on = result.as_ref().err().is_none_or(|it| release_ballast(shared, group, it));
     let mut state = group.state.lock();
     state.is_flush_scheduled = false;
-    if result.is_ok() {
+    if can_go_on {
         shared.schedule_flush(group, &mut state);
     }
     result

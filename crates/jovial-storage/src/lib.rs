@@ -35,6 +35,7 @@
 
 mod archive;
 mod background;
+mod ballast;
 mod batch;
 mod compaction;
 mod consolidation;

@@ -292,3 +292,15 @@ fn refuse_an_optional_snapshot_that_frees_nothing_on_a_full_disk() {
     receiver.run_flushes();
     assert_eq!(receiver.count_rows(10), 10_000);
 }
+
+#[test]
+fn free_the_space_of_a_dropped_table_without_a_free_byte() {
+    let mut node = create_replica(50_000);
+    crate::ballast::replenish_ballast(&node.engine.shared).unwrap();
+    shrink_disk(&mut node, 0);
+    node.write_checkpoint(2);
+    assert_eq!(node.disk.measure_space().unwrap().free_bytes, 0);
+    node.execute(StorageCommand::DropCollection { collection: TABLE });
+    node.run_background(4);
+    assert_eq!(node.engine.get_disk_level(), DiskLevel::Normal);
+}
