@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use jovial_core::catalog::create_initial_topology;
 use jovial_core::data::DataPlane;
 use jovial_core::replica::{GroupStatus, Trust};
 use jovial_types::{GroupId, NodeId};
@@ -103,10 +104,16 @@ impl World {
     pub fn recover_partitions(&mut self) {
         let statuses = self.collect_statuses();
         let is_vouching = self.environment.random.random_bool(0.3);
+        let initial_topology = create_initial_topology(&self.environment.bootstrap);
         for placement in self.environment.topology.partitions() {
-            let has_lost_founder = placement.is_new
-                && placement.replicas.iter().any(|node| self.nodes[node].is_retired);
             let replicas = statuses.iter().filter(|((group, _), _)| *group == placement.group);
+            // A majority starts an added partition by itself, unless it has lost a disk too.
+            let starts_unaided = initial_topology.get_group(placement.group).is_none()
+                && replicas.clone().filter(|(_, it)| it.trust != Trust::Stale).count()
+                    > placement.replicas.len() / 2;
+            let has_lost_founder = placement.is_new
+                && !starts_unaided
+                && placement.replicas.iter().any(|node| self.nodes[node].is_retired);
             let is_stuck = (has_lost_founder
                 || self.environment.scenario.has_overlapping_disk_loss)
                 && replicas.clone().all(|(_, status)| status.leader.is_none());

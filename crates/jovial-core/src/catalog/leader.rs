@@ -61,6 +61,8 @@ pub(crate) struct CatalogLeader {
     /// Status requests that wait for the first reports.
     status_callers: Vec<Caller>,
     followers: BTreeMap<NodeId, Follower>,
+    /// Each request for the unused partitions: its token, and the confirmation that must precede the answer.
+    unused_requests: BTreeMap<NodeId, (u64, Option<u64>)>,
     pushed_version: u64,
     /// The latest snapshot, which the nodes share when they start together.
     snapshot: Option<Arc<CatalogDelta>>,
@@ -80,6 +82,7 @@ impl CatalogLeader {
             queries: Queries::new(GroupId::CATALOG),
             status_callers: Vec::new(),
             followers: BTreeMap::new(),
+            unused_requests: BTreeMap::new(),
             pushed_version: 0,
             snapshot: None,
             health: ClusterHealth::new(rebuild_delay),
@@ -203,6 +206,9 @@ impl CatalogLeader {
         if self.reports.has_ended_moves() {
             self.maintain_at = now.monotonic;
         }
+        if let Some(read_token) = report.read_token {
+            self.unused_requests.entry(from).or_insert((read_token, None));
+        }
         self.health.record_node(now.monotonic, from, report, usage);
         if let Some(authority) = authority {
             self.health.record_authority(now.monotonic, from, *authority);
@@ -280,11 +286,29 @@ impl CatalogLeader {
                 context.reply(caller, Ok(ControlResponse::ClusterStatus(status.clone())));
             }
         }
+        self.send_unused_partitions(context, state);
         let answer = |request: &mut _, is_due| {
             answer_query(state, &self.health, &self.reports, request, is_due).map(Ok)
         };
         let deadline = self.queries.poll(context, state.view.version(), answer);
         deadline.min(if is_maintaining { now + MAINTENANCE_INTERVAL } else { self.maintain_at })
+    }
+
+    /// Answers each request once a quorum has confirmed that `state` is at least as new as it.
+    fn send_unused_partitions(&mut self, context: &mut Context, state: &CatalogState) {
+        self.unused_requests.retain(|node, (read_token, confirmation)| {
+            let confirmation =
+                *confirmation.get_or_insert_with(|| self.queries.request_confirmation(context));
+            let is_confirmed = confirmation <= self.queries.confirmed();
+            // Entries that a forced recovery lost may have used any partition.
+            if is_confirmed && !self.reports.is_recovering(&state.view) {
+                let groups = state.view.topology().partitions().iter().map(|it| it.group);
+                let partitions = groups.filter(|it| !state.is_usable_partition(*it)).collect();
+                let read_token = *read_token;
+                context.send(*node, ControlMessage::UnusedPartitions { read_token, partitions });
+            }
+            !is_confirmed
+        });
     }
 
     fn propose(&mut self, context: &mut Context, proposer: Option<Proposer>, action: Action) {

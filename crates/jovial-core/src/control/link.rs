@@ -46,7 +46,7 @@ pub struct CatalogChanges {
 #[derive(Debug)]
 pub struct ControlLink {
     node: NodeId,
-    /// Identifies this process's linearizable read of the timeline's configuration.
+    /// Identifies this process in its linearizable reads.
     read_token: u64,
     timeline: TimelineClient,
     releases: ReleaseSet,
@@ -54,6 +54,7 @@ pub struct ControlLink {
     topology: Topology,
     catalog: CatalogView,
     catalog_changes: Option<CatalogChanges>,
+    unused_partitions: Vec<GroupId>,
     has_secret: bool,
     authority_upstream: Upstream,
     catalog_upstream: Upstream,
@@ -73,6 +74,7 @@ impl ControlLink {
             topology: config.topology,
             catalog: CatalogView::default(),
             catalog_changes: None,
+            unused_partitions: Vec::new(),
             has_secret: false,
             authority_upstream: Upstream::new(GroupId::AUTHORITY, now.monotonic),
             catalog_upstream: Upstream::new(GroupId::CATALOG, now.monotonic),
@@ -116,6 +118,16 @@ impl ControlLink {
     /// Returns `None` if the catalog's version has not changed since the previous call.
     pub fn take_catalog_changes(&mut self) -> Option<CatalogChanges> {
         self.catalog_changes.take()
+    }
+
+    /// Returns the token for `NodeReport::read_token`.
+    pub fn read_token(&self) -> u64 {
+        self.read_token
+    }
+
+    /// Takes the partitions that had never been given a collection when this process started.
+    pub fn take_unused_partitions(&mut self) -> Vec<GroupId> {
+        std::mem::take(&mut self.unused_partitions)
     }
 
     /// If the holds of `lease` are released, returns a published timestamp at or above its final
@@ -183,6 +195,11 @@ impl ControlLink {
                     PlaneKind::Control,
                     outputs,
                 );
+            }
+            ControlMessage::UnusedPartitions { read_token, partitions } => {
+                if read_token == self.read_token {
+                    self.unused_partitions = partitions;
+                }
             }
             ControlMessage::Redirect { group: GroupId::AUTHORITY, leader } => {
                 self.authority_upstream.record_redirect(from, leader);

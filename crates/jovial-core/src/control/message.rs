@@ -44,6 +44,11 @@ pub enum ControlMessage {
         /// The groups that a node other than their preferred leader leads.
         leader_hints: Vec<(GroupId, NodeId)>,
     },
+    /// The partitions that had never been given a collection, at a time after the request.
+    UnusedPartitions {
+        read_token: u64,
+        partitions: Vec<GroupId>,
+    },
     /// The sender believes that `leader` leads `group`.
     Redirect {
         group: GroupId,
@@ -91,6 +96,8 @@ pub struct NodeReport {
     pub partitions: Vec<PartitionReport>,
     /// The node is shutting down, and should be given nothing.
     pub is_stopping: bool,
+    /// Asks for `UnusedPartitions` with this token, which identifies the node's process.
+    pub read_token: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -46,7 +46,7 @@ use crate::control::{
 use crate::frontier::Mirror;
 use crate::gateway::{AdmissionLimits, Deferral, LeaderAdmission};
 use crate::partition::{PAYLOAD_VALIDATOR, Partition};
-use crate::replica::{NodeConfig, ReplicaEvent, ReplicaHost, RestoredState};
+use crate::replica::{NodeConfig, ReplicaEvent, ReplicaHost, RestoredState, Trust};
 use crate::routing::Routes;
 use crate::transaction::{Coordinator, CoordinatorAction, VoteTable};
 use crate::{ConnectionId, Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind};
@@ -263,6 +263,12 @@ impl DataPlane {
                 self.replicas.set_target(placement.group, placement.into());
             }
         }
+        // This process cannot have forgotten a write to a partition that had none when it started.
+        for group in self.link.take_unused_partitions() {
+            if self.is_founder_missing(group) && self.replicas.vouch_for_replica(group) {
+                tracing::info!(%group, "starting a new partition without all of its voters");
+            }
+        }
         let mut deadline = Monotonic::MAX;
         for (id, PartitionReplica { state, applied_index, leader, .. }) in &mut self.partitions {
             let Some(leader) = leader else { continue };
@@ -321,6 +327,14 @@ impl DataPlane {
         }
     }
 
+    /// Returns whether the local replica of a new partition waits for a voter that it cannot reach.
+    fn is_founder_missing(&self, group: GroupId) -> bool {
+        self.link.catalog().topology().get_group(group).is_some_and(|placement| placement.is_new)
+            && self.replicas.get_status(group).is_some_and(|status| {
+                status.trust == Trust::Unverified && !status.waiting_for.is_empty()
+            })
+    }
+
     fn update_report(&mut self, now: Monotonic) {
         let partitions = self.partitions.iter_mut().filter_map(|(id, replica)| {
             let report =
@@ -332,7 +346,11 @@ impl DataPlane {
                 ..report
             })
         });
-        let report = NodeReport { partitions: partitions.collect(), is_stopping: self.is_stopping };
+        let partitions = partitions.collect();
+        let mut placements = self.link.catalog().topology().partitions().iter();
+        let read_token =
+            placements.any(|it| self.is_founder_missing(it.group)).then(|| self.link.read_token());
+        let report = NodeReport { partitions, is_stopping: self.is_stopping, read_token };
         self.link.set_report(report);
         self.next_report_at = now + REPORT_INTERVAL;
     }

@@ -7,6 +7,7 @@ mod common;
 mod commits;
 mod disks;
 mod fitness;
+mod founders;
 mod fuzz;
 mod grey;
 mod holds;

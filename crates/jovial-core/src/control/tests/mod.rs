@@ -12,6 +12,7 @@ use jovial_proto::control::{
 use jovial_types::{CollectionKind, ErrorKind, GroupId, LeaseId, NodeId, Result, Timestamp};
 
 use self::cluster::Cluster;
+use super::{NodeReport, REPORT_INTERVAL};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -432,4 +433,37 @@ fn report_a_step_of_every_clock() {
         panic!("no events")
     };
     assert!(events[0].message.starts_with("the timeline jumped forward"), "{events:?}");
+}
+
+#[test]
+fn name_unused_partitions_only_with_a_quorum() {
+    let mut cluster = Cluster::start(3);
+    let node = NodeAddress { address: "node:4".into(), zone: String::new() };
+    let ControlResponse::Registered { node, topology } =
+        cluster.mutate_catalog(CatalogMutation::RegisterNode(node))
+    else {
+        panic!("not registered");
+    };
+    let initial_count = topology.groups.len();
+    cluster.add_node(node, topology);
+    let leader = cluster.find_leader(GroupId::CATALOG).unwrap();
+    cluster
+        .run_until(|it| it.get_process(leader).plane.get_topology().groups.len() > initial_count);
+    cluster.stop_node(node);
+    cluster.run_for(SECOND);
+
+    let link = &mut cluster.get_process(leader).link;
+    link.set_report(NodeReport { read_token: Some(link.read_token()), ..Default::default() });
+    let mut unused = Vec::new();
+    cluster.run_until(|it| {
+        unused = it.get_process(leader).link.take_unused_partitions();
+        !unused.is_empty()
+    });
+    assert!(unused.iter().all(|group| group.0 as usize >= initial_count), "{unused:?}");
+
+    // The next request arrives while the isolated node still believes that it leads.
+    cluster.run_for(REPORT_INTERVAL - SECOND / 10);
+    cluster.isolated.insert(leader);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.get_process(leader).link.take_unused_partitions(), []);
 }
