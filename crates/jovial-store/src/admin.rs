@@ -14,6 +14,7 @@ use jovial_types::{Error, ErrorKind, GroupId, Result};
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 
+use crate::fitness::get_unfit_reason;
 use crate::member::Member;
 use crate::node::Node;
 use crate::write_pressure::describe_pressure;
@@ -111,7 +112,7 @@ pub async fn get_node_status(node: &Arc<Node>) -> NodeStatus {
             + node.counters.log_corruptions.load(Ordering::Relaxed);
         status.write_refusal =
             member.engine.write_pressure().map(|pressure| describe_pressure(pressure).message);
-        status.unfit_reason = member.unfit_reason.lock().clone();
+        status.unfit_reason = get_unfit_reason(member);
         status.unready_reason =
             Some(format!("a plane did not answer within {INSPECTION_TIMEOUT:?}"));
         let _ = tokio::time::timeout(INSPECTION_TIMEOUT, add_replicas(member, &mut status)).await;

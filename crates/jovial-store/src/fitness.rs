@@ -45,13 +45,18 @@ pub async fn monitor_fitness(node: Arc<Node>, member: Arc<Member>) {
             member
                 .planes
                 .update(move |plane: &mut DataPlane| plane.replicas_mut().set_unfit(is_unfit));
-            let is_nearly_full = member.engine.get_disk_level() != DiskLevel::Normal;
-            let space_reason = is_nearly_full.then(|| "its disk is nearly full".into());
-            set_unfit_reason(&member, space_reason.or(failure));
+            set_unfit_reason(&member, failure);
             tokio::time::sleep(CHECK_INTERVAL).await;
         }
     };
     tokio::join!(monitor_reachability, monitor_disk);
+}
+
+/// Returns why the node gives up its leaderships, if it does.
+pub fn get_unfit_reason(member: &Member) -> Option<String> {
+    let is_nearly_full = member.engine.get_disk_level() != DiskLevel::Normal;
+    let space_reason = is_nearly_full.then(|| "its disk is nearly full".into());
+    space_reason.or_else(|| member.unfit_reason.lock().clone())
 }
 
 /// If checkpoints fail or hang, a Raft log can reach its memory limit before the memtables do.

@@ -8,6 +8,7 @@ use jovial_core::control::{NodeUsage, REPORT_INTERVAL};
 use jovial_core::data::DataPlane;
 use tokio::runtime::RuntimeMetrics;
 
+use crate::fitness::get_unfit_reason;
 use crate::member::Member;
 
 /// The partitions' sizes are measured in one report of this many.
@@ -24,7 +25,7 @@ pub async fn measure_load(member: Arc<Member>, data_thread: RuntimeMetrics) {
         previous = current;
         let busy_percent = (100.0 * (current.1 - earlier.1).div_duration_f64(current.0 - earlier.0))
             .min(100.0) as u8;
-        let is_unfit = member.unfit_reason.lock().is_some();
+        let is_unfit = get_unfit_reason(&member).is_some();
         let capacity_bytes = Some(member.engine.statistics().replica_capacity_bytes);
         let usage = NodeUsage {
             busy_percent,

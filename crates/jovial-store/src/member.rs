@@ -50,7 +50,7 @@ pub struct Member {
     /// Connections whose queued responses the `reply` thread writes, if the node has one.
     pub unflushed_clients: Option<Mailbox<Arc<ClientHandle>>>,
     pub topology: watch::Sender<Topology>,
-    /// Why the node gives up its leaderships, if it does.
+    /// Why the node gives up its leaderships, apart from its disk's level.
     pub unfit_reason: Mutex<Option<String>>,
     identity: watch::Sender<Identity>,
 }

@@ -100,6 +100,10 @@ async fn lose_nothing_after_failed_sync_or_power_loss_and_two_restarts() {
         store.set_fault_on_all(Fault::SyncCountdown, sync_count);
         // The last node may have no reason to sync once it has no quorum.
         wait_until("failed syncs to stop a majority", async || {
+            // A node outlives a failed sync of any file but its log, so another one must fail.
+            for index in (0..3).filter(|it| store.get_fault(*it, Fault::SyncCountdown) <= 0) {
+                store.set_fault(index, Fault::SyncCountdown, sync_count);
+            }
             store.cluster.nodes.iter_mut().filter_map(|node| node.get_exit_status()).count() >= 2
         })
         .await;

@@ -89,10 +89,20 @@ impl Store {
         self.network.heal(0);
     }
 
-    pub fn set_fault(&self, index: usize, fault: Fault, value: i64) {
+    fn open_fault_file(&self, index: usize) -> std::fs::File {
         let name = format!("{}.faults", self.cluster.addresses()[index]);
-        let file = std::fs::File::options().write(true).open(self.cluster.directory().join(name));
-        file.unwrap().write_all_at(&value.to_ne_bytes(), fault as u64 * 8).unwrap();
+        let path = self.cluster.directory().join(name);
+        std::fs::File::options().read(true).write(true).open(path).unwrap()
+    }
+
+    pub fn get_fault(&self, index: usize, fault: Fault) -> i64 {
+        let mut bytes = [0; 8];
+        self.open_fault_file(index).read_exact_at(&mut bytes, fault as u64 * 8).unwrap();
+        i64::from_ne_bytes(bytes)
+    }
+
+    pub fn set_fault(&self, index: usize, fault: Fault, value: i64) {
+        self.open_fault_file(index).write_all_at(&value.to_ne_bytes(), fault as u64 * 8).unwrap();
     }
 
     pub fn set_fault_on_all(&self, fault: Fault, value: i64) {

@@ -450,7 +450,8 @@ fn name_unused_partitions_only_with_a_quorum() {
     cluster
         .run_until(|it| it.get_process(leader).plane.get_topology().groups.len() > initial_count);
     cluster.stop_node(node);
-    cluster.run_for(SECOND);
+    // The balancer stops once the node is suspect, so no change of the catalog replaces the report.
+    cluster.run_for(3 * SECOND);
 
     let link = &mut cluster.get_process(leader).link;
     link.set_report(NodeReport { read_token: Some(link.read_token()), ..Default::default() });
