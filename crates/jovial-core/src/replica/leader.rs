@@ -41,6 +41,8 @@ pub struct Leader {
     pub is_yielding: bool,
     /// As of the latest tick.
     pub row_refusal: Option<RowRefusal>,
+    /// How long commits have depended on a voter whose disk is full.
+    full_voter_ticks: u32,
     age_ticks: u32,
     /// The commit indexes at the latest heartbeat ticks, the newest first.
     recent_commits: [u64; MAX_ROUND_TRIP_HEARTBEATS + 2],
@@ -398,15 +400,23 @@ impl Leader {
                 needs_full_voter |= get_level(node) == DiskLevel::Full && !is_optional;
             }
         }
-        let has_space =
-            |node, it: &Progress| it.is_active() && get_level(node) == DiskLevel::Normal;
-        self.row_refusal =
-            if needs_full_voter || (has_nearly_full_voter && !self.has_quorum(core, has_space)) {
-                Some(RowRefusal::DiskSpace)
-            } else {
-                let is_throttled = self.followers.values().any(Progress::has_repeated_snapshots);
-                is_throttled.then_some(RowRefusal::RepeatedSnapshots)
-            };
+        // After an election or a delay, the other followers need a moment to count as caught up.
+        self.full_voter_ticks =
+            if needs_full_voter { self.full_voter_ticks.saturating_add(1) } else { 0 };
+        let has_space = |node: &&NodeId| {
+            self.followers
+                .get(node)
+                .is_none_or(|it| it.is_active() && get_level(**node) == DiskLevel::Normal)
+        };
+        let voters = &core.membership.voters;
+        let lacks_space =
+            has_nearly_full_voter && voters.iter().filter(has_space).count() <= voters.len() / 2;
+        self.row_refusal = if lacks_space || self.full_voter_ticks > MAX_TIMEOUT_TICKS {
+            Some(RowRefusal::DiskSpace)
+        } else {
+            let is_throttled = self.followers.values().any(Progress::has_repeated_snapshots);
+            is_throttled.then_some(RowRefusal::RepeatedSnapshots)
+        };
     }
 
     /// A follower lags if it lacks entry `recent_commit`.

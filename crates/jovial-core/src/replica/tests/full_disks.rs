@@ -121,3 +121,15 @@ fn refuse_rows_until_a_follower_that_snapshots_overtake_has_caught_up() {
     cluster.run_for(1000);
     assert_eq!(get_row_refusal(&cluster), None);
 }
+
+#[test]
+fn accept_rows_beside_a_full_follower_while_the_other_is_briefly_delayed() {
+    let mut cluster = Cluster::start(&[1, 2, 3]);
+    set_disk_levels(&mut cluster, &[2], DiskLevel::Full);
+    cluster.run_for(200);
+    for _ in 0..30 {
+        cluster.propose("hold");
+        cluster.run_without(10, 3);
+        assert_eq!(get_row_refusal(&cluster), None);
+    }
+}
