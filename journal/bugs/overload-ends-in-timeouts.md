@@ -19,6 +19,7 @@ The second row would also refuse commits while the backlog of a failover drains,
 **Cost.** Commits that take over a second for another reason, 16 or more at once on one partition, may be refused too.
 
 **Still open.** Some calls time out, since reads, appends and hold changes have no such limit, and a partition with no success shows no latency.
+`bound_queue_of_reads_that_node_never_refuses` is expected to fail.
 A machine that is starved of CPU can still end leases; see [overload](../overload.md).
 
 **Tests.** `bound_queue_that_node_never_refuses`, `refuse_nothing_while_backlog_of_stall_drains` and `send_no_waiting_call_in_second_half_of_timeout`.

@@ -149,7 +149,11 @@ async fn return_long_refusal_without_retry() {
 
 /// Offers `calls_per_ms` for 20 s to a node that refuses nothing, serves one call per millisecond
 /// in order, and starts after `stall_duration`. Returns the longest latency and the refusal count.
-async fn offer_load_to_queue(calls_per_ms: f64, stall_duration: Duration) -> (Duration, usize) {
+async fn offer_load_to_queue(
+    class: CallClass,
+    calls_per_ms: f64,
+    stall_duration: Duration,
+) -> (Duration, usize) {
     let (throttle, start) = (Arc::new(Throttle::default()), Instant::now());
     let busy_until = Arc::new(Mutex::new(start + stall_duration));
     let mut calls = tokio::task::JoinSet::new();
@@ -163,8 +167,12 @@ async fn offer_load_to_queue(calls_per_ms: f64, stall_duration: Duration) -> (Du
                     *busy_until = Instant::now().max(*busy_until) + Duration::from_millis(1);
                     sleep_until(*busy_until).map(Ok)
                 };
-                let call =
-                    throttle.run_call(build_key("a/t"), OverloadPolicy::Fail, now + TIMEOUT, send);
+                let call = throttle.run_call(
+                    FlowKey { class, ..build_key("a/t") },
+                    OverloadPolicy::Fail,
+                    now + TIMEOUT,
+                    send,
+                );
                 call.await.ok().map(|()| now.elapsed())
             });
         }
@@ -176,14 +184,15 @@ async fn offer_load_to_queue(calls_per_ms: f64, stall_duration: Duration) -> (Du
 
 #[tokio::test(start_paused = true)]
 async fn bound_queue_that_node_never_refuses() {
-    let (max_latency, refusal_count) = offer_load_to_queue(4.0, Duration::ZERO).await;
+    let (max_latency, refusal_count) =
+        offer_load_to_queue(CallClass::Commit, 4.0, Duration::ZERO).await;
     assert!(max_latency < Duration::from_secs(4), "max_latency={max_latency:?}");
     assert!((58_000..62_000).contains(&refusal_count), "refusal_count={refusal_count}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn refuse_nothing_while_backlog_of_stall_drains() {
-    assert_eq!(offer_load_to_queue(0.7, Duration::from_secs(3)).await.1, 0);
+    assert_eq!(offer_load_to_queue(CallClass::Commit, 0.7, Duration::from_secs(3)).await.1, 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -192,4 +201,12 @@ async fn send_no_waiting_call_in_second_half_of_timeout() {
     let calls = (0..1000).map(|_| node.clone().call(OverloadPolicy::Fail));
     let failures = futures::future::join_all(calls).await.into_iter().filter_map(Result::err);
     assert_eq!(failures.max(), Some(TIMEOUT / 2), "elapsed={:?}", start.elapsed());
+}
+
+/// A known issue: the latency of a read does not tell a queue from a wait for a source.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "reads outlast their timeout")]
+async fn bound_queue_of_reads_that_node_never_refuses() {
+    let (max_latency, _) = offer_load_to_queue(CallClass::RangeRead, 4.0, Duration::ZERO).await;
+    assert!(max_latency < TIMEOUT, "reads outlast their timeout: max_latency={max_latency:?}");
 }
