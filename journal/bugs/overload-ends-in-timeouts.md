@@ -5,21 +5,23 @@
 **Cause.** A client limited its calls only after a node's refusal, but requests also queue in sockets and on starved threads, where no node
 sees them. And a call that had waited in the client was sent even just before its deadline.
 
-**Fix.** Slow successes whose latency does not fall limit a partition's commits to those that succeed in a second, and the rest fail at once.
+**Fix.** Slow successes whose latency does not fall limit a partition's commits to those that succeed in a quarter of their timeout, and the rest fail at once.
 A waiting call is not sent in the second half of its timeout.
 
 | 3 nodes on 2 cores, 6 sessions, 120,000 table writes a second for 25 s, timeout 10 s; one run each on a busy machine | `overloaded` | `unavailable` | `indeterminate` |
 |---|---|---|---|
 | Before | 313,364 | 214,246 | 33,310 |
-| Slow successes, whether or not their latency falls | 531,571 | 1,452 | 344 |
-| After | 493,899 | 2,212 | 2,223 |
+| Slow from 500 ms, limited to 1 s, whether or not the latency falls | 531,571 | 1,452 | 344 |
+| Only if it does not fall | 493,899 | 2,212 | 2,223 |
+| Slow from a tenth of the timeout, limited to a quarter (kept) | 567,136 | 2,433 | 3,147 |
 
-The second row would also refuse commits while the backlog of a failover drains, so it was not kept.
+The second row refuses commits while the backlog of a failover drains, and the third refuses those of a slow store that would finish in time.
 
-**Cost.** Commits that take over a second for another reason, 16 or more at once on one partition, may be refused too.
+**Cost.** Commits that take over a quarter of their timeout for another reason, 16 or more at once on one partition, may be refused too.
 
 **Still open.** Some calls time out, since reads, appends and hold changes have no such limit, and a partition with no success shows no latency.
 `bound_queue_of_reads_that_node_never_refuses` is expected to fail.
 A machine that is starved of CPU can still end leases; see [overload](../overload.md).
 
-**Tests.** `bound_queue_that_node_never_refuses`, `refuse_nothing_while_backlog_of_stall_drains` and `send_no_waiting_call_in_second_half_of_timeout`.
+**Tests.** `bound_queue_that_node_never_refuses`, `refuse_nothing_while_backlog_of_stall_drains`,
+`refuse_no_slow_call_that_is_far_from_its_timeout` and `send_no_waiting_call_in_second_half_of_timeout`.

@@ -8,32 +8,42 @@ use std::time::Duration;
 use jovial_types::Error;
 use tokio::time::Instant;
 
-/// A partition is congested once every success for this long has also taken this long, and
-/// no less than the first of them. The backlog of a stall has falling latencies.
-const SLOW_LATENCY: Duration = Duration::from_millis(500);
-/// It then gets as many calls in flight as succeeded in this time, which by Little's law is about
-/// their latency. The congestion ends when no success was slow for as long.
-const MAX_LATENCY: Duration = Duration::from_secs(1);
+/// A success is slow if it took this fraction of its timeout, and at least `MIN_SLOW_LATENCY`.
+const SLOW_LATENCY_DIVISOR: u32 = 10;
+const MIN_SLOW_LATENCY: Duration = Duration::from_millis(500);
+/// A partition is congested once every success for this long has been slow, and no quicker than the
+/// first of them. The backlog of a stall has falling latencies.
+const DETECTION_DURATION: Duration = Duration::from_millis(500);
+/// It then gets as many calls in flight as succeeded in this fraction of the timeout, which by
+/// Little's law is about their latency. The congestion ends when no success was slow for as long.
+const TARGET_LATENCY_DIVISOR: u32 = 4;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 const MIN_IN_FLIGHT_COUNT: usize = 16;
 
 #[derive(Default)]
 pub struct CongestionDetector {
     /// The first success of the present series of slow ones, and its latency.
     slow_since: Option<(Instant, Duration)>,
-    /// The successes of the latest `MAX_LATENCY`, while `slow_since` is set or there is congestion.
+    /// The successes of the latest `target_latency`, while `slow_since` is set or there is congestion.
     successes: VecDeque<Instant>,
     congested_until: Option<Instant>,
+    /// Follows from the timeout of the latest slow success.
+    target_latency: Duration,
 }
 
 impl CongestionDetector {
-    pub fn record_success(&mut self, now: Instant, latency: Duration) {
+    pub fn record_success(&mut self, now: Instant, latency: Duration, timeout: Duration) {
         self.forget_old_successes(now);
-        let (is_slow, is_congested) = (latency >= SLOW_LATENCY, Some(now) < self.congested_until);
+        let is_slow = latency >= MIN_SLOW_LATENCY.max(timeout / SLOW_LATENCY_DIVISOR);
+        let is_congested = Some(now) < self.congested_until;
+        if is_slow {
+            self.target_latency = (timeout / TARGET_LATENCY_DIVISOR).max(2 * MIN_SLOW_LATENCY);
+        }
         let series = self.slow_since.filter(|it| latency >= it.1 && !self.successes.is_empty());
         let series = series.unwrap_or((now, latency));
         self.slow_since = is_slow.then_some(series);
-        if is_slow && (is_congested || now >= series.0 + SLOW_LATENCY) {
-            self.congested_until = Some(now + MAX_LATENCY);
+        if is_slow && (is_congested || now >= series.0 + DETECTION_DURATION) {
+            self.congested_until = Some(now + self.target_latency);
         }
         if is_slow || is_congested {
             self.successes.push_back(now);
@@ -50,13 +60,13 @@ impl CongestionDetector {
             return Ok(());
         }
         let message = format!(
-            "the partition's commits take over {SLOW_LATENCY:?}: \
+            "the partition's commits are too slow for their timeout: \
              in_flight_count={in_flight_count}, limit={limit}"
         );
-        Err(Error::overloaded(message, MAX_LATENCY))
+        Err(Error::overloaded(message, RETRY_AFTER))
     }
 
     fn forget_old_successes(&mut self, now: Instant) {
-        while self.successes.pop_front_if(|at| *at + MAX_LATENCY <= now).is_some() {}
+        while self.successes.pop_front_if(|at| *at + self.target_latency <= now).is_some() {}
     }
 }

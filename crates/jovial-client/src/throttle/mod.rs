@@ -94,9 +94,10 @@ impl Throttle {
         mut send: impl FnMut() -> F,
     ) -> Result<T, Failure> {
         let (mut call, mut queue) = ThrottledCall::begin(self, key, policy)?;
+        let timeout = deadline - Instant::now();
         // A send shortly before the deadline would turn a refusal into an unknown outcome.
         let send_deadline = match policy {
-            OverloadPolicy::Fail => deadline - (deadline - Instant::now()) / 2,
+            OverloadPolicy::Fail => deadline - timeout / 2,
             OverloadPolicy::Wait => deadline,
         };
         let mut refusal_count = 0;
@@ -111,7 +112,7 @@ impl Throttle {
                 result => {
                     call.has_succeeded = result.is_ok();
                     if call.has_succeeded && key.class == CallClass::Commit {
-                        self.record_success(key, sent_at);
+                        self.record_success(key, sent_at, timeout);
                     }
                     return result;
                 }
@@ -145,10 +146,10 @@ impl Throttle {
         }
     }
 
-    fn record_success(&self, key: FlowKey, sent_at: Instant) {
+    fn record_success(&self, key: FlowKey, sent_at: Instant, timeout: Duration) {
         let (mut destinations, now) = (self.destinations.lock(), Instant::now());
         let destination = destinations.entry((key.partition, key.class)).or_default();
-        destination.congestion.record_success(now, now - sent_at);
+        destination.congestion.record_success(now, now - sent_at, timeout);
     }
 
     fn update_flow<T>(

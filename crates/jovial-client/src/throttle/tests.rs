@@ -186,8 +186,8 @@ async fn offer_load_to_queue(
 async fn bound_queue_that_node_never_refuses() {
     let (max_latency, refusal_count) =
         offer_load_to_queue(CallClass::Commit, 4.0, Duration::ZERO).await;
-    assert!(max_latency < Duration::from_secs(4), "max_latency={max_latency:?}");
-    assert!((58_000..62_000).contains(&refusal_count), "refusal_count={refusal_count}");
+    assert!(max_latency < TIMEOUT / 2, "max_latency={max_latency:?}");
+    assert!((50_000..62_000).contains(&refusal_count), "refusal_count={refusal_count}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -209,4 +209,18 @@ async fn send_no_waiting_call_in_second_half_of_timeout() {
 async fn bound_queue_of_reads_that_node_never_refuses() {
     let (max_latency, _) = offer_load_to_queue(CallClass::RangeRead, 4.0, Duration::ZERO).await;
     assert!(max_latency < TIMEOUT, "reads outlast their timeout: max_latency={max_latency:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuse_no_slow_call_that_is_far_from_its_timeout() {
+    let throttle = &Throttle::default();
+    let repeat_call = |index: u32| async move {
+        sleep(LATENCY * index).await;
+        for _ in 0..10 {
+            let (key, deadline) = (build_key("a/t"), Instant::now() + TIMEOUT);
+            let send = || sleep(TIMEOUT / 15).map(Ok);
+            throttle.run_call(key, OverloadPolicy::Fail, deadline, send).await.unwrap();
+        }
+    };
+    futures::future::join_all((0..64).map(repeat_call)).await;
 }
