@@ -157,6 +157,40 @@ async fn keep_valid_certificate_and_apply_revocations_beside_bad_replacement() {
     assert!(connect_pair(&client, &server).await.is_err());
 }
 
+#[tokio::test]
+async fn refuse_chain_of_expired_authority_and_accept_that_of_its_successor() {
+    let mut parameters = build_parameters("root", LONG_VALIDITY, true);
+    parameters.not_after = (SystemTime::now() - LONG_VALIDITY).into();
+    let root = CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap()).unwrap();
+    let successor = create_root("successor", LONG_VALIDITY);
+    let [(old, _old_directory), (new, _new_directory)] =
+        [&root, &successor].map(|issuer| issue_credential(issuer, [LONG_VALIDITY; 2]));
+    assert!(connect_pair(&old, &old).await.is_err());
+    for security in [&old, &new] {
+        write_file(security, Security::AUTHORITY_FILE, root.pem() + &successor.pem());
+    }
+    assert!(connect_pair(&new, &new).await.is_ok());
+    assert!(connect_pair(&old, &new).await.is_err());
+    assert!(connect_pair(&new, &old).await.is_err());
+}
+
+#[tokio::test]
+async fn end_idle_connection_at_expiry_of_authority() {
+    let mut validity = SHORT_VALIDITY;
+    let (_credential, endpoints) = loop {
+        let credential = issue_credential(&create_root("root", validity), [LONG_VALIDITY; 2]);
+        match connect_pair(&credential.0, &credential.0).await {
+            Ok(endpoints) => break (credential, endpoints),
+            Err(error) => {
+                assert_eq!(credential.0.get_remaining_validity(), Some(Duration::ZERO), "{error}")
+            }
+        }
+        validity *= 2;
+    };
+    let [(mut reader, _sender), _server] = endpoints.map(|it| it.split(usize::MAX));
+    tokio::time::timeout(validity + TIMEOUT, reader.receive::<u8>()).await.unwrap().unwrap_err();
+}
+
 #[test]
 fn report_expiry_of_issuing_authority_beside_its_successor() {
     let (root, successor) = (create_root("root", TIMEOUT), create_root("successor", LONG_VALIDITY));

@@ -7,18 +7,17 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use jovial_types::{Error, Result};
-use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{
     CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName, UnixTime,
 };
-use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::{CertificateError, ClientConfig, NamedGroup, RootCertStore, ServerConfig};
 use tokio_util::sync::CancellationToken;
 use x509_parser::prelude::{CertificateRevocationList, FromDer, X509Certificate};
 
+use super::verifier::ChainVerifier;
 use crate::principal::read_principal;
 use crate::{Principal, Security};
 
@@ -50,8 +49,7 @@ pub(crate) struct Credentials {
     pub principal_change: CancellationToken,
     pub chain: Vec<CertificateDer<'static>>,
     pub expiry: SystemTime,
-    client_verifier: Arc<dyn ClientCertVerifier>,
-    server_verifier: Arc<WebPkiServerVerifier>,
+    pub(super) verifier: Arc<ChainVerifier>,
 }
 
 /// The other side's part in a TLS handshake.
@@ -72,10 +70,10 @@ impl Credentials {
         let now = UnixTime::now();
         match kind {
             PeerKind::Client => {
-                self.client_verifier.verify_client_cert(certificate, intermediates, now).map(drop)
+                self.verifier.verify_client_cert(certificate, intermediates, now).map(drop)
             }
             PeerKind::Server(name) => self
-                .server_verifier
+                .verifier
                 .verify_server_cert(certificate, intermediates, name, &[], now)
                 .map(drop),
         }
@@ -169,7 +167,6 @@ impl CredentialFiles {
         for authority in &authorities {
             roots.add(authority.clone()).map_err(|error| fail(Security::AUTHORITY_FILE, &error))?;
         }
-        let roots = Arc::new(roots);
         let chain = parse_certificates(Security::CERTIFICATE_FILE, &self.identity.certificate)?;
         let principal = read_principal(&chain[0])
             .map_err(|error| fail(Security::CERTIFICATE_FILE, &error.message))?;
@@ -187,21 +184,13 @@ impl CredentialFiles {
         // Its first choice is P-384, which takes most of a handshake's CPU time.
         provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
         let provider = Arc::new(provider);
-        // An authority without a list has revoked nothing.
-        let client_verifier =
-            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
-                .with_crls(revocations.clone())
-                .allow_unknown_revocation_status()
-                .build()
-                .map_err(|error| fail(Security::REVOCATION_FILE, &error))?;
-        let server_verifier = WebPkiServerVerifier::builder_with_provider(roots, provider.clone())
-            .with_crls(revocations)
-            .allow_unknown_revocation_status()
-            .build()
+        let expiries = Vec::from_iter(authorities.iter().map(get_expiry));
+        let verifier = ChainVerifier::new(&roots, &expiries, &revocations, &provider)
+            .map(Arc::new)
             .map_err(|error| fail(Security::REVOCATION_FILE, &error))?;
         // A list with a bad signature would fail every handshake.
         if let Err(error @ rustls::Error::InvalidCertRevocationList(_)) =
-            client_verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now())
+            verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now())
         {
             return Err(fail(Security::REVOCATION_FILE, &error));
         }
@@ -209,7 +198,7 @@ impl CredentialFiles {
             .with_protocol_versions(&[&rustls::version::TLS13])
             .and_then(|builder| {
                 builder
-                    .with_client_cert_verifier(client_verifier.clone())
+                    .with_client_cert_verifier(verifier.clone())
                     .with_single_cert(chain.clone(), key.clone_key())
             })
             .map_err(|error| fail(Security::KEY_FILE, &error))?;
@@ -219,22 +208,14 @@ impl CredentialFiles {
             .with_protocol_versions(&[&rustls::version::TLS13])
             .and_then(|builder| {
                 builder
-                    .with_webpki_verifier(server_verifier.clone())
+                    .dangerous()
+                    .with_custom_certificate_verifier(verifier.clone())
                     .with_client_auth_cert(chain.clone(), key)
             })
             .map_err(|error| fail(Security::KEY_FILE, &error))?;
         let (client, server) = (Arc::new(client), Arc::new(server));
         let principal_change = CancellationToken::new();
-        Ok(Credentials {
-            client,
-            server,
-            principal,
-            principal_change,
-            chain,
-            expiry,
-            client_verifier,
-            server_verifier,
-        })
+        Ok(Credentials { client, server, principal, principal_change, chain, expiry, verifier })
     }
 
     fn parse_revocations(&self) -> Result<Vec<CertificateRevocationListDer<'static>>, String> {

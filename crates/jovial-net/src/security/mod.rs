@@ -3,6 +3,7 @@
 mod credentials;
 mod monitor;
 mod reload;
+mod verifier;
 
 use std::fmt;
 use std::net::SocketAddr;

@@ -1,7 +1,8 @@
 //! Ends open connections whose other side would no longer pass a handshake.
 //!
-//! A chain is verified again when one of its certificates expires, and when the authorities or
-//! the revocation lists change. The stream itself then fails, so no protocol above it has to check.
+//! A chain is verified again when one of its certificates or an authority expires, and when the
+//! authorities or the revocation lists change. The stream itself then fails, so no protocol above it
+//! has to check.
 //!
 //! A connection that this process opened also ends when its own name or role changes. A lease belongs
 //! to one principal, so all connections must have the same.
@@ -33,7 +34,7 @@ struct MonitoredPeer {
     kind: PeerKind,
     chain: Vec<CertificateDer<'static>>,
     verified_with: Weak<Credentials>,
-    /// When the next certificate of `chain` expires.
+    /// When the next certificate of `chain`, or the next authority, expires.
     next_check_at: Option<SystemTime>,
 }
 
@@ -69,7 +70,7 @@ impl PeerMonitor {
         self.peers.lock().push(MonitoredPeer {
             status: Arc::downgrade(&status),
             kind,
-            next_check_at: list_expiries(&chain).min(),
+            next_check_at: list_expiries(&chain, credentials).min(),
             chain,
             verified_with: Arc::downgrade(credentials),
         });
@@ -86,8 +87,12 @@ impl PeerMonitor {
 }
 
 /// A certificate is valid throughout the second that it names as its last.
-fn list_expiries(chain: &[CertificateDer<'_>]) -> impl Iterator<Item = SystemTime> {
-    chain.iter().map(|certificate| get_expiry(certificate) + Duration::from_secs(1))
+fn list_expiries(
+    chain: &[CertificateDer<'_>],
+    credentials: &Credentials,
+) -> impl Iterator<Item = SystemTime> {
+    let expiries = chain.iter().map(get_expiry).chain(credentials.verifier.iter_expiries());
+    expiries.map(|expiry| expiry + Duration::from_secs(1))
 }
 
 impl MonitoredPeer {
@@ -105,7 +110,8 @@ impl MonitoredPeer {
         }
         let Err(error) = credentials.verify_peer(&self.kind, &self.chain) else {
             self.verified_with = Arc::downgrade(credentials);
-            self.next_check_at = list_expiries(&self.chain).filter(|expiry| *expiry > now).min();
+            self.next_check_at =
+                list_expiries(&self.chain, credentials).filter(|expiry| *expiry > now).min();
             return true;
         };
         let principal = self.chain.first().and_then(|it| read_principal(it).ok());
