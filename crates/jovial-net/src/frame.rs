@@ -3,6 +3,9 @@
 //! The header has three little-endian `u32`: the payload's length, the payload's CRC-32, and the
 //! CRC-32 of these two. Without the last, a corrupt length would make the receiver wait for bytes
 //! that never come.
+//!
+//! The last is XORed with the frame's index in its direction of the connection, so a repeated frame is
+//! corrupt too. Some messages between nodes must arrive at most once. A handshake's frame has index 0.
 
 use std::cell::Cell;
 use std::io;
@@ -17,7 +20,11 @@ pub(crate) const HEADER_BYTES: usize = 12;
 const MAX_EXPANSION: usize = 4;
 
 /// Appends `frame` to `buffer`, with its header. Returns the number of bytes appended.
-pub fn encode_frame<T: Serialize + ?Sized>(frame: &T, buffer: &mut BytesMut) -> usize {
+pub(crate) fn encode_frame<T: Serialize + ?Sized>(
+    frame: &T,
+    frame_index: u32,
+    buffer: &mut BytesMut,
+) -> usize {
     let start = buffer.len();
     buffer.extend_from_slice(&[0; HEADER_BYTES]);
     postcard::to_io(frame, BufMut::writer(&mut *buffer)).expect("frames are serializable");
@@ -25,7 +32,7 @@ pub fn encode_frame<T: Serialize + ?Sized>(frame: &T, buffer: &mut BytesMut) -> 
     let payload_bytes = u32::try_from(payload.len()).expect("frames are below 4 GiB");
     header[..4].copy_from_slice(&payload_bytes.to_le_bytes());
     header[4..8].copy_from_slice(&crc32fast::hash(payload).to_le_bytes());
-    let header_checksum = crc32fast::hash(&header[..8]);
+    let header_checksum = crc32fast::hash(&header[..8]) ^ frame_index;
     header[8..].copy_from_slice(&header_checksum.to_le_bytes());
     buffer.len() - start
 }
@@ -39,9 +46,13 @@ pub(crate) struct Header {
 }
 
 impl Header {
-    pub fn parse(bytes: &[u8; HEADER_BYTES], max_frame_bytes: usize) -> io::Result<Self> {
+    pub fn parse(
+        bytes: &[u8; HEADER_BYTES],
+        frame_index: u32,
+        max_frame_bytes: usize,
+    ) -> io::Result<Self> {
         let read_field = |index: usize| u32::from_le_bytes(bytes.as_chunks().0[index]);
-        verify_checksum("header", &bytes[..8], read_field(2))?;
+        verify_checksum("header", &bytes[..8], read_field(2) ^ frame_index)?;
         let payload_bytes = read_field(0) as usize;
         if payload_bytes > max_frame_bytes {
             return Err(describe_invalid_frame(format!(
@@ -138,14 +149,14 @@ mod tests {
 
     fn decode_frame<T: DeserializeOwned>(bytes: &[u8], max_frame_bytes: usize) -> io::Result<T> {
         let (header, payload) = bytes.split_first_chunk().unwrap();
-        let header = Header::parse(header, max_frame_bytes)?;
+        let header = Header::parse(header, 0, max_frame_bytes)?;
         assert_eq!(header.payload_bytes, payload.len(), "a corrupt length was accepted");
         header.decode_payload(payload)
     }
 
     fn encode_value(value: &impl Serialize) -> BytesMut {
         let mut buffer = BytesMut::new();
-        encode_frame(value, &mut buffer);
+        encode_frame(value, 0, &mut buffer);
         buffer
     }
 

@@ -15,11 +15,11 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
 use crate::dial::{connect_to_any, list_socket_addresses, open_socket};
-use crate::frame::{HEADER_BYTES, Header};
+use crate::frame::{HEADER_BYTES, Header, encode_frame};
 use crate::principal::read_principal;
 use crate::security::{Credentials, PeerKind};
 use crate::stream::{Stream, Transport};
-use crate::{Connection, Principal, Role, Security, encode_frame};
+use crate::{Connection, Principal, Role, Security};
 
 /// Starts each direction, followed by the wire version as a little-endian `u32`.
 const MAGIC: [u8; 4] = *b"JOVL";
@@ -263,7 +263,7 @@ pub(crate) async fn write_handshake<T: Serialize>(
 ) -> Result<()> {
     let mut buffer = BytesMut::from(&MAGIC[..]);
     buffer.extend_from_slice(&WIRE_VERSION.to_le_bytes());
-    encode_frame(frame, &mut buffer);
+    encode_frame(frame, 0, &mut buffer);
     stream.write_all(&buffer).await.map_err(convert_io_error)?;
     stream.flush().await.map_err(convert_io_error)
 }
@@ -286,7 +286,7 @@ pub(crate) async fn read_handshake<T: DeserializeOwned>(
     let read_frame = async {
         let mut header = [0; HEADER_BYTES];
         stream.read_exact(&mut header).await?;
-        let header = Header::parse(&header, MAX_HANDSHAKE_FRAME_BYTES)?;
+        let header = Header::parse(&header, 0, MAX_HANDSHAKE_FRAME_BYTES)?;
         let mut payload = vec![0; header.payload_bytes];
         stream.read_exact(&mut payload).await?;
         header.decode_payload(&payload)

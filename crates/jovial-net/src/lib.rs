@@ -36,7 +36,6 @@ mod ticks;
 
 pub use address_map::{AddressMap, parse_address};
 pub use dial::{connect_to_any, list_socket_addresses, open_socket};
-pub use frame::encode_frame;
 pub use handshake::{
     Hello, Incoming, Purpose, Welcome, accept, accept_foreign_protocol, connect, connect_over,
     connect_to_monitoring_port,

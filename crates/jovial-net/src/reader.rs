@@ -23,12 +23,20 @@ pub struct FrameReader {
     /// The space offered to the next read, which follows the traffic.
     read_bytes: usize,
     last_frame_bytes: usize,
+    next_frame_index: u32,
 }
 
 impl FrameReader {
     pub(crate) fn new(stream: ReadHalf, max_frame_bytes: usize) -> Self {
         let buffer = BytesMut::new();
-        Self { stream, buffer, max_frame_bytes, read_bytes: MIN_READ_BYTES, last_frame_bytes: 0 }
+        Self {
+            stream,
+            buffer,
+            max_frame_bytes,
+            read_bytes: MIN_READ_BYTES,
+            last_frame_bytes: 0,
+            next_frame_index: 0,
+        }
     }
 
     /// Waits for the next frame. Cancelling the call loses nothing.
@@ -47,6 +55,7 @@ impl FrameReader {
         let frame_bytes = HEADER_BYTES + header.payload_bytes;
         let Some(payload) = self.buffer.get(HEADER_BYTES..frame_bytes) else { return Ok(None) };
         let frame = header.decode_payload(payload)?;
+        self.next_frame_index = self.next_frame_index.wrapping_add(1);
         self.last_frame_bytes = frame_bytes;
         self.buffer.advance(self.last_frame_bytes);
         Ok(Some(frame))
@@ -85,7 +94,7 @@ impl FrameReader {
     fn parse_header(&self) -> io::Result<Option<Header>> {
         self.buffer
             .first_chunk()
-            .map(|bytes| Header::parse(bytes, self.max_frame_bytes))
+            .map(|bytes| Header::parse(bytes, self.next_frame_index, self.max_frame_bytes))
             .transpose()
     }
 

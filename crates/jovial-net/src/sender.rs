@@ -13,7 +13,7 @@ use serde::Serialize;
 use tokio::io::AsyncWrite;
 use tokio::sync::Notify;
 
-use crate::encode_frame;
+use crate::frame::encode_frame;
 use crate::stream::WriteHalf;
 
 /// How long queued frames may take to drain after the last sender is dropped.
@@ -44,13 +44,19 @@ struct State {
     /// `None` once the connection is closed.
     stream: Option<WriteHalf>,
     buffer: BytesMut,
+    next_frame_index: u32,
     /// While set, only the writer task polls `stream`, so that its waker stays registered.
     is_task_writing: bool,
 }
 
 impl FrameSender {
     pub(crate) fn spawn(stream: WriteHalf) -> Self {
-        let state = State { stream: Some(stream), buffer: BytesMut::new(), is_task_writing: false };
+        let state = State {
+            stream: Some(stream),
+            buffer: BytesMut::new(),
+            next_frame_index: 0,
+            is_task_writing: false,
+        };
         let shared = Arc::new(Shared {
             state: Mutex::new(state),
             work: Notify::new(),
@@ -79,7 +85,9 @@ impl FrameSender {
         if state.stream.is_none() {
             return Err(io::Error::new(io::ErrorKind::BrokenPipe, "connection closed"));
         }
-        Ok(encode_frame(frame, &mut state.buffer))
+        let frame_index = state.next_frame_index;
+        state.next_frame_index = frame_index.wrapping_add(1);
+        Ok(encode_frame(frame, frame_index, &mut state.buffer))
     }
 
     /// Writes the queue on the calling thread, which saves waking another one, and leaves what the
