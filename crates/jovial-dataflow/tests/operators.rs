@@ -197,3 +197,12 @@ fn refuse_join_of_skewed_key_without_enumerating_its_pairs() {
     let message = receiver.recv_timeout(std::time::Duration::from_secs(120)).unwrap().unwrap_err();
     assert!(message.contains("too large"), "{message}");
 }
+
+/// A known issue: the limit also counts the join of the first two inputs, whose key the third lacks.
+#[test]
+#[should_panic(expected = "the output of the join is too large")]
+fn compute_empty_join_whose_first_inputs_share_a_skewed_key() {
+    let values: Vec<_> = (0..3000).map(|index| index.to_string()).collect();
+    let updates = (0..2).flat_map(|input| values.iter().map(move |value| (input, &**value, 1)));
+    assert_eq!(compute_output(Operator::Join, 3, &[&updates.collect::<Vec<_>>()]), Ok(Vec::new()));
+}

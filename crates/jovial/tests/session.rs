@@ -381,8 +381,9 @@ async fn refuse_stream_whose_abort_record_has_expired() {
     assert_eq!(snapshot.unwrap().rows(0).count(), 0);
 }
 
-#[tokio::test]
-async fn report_exact_or_flagged_timestamp_of_key_that_outlives_its_history() {
+/// Repeats two commits after the history of their keys is compacted, of which a session has recorded
+/// only the first one's timestamp. Returns the second one's timestamp, and the response to its repeat.
+async fn repeat_commits_after_compaction() -> (jovial_types::Timestamp, api::CommitResponse) {
     let (mut fleet, _) = start_store().await;
     let (index, mut session) =
         fleet.spawn_session(&["--idempotency-retention", "60s"]).await.unwrap();
@@ -409,10 +410,23 @@ async fn report_exact_or_flagged_timestamp_of_key_that_outlives_its_history() {
         commit(&mut session, "recorded").await,
         api::CommitResponse { is_duplicate: true, ..recorded }
     );
-    let repeat = commit(&mut session, "unrecorded").await;
+    (timestamp, commit(&mut session, "unrecorded").await)
+}
+
+#[tokio::test]
+async fn report_exact_or_flagged_timestamp_of_key_that_outlives_its_history() {
+    let (timestamp, repeat) = repeat_commits_after_compaction().await;
     assert!(
         repeat.is_duplicate && repeat.is_timestamp_inexact() && repeat.timestamp >= timestamp.0
     );
+}
+
+/// A known issue: only the history of the key's row had the timestamp.
+#[tokio::test]
+#[should_panic(expected = "the repeat has another timestamp than the commit")]
+async fn report_exact_timestamp_of_key_committed_just_before_all_sessions_end() {
+    let (timestamp, repeat) = repeat_commits_after_compaction().await;
+    assert_eq!(repeat.timestamp, timestamp.0, "the repeat has another timestamp than the commit");
 }
 
 async fn acquire_hold(session: &mut SessionStub) -> api::RenewHoldRequest {

@@ -2,6 +2,7 @@
 
 mod common;
 
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::slice;
 use std::sync::Arc;
@@ -410,4 +411,43 @@ fn report_partial_drop_of_several_views_as_indeterminate() {
         |names: [&str; 2]| cluster.run_with_input(&["view", "drop", names[0], names[1]], "");
     drop_views(["t/missing", "t/view"]).expect_error("not_found");
     drop_views(["t/view", "t/missing"]).expect_error("indeterminate");
+}
+
+/// A known issue: a worker has no budget for the state of its views.
+#[tokio::test]
+#[should_panic(expected = "the view ended its worker")]
+async fn keep_worker_whose_view_exceeds_its_memory() {
+    let mut fixture = Fixture::start().await;
+    fixture.fleet.spawn_controller("c1", &[]).unwrap();
+    let mut command = std::process::Command::new("sh");
+    command.args([
+        "-c",
+        r#"ulimit -c 0 && ulimit -d 262144 && exec "$@""#,
+        "sh",
+        common::EXECUTABLE,
+    ]);
+    command.args(["worker", "--cluster", "c1", "--name", "worker"]);
+    command.env("JOVIAL_STORE", fixture.fleet.cluster.addresses().join(","));
+    // The limit includes the stacks of threads.
+    command.env("TOKIO_WORKER_THREADS", "2");
+    let mut worker = common::Running::spawn(command);
+    fixture.fleet.client.create_collections(&[CollectionSpec::table("t/empty")]).await.unwrap();
+    for index in 0..8 {
+        fixture.commit_rows(&build_rows(&index.to_string().repeat(1_000_000), 1)).await;
+    }
+    let small = fixture.create_view("t/small", "count", &["t/table"]).await;
+    assert_eq!(fixture.read_values(&small, ReadTime::Latest).await.unwrap(), ["8"]);
+
+    // The output is empty, and the state has 63 copies of the table's 8 MB.
+    let inputs = [&["t/empty"][..], &["t/table"; 63]].concat();
+    let spec = build_spec("t/large", "join", &inputs);
+    create_views(&fixture.fleet.lease, &OperatorWorkload, &[spec]).await.unwrap();
+    let large = fixture.fleet.client.resolve_collection("t/large").await.unwrap();
+    tokio::select! {
+        _ = fixture.read_values(&large, ReadTime::Latest) => {}
+        () = wait_until(async || worker.child.try_wait().unwrap().is_some()) => {}
+    }
+    let signal = worker.child.try_wait().unwrap().and_then(|status| status.signal());
+    assert_ne!(signal, Some(Signal::SIGABRT as i32), "the view ended its worker");
+    assert_eq!(fixture.read_values(&small, ReadTime::Latest).await.unwrap(), ["8"]);
 }

@@ -44,3 +44,37 @@ async fn finish_a_staged_write_whose_chunks_each_outlast_the_timeout_at_the_writ
     transaction.commit().await.unwrap();
     assert_eq!(fixture.read_keys(table, ReadTime::Latest).await.unwrap().len(), 8);
 }
+
+/// A known issue: each leader allows the whole rate.
+#[tokio::test]
+#[should_panic(expected = "the tenant exceeded its write rate")]
+async fn enforce_one_write_rate_on_all_leaders_of_a_tenant() {
+    let fixture = Fixture::start().await;
+    // A leader that knows a table then knows the quota too.
+    fixture.cluster.run(&["tenant", "set-quota", "a", "--write-rate", "1"]);
+    let tables = [fixture.create_table("a/first").await, fixture.create_table("a/second").await];
+    if tables[0].partition() == tables[1].partition() {
+        fixture.move_collection(&tables[1]).await;
+        fixture.client.describe_collection(&tables[1]).await.unwrap();
+    }
+    let find_leaders = async || {
+        let first = fixture.find_leader(tables[0].partition()).await;
+        [first, fixture.find_leader(tables[1].partition()).await]
+    };
+    // Each commit takes a day of the rate. Its retry-after exceeds the timeout, so a refusal is final.
+    let mut commit_count = 0;
+    wait_until("a write to each of two leaders", async || {
+        let leaders = find_leaders().await;
+        for table in &tables {
+            let mut transaction = fixture.lease.begin_transaction();
+            transaction.write(table, b"key", &[0; 86_400], 1);
+            match transaction.commit().await {
+                Ok(_) => commit_count += 1,
+                Err(error) => assert_eq!(error.kind, ErrorKind::Overloaded, "{error}"),
+            }
+        }
+        commit_count > 1 || (leaders[0] != leaders[1] && leaders == find_leaders().await)
+    })
+    .await;
+    assert!(commit_count <= 1, "the tenant exceeded its write rate: commit_count={commit_count}");
+}
