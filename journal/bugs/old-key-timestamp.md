@@ -7,4 +7,6 @@
   `is_timestamp_inexact`. Cost: each key's row is rewritten once, in batches.
 - **Rejected:** an error for such a key, since a caller repeats after an error until the key has expired, and then commits twice.
   A rewrite before the acknowledgement doubles every keyed commit, and still misses a session that dies between the two.
+- **Open:** a key that commits within a tick before all sessions end. `report_exact_timestamp_of_key_committed_just_before_all_sessions_end`
+  is expected to fail. Python's `get_outcome` returns the flag as `is_inexact` (`test_flag_inexact_timestamp_of_outcome`).
 - **Test:** `report_exact_or_flagged_timestamp_of_key_that_outlives_its_history` in `crates/jovial/tests/session.rs`.

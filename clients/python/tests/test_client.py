@@ -1,5 +1,6 @@
 """The client against a live cluster."""
 
+import json
 import signal
 import subprocess
 import time
@@ -74,6 +75,25 @@ def test_raise_at_end_of_block_that_caught_failed_write(client: jovial.Client, t
         with pytest.raises(ValueError):
             write_large_rows(transaction, table)
     assert read_keys(client, table) == []
+
+
+def test_flag_inexact_timestamp_of_outcome(
+    cluster: Cluster, client: jovial.Client, table: str
+) -> None:
+    with client.transaction(f"{table}-key") as transaction:
+        transaction.write(table, "key", "")
+    outcome = client.get_outcome(f"{table}-key")
+    assert outcome is not None
+    assert (outcome, outcome.is_inexact) == (transaction.timestamp, False)
+    # The row of a key from a backup of 0.3.0, which is older than its table.
+    tenant = table.split("/")[0]
+    record = json.dumps({"v1": {"is_committed": True, "read_timestamp": 1, "written_at": 5}})
+    write = {"table": f"{tenant}/_idempotency", "key": "restored", "value": record}
+    command = [str(BINARY), "commit", "--store", ",".join(cluster.store)]
+    subprocess.run(command, input=json.dumps({"writes": [write]}), text=True, check=True)
+    outcome = client.get_outcome(f"{tenant}/restored")
+    assert outcome is not None
+    assert (outcome, outcome.is_inexact) == (5, True)
 
 
 def test_refuse_key_that_was_reported_uncommitted(client: jovial.Client, table: str) -> None:
@@ -362,3 +382,15 @@ def test_keep_scan_open_only_while_rows_are_taken(client: jovial.Client, table: 
     assert len(keys) + sum(1 for _ in steady_rows) == row_count
     with pytest.raises(jovial.UnavailableError, match="not read"):
         list(abandoned_rows)
+
+
+def test_leave_limits_of_transaction_to_caller() -> None:
+    names = [f"a/table{index}" for index in range(4096)]
+    with start_cluster() as cluster, jovial.Client(cluster.sessions, timeout=90) as client:
+        client.create_collections(*names, retention_ms=600_000)
+        read_timestamp = client.read(names[0]).timestamp
+        with client.transaction("a/key") as transaction:
+            for name in names:
+                transaction.require_unchanged(name, read_timestamp)
+                transaction.write(name, "key", "")
+        assert read_keys(client, names[-1]) == [b"key"]

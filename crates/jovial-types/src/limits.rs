@@ -12,6 +12,10 @@ pub const MAX_STAGED_BYTES: u64 = 2 << 30;
 pub const MAX_TRANSACTION_COLLECTIONS: usize = 4096;
 /// The most key ranges that one transaction requires to be unchanged.
 pub const MAX_PRECONDITIONS: usize = 4096;
+/// The most collections of a commit at a node: those of a transaction, and the table of its idempotency key.
+pub const MAX_COMMIT_COLLECTIONS: usize = MAX_TRANSACTION_COLLECTIONS + 1;
+/// The most preconditions of a commit at a node: those of a transaction, its idempotency key and its attempt.
+pub const MAX_COMMIT_PRECONDITIONS: usize = MAX_PRECONDITIONS + 2;
 /// The longest metadata of a collection.
 pub const MAX_METADATA_BYTES: usize = 64 << 10;
 /// The longest name of a tenant, collection or role.

@@ -16,8 +16,8 @@ use jovial_proto::data::{Attempt, DataRequest, Mutation, Precondition, Transacti
 use jovial_proto::read::{Query, ReadRequest, ReadTarget, ReadTime};
 use jovial_proto::{Rejection, Request, Response};
 use jovial_types::limits::{
-    MAX_METADATA_BYTES, MAX_MUTATION_COLLECTIONS, MAX_NAME_BYTES, MAX_PRECONDITIONS,
-    MAX_TRANSACTION_COLLECTIONS,
+    MAX_COMMIT_COLLECTIONS, MAX_COMMIT_PRECONDITIONS, MAX_METADATA_BYTES, MAX_MUTATION_COLLECTIONS,
+    MAX_NAME_BYTES, MAX_PRECONDITIONS, MAX_TRANSACTION_COLLECTIONS,
 };
 use jovial_types::{CollectionId, CollectionKind, ErrorKind, KeyRange, LeaseId, Row, Timestamp};
 
@@ -135,7 +135,7 @@ async fn answer_requests_at_their_limits_and_refuse_ten_times_as_much() {
                 after: None,
             })
         }),
-        ("write", MAX_TRANSACTION_COLLECTIONS, &|count, attempt| {
+        ("write", MAX_COMMIT_COLLECTIONS, &|count, attempt| {
             commit(
                 attempt,
                 TransactionPart {
@@ -154,7 +154,7 @@ async fn answer_requests_at_their_limits_and_refuse_ten_times_as_much() {
                 max_wait: TIMEOUT,
             }))
         }),
-        ("preconditions", MAX_PRECONDITIONS, &|count, attempt| {
+        ("preconditions", MAX_COMMIT_PRECONDITIONS, &|count, attempt| {
             let read_timestamp = attempt.lease_token.expiry - DEFAULT_LEASE_DURATION;
             let build =
                 |key| Precondition { collection, range: KeyRange::single(key), read_timestamp };

@@ -18,6 +18,7 @@ from jovial._types import (
     Batch,
     Collection,
     CollectionDescription,
+    CommitTimestamp,
     Data,
     Freshness,
     Kind,
@@ -71,13 +72,17 @@ class Client:
         """Begins a transaction. At most one commits with `idempotency_key`, `TENANT/KEY`."""
         return Transaction(self._connection, idempotency_key)
 
-    def get_outcome(self, idempotency_key: str) -> int | None:
+    def get_outcome(self, idempotency_key: str) -> CommitTimestamp | None:
         """Returns the key's commit timestamp, or None if it has not committed and never will.
 
         After None the key is unusable. To retry a transaction, repeat it with its key instead.
         """
         outcome = self._connection.get_outcome(idempotency_key)
-        return outcome.timestamp if outcome.is_committed else None
+        if not outcome.is_committed:
+            return None
+        timestamp = CommitTimestamp(outcome.timestamp)
+        timestamp.is_inexact = outcome.is_timestamp_inexact
+        return timestamp
 
     def read_then_write(
         self, targets: Iterable[Target | str], plan: Callable[[Snapshot, Transaction], T]

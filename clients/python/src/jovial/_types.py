@@ -15,6 +15,15 @@ Freshness = Literal["latest", "available"]
 Kind = Literal["table", "source"]
 
 
+class CommitTimestamp(int):
+    """The timestamp of an idempotency key's commit.
+
+    With `is_inexact`, the store has lost it, and this is an estimate or a later time.
+    """
+
+    is_inexact: bool = False
+
+
 def require_arguments(**arguments: object) -> None:
     """Refuses None, which protobuf would send as an empty string or as 0."""
     for name, argument in arguments.items():

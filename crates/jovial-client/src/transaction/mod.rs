@@ -8,7 +8,10 @@ use std::collections::BTreeMap;
 use jovial_proto::Refusal;
 use jovial_proto::data::{DataRequest, Outcome, Precondition, TransactionPart};
 use jovial_proto::read::{QueryOptions, ReadTime};
-use jovial_types::limits::{MAX_PRECONDITIONS, MAX_TRANSACTION_COLLECTIONS};
+use jovial_types::limits::{
+    MAX_COMMIT_COLLECTIONS, MAX_COMMIT_PRECONDITIONS, MAX_PRECONDITIONS,
+    MAX_TRANSACTION_COLLECTIONS,
+};
 use jovial_types::{CollectionKind, Error, ErrorKind, GroupId, KeyRange, Result, Rows, Timestamp};
 use tokio::time::Instant;
 
@@ -30,6 +33,7 @@ pub struct Transaction {
     preconditions: Vec<(ReadTarget, Timestamp)>,
     metadata_versions: Vec<(Collection, u64)>,
     reservation: Option<Reservation>,
+    has_idempotency_key: bool,
     /// The first source that was written as if it were a table.
     written_source: Option<Collection>,
 }
@@ -49,6 +53,7 @@ impl Lease {
             preconditions: Vec::new(),
             metadata_versions: Vec::new(),
             reservation: None,
+            has_idempotency_key: false,
             written_source: None,
         }
     }
@@ -116,10 +121,18 @@ impl Transaction {
     ) {
         let target = ReadTarget::range(table, range);
         let count = self.preconditions.len() + 1;
-        match target.validate().and(check_count("precondition", count, MAX_PRECONDITIONS)) {
+        let limit =
+            if self.has_idempotency_key { MAX_COMMIT_PRECONDITIONS } else { MAX_PRECONDITIONS };
+        match target.validate().and(check_count("precondition", count, limit)) {
             Ok(()) => self.preconditions.push((target, read_timestamp)),
             error => self.rows.record_result(error),
         }
+    }
+
+    /// Raises the limits by the table and the preconditions with which a session claims a key.
+    #[doc(hidden)]
+    pub fn allow_idempotency_key(&mut self) {
+        self.has_idempotency_key = true;
     }
 
     /// Makes the commit fail with `Conflict` unless the metadata of `collection` has `version`.
@@ -203,7 +216,12 @@ impl Transaction {
                 .list_collections(writes)
                 .map(|collection| (collection.id(), (collection, collection.partition())))
                 .collect();
-            check_count("collection", placement.len(), MAX_TRANSACTION_COLLECTIONS)?;
+            let limit = if self.has_idempotency_key {
+                MAX_COMMIT_COLLECTIONS
+            } else {
+                MAX_TRANSACTION_COLLECTIONS
+            };
+            check_count("collection", placement.len(), limit)?;
             let parts = self.build_parts(writes, |collection| placement[&collection.id()].1)?;
             let Some(partition) = parts.first().map(|part| part.partition) else {
                 return Err(Error::invalid("the transaction has no write and no precondition"));
@@ -306,10 +324,13 @@ impl Transaction {
         {
             targets_by_time.entry(*read_timestamp).or_default().push(target.clone());
         }
-        for (read_timestamp, targets) in targets_by_time {
+        let scans = targets_by_time.iter().flat_map(|(read_timestamp, targets)| {
+            targets.chunks(MAX_PRECONDITIONS).map(|targets| (*read_timestamp, targets))
+        });
+        for (read_timestamp, targets) in Vec::from_iter(scans) {
             let first_update = async {
                 client
-                    .scan_updates_with(&targets, read_timestamp, ReadTime::At(present), options)
+                    .scan_updates_with(targets, read_timestamp, ReadTime::At(present), options)
                     .await?
                     .next_chunk()
                     .await

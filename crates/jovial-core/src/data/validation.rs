@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use jovial_proto::data::{Append, DataRequest, Mutation, TransactionPart};
 use jovial_proto::read::{ReadRequest, ReadTime};
 use jovial_types::limits::{
-    MAX_DELETION_DELAY, MAX_KEY_BYTES, MAX_METADATA_BYTES, MAX_MUTATION_COLLECTIONS,
-    MAX_PRECONDITIONS, MAX_REQUEST_ROW_BYTES, MAX_TRANSACTION_COLLECTIONS,
+    MAX_COMMIT_COLLECTIONS, MAX_COMMIT_PRECONDITIONS, MAX_DELETION_DELAY, MAX_KEY_BYTES,
+    MAX_METADATA_BYTES, MAX_MUTATION_COLLECTIONS, MAX_PRECONDITIONS, MAX_REQUEST_ROW_BYTES,
+    MAX_TRANSACTION_COLLECTIONS,
 };
 use jovial_types::{Error, GroupId, KeyRange, Result, Rows};
 
@@ -82,7 +83,7 @@ fn validate_transaction(parts: &[TransactionPart]) -> Result<()> {
     if parts.is_empty() {
         return Err(Error::invalid("the transaction has no writes and no preconditions"));
     }
-    check_limit("partition_count", parts.len(), MAX_TRANSACTION_COLLECTIONS)?;
+    check_limit("partition_count", parts.len(), MAX_COMMIT_COLLECTIONS)?;
     if parts.len() > 1 {
         check_distinct::<GroupId>("partition", parts.iter().map(|part| part.partition))?;
     }
@@ -90,21 +91,21 @@ fn validate_transaction(parts: &[TransactionPart]) -> Result<()> {
     check_limit(
         "collection_count",
         sum_over_parts(|part| part.writes.len()),
-        MAX_TRANSACTION_COLLECTIONS,
+        MAX_COMMIT_COLLECTIONS,
     )?;
     let stage_count = sum_over_parts(|part| part.staged_writes.len());
-    check_limit("stage_count", stage_count, MAX_TRANSACTION_COLLECTIONS)?;
+    check_limit("stage_count", stage_count, MAX_COMMIT_COLLECTIONS)?;
     if stage_count > 0 {
         // A table may have both staged rows and rows in the request.
         let written = parts.iter().flat_map(|part| &part.writes).map(|(table, _)| table);
         let staged = parts.iter().flat_map(|part| &part.staged_writes).map(|(table, _)| table);
         let table_count = BTreeSet::from_iter(written.chain(staged)).len();
-        check_limit("collection_count", table_count, MAX_TRANSACTION_COLLECTIONS)?;
+        check_limit("collection_count", table_count, MAX_COMMIT_COLLECTIONS)?;
     }
     let version_count = sum_over_parts(|part| part.metadata_versions.len());
     check_limit("metadata_version_count", version_count, MAX_TRANSACTION_COLLECTIONS)?;
     let precondition_count = sum_over_parts(|part| part.preconditions.len());
-    check_limit("precondition_count", precondition_count, MAX_PRECONDITIONS)?;
+    check_limit("precondition_count", precondition_count, MAX_COMMIT_PRECONDITIONS)?;
     for part in parts {
         // No vote would ever come from another group, so the other parts would stay undecided.
         if !part.partition.is_partition() {

@@ -208,6 +208,7 @@ impl IdempotencyKey {
 
     /// Makes `transaction` use the key, which was unused at `read_timestamp`.
     pub fn claim_for_commit(&self, transaction: &mut Transaction, read_timestamp: Timestamp) {
+        transaction.allow_idempotency_key();
         for ReadTarget { collection, range, .. } in &self.targets {
             transaction.require_unchanged(collection, range.clone(), read_timestamp);
         }
