@@ -7,6 +7,8 @@ sees them. And a call that had waited in the client was sent even just before it
 
 **Fix.** Slow successes whose latency does not fall limit a partition's commits to those that succeed in a quarter of their timeout, and the rest fail at once.
 A waiting call is not sent in the second half of its timeout.
+Reads have the same limit. A wait for a source is not a queue, so a read's latency counts from the leader's last `NotReady`, less the
+500 ms that the leader may wait, and a read that got `NotReady` does not count as in flight. A tenant below an equal share of the limit passes.
 
 | 3 nodes on 2 cores, 6 sessions, 120,000 table writes a second for 25 s, timeout 10 s; one run each on a busy machine | `overloaded` | `unavailable` | `indeterminate` |
 |---|---|---|---|
@@ -17,11 +19,11 @@ A waiting call is not sent in the second half of its timeout.
 
 The second row refuses commits while the backlog of a failover drains, and the third refuses those of a slow store that would finish in time.
 
-**Cost.** Commits that take over a quarter of their timeout for another reason, 16 or more at once on one partition, may be refused too.
+**Cost.** Commits or pages that take over a quarter of their timeout for another reason, 16 or more at once on one partition, may be refused too.
 
-**Still open.** Some calls time out, since reads, appends and hold changes have no such limit, and a partition with no success shows no latency.
-`bound_queue_of_reads_that_node_never_refuses` is expected to fail.
+**Still open.** Some calls time out, since those sent before the first slow successes have no limit, and appends and hold changes have none.
 A machine that is starved of CPU can still end leases; see [overload](../overload.md).
 
-**Tests.** `bound_queue_that_node_never_refuses`, `refuse_nothing_while_backlog_of_stall_drains`,
+**Tests.** `bound_queue_that_node_never_refuses`, `bound_queue_of_reads_that_node_never_refuses`,
+`refuse_no_read_of_source_that_falls_behind`, `admit_reads_of_tenant_that_waits_for_source_during_congestion`, `refuse_nothing_while_backlog_of_stall_drains`,
 `refuse_no_slow_call_that_is_far_from_its_timeout` and `send_no_waiting_call_in_second_half_of_timeout`.

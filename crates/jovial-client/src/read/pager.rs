@@ -2,19 +2,20 @@
 
 use std::time::Duration;
 
-use jovial_proto::Refusal;
 use jovial_proto::data::{DataRequest, DataResponse};
 use jovial_proto::read::{
     self, Cursor, Query, QueryOptions, ReadChunk, ReadPage, ReadRequest, ReadTime,
 };
+use jovial_proto::{Refusal, Request, Response};
 use jovial_types::{GroupId, Result, Timestamp};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::ReadTarget;
 use crate::backoff::Backoff;
 use crate::collection::group_by_partition;
 use crate::retry::Effect;
-use crate::throttle::{CallClass, FlowKey, OverloadPolicy};
+use crate::throttle::{CallClass, FlowKey, OverloadPolicy, TimestampWait};
 use crate::transport::{Call, Failure, extract_response};
 use crate::{Client, Collection};
 
@@ -135,14 +136,17 @@ impl Pager {
         time: ReadTime,
         deadline: Instant,
     ) -> Result<Option<(Timestamp, Vec<ReadChunk>)>> {
+        let wait = TimestampWait { max_wait: MAX_UPPER_WAIT, not_ready: Notify::new() };
         let send = || async {
-            let (call, request) = self.build_request(time, MAX_UPPER_WAIT, deadline);
-            Ok(request_page(client, call.without_overload_retries(), request).await?)
+            let (call, request) = self.build_request(time, wait.max_wait, deadline);
+            let call = call.without_overload_retries();
+            Ok(request_page(client, call, request, Some(&wait.not_ready)).await?)
         };
         // A read that has begun is not abandoned under load.
         let policy =
             if self.has_more_pages() { OverloadPolicy::Wait } else { OverloadPolicy::Fail };
-        let page = client.shared.throttle.run_call(self.get_flow(), policy, deadline, send).await;
+        let (throttle, flow) = (&client.shared.throttle, self.get_flow());
+        let page = throttle.run_call_with_wait(flow, policy, deadline, &wait, send).await;
         let page = page.map_err(|failure| {
             client.shared.names.interpret_error(failure.into(), self.collections())
         })?;
@@ -210,10 +214,14 @@ pub(super) async fn request_page(
     client: &Client,
     call: Call,
     request: DataRequest,
+    not_ready: Option<&Notify>,
 ) -> Result<Option<ReadPage>> {
-    match client.call_data(call, request).await {
+    let request = &mut Request::Data(request);
+    match client.router().call_and_notify(call, request, |_| {}, not_ready).await {
         Err(Failure::Refused(Refusal::Moved { .. })) => Ok(None),
-        result => extract_response!(result?, DataResponse::Page(page) => Some(page)),
+        result => {
+            extract_response!(result?, Response::Data(DataResponse::Page(page)) => Some(page))
+        }
     }
 }
 

@@ -60,7 +60,7 @@ impl CongestionDetector {
             return Ok(());
         }
         let message = format!(
-            "the partition's commits are too slow for their timeout: \
+            "the partition's calls are too slow for their timeout: \
              in_flight_count={in_flight_count}, limit={limit}"
         );
         Err(Error::overloaded(message, RETRY_AFTER))

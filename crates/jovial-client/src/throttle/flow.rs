@@ -68,10 +68,16 @@ impl Limit {
 #[derive(Default)]
 pub struct Flow {
     in_flight_count: usize,
+    /// The calls in flight that wait for their timestamp.
+    pub not_ready_count: usize,
     limit: Option<Box<Limit>>,
 }
 
 impl Flow {
+    pub fn count_ready_calls(&self) -> usize {
+        self.in_flight_count - self.not_ready_count
+    }
+
     pub fn is_idle(&self) -> bool {
         self.in_flight_count == 0
             && self.limit.as_ref().is_none_or(|limit| limit.waiting_count == 0)

@@ -5,7 +5,7 @@
 //! until a refusal, and then a window: the number of calls that the store did accept. Further calls
 //! wait in order. When the queue would take long to empty, new calls fail at once, without a send.
 //!
-//! A queue can also grow where no node refuses anything. Then slow successes make new commits fail.
+//! A queue can also grow where no node refuses anything. Then slow successes make new calls fail.
 //!
 //! The backlog of a stall is not overload, so no flow starts to fail calls during one or soon after.
 //! journal/isolation.md has the measurements.
@@ -21,6 +21,7 @@ use std::time::Duration;
 use jovial_types::{Error, ErrorKind, GroupId};
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use self::congestion::CongestionDetector;
@@ -69,11 +70,22 @@ pub(crate) enum OverloadPolicy {
     Wait,
 }
 
+/// Tells a read's wait for its timestamp, as for a source that lags, from a wait in a queue.
+#[derive(Default)]
+pub(crate) struct TimestampWait {
+    /// How long the leader may keep one send for that reason.
+    pub max_wait: Duration,
+    /// Notified when the leader then answers `NotReady`, and the read is sent again.
+    pub not_ready: Notify,
+}
+
 /// The calls of one class to one partition.
 #[derive(Default)]
 struct Destination {
     stalls: StallDetector,
     congestion: CongestionDetector,
+    /// The sum of the flows' `not_ready_count`.
+    not_ready_count: usize,
     /// By tenant hash. A flow exists while it has a call.
     flows: FxHashMap<u64, Flow>,
 }
@@ -91,6 +103,18 @@ impl Throttle {
         key: FlowKey,
         policy: OverloadPolicy,
         deadline: Instant,
+        send: impl FnMut() -> F,
+    ) -> Result<T, Failure> {
+        self.run_call_with_wait(key, policy, deadline, &TimestampWait::default(), send).await
+    }
+
+    /// Like `run_call`, for a call whose `wait` is no sign of congestion.
+    pub async fn run_call_with_wait<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        key: FlowKey,
+        policy: OverloadPolicy,
+        deadline: Instant,
+        wait: &TimestampWait,
         mut send: impl FnMut() -> F,
     ) -> Result<T, Failure> {
         let (mut call, mut queue) = ThrottledCall::begin(self, key, policy)?;
@@ -105,14 +129,14 @@ impl Throttle {
             if let Some(queue) = &queue {
                 Box::pin(call.wait_for_window(queue, send_deadline)).await?;
             }
-            let sent_at = Instant::now();
             // Boxed, so that a call that waits or fails here takes little memory.
-            let refusal = match Box::pin(send()).await {
+            let (result, latency) = Box::pin(call.measure_send(wait, &mut send)).await;
+            let refusal = match result {
                 Err(Failure::Error(error)) if is_brief_refusal(&error) => error,
                 result => {
                     call.has_succeeded = result.is_ok();
-                    if call.has_succeeded && key.class == CallClass::Commit {
-                        self.record_success(key, sent_at, timeout);
+                    if call.has_succeeded && key.class != CallClass::ReservedCommit {
+                        self.record_success(key, latency, timeout);
                     }
                     return result;
                 }
@@ -134,22 +158,24 @@ impl Throttle {
         })
     }
 
-    /// A tenant with no call passes, so the busiest are refused first.
     fn check_congestion(&self, key: FlowKey) -> Result<(), Error> {
-        match self.destinations.lock().get_mut(&(key.partition, key.class)) {
-            Some(Destination { stalls, congestion, flows })
-                if flows.contains_key(&key.tenant_hash) =>
-            {
-                congestion.check_capacity(Instant::now(), stalls.get_in_flight_count())
-            }
-            _ => Ok(()),
-        }
+        let mut destinations = self.destinations.lock();
+        let Some(Destination { stalls, congestion, not_ready_count, flows }) =
+            destinations.get_mut(&(key.partition, key.class))
+        else {
+            return Ok(());
+        };
+        let flow_call_count = flows.get(&key.tenant_hash).map_or(0, Flow::count_ready_calls);
+        // A tenant below an equal share of the limit passes, so the busiest are refused first.
+        let in_flight_count =
+            (stalls.get_in_flight_count() - *not_ready_count).min(flow_call_count * flows.len());
+        congestion.check_capacity(Instant::now(), in_flight_count)
     }
 
-    fn record_success(&self, key: FlowKey, sent_at: Instant, timeout: Duration) {
+    fn record_success(&self, key: FlowKey, latency: Duration, timeout: Duration) {
         let (mut destinations, now) = (self.destinations.lock(), Instant::now());
         let destination = destinations.entry((key.partition, key.class)).or_default();
-        destination.congestion.record_success(now, now - sent_at, timeout);
+        destination.congestion.record_success(now, latency, timeout);
     }
 
     fn update_flow<T>(
@@ -178,6 +204,7 @@ struct ThrottledCall<'a> {
     throttle: &'a Throttle,
     key: FlowKey,
     is_in_flight: bool,
+    is_not_ready: bool,
     has_succeeded: bool,
 }
 
@@ -201,7 +228,40 @@ impl<'a> ThrottledCall<'a> {
             }
             Ok::<_, Error>(queue)
         })?;
-        Ok((Self { throttle, key, is_in_flight: queue.is_none(), has_succeeded: false }, queue))
+        let is_in_flight = queue.is_none();
+        Ok((Self { throttle, key, is_in_flight, is_not_ready: false, has_succeeded: false }, queue))
+    }
+
+    /// Returns the result of `send`, and the part of its latency that `wait` does not explain.
+    async fn measure_send<F: Future>(
+        &mut self,
+        wait: &TimestampWait,
+        send: &mut impl FnMut() -> F,
+    ) -> (F::Output, Duration) {
+        let mut sent_at = Instant::now();
+        let mut reply = std::pin::pin!(send());
+        let result = loop {
+            tokio::select! {
+                biased;
+                result = &mut reply => break result,
+                () = wait.not_ready.notified() => sent_at = Instant::now(),
+            }
+            self.set_not_ready(true);
+        };
+        self.set_not_ready(false);
+        (result, sent_at.elapsed().saturating_sub(wait.max_wait))
+    }
+
+    fn set_not_ready(&mut self, is_not_ready: bool) {
+        if std::mem::replace(&mut self.is_not_ready, is_not_ready) == is_not_ready {
+            return;
+        }
+        let (mut destinations, key) = (self.throttle.destinations.lock(), self.key);
+        let destination = destinations.entry((key.partition, key.class)).or_default();
+        let flow = destination.flows.entry(key.tenant_hash).or_default();
+        for count in [&mut destination.not_ready_count, &mut flow.not_ready_count] {
+            *count = if is_not_ready { *count + 1 } else { *count - 1 };
+        }
     }
 
     async fn wait_for_window(&mut self, queue: &Queue, deadline: Instant) -> Result<(), Error> {
@@ -235,6 +295,7 @@ impl<'a> ThrottledCall<'a> {
 
 impl Drop for ThrottledCall<'_> {
     fn drop(&mut self) {
+        self.set_not_ready(false);
         self.throttle.update_flow(self.key, |flow, stalls, now| {
             if self.is_in_flight {
                 stalls.record_completion(now, self.has_succeeded);

@@ -203,12 +203,63 @@ async fn send_no_waiting_call_in_second_half_of_timeout() {
     assert_eq!(failures.max(), Some(TIMEOUT / 2), "elapsed={:?}", start.elapsed());
 }
 
-/// A known issue: the latency of a read does not tell a queue from a wait for a source.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "reads outlast their timeout")]
 async fn bound_queue_of_reads_that_node_never_refuses() {
-    let (max_latency, _) = offer_load_to_queue(CallClass::RangeRead, 4.0, Duration::ZERO).await;
-    assert!(max_latency < TIMEOUT, "reads outlast their timeout: max_latency={max_latency:?}");
+    for class in [CallClass::RangeRead, CallClass::Scan, CallClass::UpdateRead] {
+        let (max_latency, refusal_count) = offer_load_to_queue(class, 4.0, Duration::ZERO).await;
+        assert!(max_latency < TIMEOUT / 2, "{class:?}: max_latency={max_latency:?}");
+        assert!(refusal_count < 62_000, "{class:?}: refusal_count={refusal_count}");
+    }
+}
+
+/// Runs a read whose timestamp is readable from `ready_at`, and whose page then takes `latency`.
+async fn run_read(throttle: &Throttle, name: &str, ready_at: Instant, latency: Duration) -> bool {
+    let key = FlowKey { class: CallClass::RangeRead, ..build_key(name) };
+    let wait = &TimestampWait { max_wait: Duration::from_millis(500), not_ready: Notify::new() };
+    let send = || async move {
+        while tokio::time::timeout(wait.max_wait, sleep_until(ready_at)).await.is_err() {
+            wait.not_ready.notify_one();
+        }
+        sleep(latency).map(Ok).await
+    };
+    let deadline = Instant::now() + TIMEOUT;
+    throttle.run_call_with_wait(key, OverloadPolicy::Fail, deadline, wait, send).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuse_no_read_of_source_that_falls_behind() {
+    let (throttle, start) = (&Throttle::default(), Instant::now());
+    let read = |index: u32| async move {
+        sleep(LATENCY * index).await;
+        assert!(run_read(throttle, "a/t", start + 3 * LATENCY * index, LATENCY).await);
+    };
+    futures::future::join_all((0..1000).map(read)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn admit_reads_of_tenant_that_waits_for_source_during_congestion() {
+    let (throttle, start) = (&Throttle::default(), Instant::now());
+    let run_queued_read = |index: u32| async move {
+        sleep(LATENCY * index).await;
+        run_read(throttle, "a/t", start, 3 * LATENCY * index).await
+    };
+    let run_waiting_read = |_| run_read(throttle, "b/source", start + TIMEOUT, LATENCY);
+    let run_probe = |_| async {
+        sleep(TIMEOUT / 4).await;
+        run_read(throttle, "b/t", start, LATENCY).await
+    };
+    let (queued, _, probes) = tokio::join!(
+        futures::future::join_all((0..1000).map(run_queued_read)),
+        tokio::time::timeout(
+            TIMEOUT / 2,
+            futures::future::join_all((0..1000).map(run_waiting_read))
+        ),
+        futures::future::join_all((0..4).map(run_probe)),
+    );
+    assert!(!queued[700..800].contains(&true), "the partition was not congested");
+    assert_eq!(probes, [true; 4]);
+    let is_idle = |it: &Destination| it.not_ready_count == 0 && it.flows.is_empty();
+    assert!(throttle.destinations.lock().values().all(is_idle));
 }
 
 #[tokio::test(start_paused = true)]

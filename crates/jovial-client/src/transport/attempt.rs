@@ -10,7 +10,7 @@ use futures::FutureExt;
 use jovial_proto::data::{DataRequest, Mutation};
 use jovial_proto::{Rejection, Request, Response};
 use jovial_types::{ErrorKind, NodeId};
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use super::call::check_request_size;
@@ -41,6 +41,7 @@ struct Sends<'a> {
     /// The gateway whose reply is awaited.
     awaited: Option<Arc<Link>>,
     is_redirected: bool,
+    not_ready: Option<&'a Notify>,
 }
 
 impl Router {
@@ -51,6 +52,17 @@ impl Router {
         call: Call,
         request: &mut Request,
         update_request: impl FnMut(&mut Request),
+    ) -> Result<Response, Failure> {
+        self.call_and_notify(call, request, update_request, None).await
+    }
+
+    /// Like `call`, and notifies `not_ready` of each `Rejection::NotReady`.
+    pub async fn call_and_notify(
+        self: &Arc<Self>,
+        call: Call,
+        request: &mut Request,
+        update_request: impl FnMut(&mut Request),
+        not_ready: Option<&Notify>,
     ) -> Result<Response, Failure> {
         let destination = &Destination::new(call.group, request, check_request_size(request)?);
         let mut sends = Sends {
@@ -64,6 +76,7 @@ impl Router {
             permit: None,
             awaited: None,
             is_redirected: false,
+            not_ready,
         };
         let result =
             tokio::time::timeout_at(call.deadline, sends.run(request, update_request)).await;
@@ -197,6 +210,9 @@ impl Sends<'_> {
         rejection: Rejection,
     ) -> Result<(), Failure> {
         tracing::trace!(%node, ?rejection, "a send was rejected");
+        if let (Rejection::NotReady { .. }, Some(not_ready)) = (&rejection, self.not_ready) {
+            not_ready.notify_one();
+        }
         // Several parts are `NotReady` while one has no leader. Otherwise that may concern one request.
         let is_outage = match rejection {
             Rejection::NotLeader { .. } | Rejection::Unknown => true,
