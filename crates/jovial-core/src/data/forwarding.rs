@@ -56,9 +56,8 @@ impl ForwardedRequests {
 fn get_logged_attempt(request: &DataRequest) -> Option<TransactionId> {
     match request {
         DataRequest::Mutate { mutation: Mutation::DowngradeHoldsUnlogged { .. }, .. } => None,
-        DataRequest::Commit { attempt, .. } | DataRequest::Mutate { attempt, .. } => {
-            Some(attempt.into())
-        }
+        DataRequest::Commit { attempt, parts } => Some(TransactionId::from_commit(attempt, parts)),
+        DataRequest::Mutate { attempt, .. } => Some(attempt.into()),
         _ => None,
     }
 }

@@ -351,6 +351,7 @@ impl DataPlane {
                 self.outbox.send(Outgoing::Reply(caller, Ok(response)));
             }
             DataRequest::Commit { attempt, mut parts } => {
+                let digest = TransactionId::from_commit(&attempt, &parts).digest;
                 let part = parts.swap_remove(0);
                 let (leader, is_conditional) =
                     (self.get_leader(part.partition)?, !part.preconditions.is_empty());
@@ -360,6 +361,7 @@ impl DataPlane {
                     participants: Vec::new(),
                     is_conditional,
                     conflict: None,
+                    digest,
                 };
                 leader
                     .proposals
@@ -451,12 +453,14 @@ impl DataPlane {
                 });
             }
         }
+        let digest = TransactionId::from_commit(&attempt, &parts).digest;
         let create_share = |part| Transaction {
             attempt,
             part,
             participants: participants.clone(),
             is_conditional,
             conflict: None,
+            digest,
         };
         let shares = parts.into_iter().map(create_share).collect();
         self.coordinator.start_commit(now.monotonic, caller, shares, &mut self.coordinator_actions);

@@ -7,15 +7,38 @@ use std::collections::{BTreeMap, VecDeque};
 
 use jovial_proto::data::{Attempt, Outcome};
 use jovial_proto::{Refusal, Rejection};
-use jovial_types::{LeaseId, Timestamp};
+use jovial_types::{ErrorKind, LeaseId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::TransactionId;
+use super::{TransactionId, refuse};
 
 /// The unused capacity that a lease's outcomes keep after a backlog.
 const MIN_SPARE_OUTCOME_COUNT: usize = 64;
 
 pub type AttemptResult = Result<Outcome, Rejection>;
+
+/// The result of an attempt whose sequence number belongs to another.
+pub fn refuse_reused_sequence(id: TransactionId) -> AttemptResult {
+    let message = format!(
+        "the sequence number belongs to another request: lease={}, sequence={}",
+        id.lease, id.sequence
+    );
+    Err(Rejection::Refused(refuse(ErrorKind::Invalid, message)))
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct RecordedResult {
+    sequence: u64,
+    result: AttemptResult,
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    digest: u64,
+}
+
+impl RecordedResult {
+    fn new(id: TransactionId, result: AttemptResult) -> Self {
+        Self { sequence: id.sequence, result, digest: id.digest }
+    }
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 struct LeaseAttempts {
@@ -24,35 +47,38 @@ struct LeaseAttempts {
     /// lease may have been released if a lease token expires at or below it.
     released_expiry: Timestamp,
     /// In order of sequence number. Attempts arrive and are forgotten in nearly that order.
-    outcomes: VecDeque<(u64, AttemptResult)>,
+    outcomes: VecDeque<RecordedResult>,
 }
 
 impl LeaseAttempts {
     /// Returns the index of the outcome of `sequence`, or else the index at which it belongs.
     fn search(&self, sequence: u64) -> Result<usize, usize> {
-        if self.outcomes.back().is_none_or(|(newest, _)| *newest < sequence) {
+        if self.outcomes.back().is_none_or(|newest| newest.sequence < sequence) {
             return Err(self.outcomes.len());
         }
-        self.outcomes.binary_search_by_key(&sequence, |(sequence, _)| *sequence)
+        self.outcomes.binary_search_by_key(&sequence, |recorded| recorded.sequence)
     }
 
     fn raise_watermark(&mut self, watermark: u64) {
         self.watermark = self.watermark.max(watermark);
-        while self.outcomes.pop_front_if(|oldest| oldest.0 < self.watermark).is_some() {}
+        while self.outcomes.pop_front_if(|oldest| oldest.sequence < self.watermark).is_some() {}
         if self.outcomes.capacity() > 4 * self.outcomes.len() + MIN_SPARE_OUTCOME_COUNT {
             self.outcomes.shrink_to(2 * self.outcomes.len());
         }
     }
 
-    fn find_result(&mut self, sequence: u64, expiry: Timestamp) -> Option<AttemptResult> {
-        if sequence < self.watermark {
+    fn find_result(&mut self, id: TransactionId, expiry: Timestamp) -> Option<AttemptResult> {
+        if id.sequence < self.watermark {
             return Some(Err(Rejection::Forgotten));
         }
-        match self.search(sequence) {
-            Ok(index) => Some(self.outcomes[index].1.clone()),
+        match self.search(id.sequence) {
+            Ok(index) if self.outcomes[index].digest != id.digest => {
+                Some(refuse_reused_sequence(id))
+            }
+            Ok(index) => Some(self.outcomes[index].result.clone()),
             Err(index) if expiry <= self.released_expiry => {
                 // Recorded, because the lease may be live and resend with a newer lease token.
-                self.outcomes.insert(index, (sequence, Err(Rejection::Forgotten)));
+                self.outcomes.insert(index, RecordedResult::new(id, Err(Rejection::Forgotten)));
                 Some(Err(Rejection::Forgotten))
             }
             Err(_) => None,
@@ -79,7 +105,7 @@ impl AttemptTable {
 
     /// Returns the result that `id` already has. `expiry` is that of its lease token.
     pub fn find_result(&mut self, id: TransactionId, expiry: Timestamp) -> Option<AttemptResult> {
-        self.get_or_create(id.lease).find_result(id.sequence, expiry)
+        self.get_or_create(id.lease).find_result(id, expiry)
     }
 
     /// Forgets the outcomes of `lease` below `watermark`.
@@ -100,10 +126,10 @@ impl AttemptTable {
     }
 
     /// Forgets the outcomes below the attempt's watermark, and returns its result if it has one.
-    pub fn begin_attempt(&mut self, attempt: &Attempt) -> Option<AttemptResult> {
+    pub fn begin_attempt(&mut self, id: TransactionId, attempt: &Attempt) -> Option<AttemptResult> {
         let attempts = self.get_or_create(attempt.lease_token.lease);
         attempts.raise_watermark(attempt.watermark);
-        attempts.find_result(attempt.sequence, attempt.lease_token.expiry)
+        attempts.find_result(id, attempt.lease_token.expiry)
     }
 
     /// Records and returns the result of `id`, unless the client can no longer ask for it.
@@ -116,9 +142,10 @@ impl AttemptTable {
         if let Some(attempts) = self.leases.get_mut(&id.lease)
             && id.sequence >= attempts.watermark
         {
+            let recorded = RecordedResult::new(id, result.clone());
             match attempts.search(id.sequence) {
-                Ok(index) => attempts.outcomes[index].1 = result.clone(),
-                Err(index) => attempts.outcomes.insert(index, (id.sequence, result.clone())),
+                Ok(index) => attempts.outcomes[index] = recorded,
+                Err(index) => attempts.outcomes.insert(index, recorded),
             }
         }
         result

@@ -1,10 +1,13 @@
 //! The log entries of a partition, and what applying them produces.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use jovial_proto::data::{Attempt, Mutation, Outcome, TransactionPart};
 use jovial_proto::{CollectionTimes, Refusal, Rejection};
 use jovial_types::{CollectionId, Error, GroupId, LeaseId, Rows, Timestamp};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{ImportPage, Placement, Rules};
 use crate::storage::StorageCommand;
@@ -127,11 +130,28 @@ pub enum Command {
 pub struct TransactionId {
     pub lease: LeaseId,
     pub sequence: u64,
+    /// A hash of all parts of a transaction, or 0 for a mutation. If a client uses one sequence number
+    /// twice, no vote or outcome of one transaction then counts for the other.
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    pub digest: u64,
+}
+
+impl TransactionId {
+    pub fn from_commit(attempt: &Attempt, parts: &[TransactionPart]) -> Self {
+        let hasher =
+            postcard::to_io(parts, Xxh3Default::new()).expect("a hasher accepts every write");
+        Self { digest: hasher.digest(), ..attempt.into() }
+    }
+
+    /// Returns the ids that have this one's lease and sequence number.
+    pub(super) fn get_sequence_range(self) -> RangeInclusive<Self> {
+        Self { digest: 0, ..self }..=Self { digest: u64::MAX, ..self }
+    }
 }
 
 impl From<&Attempt> for TransactionId {
     fn from(attempt: &Attempt) -> Self {
-        Self { lease: attempt.lease_token.lease, sequence: attempt.sequence }
+        Self { lease: attempt.lease_token.lease, sequence: attempt.sequence, digest: 0 }
     }
 }
 
@@ -147,11 +167,14 @@ pub struct Transaction {
     /// The leader's finding that a precondition fails. Only the leader keeps the recent writes;
     /// it can check for all replicas because it knows every entry that precedes this one.
     pub conflict: Option<Box<Refusal>>,
+    /// That of its [`TransactionId`].
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    pub digest: u64,
 }
 
 impl Transaction {
     pub fn id(&self) -> TransactionId {
-        (&self.attempt).into()
+        TransactionId { digest: self.digest, ..(&self.attempt).into() }
     }
 
     /// Returns whether this share's stamp must be above a floor. The commit is at the highest

@@ -19,7 +19,7 @@ impl Partition {
         mutation: &Mutation,
         effects: &mut Vec<Effect>,
     ) -> Applied {
-        if let Some(result) = self.attempts.begin_attempt(attempt) {
+        if let Some(result) = self.attempts.begin_attempt(attempt.into(), attempt) {
             return Applied::Outcome(result);
         }
         if let Mutation::SetMetadata { collection, .. } = mutation
@@ -27,7 +27,7 @@ impl Partition {
         {
             return Applied::Blocked;
         }
-        let id = TransactionId { lease: attempt.lease_token.lease, sequence: attempt.sequence };
+        let id = TransactionId::from(attempt);
         let result = self
             .take_lease_stamp(attempt)
             .and_then(|stamp| self.execute_mutation(id, stamp, mutation, effects));
@@ -37,10 +37,10 @@ impl Partition {
     /// Returns `Done` only once for an attempt, so that a duplicate cannot raise a hold that was
     /// released and acquired again.
     pub(super) fn admit_downgrade(&mut self, attempt: &Attempt) -> Applied {
-        if let Some(result) = self.attempts.begin_attempt(attempt) {
+        if let Some(result) = self.attempts.begin_attempt(attempt.into(), attempt) {
             return Applied::Outcome(result);
         }
-        let id = TransactionId { lease: attempt.lease_token.lease, sequence: attempt.sequence };
+        let id = TransactionId::from(attempt);
         let result = self.take_lease_stamp(attempt).map(|_| Outcome::Missing(Vec::new()));
         match self.attempts.record_result(id, result) {
             Ok(_) => Applied::Done,
@@ -84,7 +84,7 @@ impl Partition {
 
     fn execute_mutation(
         &mut self,
-        TransactionId { lease, sequence }: TransactionId,
+        TransactionId { lease, sequence, .. }: TransactionId,
         stamp: Timestamp,
         mutation: &Mutation,
         effects: &mut Vec<Effect>,

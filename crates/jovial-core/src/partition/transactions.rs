@@ -7,7 +7,7 @@ use jovial_proto::{Refusal, Rejection};
 use jovial_types::{CollectionId, CollectionKind, ErrorKind, GroupId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::attempts::AttemptResult;
+use super::attempts::{AttemptResult, refuse_reused_sequence};
 use super::undecided::{Undecided, iter_used, iter_written};
 use super::{
     Applied, Collection, Decision, Effect, Partition, RangeSet, Rules, Transaction, TransactionId,
@@ -60,8 +60,12 @@ impl Partition {
         if is_distributed && let Some(vote) = self.find_vote(id) {
             return Applied::Vote(vote);
         }
-        if let Some(result) = self.attempts.begin_attempt(&transaction.attempt) {
+        if let Some(result) = self.attempts.begin_attempt(id, &transaction.attempt) {
             return convert(result);
+        }
+        // The other transaction's decision records its digest, so this refusal is final.
+        if self.undecided().range(id.get_sequence_range()).any(|(other, _)| *other != id) {
+            return convert(refuse_reused_sequence(id));
         }
         // A transaction waits only if it has no guard on another partition, so none deadlocks.
         let can_wait = !transaction.is_conditional
@@ -192,8 +196,8 @@ impl Partition {
                     .insert(id, Unsettled { timestamp, participants: transaction.participants });
                 Ok(Outcome::Committed(timestamp))
             }
-            // A commit below the proposal would add updates below an upper. It arises only if the
-            // client used one sequence number for two different transactions.
+            // A commit below the proposal would add updates below an upper. It arises only if a
+            // client used one sequence number for two transactions that have no digests.
             Decision::Commit(_) | Decision::Abort => {
                 for (table, staged) in &transaction.part.staged_writes {
                     self.release_claim(id.lease, *table, *staged, effects);

@@ -128,6 +128,7 @@ mod tests {
             participants: vec![GroupId(2), GroupId(3)],
             is_conditional: true,
             conflict: None,
+            digest: 0,
         }
     }
 

@@ -369,6 +369,7 @@ mod tests {
             participants: participants.into(),
             is_conditional: false,
             conflict: None,
+            digest: 0,
         });
         let (id, now, actions) = (shares[0].id(), Monotonic::ZERO, &mut Vec::new());
         let caller = Caller::new(ConnectionId(1), 1);

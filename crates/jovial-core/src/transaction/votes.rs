@@ -91,7 +91,7 @@ mod tests {
 
     use super::*;
 
-    const ID: TransactionId = TransactionId { lease: LeaseId(1), sequence: 1 };
+    const ID: TransactionId = TransactionId { lease: LeaseId(1), sequence: 1, digest: 0 };
     const PARTICIPANTS: [GroupId; 3] = [GroupId(2), GroupId(3), GroupId(4)];
 
     fn record(table: &mut VoteTable, index: usize, vote: Vote, is_local: bool) -> Option<Decision> {

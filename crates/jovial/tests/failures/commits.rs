@@ -192,28 +192,23 @@ async fn stay_atomic_when_table_is_dropped_between_vote_and_decision() {
     }
 }
 
-/// The votes of two different transactions with one id must not add up to an invalid decision.
+/// The votes of two different transactions with one id must not add up to a decision.
 #[tokio::test(flavor = "multi_thread")]
 async fn survive_client_that_reuses_a_sequence_number() {
     let mut store = Store::start().await;
     let tables = store.create_table_pair("t").await;
     let attempt = Attempt { lease_token: store.open_raw_lease(1).await, sequence: 1, watermark: 0 };
     store.send_attempt(&build_commit(attempt, &tables[..1], 1)).await.unwrap();
-    let before = store.client.get_timestamp().await.unwrap();
-    let _hold = hold_history(&open_lease(&store.client, "reader").await, &tables).await;
-    let _ = store.send_attempt(&build_commit(attempt, &tables, 2)).await;
-
-    store.client.read(&tables.each_ref().map(ReadTarget::all), ReadTime::Latest).await.unwrap();
-    let keys = read_keys(&store.client, &tables[1], ReadTime::At(before)).await;
-    assert!(
-        keys.as_ref().map_or_else(|it| it.kind == ErrorKind::Compacted, Vec::is_empty),
-        "{keys:?}"
-    );
+    for written in [&tables[..], &tables[..1]] {
+        let answer = store.send_attempt(&build_commit(attempt, written, 2)).await;
+        assert!(matches!(answer, Err(Rejection::Refused(_))), "{answer:?}");
+    }
+    store.assert_keys(&tables[..1], &[1]).await;
+    store.assert_keys(&tables[1..], &[]).await;
     store.wait_until_ready();
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic = "the second transaction was acknowledged"]
 async fn refuse_transaction_that_reuses_a_sequence_number() {
     let store = Store::start().await;
     let tables = store.create_table_pair("t").await;

@@ -138,7 +138,10 @@ impl LeaderAdmission {
 
     /// Lists the permits of the coordinator and the parts of `id` on this node.
     fn list_permits(&self, id: TransactionId) -> Vec<&Permit> {
-        let coordinator = self.coordinated.get(&id).and_then(|caller| self.requests.get(caller));
+        let coordinator = self
+            .coordinated
+            .get(&TransactionId { digest: 0, ..id })
+            .and_then(|caller| self.requests.get(caller));
         let parts = self.parts.range((id, GroupId(0))..).take_while(|((other, _), _)| *other == id);
         parts.map(|(_, (permit, _))| permit).chain(coordinator).collect()
     }

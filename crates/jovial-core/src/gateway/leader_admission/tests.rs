@@ -58,6 +58,7 @@ fn create_share(sequence: u64, table: CollectionId, value_bytes: usize, diff: i6
         participants: Vec::new(),
         is_conditional: false,
         conflict: None,
+        digest: 0,
     }
 }
 

@@ -96,7 +96,7 @@ impl Fixture {
     }
 
     fn decide(&mut self, sequence: u64, decision: Decision) {
-        self.apply(0, Command::Decide { id: TransactionId { lease: LEASE, sequence }, decision });
+        self.apply(0, Command::Decide { id: (&create_attempt(sequence)).into(), decision });
     }
 
     fn release_lease(&mut self) {
@@ -158,6 +158,7 @@ fn create_write(sequence: u64, key: &str) -> Transaction {
         participants: Vec::new(),
         is_conditional: false,
         conflict: None,
+        digest: 0,
     }
 }
 
@@ -236,10 +237,7 @@ fn forgotten_outcome_is_never_a_refusal() {
     assert_eq!(fixture.apply(102, Command::Transaction(create_write(1, "a"))), forgotten);
     fixture.release_lease();
     // The forced vote creates a new record of the lease, which must not vouch for the old one.
-    fixture.apply(
-        0,
-        Command::ForceVote { id: TransactionId { lease: LEASE, sequence: 9 }, expiry: EXPIRY },
-    );
+    fixture.apply(0, Command::ForceVote { id: (&create_attempt(9)).into(), expiry: EXPIRY });
     assert_eq!(fixture.apply(0, Command::Transaction(later)), forgotten);
 }
 
@@ -262,13 +260,30 @@ fn forced_vote_refuses_a_late_prepare() {
     let mut fixture = Fixture::new();
     let no = Applied::Vote(Vote::No(Rejection::Refused(Refusal::Aborted)));
     assert_eq!(
-        fixture.apply(
-            100,
-            Command::ForceVote { id: TransactionId { lease: LEASE, sequence: 1 }, expiry: EXPIRY }
-        ),
+        fixture.apply(100, Command::ForceVote { id: (&create_attempt(1)).into(), expiry: EXPIRY }),
         no
     );
     assert_eq!(fixture.apply(101, Command::Transaction(distribute(create_write(1, "a")))), no);
+}
+
+#[test]
+fn count_no_vote_or_decision_for_another_transaction_of_the_same_sequence() {
+    let mut fixture = Fixture::new();
+    let other = Transaction { digest: 1, ..distribute(create_write(1, "b")) };
+    let id = other.id();
+    let assert_refused = |fixture: &mut Fixture| {
+        for command in
+            [Command::Transaction(other.clone()), Command::ForceVote { id, expiry: EXPIRY }]
+        {
+            assert!(matches!(fixture.apply(0, command), Applied::Vote(Vote::No(_))));
+        }
+    };
+    fixture.apply(100, Command::Transaction(distribute(create_write(1, "a"))));
+    assert_refused(&mut fixture);
+    fixture.apply(0, Command::Decide { id, decision: Decision::Abort });
+    fixture.decide(1, Decision::Commit(Timestamp(110)));
+    assert_eq!(fixture.count_writes(), 1);
+    assert_refused(&mut fixture);
 }
 
 #[test]
@@ -277,10 +292,8 @@ fn unsettled_commit_outlives_its_lease() {
     fixture.apply(100, Command::Transaction(distribute(create_write(1, "a"))));
     fixture.decide(1, Decision::Commit(Timestamp(110)));
     fixture.release_lease();
-    let vote = fixture.apply(
-        0,
-        Command::ForceVote { id: TransactionId { lease: LEASE, sequence: 1 }, expiry: EXPIRY },
-    );
+    let vote =
+        fixture.apply(0, Command::ForceVote { id: (&create_attempt(1)).into(), expiry: EXPIRY });
     assert_eq!(vote, Applied::Vote(Vote::Committed(Timestamp(110))));
 }
 

@@ -54,6 +54,7 @@ fn build_write(owner: u64, keys: &[&str]) -> Transaction {
         participants: Vec::new(),
         is_conditional: false,
         conflict: None,
+        digest: 0,
     }
 }
 
