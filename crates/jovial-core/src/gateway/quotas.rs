@@ -3,6 +3,9 @@
 //! A tenant over its storage quota may still retract rows, settle idempotency keys and maintain its
 //! views. A retraction of an absent row is a new row, and any writer may claim to maintain a view, so
 //! all of these draw on an allowance that follows what the tenant stores.
+//!
+//! Sessions rewrite and expire idempotency keys in large batches, which must not stop the tenant's
+//! writes. Any writer may claim to do that too, so it has a rate of its own.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,7 +14,7 @@ use jovial_proto::control::TenantEntry;
 use jovial_types::{Error, GroupId, Result, TenantId};
 use rustc_hash::FxHashMap;
 
-use super::access_set::Touch;
+use super::access_set::{Touch, WrittenRows};
 use crate::Monotonic;
 use crate::catalog::CatalogView;
 use crate::partition::TransactionId;
@@ -23,7 +26,12 @@ const SPACE_RETRY_AFTER: Duration = Duration::from_secs(5);
 const MIN_ALLOWANCE_BYTES: u64 = 1 << 20;
 /// The tables with a tenant's idempotency keys and the progress of its imports, which a retraction
 /// may have to write.
-const RECORD_TABLE_SUFFIXES: [&str; 2] = ["/_idempotency", "/_imports"];
+const RECORD_TABLE_SUFFIXES: [&str; 2] = [KEY_TABLE_SUFFIX, "/_imports"];
+const KEY_TABLE_SUFFIX: &str = "/_idempotency";
+/// The maintenance of keys has this multiple of the write rate. It writes each key three more times.
+const KEY_MAINTENANCE_RATE_FACTOR: u32 = 5;
+/// Twice the longest interval between a session's rounds of maintenance.
+const KEY_MAINTENANCE_BURST: Duration = Duration::from_secs(60);
 
 /// The stored bytes of the tenants with a storage quota, in each partition that the node leads.
 pub type TenantBytes = BTreeMap<GroupId, Vec<(TenantId, u64)>>;
@@ -41,6 +49,8 @@ pub struct Quotas {
 struct Usage {
     /// The time at which the tenant's past writes are paid for, at its write rate.
     paid_until: Monotonic,
+    /// The same for the maintenance of its idempotency keys.
+    maintenance_paid_until: Monotonic,
     /// The parts of one transaction that were charged since the write rate was last checked.
     recent_parts: Vec<PartId>,
     /// Set from its first use until the tenant is under its storage quota again.
@@ -53,17 +63,23 @@ impl Usage {
         self.recent_parts.first().is_some_and(|(id, _)| *id == part.0)
             && !self.recent_parts.contains(&part)
     }
+}
 
-    fn check_rate(&self, now: Monotonic, tenant: &TenantEntry) -> Result<()> {
-        let Some(limit) = tenant.quota.write_bytes_per_sec else { return Ok(()) };
-        let delay = if limit == 0 { Some(BURST) } else { self.paid_until.checked_sub(now + BURST) };
-        delay.map_or(Ok(()), |delay| {
-            let name = &tenant.name;
-            let message =
-                format!("tenant {name:?} is over its write quota: write_bytes_per_sec={limit}");
-            Err(Error::overloaded(message, delay))
-        })
-    }
+fn is_key_maintenance(table_name: &str, touches: &[Touch<'_>]) -> bool {
+    matches!(touches, [Touch { rows: WrittenRows::Table(rows), .. }]
+        if table_name.ends_with(KEY_TABLE_SUFFIX) && rows.iter().any(|row| row.diff < 0))
+}
+
+/// Refuses a write if `paid_until` is not before `burst_end`.
+fn check_rate(tenant: &TenantEntry, paid_until: Monotonic, burst_end: Monotonic) -> Result<()> {
+    let Some(limit) = tenant.quota.write_bytes_per_sec else { return Ok(()) };
+    let delay = if limit == 0 { Some(BURST) } else { paid_until.checked_sub(burst_end) };
+    delay.map_or(Ok(()), |delay| {
+        let name = &tenant.name;
+        let message =
+            format!("tenant {name:?} is over its write quota: write_bytes_per_sec={limit}");
+        Err(Error::overloaded(message, delay))
+    })
 }
 
 impl Quotas {
@@ -118,14 +134,21 @@ impl Quotas {
                     return Err(Error::overloaded(message, SPACE_RETRY_AFTER));
                 }
             }
+            let cost = match tenant.quota.write_bytes_per_sec {
+                Some(rate @ 1..) => Duration::from_secs_f64(touch.row_bytes as f64 / rate as f64),
+                _ => Duration::ZERO,
+            };
+            if part.is_none() && is_key_maintenance(&collection.name, touches) {
+                check_rate(tenant, usage.maintenance_paid_until, now + KEY_MAINTENANCE_BURST)?;
+                usage.maintenance_paid_until =
+                    now.max(usage.maintenance_paid_until) + cost / KEY_MAINTENANCE_RATE_FACTOR;
+                continue;
+            }
             if !part.is_some_and(|part| previous.is_continued_by(part)) {
-                previous.check_rate(now, tenant)?;
+                check_rate(tenant, previous.paid_until, now + BURST)?;
                 usage.recent_parts.clear();
             }
-            if let Some(bytes_per_sec @ 1..) = tenant.quota.write_bytes_per_sec {
-                usage.paid_until = now.max(usage.paid_until)
-                    + Duration::from_secs_f64(touch.row_bytes as f64 / bytes_per_sec as f64);
-            }
+            usage.paid_until = now.max(usage.paid_until) + cost;
         }
         charged.values_mut().for_each(|usage| usage.recent_parts.extend(part));
         self.usage.extend(charged);

@@ -223,3 +223,20 @@ fn refuse_resent_part_over_write_rate() {
         assert!(error.to_string().contains("write quota"), "{error}");
     }
 }
+
+#[test]
+fn limit_maintenance_of_keys_apart_from_write_rate() {
+    let catalog = create_catalog(Quota { write_bytes_per_sec: Some(1000), storage_bytes: None });
+    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    let mut admit = |sequence, table, value_bytes, diff| {
+        let share = create_share(sequence, table, value_bytes, diff);
+        let is_admitted = admit_commit(&mut admission, &catalog, share);
+        admission.release_request(create_caller(sequence));
+        is_admitted
+    };
+    assert_eq!((0..100).filter(|sequence| admit(*sequence, KEYS, 10_000, -1)).count(), 30);
+    assert!(admit(100, ORDERS, 1, 1));
+    // New keys count toward the write rate.
+    assert!(admit(101, KEYS, 2000, 1));
+    assert!(!admit(102, ORDERS, 1, 1));
+}
