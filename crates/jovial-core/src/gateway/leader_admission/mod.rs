@@ -98,9 +98,11 @@ impl LeaderAdmission {
         catalog: &CatalogView,
         query: &Query,
     ) -> Result<Monotonic> {
-        let first = query.targets.first().filter(|_| query.updates_after.is_some());
-        match first.and_then(|target| catalog.get_collection(target.collection)) {
-            Some(entry) => self.listen_pacer.schedule_poll(now, entry.tenant, query.targets.len()),
+        let Some(after) = query.updates_after else { return Ok(now) };
+        match query.targets.first().and_then(|target| catalog.get_collection(target.collection)) {
+            Some(entry) => {
+                self.listen_pacer.schedule_poll(now, entry.tenant, after, query.targets.len())
+            }
             None => Ok(now),
         }
     }
