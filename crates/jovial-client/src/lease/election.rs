@@ -116,7 +116,7 @@ impl Election {
 
     fn assume_leadership(&self, victory: &control::Leadership) -> Leadership {
         let (client, heartbeat) = (self.lease.client.clone(), self.lease.owner.heartbeat.clone());
-        let record = heartbeat.add_child(victory.lease_token);
+        let record = heartbeat.add_child(victory.campaign, victory.lease_token);
         let parent = Some((self.lease.clone_for_background(), victory.campaign));
         let owner = Ownership { client, record, heartbeat, parent };
         let lease = Lease::new(owner, self.lease.renewal.clone());

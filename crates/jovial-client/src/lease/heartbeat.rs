@@ -1,6 +1,6 @@
 //! Renewal of leases, on a thread and a connection that the application's load cannot delay.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -106,6 +106,8 @@ pub(super) struct Heartbeat {
     last_renewal_number: AtomicU64,
     /// The campaigns whose resignations the authority has not acknowledged.
     resignations: Mutex<BTreeSet<u64>>,
+    /// The child leases that have not resigned, by campaign.
+    leaderships: Mutex<BTreeMap<u64, Arc<LeaseRecord>>>,
 }
 
 impl Heartbeat {
@@ -127,6 +129,7 @@ impl Heartbeat {
             counters: client.shared.counters.clone(),
             record: LeaseRecord::new(grant.lease_token, valid_until),
             children: Mutex::default(),
+            leaderships: Mutex::default(),
             duration,
             watchdog,
             principal_change,
@@ -167,13 +170,19 @@ impl Heartbeat {
         *self.watchdog_reset_at.lock() = Instant::now();
     }
 
-    /// Runs `wait`, and resets the watchdog for as long as it is polled.
+    /// Runs `wait`, and resets the watchdog for as long as it is polled and the lease leads no role.
+    /// Another task than the main loop may poll it, and must not keep a hung leader in its role.
     pub async fn reset_watchdog_during<T>(&self, wait: impl Future<Output = T>) -> T {
         let Some(timeout) = self.watchdog else { return wait.await };
         let mut wait = std::pin::pin!(wait);
+        let reset_unless_leading = || {
+            if self.leaderships.lock().values().all(|child| child.get_status().end.is_some()) {
+                self.reset_watchdog();
+            }
+        };
         loop {
             let result = tokio::time::timeout(timeout / RESETS_PER_WATCHDOG_TIMEOUT, &mut wait);
-            self.reset_watchdog();
+            reset_unless_leading();
             if let Ok(output) = result.await {
                 self.reset_watchdog();
                 return output;
@@ -193,6 +202,7 @@ impl Heartbeat {
     /// Makes sure that no renewal that starts after this call extends the child lease of `campaign`.
     pub fn record_resignation(&self, campaign: u64) {
         self.resignations.lock().insert(campaign);
+        self.leaderships.lock().remove(&campaign);
     }
 
     pub async fn send_resignation(&self, campaign: u64, deadline: Instant) -> Result<()> {
@@ -203,13 +213,14 @@ impl Heartbeat {
     }
 
     /// Starts to follow the child lease of a won election.
-    pub fn add_child(&self, lease_token: LeaseToken) -> Arc<LeaseRecord> {
+    pub fn add_child(&self, campaign: u64, lease_token: LeaseToken) -> Arc<LeaseRecord> {
         // The clock's estimate lags the timeline, but the parent's `valid_until` is never late.
         let parent = self.record.get_status();
         let (expiry, parent_expiry) = (lease_token.expiry, parent.lease_token.expiry);
         let valid_until = (parent.valid_until + expiry.duration_since(parent_expiry))
             .checked_sub(parent_expiry.duration_since(expiry));
         let child = LeaseRecord::new(lease_token, valid_until.unwrap_or_else(Instant::now));
+        self.leaderships.lock().insert(campaign, child.clone());
         let mut children = self.children.lock();
         match self.record.get_status().end {
             Some(state) => drop(child.end(state)),

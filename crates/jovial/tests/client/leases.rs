@@ -149,6 +149,18 @@ async fn list_more_leases_and_roles_than_one_page() {
 }
 
 #[tokio::test]
+async fn end_lease_of_hung_leader_that_campaigns_for_another_role() {
+    let fixture = Fixture::start().await;
+    let _other = within_timeout(fixture.lease.open_election("other").campaign()).await.unwrap();
+    let mut options = LeaseOptions::new(OwnerKind::Controller, "hung");
+    (options.duration, options.watchdog) = (2 * SHORT_DURATION, Some(SHORT_DURATION / 2));
+    let lease = fixture.client.open_lease(options).await.unwrap();
+    let _leadership = within_timeout(lease.open_election("role").campaign()).await.unwrap();
+    let result = within_timeout(lease.open_election("other").campaign()).await;
+    assert_eq!(result.map(drop).unwrap_err().kind, ErrorKind::Fenced);
+}
+
+#[tokio::test]
 async fn keep_lease_with_watchdog_during_campaign_and_hand_over() {
     let fixture = Fixture::start().await;
     let first = within_timeout(fixture.lease.open_election("role").campaign()).await.unwrap();
