@@ -35,13 +35,17 @@ struct Account {
     budget: Arc<Budget>,
     caller: Caller,
     permit: Permit,
+    received_bytes: usize,
     failure: Option<Error>,
 }
 
 impl Account {
+    /// A stream's charge for its window covers its first bytes.
     fn charge_bytes(&mut self, byte_count: usize) -> Result<()> {
-        let uncharged = CALL_OVERHEAD_BYTES + MAX_MESSAGE_BYTES - self.permit.unit_count();
-        self.permit.merge(self.budget.take_units(&self.caller, byte_count.min(uncharged))?);
+        self.received_bytes = (self.received_bytes + byte_count).min(MAX_MESSAGE_BYTES);
+        let uncharged =
+            (CALL_OVERHEAD_BYTES + self.received_bytes).saturating_sub(self.permit.unit_count());
+        self.permit.merge(self.budget.take_units(&self.caller, uncharged)?);
         Ok(())
     }
 }
@@ -79,7 +83,8 @@ async fn serve_within_budget(
         && STREAMED_REQUEST_PATHS.iter().any(|path| request.uri().path().ends_with(path));
     let window_bytes = if has_window { STREAM_WINDOW_BYTES } else { 0 };
     let permit = budget.take_units(&caller, CALL_OVERHEAD_BYTES + window_bytes)?;
-    let account = Arc::new(Mutex::new(Account { budget, caller, permit, failure: None }));
+    let account =
+        Arc::new(Mutex::new(Account { budget, caller, permit, received_bytes: 0, failure: None }));
     let body_account = Arc::clone(&account);
     let request = request.map(|body| {
         let chunks = body.into_data_stream().timeout(REQUEST_IDLE_TIMEOUT).map(move |chunk| {
