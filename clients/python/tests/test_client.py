@@ -376,6 +376,8 @@ def test_keep_scan_open_only_while_rows_are_taken(client: jovial.Client, table: 
         return client.describe_collection(abandoned_table).since > timestamp
 
     keys.append(next(steady_rows).key)
+    # As after a transient error, further calls use the other session.
+    client._connection.leave_session(client._connection.find_live_session())
     next(abandoned_rows)
     timestamp = commit_row(client, abandoned_table, "later")
     wait_until(take_row_until_abandoned_scan_ends)

@@ -142,6 +142,23 @@ def test_move_hold_to_second_session() -> None:
             assert len(client.read("a/table", timestamp=hold.timestamp).rows) == 1
 
 
+def test_move_hold_of_which_one_collection_was_dropped() -> None:
+    with start_cluster() as cluster, jovial.Client(cluster.sessions) as client:
+        client.create_collections("a/first", "a/dropped", "a/last", "a/witness", retention_ms=0)
+        with (
+            client.hold("a/first", "a/dropped", "a/last") as hold,
+            jovial.Client(hold._grant[0]._address) as other,
+        ):
+            witness = other.hold("a/witness")
+            client.drop_collections("a/dropped")
+            cluster.signal_session(cluster.sessions.index(hold._grant[0]._address), signal.SIGKILL)
+            since = witness.timestamp
+            for _ in range(2):
+                wait_until(lambda: client.describe_collection("a/witness").since > since)  # noqa: B023
+                since = client.read("a/witness").timestamp
+            assert client.read("a/first", "a/last", timestamp=hold.timestamp).rows == []
+
+
 def test_send_heartbeats_while_streamed_transaction_is_written(
     client: jovial.Client, table: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:

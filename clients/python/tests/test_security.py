@@ -6,6 +6,7 @@ import json
 import resource
 import shutil
 import signal
+import socket
 import ssl
 import subprocess
 import time
@@ -17,6 +18,7 @@ from conftest import BINARY, Cluster, find_free_ports, start_cluster, wait_until
 from test_client import commit_row
 
 import jovial
+from jovial._credential import CredentialDirectory
 
 
 @pytest.fixture(scope="module")
@@ -282,3 +284,61 @@ def test_report_status_beside_node_with_refused_certificate() -> None:
         report = json.loads(subprocess.check_output([*command, "--tls-dir", operator]))
         assert report["health"] != "healthy"
         assert any(cluster.store[2] in line for line in report["attention"])
+
+
+def test_admit_parallel_streams_of_tenant(secure_cluster: Cluster, tmp_path: Path) -> None:
+    directory = issue_credential(secure_cluster, "tenant:streams", tmp_path)
+    with jovial.Client(secure_cluster.sessions[0], tls_directory=directory) as client:
+        client.create_collections("streams/table")
+        with contextlib.ExitStack() as stack:
+            for index in range(24):
+                transaction = stack.enter_context(client.transaction())
+                for _ in range(11):
+                    transaction.write("streams/table", str(index), bytes(105_000))
+        assert len(client.read("streams/table").rows) == 24
+
+
+def test_verify_session_behind_silent_address_of_its_name(
+    secure_cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    address, resolve = secure_cluster.sessions[0], socket.getaddrinfo
+    port = int(address.rpartition(":")[2])
+    trust = CredentialDirectory(secure_cluster.directory / "tls/operator").get_credential().trust
+    expected = trust.fetch_chain(address, 30)
+    entries = [
+        resolve(host, port, type=socket.SOCK_STREAM)[0] for host in ("127.0.0.2", "127.0.0.1")
+    ]
+    answers = iter([entries])
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *key: next(answers, None) or resolve(*key))
+    with socket.create_server(("127.0.0.2", port)):
+        assert trust.fetch_chain(address, 30) == expected
+
+
+def test_close_channel_of_unknown_certificate_at_first_revocation(tmp_path: Path) -> None:
+    with start_cluster("--tls") as cluster:
+        directory = issue_credential(cluster, "tenant:own", tmp_path / "own")
+        address, session_directory = cluster.sessions[0], cluster.directory / "tls/session-1"
+        trust = CredentialDirectory(directory).get_credential().trust
+        with jovial.Client(address, tls_directory=directory) as client:
+            client.create_collections("own/table", retention_ms=600_000)
+            batches = client.listen("own/table")
+            next(batches)
+            (call,) = client._connection.find_live_session().list_calls()
+            old_chain = trust.fetch_chain(address, 30)
+            old_certificate = Path(shutil.copy(session_directory / "tls.crt", tmp_path))
+            issue_credential(cluster, "session", session_directory, "--host", "127.0.0.1")
+            wait_until(lambda: trust.fetch_chain(address, 30) != old_chain)
+            revoke_credential(cluster, old_certificate, directory)
+            wait_until(lambda: next(batches) and not call.rpc.is_active())
+
+
+def test_keep_certificate_beside_replacement_of_unknown_authority(
+    secure_cluster: Cluster, tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    directory = CredentialDirectory(issue_credential(secure_cluster, "tenant:own", tmp_path))
+    expected = directory.get_credential()
+    with start_cluster("--tls") as other_cluster:
+        for name in ("tls.crt", "tls.key"):
+            shutil.copy(other_cluster.directory / "tls/operator" / name, tmp_path)
+    wait_until(lambda: directory.get_credential() != expected or "no authority" in caplog.text)
+    assert directory.get_credential() == expected

@@ -160,12 +160,14 @@ class Client:
             nonlocal checked_row_count
             return checked_row_count != (checked_row_count := row_count)
 
-        with self._open_stream(request, api.ReadResponse) as pages:
+        with self._open_stream(request, api.ReadResponse) as (session, pages):
             # The channel's buffers hide a slow caller's progress. A hold keeps its read open.
             first = next(pages)
             names = {target.collection for target in request.targets}
             hold_request = api.AcquireHoldRequest(collections=names, timestamp=first.timestamp)
-            acquire_hold = functools.partial(Hold, self._connection, hold_request, has_advanced)
+            acquire_hold = functools.partial(
+                Hold, self._connection, hold_request, has_advanced, session
+            )
             with self._deferred_holds.defer_hold(acquire_hold):
                 for row in decode_rows(itertools.chain([first], pages)):
                     row_count += 1
@@ -193,7 +195,7 @@ class Client:
         while True:
             updates: list[Update] = []
             with (
-                self._open_stream(request, api.ListenResponse) as responses,
+                self._open_stream(request, api.ListenResponse) as (_, responses),
                 contextlib.suppress(*TRANSIENT_ERRORS),
             ):
                 for response in responses:
@@ -286,19 +288,19 @@ class Client:
     @contextlib.contextmanager
     def _open_stream(
         self, request: api.ReadRequest | api.ListenRequest, response_type: type[Response]
-    ) -> Iterator[Iterator[Response]]:
+    ) -> Iterator[tuple[Session, Iterator[Response]]]:
         """Retries until the first response arrives. Cancels the call when the block ends."""
 
         def receive_first(
             session: Session, _: float
-        ) -> tuple[Response, Generator[Response, None, None]]:
+        ) -> tuple[Session, Response, Generator[Response, None, None]]:
             is_resumable = isinstance(request, api.ListenRequest)
             responses = session.stream(request, response_type, is_resumable=is_resumable)
-            return next(responses), responses
+            return session, next(responses), responses
 
-        first, responses = self._connection.retry(receive_first)
+        session, first, responses = self._connection.retry(receive_first)
         with contextlib.closing(responses):
-            yield itertools.chain([first], responses)
+            yield session, itertools.chain([first], responses)
 
 
 def _create_read_request(

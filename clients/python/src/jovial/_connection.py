@@ -17,7 +17,7 @@ from google.protobuf.empty_pb2 import Empty
 from google.protobuf.message import Message
 from google.protobuf.wrappers_pb2 import Int32Value
 
-from jovial._credential import Chain, Credential, CredentialDirectory, is_current
+from jovial._credential import Chain, Credential, CredentialDirectory, Trust, is_current
 from jovial._errors import (
     ERRORS_BY_KIND,
     IndeterminateError,
@@ -79,8 +79,11 @@ class _Channel:
     transport: grpc.Channel
     credential: Credential | None
     chains: frozenset[Chain]
-    """The certificates that its session is known to have."""
+    """The only certificates that it trusts. Empty if it trusts all those of the authorities."""
     methods: dict[str, Any] = field(default_factory=dict)
+
+    def may_be_revoked(self, trust: Trust) -> bool:
+        return not self.chains or any(map(trust.is_revoked, self.chains))
 
 
 class Session:
@@ -140,12 +143,10 @@ class Session:
                 raise
         with self._lock:
             self._has_lost_connection = False
-            if has_new_trust:
-                for channel in self._channels:
-                    channel.chains = channel.chains or chains
-                self._close_channels(
-                    [entry for entry in self._channels if any(map(trust.is_revoked, entry.chains))]
-                )
+            if not has_list:
+                chains = frozenset()
+            elif has_new_trust:
+                self._close_channels([c for c in self._channels if c.may_be_revoked(trust)])
             last = self._channels[-1] if self._channels else None
             if last is not None and last.credential is not None and last.credential.trust == trust:
                 if last.credential == credential and chains <= last.chains:
@@ -380,17 +381,20 @@ class Connection:
             max_delay = min(2 * max_delay, MAX_RETRY_DELAY_SECS)
 
     def query(
-        self, request: Message, response_type: type[Response], timeout: float | None = None
+        self,
+        request: Message,
+        response_type: type[Response],
+        timeout: float | None = None,
+        required_session: Session | None = None,
     ) -> tuple[Session, Response]:
         """Makes a call that is safe to repeat. Also returns the session that answered."""
+
+        def call_session(session: Session, remaining_secs: float) -> tuple[Session, Response]:
+            session = required_session or session
+            return session, session.call(request, response_type, remaining_secs)
+
         try:
-            return self.retry(
-                lambda session, remaining: (
-                    session,
-                    session.call(request, response_type, remaining),
-                ),
-                timeout=timeout,
-            )
+            return self.retry(call_session, timeout=timeout)
         except JovialError as error:
             raise assume_no_effect(error) from None
 

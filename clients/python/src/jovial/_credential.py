@@ -4,8 +4,11 @@ gRPC cannot use a revocation list. So where there is one, a handshake of its own
 session's certificate, and the channel then trusts only the certificates that passed the check.
 """
 
+import contextlib
 import datetime
+import itertools
 import logging
+import queue
 import re
 import socket
 import ssl
@@ -18,10 +21,11 @@ from urllib.parse import urlsplit
 
 import grpc
 from cryptography import x509
-from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 
 from jovial._errors import InvalidError, UnavailableError
+from jovial._monitor import start_thread
 
 T = TypeVar("T")
 
@@ -77,26 +81,57 @@ class Trust:
         )
 
     def fetch_chain(self, address: str, timeout: float) -> Chain:
-        """Returns the certificates of the session at `address`, if they are trusted."""
+        """Returns the certificates of the first session at `address` that proves to be trusted."""
+        results: queue.SimpleQueue[Chain | Exception] = queue.SimpleQueue()
+
+        def fetch_from_host(host: str) -> None:
+            try:
+                results.put(self._fetch_host_chain((host, port), url.hostname, timeout))
+            except Exception as error:
+                results.put(error)
+
         try:
-            context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-            authorities = x509.load_pem_x509_certificates(self.authorities)
-            context.load_verify_locations(cadata=encode_certificates(authorities).decode())
             url = urlsplit("//" + address.removeprefix("dns:///"))
-            with (
-                socket.create_connection((url.hostname, url.port or 443), timeout) as transport,
-                context.wrap_socket(transport, server_hostname=url.hostname) as connection,
-            ):
-                # `SSLSocket` has this method only from Python 3.13 on.
-                entries: list[Any] = connection._sslobj.get_verified_chain()  # type: ignore[attr-defined]
-                chain = tuple(
-                    x509.load_pem_x509_certificate(e.public_bytes().encode()) for e in entries
-                )
+            port = url.port or 443
+            hosts = {str(entry[4][0]) for entry in socket.getaddrinfo(url.hostname, port)}
         except (OSError, ValueError) as error:
-            raise UnavailableError(f"cannot verify the session at {address}: {error}") from None
+            raise UnavailableError(f"cannot resolve {address}: {error}") from None
+        for host in hosts:
+            start_thread(fetch_from_host, host)
+        failures = []
+        for _ in hosts:
+            if not isinstance(result := results.get(), Exception):
+                return result
+            failures.append(str(result))
+        raise UnavailableError(f"cannot verify the session at {address}: {'; '.join(failures)}")
+
+    def _fetch_host_chain(
+        self, address: tuple[str, int], hostname: str | None, timeout: float
+    ) -> Chain:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        authorities = x509.load_pem_x509_certificates(self.authorities)
+        context.load_verify_locations(cadata=encode_certificates(authorities).decode())
+        with (
+            socket.create_connection(address, timeout) as transport,
+            context.wrap_socket(transport, server_hostname=hostname) as connection,
+        ):
+            # `SSLSocket` has this method only from Python 3.13 on.
+            entries: list[Any] = connection._sslobj.get_verified_chain()  # type: ignore[attr-defined]
+        chain = tuple(x509.load_pem_x509_certificate(e.public_bytes().encode()) for e in entries)
         if self.is_revoked(chain):
-            raise UnavailableError(f"the certificate of the session at {address} is revoked")
+            raise ValueError(f"the certificate of {address[0]} is revoked")
         return chain
+
+    def validate_identity(self, identity: Identity) -> None:
+        identity.validate()
+        chain = tuple(x509.load_pem_x509_certificates(identity.certificate))
+        if self.is_revoked(chain):
+            raise ValueError("tls.crt is revoked")
+        authorities = x509.load_pem_x509_certificates(self.authorities)
+        for certificate, authority in itertools.product(chain, authorities):
+            with contextlib.suppress(InvalidSignature, ValueError):
+                return certificate.verify_directly_issued_by(authority)
+        raise ValueError("no authority of ca.crt has issued tls.crt")
 
 
 @dataclass(frozen=True)
@@ -129,10 +164,11 @@ class CredentialDirectory:
         """Returns the current contents of the files, or else the last valid ones."""
         if time.monotonic() - self._read_at >= RELOAD_INTERVAL_SECS:
             self._read_at, previous = time.monotonic(), self._credential
-            self._credential = Credential(
-                self._reload_part(previous.identity, self._read_identity, Identity.validate),
-                self._reload_part(previous.trust, self._read_trust, Trust.validate),
+            trust = self._reload_part(previous.trust, self._read_trust, Trust.validate)
+            identity = self._reload_part(
+                previous.identity, self._read_identity, trust.validate_identity
             )
+            self._credential = Credential(identity, trust)
         return self._credential
 
     def _reload_part(self, previous: T, read: Callable[[], T], validate: Callable[[T], None]) -> T:

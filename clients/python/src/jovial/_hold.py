@@ -7,9 +7,12 @@ from collections.abc import Callable, Iterator
 from typing import Self
 
 from jovial._connection import TRANSIENT_ERRORS, Connection, Session
-from jovial._errors import JovialError
+from jovial._errors import CompactedError, JovialError, NotFoundError
 from jovial._monitor import start_thread
 from jovial.v1 import session_pb2 as api
+
+Grant = tuple[Session, api.AcquireHoldResponse]
+"""The session that has a hold, and its response."""
 
 RENEWALS_PER_TIMEOUT = 4
 RETRY_DELAY_SECS = 0.5
@@ -29,15 +32,17 @@ class Hold:
         connection: Connection,
         request: api.AcquireHoldRequest,
         is_in_use: Callable[[], bool] = lambda: True,
+        session: Session | None = None,
     ) -> None:
+        """With `session`, the hold stays on that session."""
         self._is_in_use = is_in_use
         self._connection = connection
-        # The session that has the hold, and its response.
-        self._grant = connection.query(request, api.AcquireHoldResponse)
+        self._session = session
+        self._grant = self._acquire_grant(request, connection.timeout)
+        # Holds the remaining collections while `_grant` is not renewed and cannot move whole.
+        self._partial_grant: Grant | None = None
+        self._names = list(request.collections)
         self.timestamp = self._grant[1].timestamp
-        self._request = api.AcquireHoldRequest(
-            collections=request.collections, timestamp=self.timestamp
-        )
         self._interval = self._grant[1].timeout_ms / 1000 / RENEWALS_PER_TIMEOUT
         self._is_released = threading.Event()
         start_thread(self._renew_until_released)
@@ -52,12 +57,41 @@ class Hold:
         """Never raises: a hold that is not renewed expires by itself."""
         if not self._is_released.is_set():
             self._is_released.set()
-            self._release_grant(*self._grant)
+            self._release_grants(self._partial_grant, self._grant)
 
-    def _release_grant(self, session: Session, grant: api.AcquireHoldResponse) -> None:
-        with contextlib.suppress(JovialError):
-            request = api.ReleaseHoldRequest(hold=grant.hold)
-            session.call(request, api.ReleaseHoldResponse, self._interval)
+    def _acquire_grant(self, request: api.AcquireHoldRequest, timeout: float) -> Grant:
+        return self._connection.query(request, api.AcquireHoldResponse, timeout, self._session)
+
+    def _acquire_again(self, names: list[str]) -> Grant | None:
+        """Returns None if one of `names` was dropped or compacted."""
+        request = api.AcquireHoldRequest(collections=names, timestamp=self.timestamp)
+        try:
+            return self._acquire_grant(request, self._interval)
+        except (CompactedError, NotFoundError):
+            return None
+
+    def _filter_readable(self, names: list[str]) -> list[str]:
+        """Returns those of `names` in which `timestamp` can still be held."""
+        if grant := self._acquire_again(names):
+            self._release_grants(grant)
+            return names
+        if not (middle := len(names) // 2):
+            return []
+        return self._filter_readable(names[:middle]) + self._filter_readable(names[middle:])
+
+    def _renew_grant(self, session: Session, response: api.AcquireHoldResponse) -> bool:
+        request = api.RenewHoldRequest(hold=response.hold)
+        try:
+            session.call(request, api.RenewHoldResponse, self._interval)
+        except JovialError:
+            return False
+        return True
+
+    def _release_grants(self, *grants: Grant | None) -> None:
+        for session, response in filter(None, grants):
+            with contextlib.suppress(JovialError):
+                request = api.ReleaseHoldRequest(hold=response.hold)
+                session.call(request, api.ReleaseHoldResponse, self._interval)
 
     def _renew_until_released(self) -> None:
         delay = self._interval
@@ -69,20 +103,22 @@ class Hold:
             except TRANSIENT_ERRORS:
                 delay = RETRY_DELAY_SECS
             except JovialError:
-                # A collection was dropped or compacted. A renewal still keeps the others held.
+                # The next renewal may succeed.
                 continue
 
     def _renew_or_move(self) -> None:
-        session, grant = self._grant
-        with contextlib.suppress(JovialError):
-            session.call(
-                api.RenewHoldRequest(hold=grant.hold), api.RenewHoldResponse, self._interval
-            )
+        previous = [self._partial_grant, self._grant]
+        if any(self._renew_grant(*grant) for grant in reversed(previous) if grant):
             return
-        self._grant = self._connection.query(self._request, api.AcquireHoldResponse, self._interval)
+        if grant := self._acquire_again(self._names):
+            self._partial_grant, self._grant = None, grant
+        elif names := self._filter_readable(self._names):
+            # If its session recovers, `_grant` still keeps a dropped collection readable.
+            self._partial_grant = self._acquire_again(names)
+        current = [self._partial_grant, self._grant]
         if self._is_released.is_set():
-            self._release_grant(*self._grant)
-        self._release_grant(session, grant)
+            self._release_grants(*current)
+        self._release_grants(*(grant for grant in previous if grant not in current))
 
 
 class DeferredHolds:
