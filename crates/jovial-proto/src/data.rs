@@ -37,6 +37,7 @@ pub enum DataRequest {
     /// Returns `Reserved` when it is this caller's turn on `ranges`. Until the caller commits with
     /// the same `reservation`, or for at most 250 ms, other writes to the ranges wait or conflict.
     /// Reservations affect liveness only. Take them in increasing order of partition.
+    /// With no `ranges`, it begins the 250 ms of an active turn anew, and returns at once.
     Reserve {
         partition: GroupId,
         lease_token: LeaseToken,
@@ -90,6 +91,10 @@ pub struct TransactionPart {
     pub metadata_versions: Vec<(CollectionId, u64)>,
     /// The reservation that this commit uses and ends.
     pub reservation: Option<u64>,
+    /// The client's estimate of when it first sent a transaction of several parts. All leaders let the
+    /// older of two contending transactions go first. It affects liveness only.
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    pub started_at: Timestamp,
 }
 
 /// Requires that no update to `range` has a timestamp above `read_timestamp`.

@@ -4,6 +4,8 @@ mod read_then_write;
 mod recent_commits;
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
 
 use jovial_proto::Refusal;
 use jovial_proto::data::{DataRequest, Outcome, Precondition, TransactionPart};
@@ -38,6 +40,9 @@ pub struct Transaction {
     written_source: Option<Collection>,
 }
 
+/// How often a caller that waits for a turn renews those that it has. Each lasts 250 ms.
+const TURN_RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
+
 /// A turn on some key ranges. See [`Lease::reserve`].
 #[derive(Debug)]
 pub struct Reservation {
@@ -59,7 +64,7 @@ impl Lease {
     }
 
     /// Waits for a turn on the ranges of `targets`. Other writes to them then wait or conflict,
-    /// until a transaction that uses the reservation commits, or for at most 250 ms.
+    /// until a transaction that uses the reservation commits, or until 250 ms after this returns.
     ///
     /// It only makes a conflict unlikely: the transaction still needs its preconditions.
     pub async fn reserve(&self, targets: &[ReadTarget]) -> Result<Reservation> {
@@ -76,11 +81,13 @@ impl Lease {
                 .collect();
             let lease_token = self.get_lease_token()?;
             let request = DataRequest::Reserve { partition, lease_token, reservation: id, ranges };
-            match self
-                .client()
-                .call_data(Call::new(partition, Effect::Query, deadline), request)
-                .await
-            {
+            let call = Call::new(partition, Effect::Query, deadline);
+            let result = tokio::select! {
+                biased;
+                result = self.client().call_data(call, request) => result,
+                never = self.renew_turns(id, &partitions) => match never {},
+            };
+            match result {
                 Ok(_) => partitions.push(partition),
                 Err(Failure::Error(error)) if !is_transient(&error) => {
                     let collections = targets.iter().map(|target| &target.collection);
@@ -90,6 +97,24 @@ impl Lease {
             }
         }
         Ok(Reservation { id, partitions })
+    }
+
+    /// Keeps the turns of `reservation` on `partitions` for as long as it is polled.
+    async fn renew_turns(&self, reservation: u64, partitions: &[GroupId]) -> Infallible {
+        let mut renewal_at = Instant::now() + TURN_RENEWAL_INTERVAL;
+        while let Ok(lease_token) = self.get_lease_token()
+            && !partitions.is_empty()
+        {
+            tokio::time::sleep_until(renewal_at).await;
+            renewal_at = Instant::now() + TURN_RENEWAL_INTERVAL;
+            let renewals = partitions.iter().map(|&partition| {
+                let ranges = Vec::new();
+                let request = DataRequest::Reserve { partition, lease_token, reservation, ranges };
+                self.client().call_data(Call::new(partition, Effect::Query, renewal_at), request)
+            });
+            futures::future::join_all(renewals).await;
+        }
+        std::future::pending().await
     }
 }
 
@@ -211,6 +236,7 @@ impl Transaction {
     ) -> Result<Timestamp> {
         let (lease, backoff) = (self.rows.lease().clone(), Backoff::default());
         let mut history_check_count = 0;
+        let mut started_at = None;
         loop {
             let placement: BTreeMap<_, _> = self
                 .list_collections(writes)
@@ -222,7 +248,12 @@ impl Transaction {
                 MAX_TRANSACTION_COLLECTIONS
             };
             check_count("collection", placement.len(), limit)?;
-            let parts = self.build_parts(writes, |collection| placement[&collection.id()].1)?;
+            let mut parts = self.build_parts(writes, |collection| placement[&collection.id()].1)?;
+            if parts.len() > 1 {
+                let clock = &lease.client().shared.clock;
+                let started_at = *started_at.get_or_insert_with(|| clock.estimate_present());
+                parts.iter_mut().for_each(|part| part.started_at = started_at);
+            }
             let Some(partition) = parts.first().map(|part| part.partition) else {
                 return Err(Error::invalid("the transaction has no write and no precondition"));
             };

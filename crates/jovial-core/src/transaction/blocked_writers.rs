@@ -2,10 +2,13 @@
 //!
 //! Guards do not exclude each other, so a steady load of them would never leave a gap. While a writer
 //! waits, the leader therefore votes no on new guards of what it writes, and their clients try again.
+//!
+//! A writer with guards on other partitions refuses only younger transactions. All leaders agree on
+//! that order, so no two transactions refuse each other.
 
 use jovial_proto::data::{Mutation, TransactionPart};
 use jovial_proto::{Refusal, Rejection};
-use jovial_types::CollectionId;
+use jovial_types::{CollectionId, LeaseId, Timestamp};
 
 use super::reservations::TURN_TIMEOUT;
 use crate::Monotonic;
@@ -17,11 +20,20 @@ enum Write {
     Metadata(CollectionId),
 }
 
+/// The lower one goes first. It is the same for all parts and attempts of a transaction.
+type Priority = (Timestamp, LeaseId, u64);
+
+fn get_priority(transaction: &Transaction) -> Priority {
+    (transaction.part.started_at, transaction.id().lease, transaction.digest)
+}
+
 #[derive(Debug)]
 struct BlockedWriter {
     /// Its latest attempt.
     id: TransactionId,
     write: Write,
+    /// `None` for a writer that waits at the leader, and so precedes every guard.
+    priority: Option<Priority>,
     /// `MAX` while the leader has the command. Otherwise it was aborted, and its client may not return.
     expires_at: Monotonic,
 }
@@ -29,12 +41,11 @@ struct BlockedWriter {
 impl BlockedWriter {
     /// Returns whether `transaction` is this writer. A retry has another sequence number.
     fn matches(&self, transaction: &Transaction) -> bool {
-        self.id.lease == transaction.id().lease
+        (self.id.lease, self.id.digest) == (transaction.id().lease, transaction.digest)
             && matches!(&self.write, Write::Rows(part) if *part == transaction.part)
     }
 }
 
-/// In the order in which they were first kept back.
 #[derive(Debug, Default)]
 pub struct BlockedWriters(Vec<BlockedWriter>);
 
@@ -48,7 +59,12 @@ impl BlockedWriters {
                 self.0.retain(|writer| writer.id != id);
                 if *applied == Applied::Blocked {
                     let write = Write::Metadata(*collection);
-                    self.0.push(BlockedWriter { id, write, expires_at: Monotonic::MAX });
+                    self.0.push(BlockedWriter {
+                        id,
+                        write,
+                        priority: None,
+                        expires_at: Monotonic::MAX,
+                    });
                 }
             }
             Command::Decide { id, decision: Decision::Commit(_) } => {
@@ -73,7 +89,9 @@ impl BlockedWriters {
             _ => return drop(index.map(|index| self.0.remove(index))),
         };
         let write = Write::Rows(transaction.part.clone());
-        let writer = BlockedWriter { id: transaction.id(), write, expires_at };
+        let has_remote_guards = transaction.is_conditional && !transaction.participants.is_empty();
+        let priority = has_remote_guards.then(|| get_priority(transaction));
+        let writer = BlockedWriter { id: transaction.id(), write, priority, expires_at };
         match index {
             Some(index) => self.0[index] = writer,
             None => self.0.push(writer),
@@ -87,12 +105,11 @@ impl BlockedWriters {
         }
         let (ranges, versions) =
             (RangeSet::from_preconditions(&transaction.part), &transaction.part.metadata_versions);
-        let writers = self.0.iter().filter(|writer| now < writer.expires_at);
-        writers.take_while(|writer| !writer.matches(transaction)).any(|writer| {
-            match &writer.write {
-                Write::Rows(part) => ranges.find_written_table(part).is_some(),
-                Write::Metadata(collection) => versions.iter().any(|(id, _)| id == collection),
-            }
+        let priority = Some(get_priority(transaction));
+        let writers = self.0.iter().filter(|it| now < it.expires_at && it.priority < priority);
+        writers.filter(|writer| !writer.matches(transaction)).any(|writer| match &writer.write {
+            Write::Rows(part) => ranges.find_written_table(part).is_some(),
+            Write::Metadata(collection) => versions.iter().any(|(id, _)| id == collection),
         })
     }
 }
@@ -101,13 +118,14 @@ impl BlockedWriters {
 mod tests {
     use jovial_proto::LeaseToken;
     use jovial_proto::data::{Attempt, Outcome, Precondition};
-    use jovial_types::{GroupId, KeyRange, LeaseId, Row, Rows, Timestamp};
+    use jovial_types::{GroupId, KeyRange, Row, Rows};
 
     use super::*;
 
     const TABLE: CollectionId = CollectionId(1);
     const START: Monotonic = Monotonic::ZERO;
 
+    /// A transaction with a lower `written_key` is older.
     fn build_share(sequence: u64, read_key: &'static str, written_key: &str) -> Transaction {
         let lease_token =
             LeaseToken { lease: LeaseId(1), expiry: Timestamp::MAX, signature: [0; 16] };
@@ -123,6 +141,7 @@ mod tests {
                 writes: vec![(TABLE, rows)],
                 preconditions: vec![read],
                 metadata_versions: vec![(TABLE, 0)],
+                started_at: Timestamp(written_key.as_bytes()[0].into()),
                 ..TransactionPart::default()
             },
             participants: vec![GroupId(2), GroupId(3)],
@@ -154,6 +173,20 @@ mod tests {
         assert!(writers.is_obstructed_by(START, &guard));
         writers.record_result(START, &decide, &Applied::Done);
         assert!(!writers.is_obstructed_by(START, &guard));
+    }
+
+    #[test]
+    fn prefer_older_transaction_in_any_order_of_arrival() {
+        let aborted = Applied::Vote(Vote::No(Rejection::Refused(Refusal::Aborted)));
+        let (older, younger) = (build_share(2, "b", "a"), build_share(1, "a", "b"));
+        for arrivals in [[&older, &younger], [&younger, &older]] {
+            let mut writers = BlockedWriters::default();
+            for share in arrivals {
+                writers.record_result(START, &Command::Transaction(share.clone()), &aborted);
+            }
+            assert!(!writers.is_obstructed_by(START, &older));
+            assert!(writers.is_obstructed_by(START, &younger));
+        }
     }
 
     #[test]

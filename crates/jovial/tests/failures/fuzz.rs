@@ -99,6 +99,7 @@ fn list_requests(
         }],
         metadata_versions: vec![(table, 0)],
         reservation: Some(1),
+        started_at: Default::default(),
     };
     let mut data = vec![
         build_commit(attempt, tables, 1),

@@ -276,6 +276,10 @@ impl Proposals {
         self.reservations.request_turn(reservation, caller);
     }
 
+    pub fn renew_turn(&mut self, now: Monotonic, id: (jovial_types::LeaseId, u64)) {
+        self.reservations.renew_turn(now, id);
+    }
+
     /// Ends the turns of a closed connection, so that others do not wait for their timeouts.
     /// Returns its callers that were still waiting.
     pub fn cancel_turns(&mut self, owner: (Option<NodeId>, ConnectionId)) -> Vec<Caller> {

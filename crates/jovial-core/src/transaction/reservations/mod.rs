@@ -20,6 +20,9 @@ use crate::{Caller, ConnectionId, Monotonic};
 /// How long a stuck owner can delay other writers of its ranges.
 pub(super) const TURN_TIMEOUT: Duration = Duration::from_millis(250);
 
+/// An owner that waits for a turn on another partition may renew its turn up to this duration.
+const MAX_TURN_DURATION: Duration = Duration::from_secs(5);
+
 /// After a turn ran out while blind writes waited, its ranges have none for this long. Owners that
 /// are too slow to finish a turn can then stop those writes for at most a quarter of the time.
 const COOLDOWN: Duration = Duration::from_millis(750);
@@ -50,6 +53,7 @@ impl Reservation {
 struct Turn {
     reservation: Reservation,
     started_at: Monotonic,
+    ends_at: Monotonic,
     /// The owner's commit waits for another turn.
     is_owner_waiting: bool,
     has_refused_write: bool,
@@ -115,6 +119,18 @@ impl<R> ReservationQueue<R> {
         self.may_grant = true;
     }
 
+    /// Begins the timeout of the turn `id` anew, if it is active.
+    pub fn renew_turn(&mut self, now: Monotonic, id: (LeaseId, u64)) {
+        let ends_at = now + TURN_TIMEOUT;
+        let is_renewable = |turn: &Turn| {
+            turn.reservation.id == id && ends_at <= turn.started_at + MAX_TURN_DURATION
+        };
+        if let Some(index) = self.active.iter().position(is_renewable) {
+            self.active[index].ends_at = ends_at;
+            self.active[index..].rotate_left(1);
+        }
+    }
+
     /// Ends the turns of `owner`, removes its requests, and returns their callers.
     pub fn cancel_turns(&mut self, owner: (Option<NodeId>, ConnectionId)) -> Vec<Caller> {
         while let Some(index) = self.active.iter().position(|turn| turn.reservation.owner == owner)
@@ -155,8 +171,9 @@ impl<R> ReservationQueue<R> {
 
     fn expire_turns(&mut self, now: Monotonic) {
         self.may_grant |= self.pauses.extract_if(.., |(_, ends_at)| now >= *ends_at).count() > 0;
-        while self.active.first().is_some_and(|turn| now >= turn.started_at + TURN_TIMEOUT) {
-            let Turn { reservation, has_refused_write, .. } = self.remove_turn(0);
+        while self.active.first().is_some_and(|turn| now >= turn.ends_at) {
+            let Turn { reservation, started_at, ends_at, has_refused_write, .. } =
+                self.remove_turn(0);
             // Its process may be paused or cut off. If it is not, its callers queue again.
             let callers =
                 self.remove_requests(|it| it.id.0 == reservation.id.0 && it.overlaps(&reservation));
@@ -165,7 +182,7 @@ impl<R> ReservationQueue<R> {
             if has_refused_write
                 || blind.any(|write| reservation.is_written_by(&write.transaction.part))
             {
-                self.pauses.push((reservation, now + COOLDOWN));
+                self.pauses.push((reservation, now + COOLDOWN.max(ends_at - started_at)));
             }
         }
     }
@@ -187,6 +204,7 @@ impl<R> ReservationQueue<R> {
                     self.active.push(Turn {
                         reservation: request.reservation,
                         started_at: now,
+                        ends_at: now + TURN_TIMEOUT,
                         is_owner_waiting: false,
                         has_refused_write: false,
                     });
@@ -277,7 +295,7 @@ impl<R> ReservationQueue<R> {
     }
 
     pub fn get_deadline(&self) -> Option<Monotonic> {
-        let turn_end = self.active.first().map(|turn| turn.started_at + TURN_TIMEOUT);
+        let turn_end = self.active.first().map(|turn| turn.ends_at);
         let pause_ends = self.pauses.iter().map(|(_, ends_at)| *ends_at);
         pause_ends.chain(turn_end).chain(self.check_writes_at).min()
     }

@@ -141,3 +141,15 @@ fn cancel_queued_requests_of_lease_whose_turn_ran_out() {
     assert_eq!(grant_turns(&mut queue, START + TURN_TIMEOUT), [2]);
     assert_eq!(queue.take_cancelled(), [Caller::new(connection, 2)]);
 }
+
+#[test]
+fn keep_renewed_turn_up_to_its_maximum_duration() {
+    let mut queue = start_turns(&["a", "a", "b", "b"]);
+    let mut grants = Vec::new();
+    for now in (1..100).map(|index| START + index * TURN_TIMEOUT / 2) {
+        queue.renew_turn(now, (LeaseId(1), 1));
+        release_writes(&mut queue, now);
+        grants.extend(grant_turns(&mut queue, now).into_iter().map(|owner| (owner, now)));
+    }
+    assert_eq!(grants, [(4, START + TURN_TIMEOUT), (2, START + MAX_TURN_DURATION)]);
+}
