@@ -147,26 +147,36 @@ pub async fn establish_identity(node: &Node) -> anyhow::Result<(Identity, Topolo
         );
     }
     ensure_no_duplicate(node).await?;
-    let saved = node.directory.read_topology().unwrap_or_else(|error| {
+    let topology = load_topology(node, &identity).await;
+    if node.directory.is_outdated()? {
+        upgrade_directory(node, &identity, topology.clone()).await?;
+    }
+    Ok((identity, topology))
+}
+
+/// Returns the saved topology. Without one, returns that of the seeds or the initial one, and waits
+/// if there is neither.
+async fn load_topology(node: &Node, identity: &Identity) -> Topology {
+    let mut topology = node.directory.read_topology().unwrap_or_else(|error| {
         tracing::warn!("{error:#}");
         None
     });
-    if node.directory.is_outdated()? {
-        upgrade_directory(node, &identity, saved.as_ref()).await?;
-    }
-    let mut topology = saved;
+    let mut reported_obstacles = BTreeSet::new();
     loop {
         if let Some(topology) =
             topology.filter(|topology| topology.cluster_id == identity.cluster_id)
         {
-            return Ok((identity, topology));
+            return topology;
         }
         tokio::time::sleep(SEED_POLL_INTERVAL).await;
-        topology = fetch_topology(node, Some(identity.cluster_id))
-            .await
-            .ok()
-            .flatten()
-            .or(identity.bootstrap.as_ref().map(create_initial_topology));
+        let result = fetch_topology(node, &node.config.join, Some(identity.cluster_id)).await;
+        if let Err(obstacle) = &result
+            && reported_obstacles.insert(obstacle.clone())
+        {
+            tracing::warn!(obstacle, "the node has no saved topology, and cannot fetch one");
+        }
+        topology =
+            result.ok().flatten().or(identity.bootstrap.as_ref().map(create_initial_topology));
     }
 }
 
@@ -197,15 +207,29 @@ async fn probe_release(node: &Node, address: &str) -> Result<PeerRelease> {
 /// Marks the directory, after which the earlier release refuses it. Leaves it as it is while another
 /// node runs that release, so that an attempt at a rolling upgrade can be undone. A silent node may
 /// run it too, and so may the unreachable ones if this node is the one that is cut off.
+///
+/// `topology` may list nodes that have since been removed, so the check uses any newer one that a
+/// seed or one of its nodes has.
 async fn upgrade_directory(
     node: &Node,
     identity: &Identity,
-    topology: Option<&Topology>,
+    mut topology: Topology,
 ) -> anyhow::Result<()> {
-    let nodes = topology.iter().flat_map(|topology| &topology.nodes);
-    let peers = Vec::from_iter(nodes.filter(|it| it.id != identity.node).map(|it| &it.address));
+    let list_peers = |topology: &Topology| {
+        let peers = topology.nodes.iter().filter(|it| it.id != identity.node);
+        Vec::from_iter(peers.map(|it| it.address.clone()))
+    };
     let mut reported_addresses = Vec::new();
     loop {
+        let mut seeds = list_peers(&topology);
+        seeds
+            .extend(node.config.join.iter().filter(|it| topology.find_node(it).is_none()).cloned());
+        if let Ok(Some(fetched)) = fetch_topology(node, &seeds, Some(identity.cluster_id)).await
+            && fetched.version > topology.version
+        {
+            topology = fetched;
+        }
+        let peers = list_peers(&topology);
         let probes = peers.iter().map(|address| probe_release(node, address));
         let releases = futures::future::try_join_all(probes).await.context(
             "another node runs an earlier release: stop all nodes before you start this one on any. \
@@ -213,7 +237,7 @@ async fn upgrade_directory(
         )?;
         let unconfirmed =
             peers.iter().zip(&releases).filter(|(_, it)| **it != PeerRelease::Current);
-        let addresses = Vec::from_iter(unconfirmed.map(|(address, _)| *address));
+        let addresses = Vec::from_iter(unconfirmed.map(|(address, _)| address.clone()));
         if !releases.contains(&PeerRelease::Unknown) && 2 * addresses.len() <= peers.len() + 1 {
             break;
         }
@@ -247,7 +271,7 @@ async fn create_identity(node: &Node) -> anyhow::Result<(Identity, Topology)> {
         let mut topology = match &bootstrap {
             Some(bootstrap) => Some(create_initial_topology(bootstrap)),
             None => tokio::select! {
-                result = fetch_topology(node, cluster_id) => {
+                result = fetch_topology(node, &node.config.join, cluster_id) => {
                     let topology = result.map_err(&mut report_obstacle).ok().flatten();
                     topology.filter(|_| initializer.try_choose_joining())
                 }
@@ -279,13 +303,17 @@ async fn create_identity(node: &Node) -> anyhow::Result<(Identity, Topology)> {
     }
 }
 
-/// Returns the newest topology that the seeds have of `cluster_id`. Without an id, the cluster is
+/// Returns the newest topology that `seeds` have of `cluster_id`. Without an id, the cluster is
 /// the one that lists this node's address, or else the one that most other seeds belong to.
-async fn fetch_topology(node: &Node, cluster_id: Option<u64>) -> Result<Option<Topology>, String> {
+async fn fetch_topology(
+    node: &Node,
+    seeds: &[String],
+    cluster_id: Option<u64>,
+) -> Result<Option<Topology>, String> {
     let (config, own_address) = (&node.config, node.config.get_node_address().address);
-    let seeds = config.join.iter().filter(|seed| ![&own_address, &config.listen].contains(seed));
-    let mut answers = SeedAnswers::new(seeds);
-    let requests = config.join.iter().map(async |seed| {
+    let other_seeds = seeds.iter().filter(|seed| ![&own_address, &config.listen].contains(seed));
+    let mut answers = SeedAnswers::new(other_seeds);
+    let requests = seeds.iter().map(async |seed| {
         let request = Request::Control(ControlRequest::GetTopology);
         (seed, node.seed_client.send_cluster_request(cluster_id, seed, request).await)
     });
@@ -325,7 +353,8 @@ pub async fn monitor_membership(node: &Node) -> anyhow::Result<()> {
         ensure_no_duplicate(node).await?;
         let is_following = |plane: &mut DataPlane| plane.link().is_following_catalog();
         if !member.planes.inspect(is_following).await
-            && let Ok(Some(topology)) = fetch_topology(node, Some(member.dialer.cluster_id)).await
+            && let Ok(Some(topology)) =
+                fetch_topology(node, &node.config.join, Some(member.dialer.cluster_id)).await
         {
             let message = PeerMessage::Control(ControlMessage::Topology(Box::new(topology)));
             member

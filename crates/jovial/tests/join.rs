@@ -4,7 +4,7 @@ mod common;
 
 use std::process::Command;
 
-use common::{TestCluster, create_command, run_command, wait_until};
+use common::{TestCluster, create_command, run_command, wait_for, wait_until};
 use jovial_proto::admin::{AdminRequest, AdminResponse};
 use jovial_proto::control::Bootstrap;
 
@@ -15,6 +15,22 @@ fn start_blank_nodes(node_count: usize, arguments: &[&str]) -> TestCluster {
         (0..node_count).all(|it| cluster.get_node_status(it).is_ok())
     });
     cluster
+}
+
+fn set_node_option(cluster: &mut TestCluster, index: usize, option: &str, value: &str) {
+    let argv = &mut cluster.nodes[index].spec.argv;
+    let option_index = argv.iter().position(|argument| argument == option).unwrap();
+    argv[option_index + 1] = value.into();
+}
+
+/// Stops a node and gives its identity the format version of 0.4.0. Returns the file's contents.
+fn downgrade_identity(cluster: &mut TestCluster, index: usize) -> String {
+    cluster.nodes[index].kill();
+    let path = cluster.get_data_directory(index).join("identity");
+    let identity = std::fs::read_to_string(&path).unwrap();
+    let outdated = format!("jovial 3 {}", identity.splitn(3, ' ').last().unwrap());
+    std::fs::write(&path, &outdated).unwrap();
+    outdated
 }
 
 #[test]
@@ -78,11 +94,9 @@ fn find_the_cluster_through_seeds_when_the_saved_nodes_do_not_answer() {
     // It listens where no other node finds it, and reaches none of the nodes that it knows.
     let (addresses, listen) = (cluster.addresses().to_vec(), cluster.allocate_address().unwrap());
     let path = cluster.get_data_directory(returning).join("topology");
+    set_node_option(&mut cluster, returning, "--join", &addresses[seed]);
+    set_node_option(&mut cluster, returning, "--listen", &listen);
     let argv = &mut cluster.nodes[returning].spec.argv;
-    for (option, value) in [("--join", &addresses[seed]), ("--listen", &listen)] {
-        let index = argv.iter().position(|argument| argument == option).unwrap();
-        argv[index + 1] = value.clone();
-    }
     argv.push(format!("--advertise={}", addresses[returning]));
     argv.extend(addresses[..3].iter().map(|it| format!("--address-map={it}={closed_address}")));
     cluster.nodes[returning].restart().unwrap();
@@ -99,10 +113,15 @@ fn upgrade_directory_only_when_releases_of_other_nodes_are_known() {
     let path = cluster.get_data_directory(0).join("identity");
     let read_identity = || std::fs::read_to_string(&path).unwrap();
     // One paused node, and then no reachable node at all.
-    for (signal, indexes) in [(Signal::SIGSTOP, 1..2), (Signal::SIGKILL, 1..3)] {
-        cluster.nodes[0].kill();
-        let outdated = format!("jovial 3 {}", read_identity().splitn(3, ' ').last().unwrap());
-        std::fs::write(&path, &outdated).unwrap();
+    for (signal, indexes, has_topology) in [
+        (Signal::SIGSTOP, 1..2, true),
+        (Signal::SIGSTOP, 1..2, false),
+        (Signal::SIGKILL, 1..3, true),
+    ] {
+        let outdated = downgrade_identity(&mut cluster, 0);
+        if !has_topology {
+            std::fs::remove_file(path.with_file_name("topology")).unwrap();
+        }
         cluster.nodes[indexes.clone()].iter_mut().for_each(|node| node.send_signal(signal));
         cluster.nodes[0].restart().unwrap();
         wait_until("the warning", || {
@@ -118,5 +137,37 @@ fn upgrade_directory_only_when_releases_of_other_nodes_are_known() {
         }
         cluster.wait_until_ready().unwrap();
         assert_ne!(read_identity(), outdated);
+    }
+}
+
+#[test]
+fn upgrade_directory_whose_saved_topology_lists_removed_nodes() {
+    let mut cluster = TestCluster::start(3);
+    let (returning, mut saved_topologies) = (3, Vec::new());
+    for _ in 0..3 {
+        let index = cluster.add_node(Vec::new()).unwrap();
+        cluster.wait_until_ready().unwrap();
+        let path = cluster.get_data_directory(returning).join("topology");
+        saved_topologies.push(wait_for("a saved topology with the new node", || {
+            std::fs::read_to_string(&path)
+                .ok()
+                .filter(|it| it.contains(&cluster.addresses()[index]))
+        }));
+    }
+    cluster.run(&["node", "remove", "1", "2", "3"]);
+    cluster.nodes[..3].iter_mut().for_each(|node| node.kill());
+
+    // The node knows a current member only from `--join`, and then only from its saved topology.
+    for (topology, seed_index) in [(&saved_topologies[0], 4), (&saved_topologies[1], 0)] {
+        let outdated = downgrade_identity(&mut cluster, returning);
+        let directory = cluster.get_data_directory(returning).to_owned();
+        std::fs::write(directory.join("topology"), topology).unwrap();
+        let seed = cluster.addresses()[seed_index].clone();
+        set_node_option(&mut cluster, returning, "--join", &seed);
+        cluster.nodes[returning].restart().unwrap();
+        wait_until("the returning node to be ready", || {
+            cluster.get_node_status(returning).is_ok_and(|it| it.unready_reason.is_none())
+        });
+        assert_ne!(std::fs::read_to_string(directory.join("identity")).unwrap(), outdated);
     }
 }
