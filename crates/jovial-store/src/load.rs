@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use jovial_core::control::{NodeUsage, REPORT_INTERVAL};
-use jovial_core::data::DataPlane;
+use jovial_core::data::{DataPlane, PartitionStats};
 use tokio::runtime::RuntimeMetrics;
 
 use crate::fitness::get_unfit_reason;
@@ -38,19 +38,18 @@ pub async fn measure_load(member: Arc<Member>, data_thread: RuntimeMetrics) {
             plane.list_partition_stats()
         });
         let partitions = measurements.await;
-        let led = partitions.iter().filter(|stats| stats.is_leader).map(|stats| stats.partition);
+        let led = partitions.iter().filter(|stats| stats.is_leader);
         if round % SIZE_REPORT_PERIOD == 0 {
             let measure = |partition| {
                 member.engine.measure_collections(partition).iter().map(|(_, bytes)| bytes).sum()
             };
-            stored_bytes = led.clone().map(|partition| (partition, measure(partition))).collect();
+            stored_bytes = led.clone().map(|it| (it.partition, measure(it.partition))).collect();
         }
         if member.gate.has_quotas() {
-            let measure = |partition| {
-                (
-                    partition,
-                    member.gate.sum_quota_bytes(&member.engine.measure_collections(partition)),
-                )
+            let measure = |stats: &PartitionStats| {
+                let mut sizes = member.engine.measure_collections(stats.partition);
+                sizes.retain(|(id, _)| stats.exported_copies.binary_search(id).is_err());
+                (stats.partition, member.gate.sum_quota_bytes(&sizes))
             };
             let tenant_bytes: BTreeMap<_, _> = led.map(measure).collect();
             member

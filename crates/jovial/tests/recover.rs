@@ -184,6 +184,33 @@ fn keep_a_transaction_whole_when_one_partition_is_rebuilt() {
 }
 
 #[test]
+fn undo_a_move_whose_import_only_lost_disks_had() {
+    let mut cluster = TestCluster::start(5);
+    cluster.run(&["collection", "create", "acme/orders", "--retention", "1h"]);
+    cluster.commit_row("acme/orders", "a", "1");
+    wait_until_groups_have_started(&cluster);
+    let (origin, _) = find_partition(&cluster);
+    let (destination, indexes) =
+        list_voter_indexes(&cluster).into_iter().find(|(id, _)| *id != origin).unwrap();
+    (0..5).for_each(|index| wait_until_caught_up(&cluster, index, &[0, 1, 2, 3, 4]));
+    cluster.nodes[indexes[0]].kill();
+    cluster.run(&["collection", "move", "acme/orders", "--to", &destination.to_string()]);
+    let lost_at = cluster.commit_row("acme/orders", "lost", "1").to_string();
+
+    indexes[1..].iter().for_each(|index| cluster.nodes[*index].kill());
+    restart_node(&mut cluster, indexes[0]);
+    wipe_nodes(&mut cluster, &indexes[1..]);
+    cluster.run(&["recover", "quorum", "--accept-risk"]);
+    wait_until("the move to be undone", || {
+        cluster.run_with_input(&["read", "acme/orders"], "").0.status.success()
+    });
+    assert_serves(&cluster);
+    cluster
+        .run_with_input(&["read", "acme/orders", "--at", &lost_at], "")
+        .expect_error("compacted");
+}
+
+#[test]
 fn name_groups_without_a_replica_before_and_after_acting() {
     let mut cluster = TestCluster::start(5);
     // A node that learns of a group while it is new would create it again.

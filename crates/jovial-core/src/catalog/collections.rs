@@ -227,6 +227,7 @@ impl CatalogState {
                 move_count: 0,
                 is_dropped: false,
                 arrival: None,
+                former_owner: None,
                 predecessor: self.find_predecessor(version, &new.name),
                 is_hidden: matches!(creation, Creation::Hidden | Creation::Restored),
             });

@@ -8,6 +8,7 @@ use jovial_types::{CollectionId, Error, ErrorKind, GroupId, Result};
 use super::CatalogState;
 use super::collections::format_names;
 use super::state::Change;
+use crate::control::StoredVersion;
 
 fn end_move(entry: &mut CollectionEntry) {
     (entry.moving_to, entry.move_count) = (None, entry.move_count.wrapping_add(1));
@@ -61,16 +62,24 @@ impl CatalogState {
         }
     }
 
-    pub(super) fn finish_moves(&self, moves: &[(CollectionId, u32)], change: &mut Change) {
+    pub(super) fn finish_moves(
+        &self,
+        version: StoredVersion,
+        moves: &[(CollectionId, u32)],
+        change: &mut Change,
+    ) {
         let finished = moves.iter().filter_map(|&(collection, move_count)| {
             let entry =
                 self.view.get_collection(collection).filter(|it| it.move_count == move_count)?;
             let partition = entry.moving_to?;
+            let keeps_copy =
+                version >= StoredVersion::V3 && !self.version_1_moves.contains(&collection);
             Some(CollectionEntry {
                 partition,
                 moving_to: None,
                 move_count: move_count.wrapping_add(1),
                 arrival: Some(move_count),
+                former_owner: keeps_copy.then_some(entry.partition),
                 ..entry.clone()
             })
         });
@@ -87,6 +96,46 @@ impl CatalogState {
                 .push((EventKind::Move, format!("finished the moves to partition {partition}")));
         }
         change.delta.collections.extend(finished.into_values());
+    }
+
+    /// Iterates over the entries that still have one of `arrivals`, each with its former owner.
+    fn iter_kept_copies(
+        &self,
+        arrivals: &[(CollectionId, u32)],
+    ) -> impl Iterator<Item = (CollectionEntry, GroupId)> {
+        arrivals.iter().filter_map(|(collection, move_id)| {
+            let entry =
+                self.view.get_collection(*collection).filter(|it| it.arrival == Some(*move_id))?;
+            Some((CollectionEntry { former_owner: None, ..entry.clone() }, entry.former_owner?))
+        })
+    }
+
+    /// Lets the former owners of `arrivals` delete their copies.
+    pub(super) fn plan_release(&self, arrivals: &[(CollectionId, u32)]) -> Change {
+        let mut change = Change::default();
+        change.delta.collections =
+            self.iter_kept_copies(arrivals).map(|(entry, _)| entry).collect();
+        change
+    }
+
+    /// Gives `arrivals` back to their former owners. Each entry keeps its `arrival`, by which that
+    /// partition knows that another has served the collection meanwhile.
+    pub(super) fn plan_return(&self, arrivals: &[(CollectionId, u32)]) -> Change {
+        let live = self.iter_kept_copies(arrivals).filter(|(entry, _)| !entry.is_dropped);
+        let returned = Vec::from_iter(live.map(|(entry, partition)| CollectionEntry {
+            partition,
+            moving_to: None,
+            move_count: entry.move_count.wrapping_add(1),
+            ..entry
+        }));
+        let mut change = Change::default();
+        let message = format!(
+            "undid the move of {}, which a forced recovery has lost",
+            format_names(&returned)
+        );
+        change.events.push((EventKind::Move, message));
+        change.delta.collections = returned;
+        change
     }
 
     /// Ends the move of `entry`, if it has one that may be cancelled. Returns whether none remains.

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::CatalogState;
 use super::collections::format_names;
 use super::state::Change;
-use crate::control::{CollectionCopy, CopyState};
+use crate::control::{CollectionCopy, CopyState, StoredVersion};
 
 /// The tenant of a collection whose name neither the catalog nor its partition knows.
 const FALLBACK_TENANT: &str = "lost+found";
@@ -101,7 +101,11 @@ impl Reconciliation {
 }
 
 impl CatalogState {
-    pub(super) fn plan_reconciliation(&self, reconciliation: &Reconciliation) -> Change {
+    pub(super) fn plan_reconciliation(
+        &self,
+        version: StoredVersion,
+        reconciliation: &Reconciliation,
+    ) -> Change {
         let mut change = self.plan_loss(&reconciliation.missing);
         let mut entries = BTreeMap::new();
         let (mut sizes, mut tenants) = (self.get_partition_sizes(), BTreeMap::new());
@@ -126,13 +130,17 @@ impl CatalogState {
                     moving_to: None,
                     move_count: 0,
                     arrival: None,
+                    former_owner: None,
                     is_dropped: false,
                     predecessor: Predecessor::Recent,
                     is_hidden: true,
                 }
             });
-            if entry.partition != *partition || copy.state == CopyState::Imported {
+            // The destination of an exported copy may have served it, and then lost it.
+            let is_returned = copy.state == CopyState::Exported && version >= StoredVersion::V3;
+            if entry.partition != *partition || copy.state == CopyState::Imported || is_returned {
                 (entry.partition, entry.arrival) = (*partition, Some(copy.move_count));
+                entry.former_owner = None;
             }
             // Either side may be the newer one. A drop and a publication are final, and a longer
             // retention loses nothing.

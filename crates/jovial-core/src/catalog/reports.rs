@@ -24,7 +24,9 @@ pub(super) struct CollectionReports {
     /// Each partition's latest `CollectionReport::dropped`.
     dropped: BTreeMap<GroupId, Vec<CollectionId>>,
     removed: BTreeSet<CollectionId>,
-    lost: BTreeSet<CollectionId>,
+    /// Each with the partition that has lost it.
+    lost: BTreeSet<(CollectionId, GroupId)>,
+    replicated: BTreeSet<(CollectionId, u32)>,
     imported: BTreeSet<(CollectionId, u32)>,
     failed_moves: BTreeMap<CollectionId, (u32, String)>,
     /// The copies of each partition, with the `recovery_version` that they were reported for.
@@ -62,9 +64,13 @@ impl CollectionReports {
             if entry.is_dropped && (entry.partition == group || entry.moving_to == Some(group)) {
                 self.removed.insert(entry.id);
             } else if entry.partition == group && entry.arrival.is_some() {
-                self.lost.insert(entry.id);
+                self.lost.insert((entry.id, group));
             }
         }
+        self.replicated.extend(report.replicated.into_iter().filter(|(id, _)| {
+            view.get_collection(*id)
+                .is_some_and(|it| it.partition == group && it.former_owner.is_some())
+        }));
         let find_destination = |id, move_id| {
             view.get_collection(id).filter(|entry| entry.move_count == move_id)?.moving_to
         };
@@ -135,12 +141,21 @@ impl CollectionReports {
         maintenance.finished_moves = Vec::from_iter(take(&mut self.imported));
         // The origin of a failed move may have lost what its destination has.
         maintenance.finished_moves.retain(|(id, _)| !self.failed_moves.contains_key(id));
-        let (moves, lost) = (take(&mut self.failed_moves), Vec::from_iter(take(&mut self.lost)));
-        let abandonment = (!moves.is_empty()).then_some(Action::AbandonMoves(moves));
-        abandonment
-            .into_iter()
-            .chain((!lost.is_empty()).then_some(Action::DropLost(lost)))
-            .collect()
+        let lost = take(&mut self.lost).into_iter();
+        let lost = lost
+            .filter_map(|(id, group)| view.get_collection(id).filter(|it| it.partition == group));
+        let (kept, lost): (Vec<_>, Vec<_>) = lost.partition(|entry| entry.former_owner.is_some());
+        let kept = Vec::from_iter(kept.iter().filter_map(|entry| Some((entry.id, entry.arrival?))));
+        let lost = Vec::from_iter(lost.iter().map(|entry| entry.id));
+        let (moves, replicated) = (take(&mut self.failed_moves), take(&mut self.replicated));
+        let actions = [
+            (!moves.is_empty()).then_some(Action::AbandonMoves(moves)),
+            (!kept.is_empty()).then_some(Action::ReturnToFormerOwners(kept)),
+            (!lost.is_empty()).then_some(Action::DropLost(lost)),
+            (!replicated.is_empty())
+                .then(|| Action::ReleaseFormerOwners(Vec::from_iter(replicated))),
+        ];
+        actions.into_iter().flatten().collect()
     }
 
     fn plan_recovery(&mut self, state: &CatalogState) -> Option<Action> {

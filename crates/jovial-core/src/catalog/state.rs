@@ -57,6 +57,10 @@ pub(super) enum Action {
     DropLost(Vec<CollectionId>),
     /// Like `Recover`, with the topology of the leader's node, which lost entries have changed.
     RecoverWithTopology(Topology),
+    /// With the id of each finished move whose import is on every voter of the destination.
+    ReleaseFormerOwners(Vec<(CollectionId, u32)>),
+    /// With the id of each finished move whose import a forced recovery has lost.
+    ReturnToFormerOwners(Vec<(CollectionId, u32)>),
 }
 
 /// What the leader concluded from the nodes' reports.
@@ -173,7 +177,7 @@ impl CatalogState {
             Action::Reconcile(reconciliation) => {
                 if self.view.recovery_version() == Some(reconciliation.recovery_version) {
                     self.last_collection = self.last_collection.max(reconciliation.last_deleted);
-                    let change = self.plan_reconciliation(&reconciliation);
+                    let change = self.plan_reconciliation(version, &reconciliation);
                     self.commit_version(timestamp, None, change, None);
                 }
             }
@@ -181,8 +185,14 @@ impl CatalogState {
                 self.commit_change(timestamp, None, self.plan_abandonment(&moves))
             }
             Action::DropLost(lost) => self.commit_change(timestamp, None, self.plan_loss(&lost)),
+            Action::ReleaseFormerOwners(arrivals) => {
+                self.commit_change(timestamp, None, self.plan_release(&arrivals))
+            }
+            Action::ReturnToFormerOwners(arrivals) => {
+                self.commit_change(timestamp, None, self.plan_return(&arrivals))
+            }
             Action::Maintain(maintenance) => {
-                let change = self.plan_maintenance(maintenance);
+                let change = self.plan_maintenance(version, maintenance);
                 if version > StoredVersion::V1 {
                     let removed = BTreeSet::from_iter(&change.delta.removed_collections);
                     let entries = removed.into_iter().flat_map(|&id| self.view.get_collection(id));
@@ -404,7 +414,7 @@ impl CatalogState {
         }
     }
 
-    fn plan_maintenance(&self, maintenance: Maintenance) -> Change {
+    fn plan_maintenance(&self, version: StoredVersion, maintenance: Maintenance) -> Change {
         let mut change = Change::default();
         if let Some((topology, messages)) = maintenance.topology
             && topology.version == self.view.topology().version
@@ -412,7 +422,7 @@ impl CatalogState {
             change.delta.topology = Some(topology);
             change.events.extend(messages.into_iter().map(|it| (EventKind::Placement, it)));
         }
-        self.finish_moves(&maintenance.finished_moves, &mut change);
+        self.finish_moves(version, &maintenance.finished_moves, &mut change);
         self.start_moves(&maintenance.started_moves, &mut change);
         let is_dropped =
             |&id: &CollectionId| self.view.get_collection(id).is_some_and(|it| it.is_dropped);

@@ -374,7 +374,7 @@ fn rebuild_lost_entries_from_the_most_recent_copies() {
     let expected = [
         ("lost+found/9", 9, 3, None),
         ("t/finished", 4, 3, Some(0)),
-        ("t/frozen", 3, 2, None),
+        ("t/frozen", 3, 2, Some(0)),
         ("t/moved", 2, 3, Some(1)),
         ("t/reused", 7, 3, None),
         ("t/same", 1, 2, None),

@@ -128,6 +128,7 @@ impl From<CollectionEntry> for current::CollectionEntry {
             move_count: entry.move_count,
             is_dropped: entry.is_dropped,
             arrival: entry.move_count.checked_sub(1),
+            former_owner: None,
             predecessor: current::Predecessor::Recent,
             is_hidden: false,
         }

@@ -123,6 +123,8 @@ pub struct CollectionReport {
     pub removed: Vec<CollectionId>,
     /// The moves that the catalog may finish, each with its id.
     pub imported: Vec<(CollectionId, u32)>,
+    /// The finished moves whose import is on every voter, each with its id.
+    pub replicated: Vec<(CollectionId, u32)>,
     /// The moves that the catalog should abandon, each with its id and the reason.
     pub failed_moves: BTreeMap<CollectionId, (u32, String)>,
     /// Everything that the partition has, while the catalog recovers at `catalog_version`.

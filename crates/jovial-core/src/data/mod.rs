@@ -29,7 +29,7 @@ use std::time::Duration;
 use jovial_proto::Rejection;
 use jovial_proto::control::Topology;
 use jovial_proto::data::DataResponse;
-use jovial_types::{GroupId, NodeId, TenantId, Timestamp};
+use jovial_types::{CollectionId, GroupId, NodeId, TenantId, Timestamp};
 
 use self::applying::PartitionReplica;
 use self::floor_queue::{FloorQueue, Waiter};
@@ -62,6 +62,8 @@ pub struct PartitionStats {
     pub is_leader: bool,
     pub closed: Timestamp,
     pub collection_count: usize,
+    /// The frozen copies that moves have left here, in order of id. They count toward no quota.
+    pub exported_copies: Vec<CollectionId>,
     pub hold_count: usize,
     pub undecided_count: usize,
     /// Among the undecided transactions, which keep the uppers of their tables back.
@@ -162,6 +164,7 @@ impl DataPlane {
             is_leader: replica.leader.is_some(),
             closed: replica.state.closed(),
             collection_count: replica.state.collections().len(),
+            exported_copies: replica.state.list_exported_copies(),
             hold_count: replica.state.hold_count(),
             undecided_count: replica.state.undecided().len(),
             lowest_proposal: replica.state.undecided().values().map(|it| it.proposal).min(),
@@ -337,9 +340,14 @@ impl DataPlane {
 
     fn update_report(&mut self, now: Monotonic) {
         let partitions = self.partitions.iter_mut().filter_map(|(id, replica)| {
-            let report =
-                replica.leader.as_mut()?.build_report(now, &replica.state, self.link.catalog());
-            let replicas = GroupReport::from(&self.replicas.get_status(*id)?);
+            let (leader, catalog) = (replica.leader.as_mut()?, self.link.catalog());
+            let mut report = leader.build_report(now, &replica.state, catalog);
+            let status = self.replicas.get_status(*id)?;
+            if !self.replicas.is_sole_survivor(*id) {
+                report.collections.replicated =
+                    leader.catalog_sync.list_replicated(&replica.state, catalog, &status);
+            }
+            let replicas = GroupReport::from(&status);
             Some(PartitionReport {
                 replicas,
                 tenant_bytes: self.admission.tenant_bytes.get(id).cloned().unwrap_or_default(),

@@ -338,6 +338,7 @@ mod tests {
             moving_to: Default::default(),
             move_count: Default::default(),
             arrival: Default::default(),
+            former_owner: None,
             predecessor: Default::default(),
         };
         let mut tenants = TenantIndex::default();

@@ -96,29 +96,48 @@ impl Partition {
             self.fail_move(id, export.move_id, "its origin had a forced recovery", effects);
         }
         for (id, state) in self.collections.iter_mut() {
-            if self.rules >= Rules::Version3 {
-                let confirmed_upper = state.get_confirmed_upper(self.confirmed);
-                state.stable_upper = state.get_stable_upper().min(confirmed_upper);
-            }
-            state.version_floor = state.version_floor.max(end.0);
-            // Another leader may have given this version to other metadata.
-            if state.metadata_changed_at > self.confirmed {
-                state.metadata_version = state.get_next_version(state.metadata_version);
-            }
-            match state.kind {
-                CollectionKind::Table => {
-                    let upper =
-                        lagging_tables.get(id).map_or(table_upper, |it| table_upper.min(*it));
-                    state.add_gap(upper, end);
-                }
-                CollectionKind::Source => {
-                    let upper = state.get_confirmed_upper(self.confirmed);
-                    let end =
-                        if upper < state.source_upper { end.max(state.source_upper) } else { end };
-                    state.add_gap(upper.max(Timestamp::TIMELINE_START), end);
-                    // A lost entry may have superseded the write handle. No lease has the id 0.
-                    state.writer = state.writer.map(|(generation, _)| (generation, LeaseId(0)));
-                }
+            let upper = lagging_tables.get(id).map_or(table_upper, |it| table_upper.min(*it));
+            state.mark_lost_history(self.rules, self.confirmed, upper, end);
+        }
+    }
+
+    /// Records that another partition has served the frozen `id`, and has lost what it did.
+    pub(super) fn mark_undone_move(&mut self, id: CollectionId) {
+        let (confirmed, end) = (self.closed, self.take_stamp());
+        let state = &self.collections[&id];
+        let frozen_at = self.handovers.get(&id).map_or(state.last_write, |it| it.started_at);
+        let table_upper = self.get_table_upper(id, state, frozen_at);
+        let state = self.collections.get_mut(&id).expect("the collection exists");
+        state.mark_lost_history(self.rules, confirmed, table_upper, end);
+    }
+}
+
+impl Collection {
+    /// Refuses what may have changed between the stamps `confirmed` and `end`. For a table, that
+    /// is the history from `table_upper` on.
+    fn mark_lost_history(
+        &mut self,
+        rules: Rules,
+        confirmed: Timestamp,
+        table_upper: Timestamp,
+        end: Timestamp,
+    ) {
+        if rules >= Rules::Version3 {
+            self.stable_upper = self.get_stable_upper().min(self.get_confirmed_upper(confirmed));
+        }
+        self.version_floor = self.version_floor.max(end.0);
+        // Another leader may have given this version to other metadata.
+        if self.metadata_changed_at > confirmed {
+            self.metadata_version = self.get_next_version(self.metadata_version);
+        }
+        match self.kind {
+            CollectionKind::Table => self.add_gap(table_upper, end),
+            CollectionKind::Source => {
+                let upper = self.get_confirmed_upper(confirmed);
+                let end = if upper < self.source_upper { end.max(self.source_upper) } else { end };
+                self.add_gap(upper.max(Timestamp::TIMELINE_START), end);
+                // A lost entry may have superseded the write handle. No lease has the id 0.
+                self.writer = self.writer.map(|(generation, _)| (generation, LeaseId(0)));
             }
         }
     }

@@ -9,7 +9,8 @@
 //! 3. The destination logs the last updates with the collection's state, its holds and the origin's
 //!    closed timestamp. Its copy is frozen too.
 //! 4. The catalog assigns the collection to the destination, which unfreezes its copy. The origin
-//!    deletes its own.
+//!    deletes its own once every voter of the destination has the import. If a forced recovery loses
+//!    the import before that, the catalog gives the collection back.
 //!
 //! Until step 4 the catalog may cancel the move: the origin then unfreezes its copy, and the
 //! destination deletes its own. Either of them reports a move that cannot finish.
@@ -22,7 +23,7 @@ use jovial_proto::read::{Cursor, ReadPage};
 use jovial_types::{CollectionId, GroupId, LeaseId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{Collection, Effect, Partition, Rules, TimelineJumps};
+use super::{Collection, Effect, Export, Partition, Rules, TimelineJumps};
 use crate::storage::StorageCommand;
 
 /// A move does not wait for a stage that has been idle for longer. Its commit then fails.
@@ -81,7 +82,7 @@ impl RoundHistory {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Handover {
     /// When the collection was frozen, or else when it began to wait for staged writes.
-    started_at: Timestamp,
+    pub started_at: Timestamp,
     /// The timestamp of the latest staged write, which is copied before the freeze.
     pub last_staged_write: Timestamp,
 }
@@ -150,6 +151,11 @@ impl Partition {
         self.frozen.contains(&collection)
     }
 
+    /// Lists the frozen collections whose rows the destination of their move has too.
+    pub fn list_exported_copies(&self) -> Vec<CollectionId> {
+        self.frozen.iter().copied().filter(|it| !self.imports.contains_key(it)).collect()
+    }
+
     /// A staged write cannot follow its collection, so the freeze waits while one is active.
     fn has_active_stage(&self, collection: CollectionId) -> bool {
         self.stages.has_stage_after(collection, self.closed - MAX_STAGE_IDLE_TIME)
@@ -186,6 +192,25 @@ impl Partition {
         if self.rules >= Rules::Version2 {
             let handover = Handover { started_at: self.closed, last_staged_write: Timestamp::MIN };
             self.handovers.entry(collection).or_insert(handover);
+        }
+    }
+
+    /// Only after a forced recovery of this partition is the copy not frozen already.
+    pub(super) fn keep_frozen_copy(
+        &mut self,
+        collection: CollectionId,
+        export: Export,
+        effects: &mut Vec<Effect>,
+    ) {
+        if self.imports.contains_key(&collection) {
+            return self.remove_collections(&[collection], effects);
+        }
+        let Some(state) = self.collections.get_mut(&collection) else { return };
+        (state.export, state.move_count) = (Some(export), export.move_id);
+        if self.frozen.insert(collection) {
+            let handover = Handover { started_at: self.closed, last_staged_write: Timestamp::MIN };
+            self.handovers.insert(collection, handover);
+            effects.push(Effect::PlacementChanged(collection));
         }
     }
 

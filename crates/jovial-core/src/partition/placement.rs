@@ -30,7 +30,12 @@ pub struct Placement {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PlacementRole {
     Owner(Option<Export>),
-    Destination { move_id: u32, origin: GroupId },
+    Destination {
+        move_id: u32,
+        origin: GroupId,
+    },
+    /// The origin of a finished move, which keeps its copy frozen.
+    FormerOwner(Export),
 }
 
 impl Partition {
@@ -101,6 +106,9 @@ impl Partition {
     ) {
         let export = match placement.role {
             PlacementRole::Owner(export) => export,
+            PlacementRole::FormerOwner(export) => {
+                return self.keep_frozen_copy(collection, export, effects);
+            }
             PlacementRole::Destination { .. } if self.is_served_since_version_1(collection) => None,
             PlacementRole::Destination { move_id, origin } => {
                 if self.imports.get(&collection).is_none_or(|import| import.move_id != move_id) {
@@ -132,6 +140,13 @@ impl Partition {
             effects.push(Effect::PlacementChanged(collection));
             let state = self.create_collection(placement);
             self.collections.insert(collection, state);
+        }
+        let exported_move = self.collections[&collection].export.map(|export| export.move_id);
+        if self.rules >= Rules::Version3
+            && exported_move.is_some()
+            && exported_move <= placement.arrival
+        {
+            self.mark_undone_move(collection);
         }
         if !placement.is_hidden {
             self.publish_collection(collection);

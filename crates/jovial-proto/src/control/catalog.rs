@@ -158,6 +158,10 @@ pub struct CollectionEntry {
     pub predecessor: Predecessor,
     /// It occupies its name and is writable by id, but no lookup, listing or watch shows it.
     pub is_hidden: bool,
+    /// The partition that `arrival` came from. It keeps its frozen copy until every voter of
+    /// `partition` has the collection, in case a forced recovery loses the import.
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    pub former_owner: Option<GroupId>,
 }
 
 /// Whether another collection may have had a collection's name.

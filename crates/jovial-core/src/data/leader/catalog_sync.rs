@@ -11,6 +11,7 @@ use crate::Caller;
 use crate::catalog::CatalogView;
 use crate::control::{CatalogChanges, CollectionReport};
 use crate::partition::{Command, Export, Partition, Placement, PlacementRole};
+use crate::replica::GroupStatus;
 
 fn find_placement(partition: GroupId, entry: &CollectionEntry) -> Option<Placement> {
     let move_id = entry.move_count;
@@ -18,6 +19,8 @@ fn find_placement(partition: GroupId, entry: &CollectionEntry) -> Option<Placeme
         PlacementRole::Owner(entry.moving_to.map(|destination| Export { move_id, destination }))
     } else if entry.moving_to == Some(partition) {
         PlacementRole::Destination { move_id, origin: entry.partition }
+    } else if entry.former_owner == Some(partition) && !entry.is_dropped {
+        PlacementRole::FormerOwner(Export { move_id: entry.arrival?, destination: entry.partition })
     } else {
         return None;
     };
@@ -46,6 +49,8 @@ pub struct CatalogSync {
     pub removed: BTreeMap<CollectionId, Timestamp>,
     /// The published timestamp at the leader's latest poll.
     pub published: Timestamp,
+    /// For each finished move whose origin keeps a copy: a log index at or after its import.
+    arrival_indexes: BTreeMap<(CollectionId, u32), u64>,
     /// The version of the latest `FenceCatalog` that was submitted.
     fenced_version: u64,
 }
@@ -117,6 +122,13 @@ impl CatalogSync {
         for collection in collections.iter().copied() {
             let placement =
                 catalog.get_collection(collection).and_then(|entry| find_placement(id, entry));
+            // A collection that was lost here, and returned to its former owner, moves here again.
+            if placement
+                .as_ref()
+                .is_some_and(|it| !it.is_dropped && !matches!(it.role, PlacementRole::Owner(_)))
+            {
+                self.removed.remove(&collection);
+            }
             if placement.is_some() {
                 self.assigned.insert(collection);
             } else if !self.assigned.remove(&collection) {
@@ -155,10 +167,34 @@ impl CatalogSync {
             dropped: dropped.map(|(collection, _)| *collection).collect(),
             removed: removed.map(|(collection, _)| *collection).collect(),
             imported: moves.filter(|(it, move_id)| partition.has_imported(*it, *move_id)).collect(),
+            replicated: Vec::new(),
             failed_moves: partition.failed_moves().clone(),
             copies: fenced_version.map(|_| partition.list_copies()),
             deleted: fenced_version.map_or(Vec::new(), |_| partition.list_deleted()),
         }
+    }
+
+    /// Returns `CollectionReport::replicated`. `status` is that of this leader's replica.
+    pub fn list_replicated(
+        &mut self,
+        partition: &Partition,
+        catalog: &CatalogView,
+        status: &GroupStatus,
+    ) -> Vec<(CollectionId, u32)> {
+        let arrived = catalog.iter_partition(status.group).filter(|entry| {
+            entry.former_owner.is_some()
+                && partition.collections().contains_key(&entry.id)
+                && !partition.imports().contains_key(&entry.id)
+        });
+        let arrivals = arrived.filter_map(|entry| Some((entry.id, entry.arrival?)));
+        let get_index =
+            |arrival| self.arrival_indexes.get(&arrival).copied().unwrap_or(status.applied_index);
+        self.arrival_indexes = arrivals.map(|arrival| (arrival, get_index(arrival))).collect();
+        let lags = status.members.iter().filter(|it| it.is_voter).map(|it| it.lag_entry_count);
+        let replicated_index = status.applied_index.saturating_sub(lags.max().unwrap_or(0));
+        let replicated =
+            self.arrival_indexes.iter().filter(|(_, index)| **index <= replicated_index);
+        replicated.map(|(arrival, _)| *arrival).collect()
     }
 
     /// Removes and returns the callers that still wait for the catalog.

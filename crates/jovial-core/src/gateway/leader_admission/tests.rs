@@ -34,6 +34,7 @@ fn create_catalog(quota: Quota) -> CatalogView {
         move_count: Default::default(),
         predecessor: Default::default(),
         arrival: Default::default(),
+        former_owner: None,
     };
     let mut catalog = CatalogView::default();
     assert!(catalog.apply_delta(&CatalogDelta {

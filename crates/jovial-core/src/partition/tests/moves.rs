@@ -79,6 +79,34 @@ fn serve_at_the_origin_again_after_a_cancellation() {
 }
 
 #[test]
+fn serve_a_returned_table_and_refuse_the_times_of_its_other_owner() {
+    let (mut origin, _) = create_frozen_pair();
+    origin.place(
+        TABLE,
+        false,
+        PlacementRole::FormerOwner(Export { move_id: 0, destination: GroupId(3) }),
+    );
+    assert_eq!(
+        (origin.describe(TABLE), origin.partition.list_exported_copies()),
+        (None, vec![TABLE])
+    );
+    origin.apply_placement(
+        500,
+        TABLE,
+        Placement { arrival: Some(0), move_count: 2, ..create_placement(TABLE) },
+    );
+    assert_eq!(origin.describe(TABLE).unwrap().gaps, [(Timestamp(110), Timestamp(500))]);
+}
+
+#[test]
+fn refuse_the_times_of_another_owner_after_losing_a_move_back() {
+    let (mut origin, _) = create_frozen_pair();
+    let placement = Placement { arrival: Some(1), move_count: 2, ..create_placement(TABLE) };
+    origin.apply_placement(500, TABLE, placement);
+    assert_eq!(origin.describe(TABLE).unwrap().gaps, [(Timestamp(110), Timestamp(500))]);
+}
+
+#[test]
 fn stop_the_upper_of_a_table_that_is_dropped_while_frozen() {
     let (mut origin, _) = create_frozen_pair();
     origin.place(TABLE, true, PlacementRole::Owner(None));
