@@ -107,6 +107,16 @@ fn find_partition(cluster: &TestCluster) -> (GroupId, Vec<usize>) {
     list_voter_indexes(cluster).remove_entry(&GroupId(partition.unwrap() as u32)).unwrap()
 }
 
+/// Creates `acme/items` in a partition that keeps its quorum without the nodes `indexes`.
+fn create_table_with_other_majority(cluster: &TestCluster, indexes: &[usize]) {
+    cluster.run(&["collection", "create", "acme/items"]);
+    wait_until_groups_have_started(cluster);
+    let mut others = list_voter_indexes(cluster).into_iter();
+    let (other, _) =
+        others.find(|(_, it)| it.iter().filter(|it| !indexes.contains(it)).count() == 2).unwrap();
+    cluster.run(&["collection", "move", "acme/items", "--to", &other.to_string()]);
+}
+
 fn wipe_nodes(cluster: &mut TestCluster, indexes: &[usize]) {
     indexes.iter().for_each(|index| cluster.nodes[*index].kill());
     for index in indexes {
@@ -157,13 +167,10 @@ fn fence_leases_when_only_partitions_are_rebuilt() {
 #[should_panic(expected = "the transaction is partial")]
 fn keep_a_transaction_whole_when_one_partition_is_rebuilt() {
     let mut cluster = TestCluster::start(5);
-    cluster.run(&["collection", "create", "acme/orders", "acme/items"]);
+    cluster.run(&["collection", "create", "acme/orders"]);
     wait_until_groups_have_started(&cluster);
     let (_, voters) = find_partition(&cluster);
-    let mut others = list_voter_indexes(&cluster).into_iter();
-    let (other, _) =
-        others.find(|(_, it)| it.iter().filter(|it| !voters.contains(it)).count() == 2).unwrap();
-    cluster.run(&["collection", "move", "acme/items", "--to", &other.to_string()]);
+    create_table_with_other_majority(&cluster, &voters);
     (0..5).for_each(|index| wait_until_caught_up(&cluster, index, &[0, 1, 2, 3, 4]));
     cluster.nodes[voters[0]].kill();
     let writes = ["acme/orders", "acme/items"]
@@ -245,6 +252,7 @@ fn acknowledge_no_write_on_the_last_disk_alone() {
     cluster.run(&["collection", "create", "acme/orders"]);
     cluster.commit_row("acme/orders", "a", "1");
     let (group, voters) = find_partition(&cluster);
+    create_table_with_other_majority(&cluster, &voters);
     wait_until_caught_up(&cluster, voters[0], &voters);
     voters[1..].iter().for_each(|index| cluster.nodes[*index].kill());
     let runtime = tokio::runtime::Runtime::new().unwrap();
@@ -258,6 +266,9 @@ fn acknowledge_no_write_on_the_last_disk_alone() {
     let line = r#"{"writes": [{"table": "acme/orders", "key": "refused", "value": ""}]}"#;
     let finished = cluster.run_with_input(&["commit", "--timeout", "2s"], line);
     assert!(!finished.0.status.success(), "{:?}", finished.get_lines());
+    let arguments = ["collection", "move", "acme/items", "--to", &group.to_string()];
+    assert!(!cluster.run_with_input(&arguments, "").0.status.success());
+    assert!(cluster.run(&["events"]).iter().any(|it| it.to_string().contains("no second copy")));
     wipe_nodes(&mut cluster, &voters[1..]);
     cluster.commit_row("acme/orders", "b", "2");
 }

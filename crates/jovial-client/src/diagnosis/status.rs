@@ -114,6 +114,8 @@ pub struct GroupReport {
     pub term: u64,
     /// The voters.
     pub voters: Vec<NodeId>,
+    /// The number of voters in its placement.
+    pub target_voter_count: usize,
     /// The voters that answer, are caught up and are not recovering.
     pub healthy_voters: Vec<NodeId>,
     /// The voters that wait to show that their disks lost nothing.
@@ -185,7 +187,9 @@ impl StatusReport {
         let is_complete = answers
             .iter()
             .all(|(_, status)| status.as_ref().is_ok_and(|it| it.unfit_reason.is_none()))
-            && groups.iter().all(|group| group.healthy_voters.len() == group.voters.len());
+            && groups.iter().all(|group| {
+                group.healthy_voters.len() == group.voters.len().max(group.target_voter_count)
+            });
         let health = match failures_survivable {
             None => Availability::Unavailable,
             Some(_) if is_complete => Availability::Healthy,
@@ -370,6 +374,7 @@ impl GroupReport {
             term: replicas.values().map(|replica| replica.term).max().unwrap_or(0),
             failures_survivable: leader.and(healthy_voters.len().checked_sub(voters.len() / 2 + 1)),
             voters: voters.clone(),
+            target_voter_count: placement.replicas.len(),
             healthy_voters,
             recovering_voters,
             lagging_voters,
@@ -404,6 +409,11 @@ impl GroupReport {
             None => format!(
                 "unavailable, waiting for node {missing}, because the disk of node {recovering} may have \
                  lost writes (see `jovial recover --help`)"
+            ),
+            Some(_) if self.voters.len() < self.target_voter_count => format!(
+                "has {} of {} voters, until the others have a copy",
+                self.voters.len(),
+                self.target_voter_count
             ),
             Some(0) if self.voters.len() > 1 => "one more failure would stop it".into(),
             Some(_) => return None,
@@ -473,6 +483,7 @@ mod tests {
     #[derive(Clone, Copy, PartialEq)]
     enum Replica {
         Leader,
+        SoleVoter,
         Follower,
         Recovering,
         Lagging,
@@ -490,14 +501,17 @@ mod tests {
                 zone: String::new(),
                 state: NodeState::Active,
             };
-            let (leader, is_recovering) =
-                ((replica == Replica::Leader).then_some(id), replica == Replica::Recovering);
+            let (leader, is_recovering) = (
+                matches!(replica, Replica::Leader | Replica::SoleVoter).then_some(id),
+                replica == Replica::Recovering,
+            );
             let is_lagging = replica == Replica::Lagging;
             let replicas = vec![ReplicaStatus {
                 group,
                 leader,
                 is_recovering,
                 is_lagging,
+                voters: Vec::from_iter((replica == Replica::SoleVoter).then_some(id)),
                 ..ReplicaStatus::default()
             }];
             match replica {
@@ -530,6 +544,13 @@ mod tests {
                 (expected_health, expected_count)
             );
         }
+    }
+
+    #[test]
+    fn report_a_group_with_fewer_voters_than_its_placement() {
+        let report = report_on(&[Replica::SoleVoter, Replica::Recovering, Replica::Recovering]);
+        assert_eq!(report.health, Availability::Degraded);
+        assert!(report.attention[0].contains("has 1 of 3 voters"), "{:?}", report.attention);
     }
 
     #[test]

@@ -96,17 +96,20 @@ impl DataPlane {
                 leader.export_backlogs.record_pull(&pull);
                 self.exports.handle_pull(&mut context, from, id, partition, *pull, proposals);
             }
-            PartitionRequest::Import(page) => match self.replicas.get_row_refusal(id) {
-                None => leader.imports.accept_page(now.monotonic, page, proposals),
-                Some(RowRefusal::DiskSpace) => {
-                    let (collection, move_id) = (page.collection, page.move_id);
-                    let reason = "the disks of its destination are nearly full".to_owned();
-                    let failure = Command::FailMove { collection, move_id, reason };
-                    proposals.submit_command(failure, Responder::Nobody)
-                }
-                // The page is pulled again.
-                Some(RowRefusal::RepeatedSnapshots) => {}
-            },
+            PartitionRequest::Import(page) => {
+                let reason = match self.replicas.get_row_refusal(id) {
+                    _ if self.replicas.is_sole_survivor(id) => {
+                        "its destination was recovered from one disk, and has no second copy yet"
+                    }
+                    None => return leader.imports.accept_page(now.monotonic, page, proposals),
+                    Some(RowRefusal::DiskSpace) => "the disks of its destination are nearly full",
+                    // The page is pulled again.
+                    Some(RowRefusal::RepeatedSnapshots) => return,
+                };
+                let (collection, move_id) = (page.collection, page.move_id);
+                let failure = Command::FailMove { collection, move_id, reason: reason.to_owned() };
+                proposals.submit_command(failure, Responder::Nobody)
+            }
         }
     }
 
