@@ -80,6 +80,9 @@ pub(crate) struct CollectionRecord {
     /// The number of rows that each import had added to the table.
     #[serde(default)]
     pub imports: BTreeMap<String, u64>,
+    /// `name` is not the one that the collection had in the backup.
+    #[serde(skip)]
+    pub is_renamed: bool,
 }
 
 /// Updates of a source at one timestamp, which the next record may share.

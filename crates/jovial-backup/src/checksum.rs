@@ -84,8 +84,10 @@ pub async fn compute_collection_checksum(
     client: &Client,
     collection: &Collection,
     time: ReadTime,
+    history_version: Option<u64>,
 ) -> Result<(Timestamp, Contents)> {
-    let scan = client.scan(&[ReadTarget::all(collection)], time).await?;
+    let options = QueryOptions { history_version, ..QueryOptions::default() };
+    let scan = client.scan_with(&[ReadTarget::all(collection)], time, options).await?;
     Ok((scan.timestamp(), compute_scan_checksum(scan).await?))
 }
 

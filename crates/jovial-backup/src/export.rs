@@ -14,7 +14,8 @@ use bytes::Bytes;
 use fs_err::tokio::{self as fs, File};
 use jovial_api::json::text;
 use jovial_client::{
-    Collection, CollectionId, Error, ErrorKind, KeyRange, Lease, ReadTarget, ReadTime, Timestamp,
+    Collection, CollectionId, Error, ErrorKind, KeyRange, Lease, QueryOptions, ReadTarget,
+    ReadTime, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
@@ -42,6 +43,8 @@ struct Progress {
     cluster_id: u64,
     collection: CollectionId,
     timestamp: Timestamp,
+    #[serde(default)]
+    history_version: Option<u64>,
     /// The first `byte_count` bytes have `contents`, which are all rows below `next_key`.
     byte_count: u64,
     contents: Contents,
@@ -58,18 +61,20 @@ async fn read_progress(path: &Path) -> Result<Option<Progress>> {
 
 /// Exports `collection` at `time` to `path`, which must not exist.
 ///
-/// An interrupted export continues at its own timestamp, and fails with `compacted` if that is no
-/// longer readable. Fails with `conflict` while another export to `path` is running.
+/// An interrupted export continues at its own timestamp and `history_version`, and fails with
+/// `compacted` if that is no longer readable.
+/// Fails with `conflict` while another export to `path` is running.
 pub async fn export_collection(
     lease: &Lease,
     collection: &Collection,
     path: &Path,
     time: ReadTime,
+    history_version: Option<u64>,
 ) -> Result<ExportSummary> {
     check_absent(path).await?;
     let partial_path = add_suffix(path, ".partial");
     let mut file = lock_partial_file(&partial_path).await?;
-    let result = complete_export(lease, collection, path, time, &mut file).await;
+    let result = complete_export(lease, collection, path, time, history_version, &mut file).await;
     if result.is_err() && fs::metadata(&partial_path).await.is_ok_and(|it| it.len() == 0) {
         // The export's own error is the one to report.
         let _ = fs::remove_file(&partial_path).await;
@@ -107,6 +112,7 @@ async fn complete_export(
     collection: &Collection,
     path: &Path,
     time: ReadTime,
+    history_version: Option<u64>,
     file: &mut File,
 ) -> Result<ExportSummary> {
     let (partial_path, progress_path) =
@@ -127,7 +133,18 @@ async fn complete_export(
         let (timestamp, hold) = hold_at(time).await?;
         let (byte_count, contents, next_key) = Default::default();
         let collection = collection.id();
-        (Progress { cluster_id, collection, timestamp, byte_count, contents, next_key }, hold)
+        (
+            Progress {
+                cluster_id,
+                collection,
+                timestamp,
+                history_version,
+                byte_count,
+                contents,
+                next_key,
+            },
+            hold,
+        )
     };
 
     let skipped_row_count = progress.contents.row_count;
@@ -171,7 +188,9 @@ async fn write_rows(
     file.set_len(progress.byte_count).await?;
     let range = KeyRange { start: progress.next_key.clone(), end: None };
     let target = ReadTarget::range(collection, range);
-    let mut scan = lease.client().scan(&[target], ReadTime::At(progress.timestamp)).await?;
+    let options = QueryOptions { history_version: progress.history_version, ..<_>::default() };
+    let mut scan =
+        lease.client().scan_with(&[target], ReadTime::At(progress.timestamp), options).await?;
     let (mut lines, mut last_key, mut unrecorded_bytes) = (Vec::new(), Vec::new(), 0);
     while let Some(chunk) = scan.next_chunk().await? {
         for row in chunk.rows.iter() {

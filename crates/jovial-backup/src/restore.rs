@@ -15,7 +15,7 @@ use jovial_client::{
     Client, Collection, CollectionId, CollectionKind, CollectionSpec, Epoch, Error, ErrorKind,
     Leadership, Lease, LeaseId, Quota, Timestamp, validate_name,
 };
-use jovial_proto::control::{CatalogMutation, Floors, RestoreStep};
+use jovial_proto::control::{CatalogMutation, Floors, Predecessor, RestoreStep};
 use jovial_reconciler::{CollectionReference, ViewDefinition, define_views, list_views};
 
 use crate::archive::{Backup, CONCURRENCY, CollectionRecord, Manifest, ViewRecord};
@@ -62,6 +62,7 @@ impl Backup {
             is_selected
         };
         collections.retain_mut(|record| rename_if_selected(&mut record.name));
+        collections.iter_mut().for_each(|record| record.is_renamed |= new_name != tenant);
         views.retain_mut(|view| rename_if_selected(&mut view.name));
         for input in views.iter_mut().flat_map(|view| &mut view.inputs) {
             rename_if_selected(input);
@@ -279,8 +280,27 @@ impl<'a> Restore<'a> {
         Ok((prefix == actual).then_some(actual.row_count))
     }
 
+    /// Returns the times at which an unrelated collection may have answered for the name of a
+    /// source. The store itself refuses the earlier times of a table.
+    async fn find_predecessor_interval(
+        &self,
+        destination: &Destination<'_>,
+    ) -> Result<Option<(Timestamp, Timestamp)>> {
+        let Destination { record, collection, .. } = destination;
+        if !record.is_renamed || record.kind == CollectionKind::Table {
+            return Ok(None);
+        }
+        let entries = self.client().get_catalog_entries(&[collection.id()]).await?;
+        if entries.iter().flatten().any(|entry| entry.predecessor == Predecessor::None) {
+            return Ok(None);
+        }
+        Ok(Some((Timestamp::TIMELINE_START, self.client().get_timestamp().await?)))
+    }
+
     async fn restore_collection(&self, destination: &Destination<'_>) -> Result<()> {
-        let Destination { record, collection, present_row_count } = destination;
+        let Destination { collection, present_row_count, .. } = destination;
+        let record = &mut destination.record.clone();
+        record.later_gaps.extend(self.find_predecessor_interval(destination).await?);
         load_rows(self.lease, self.backup, record, collection, *present_row_count).await?;
         let expected = record.compute_final_checksum();
         let actual = compute_contents(self.lease, record, collection).await?.checksum;

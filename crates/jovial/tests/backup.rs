@@ -111,16 +111,21 @@ async fn restore_rows_sources_metadata_and_settings_into_another_cluster() {
     assert_eq!(orders.retention, Duration::from_secs(3600));
     let uppers: Vec<_> = descriptions[1..].iter().map(|description| description.upper).collect();
     assert_eq!(uppers, [upper, Timestamp(2), Timestamp::MIN, Timestamp::MAX]);
+    let history_version = descriptions.iter().map(|it| it.history_version).max();
+    let options = QueryOptions { history_version, ..QueryOptions::default() };
     for (source, upper) in restored[1..3].iter().zip(uppers) {
         let targets = [ReadTarget::all(source)];
-        let snapshot = client.read(&targets, ReadTime::At(upper.previous())).await.unwrap();
+        let snapshot =
+            client.read_with(&targets, ReadTime::At(upper.previous()), options).await.unwrap();
         assert!(snapshot.rows(0).eq(rows.iter()));
-        let partial = client.read(&targets, ReadTime::At(Timestamp::MIN)).await;
+        let partial = client.read_with(&targets, ReadTime::At(Timestamp::MIN), options).await;
         assert_eq!(partial.unwrap_err().kind, ErrorKind::Compacted);
     }
     for (time, count) in [(future.previous(), -2), (future, -4)] {
-        let snapshot =
-            client.read(&[ReadTarget::all(&restored[4])], ReadTime::At(time)).await.unwrap();
+        let snapshot = client
+            .read_with(&[ReadTarget::all(&restored[4])], ReadTime::At(time), options)
+            .await
+            .unwrap();
         assert!(snapshot.rows(0).eq(rows.iter().map(|row| Row { diff: count, ..row })));
     }
 
@@ -789,6 +794,54 @@ async fn restore_a_source_with_few_offsets_in_staged_appends() {
         row_count += chunk.rows.iter().count();
     }
     assert_eq!(row_count, keys.len());
+}
+
+/// Creates the source `name`, with the row `key` at `timestamp`, which is its last readable time.
+async fn create_source(lease: &Lease, name: &str, timestamp: Timestamp, key: &str) {
+    let spec = CollectionSpec::source(name);
+    let source = lease.client().create_collections(&[spec]).await.unwrap().remove(0);
+    let writer = lease.open_writer(&source).await.unwrap();
+    let mut append = writer.begin_append();
+    append.write(timestamp, key.as_bytes(), b"", 1);
+    append.compare_and_append(Timestamp::MIN, timestamp.next()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn require_the_history_version_for_an_offset_that_is_restored_under_a_used_name() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let lease = open_lease(cluster.addresses()).await;
+    for key in ["first", "second"] {
+        create_source(&lease, "acme/events", Timestamp(5), key).await;
+        cluster.run(&["backup", &files.get_path(key)]);
+        cluster.run(&["collection", "drop", "acme/events"]);
+    }
+    cluster.run(&["restore", &files.get_path("second")]);
+    let source = lease.client().list_collections(Some("acme")).await.unwrap().remove(0);
+    let description = lease.client().describe_collection(&source).await.unwrap();
+    let (version, path) = (description.history_version.to_string(), files.get_path("rows"));
+    for command in [&["checksum", "acme/events"][..], &["export", "acme/events", &path]] {
+        cluster.run_with_input(&[command, &["--at", "5"]].concat(), "").expect_error("compacted");
+        let lines = cluster.run(&[command, &["--at", "5", "--history-version", &version]].concat());
+        assert_eq!(get_contents(&lines).0, 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_the_past_times_of_a_source_that_is_restored_under_the_name_of_another() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let lease = open_lease(cluster.addresses()).await;
+    let timestamp = lease.client().get_timestamp().await.unwrap();
+    for tenant in ["acme", "staging"] {
+        create_source(&lease, &format!("{tenant}/events"), timestamp, tenant).await;
+    }
+    cluster.run(&["backup", &files.get_path("backup")]);
+    cluster.run(&["collection", "drop", "acme/events"]);
+    for tenant in ["acme", "unused"] {
+        cluster.run(&["restore", &files.get_path("backup"), "--tenant", "staging", "--as", tenant]);
+    }
+    let time = timestamp.to_string();
+    cluster.run_with_input(&["read", "acme/events", "--at", &time], "").expect_error("compacted");
+    assert_eq!(get_contents(&cluster.run(&["checksum", "unused/events", "--at", &time])).0, 1);
 }
 
 #[test]

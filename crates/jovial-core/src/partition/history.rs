@@ -41,15 +41,15 @@ impl Partition {
     }
 
     /// Keeps unreadable the times at which a hidden table was only partly loaded, and those that a
-    /// source had reached after its backup.
-    pub(super) fn publish_collection(&mut self, id: CollectionId) {
+    /// source had reached after its backup. A `predecessor` may have had other updates at any offset.
+    pub(super) fn publish_collection(&mut self, id: CollectionId, predecessor: Predecessor) {
         if !self.collections[&id].is_hidden() {
             return;
         }
         let (stamp, has_undecided) = (self.take_stamp(), self.find_lowest_undecided(id).is_some());
         let state = self.collections.get_mut(&id).expect("the collection exists");
         state.created_at = stamp;
-        if self.rules >= Rules::Version3 {
+        if self.rules >= Rules::Version3 && predecessor == Predecessor::None {
             state.stable_upper = state.source_upper;
         }
         match state.kind {

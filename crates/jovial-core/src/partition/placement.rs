@@ -149,7 +149,7 @@ impl Partition {
             self.mark_undone_move(collection);
         }
         if !placement.is_hidden {
-            self.publish_collection(collection);
+            self.publish_collection(collection, placement.predecessor);
         }
         if self.rules >= Rules::Version2 && self.collections[&collection].export != export {
             self.end_move(collection, effects);

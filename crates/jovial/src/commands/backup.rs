@@ -98,6 +98,9 @@ struct TimeArgument {
     /// Read at this timestamp [default: at or above every acknowledged commit]
     #[arg(long, value_name = "TIMESTAMP", value_parser = parse_timestamp)]
     at: Option<Timestamp>,
+    /// The history version of that timestamp, as in `jovial read`
+    #[arg(long, value_name = "VERSION", requires = "at")]
+    history_version: Option<u64>,
 }
 
 impl TimeArgument {
@@ -188,7 +191,9 @@ impl ExportArguments {
         let collection = client.resolve_collection(&self.name).await?;
         let lease = client.open_lease(build_lease_options("export")).await?;
         let time = self.time.get_read_time();
-        let summary = export_collection(&lease, &collection, &self.file, time).await?;
+        let summary =
+            export_collection(&lease, &collection, &self.file, time, self.time.history_version)
+                .await?;
         let text = format!("exported {} as of {}", summary.contents, summary.timestamp);
         Ok(output.print(&summary, text)?)
     }
@@ -202,7 +207,9 @@ impl ChecksumArguments {
             lease.hold_timestamp(&collections, self.time.get_read_time()).await?;
         for collection in &collections {
             let time = ReadTime::At(timestamp);
-            let (_, contents) = compute_collection_checksum(client, collection, time).await?;
+            let (_, contents) =
+                compute_collection_checksum(client, collection, time, self.time.history_version)
+                    .await?;
             let record = json!({
                 "name": collection.name(),
                 "timestamp": timestamp,
