@@ -219,7 +219,7 @@ class Client:
     def create_collections(
         self, *names: str, kind: Kind = "table", retention_ms: int | None = None
     ) -> None:
-        """Creates all of the collections `TENANT/NAME`, or none."""
+        """Creates the collections `TENANT/NAME`, in atomic batches of 16,000."""
         request = api.CreateCollectionsRequest(
             names=names, kind=f"COLLECTION_KIND_{kind.upper()}", retention_ms=retention_ms
         )
