@@ -1,99 +1,144 @@
-use std::cell::{Cell, RefCell};
-use std::rc::Rc;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use differential_dataflow::consolidation::consolidate;
-use differential_dataflow::input::{Input, InputSession};
-use jovial_types::{Error, Result, Rows, Timestamp};
-use timely::WorkerConfig;
-use timely::communication::Allocator;
-use timely::dataflow::ProbeHandle;
-use timely::worker::Worker;
+use jovial_types::{Result, Row, Rows, Timestamp};
 
-use crate::join::MAX_JOIN_OUTPUT_BYTES;
-use crate::operator::{Diff, KeyValue, Operator};
+use crate::aggregate::{Total, Totals};
+use crate::decimal::{Decimal, parse_decimal};
+use crate::integer::CheckedInteger;
+use crate::join;
+use crate::memory::{MemoryAccount, MemoryBudget};
+use crate::operator::Operator;
+use crate::output::Output;
 use crate::output_counts::OutputCounts;
+use crate::row_counts::RowCounts;
 
-type OutputBuffer = Vec<((u64, KeyValue), Diff)>;
+/// The memory of the root nodes of a pending timestamp's maps.
+const TIMESTAMP_OVERHEAD_BYTES: usize = 2 << 10;
+
+/// What an operator keeps of its inputs, or of their changes at one timestamp.
+#[derive(Default)]
+struct InputState {
+    rows: RowCounts,
+    totals: Totals,
+}
 
 /// One running operator. It computes on the calling thread, and keeps its state in memory.
 pub struct OperatorDataflow {
-    inputs: Vec<InputSession<u64, KeyValue, Diff>>,
-    output: Rc<RefCell<OutputBuffer>>,
-    output_counts: OutputCounts,
-    /// The size of the rows that joins have produced since the previous advance.
-    joined_bytes: Rc<Cell<usize>>,
-    probe: ProbeHandle<u64>,
-    worker: Worker,
+    operator: Operator,
+    input_count: usize,
+    state: InputState,
+    pending: BTreeMap<Timestamp, InputState>,
+    union_counts: OutputCounts,
+    /// The first error of an insertion.
+    insertion_result: Result<()>,
+    /// The memory of the latest output, which the caller may keep until the next call.
+    output_bytes: usize,
+    /// Declared last, so that the budget is returned after the state is freed.
+    memory: MemoryAccount,
 }
 
 impl OperatorDataflow {
-    /// Builds the dataflow of `operator`, with empty inputs.
-    ///
-    /// # Panics
-    ///
-    /// If `input_count` is 0.
+    /// Builds the dataflow of `operator`, with empty inputs and no limit on its memory.
     pub fn new(operator: Operator, input_count: usize) -> Self {
-        let allocator = Allocator::Thread(Default::default());
-        let mut worker = Worker::new(WorkerConfig::default(), allocator, None);
-        let output = Rc::new(RefCell::new(OutputBuffer::new()));
-        let sink = Rc::clone(&output);
-        let joined_bytes = Rc::new(Cell::new(0));
-        let sink_joined_bytes = Rc::clone(&joined_bytes);
-        let (inputs, probe) = worker.dataflow::<u64, _, _>(|scope| {
-            let (inputs, relations) = (0..input_count).map(|_| scope.new_collection()).unzip();
-            let captured =
-                operator.render(relations, &joined_bytes).inspect(move |(row, timestamp, diff)| {
-                    if sink_joined_bytes.get() <= MAX_JOIN_OUTPUT_BYTES {
-                        sink.borrow_mut().push(((*timestamp, row.clone()), *diff));
-                    }
-                });
-            (inputs, captured.probe().0)
-        });
-        Self { inputs, output, output_counts: OutputCounts::default(), joined_bytes, probe, worker }
+        Self::with_budget(operator, input_count, Arc::new(MemoryBudget::new(usize::MAX)))
+    }
+
+    /// Like [`Self::new`], but takes its memory from `budget`.
+    pub fn with_budget(operator: Operator, input_count: usize, budget: Arc<MemoryBudget>) -> Self {
+        Self {
+            operator,
+            input_count,
+            state: InputState::default(),
+            pending: BTreeMap::new(),
+            union_counts: OutputCounts::default(),
+            insertion_result: Ok(()),
+            output_bytes: 0,
+            memory: MemoryAccount::new(budget),
+        }
     }
 
     /// Adds updates to one input. `timestamp` must be at or above the last `upper` passed to
-    /// [`Self::advance_to`].
+    /// [`Self::advance_to`]. If they exceed the budget, [`Self::check_insertions`] fails from then on.
     pub fn insert_rows(&mut self, input_index: usize, timestamp: Timestamp, rows: &Rows) {
-        /// Larger batches are consolidated at once, so that a snapshot is not buffered whole.
-        const MAX_BUFFERED_BYTES: usize = 64 << 10;
-        let input = &mut self.inputs[input_index];
-        for row in rows.iter() {
-            input.update_at((row.key.into(), row.value.into()), timestamp.0, Diff::new(row.diff));
-        }
-        if rows.byte_count() > MAX_BUFFERED_BYTES {
-            input.flush();
-            self.worker.step();
+        self.memory.release_bytes(std::mem::take(&mut self.output_bytes));
+        if self.insertion_result.is_ok() {
+            self.insertion_result = self.add_pending_rows(input_index, timestamp, rows);
         }
     }
 
+    /// Fails with `invalid` if inserted rows have exceeded the budget.
+    pub fn check_insertions(&self) -> Result<()> {
+        self.insertion_result.clone()
+    }
+
+    fn add_pending_rows(
+        &mut self,
+        input_index: usize,
+        timestamp: Timestamp,
+        rows: &Rows,
+    ) -> Result<()> {
+        if !self.pending.contains_key(&timestamp) {
+            self.memory.acquire_bytes(TIMESTAMP_OVERHEAD_BYTES)?;
+        }
+        let changes = self.pending.entry(timestamp).or_default();
+        for Row { key, value, diff } in rows.iter() {
+            let diff = CheckedInteger::new(diff);
+            let number = match self.operator {
+                Operator::Count => Some(Decimal::default()),
+                Operator::Sum => parse_decimal(value),
+                Operator::Union | Operator::Join => None,
+            };
+            if let Some((integer, fraction)) = number {
+                let sum = (integer * diff, fraction * diff);
+                let change = Total { row_count: diff, sum, ..Total::default() };
+                changes.totals.add_change(key, change, &self.memory)?;
+            } else {
+                let row = match self.operator {
+                    Operator::Join => (key.to_vec(), input_index, join::escape_value(value)),
+                    _ => (key.to_vec(), 0, value.to_vec()),
+                };
+                changes.rows.add_row(row, diff, &self.memory)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Declares the inputs complete below `upper`. Returns the new output updates below `upper`,
-    /// consolidated and in timestamp order.
+    /// consolidated and in timestamp order. A timestamp with many updates has several batches.
     ///
-    /// Fails with `invalid` if a count or a sum overflows, or a join's output is too large. The
-    /// dataflow must then be discarded.
+    /// Fails with `invalid` if a count or a sum overflows, a join's output is too large, or the
+    /// budget is exceeded. The dataflow must then be discarded.
     pub fn advance_to(&mut self, upper: Timestamp) -> Result<Vec<(Timestamp, Rows)>> {
-        for input in &mut self.inputs {
-            input.advance_to(upper.0);
-            input.flush();
+        self.check_insertions()?;
+        let (InputState { rows, totals }, memory) = (&mut self.state, &self.memory);
+        memory.release_bytes(std::mem::take(&mut self.output_bytes));
+        let mut output = Output::new(memory);
+        for (timestamp, mut changes) in self.pending.extract_if(..upper, |_, _| true) {
+            output.timestamp = timestamp;
+            match self.operator {
+                Operator::Count | Operator::Sum => {
+                    for (row, diff) in changes.rows.drain_rows(memory) {
+                        let key = row.0.clone();
+                        let malformed_count = CheckedInteger::new(rows.add_row(row, diff, memory)?);
+                        let change = Total { malformed_count, ..Total::default() };
+                        changes.totals.add_change(&key, change, memory)?;
+                    }
+                    totals.apply_changes(self.operator, changes.totals, &mut output, memory)
+                }
+                Operator::Union => {
+                    self.union_counts.apply_changes(changes.rows, &mut output, memory)
+                }
+                Operator::Join => {
+                    join::apply_changes(rows, self.input_count, changes.rows, &mut output, memory)
+                }
+            }?;
+            output.finish_batch()?;
+            memory.release_bytes(TIMESTAMP_OVERHEAD_BYTES);
         }
-        let is_too_large = || self.joined_bytes.get() > MAX_JOIN_OUTPUT_BYTES;
-        self.worker.step_while(|| self.probe.less_than(&upper.0) && !is_too_large());
-        if is_too_large() {
-            return Err(Error::invalid(format!(
-                "the output of the join is too large: upper={upper}, limit_bytes={MAX_JOIN_OUTPUT_BYTES}"
-            )));
-        }
-        self.joined_bytes.set(0);
-        let mut updates = self.output.take();
-        consolidate(&mut updates);
-        let complete_count = updates.partition_point(|((timestamp, _), _)| *timestamp < upper.0);
-        self.output.replace(updates.split_off(complete_count));
-        let batches = updates.chunk_by(|(left, _), (right, _)| left.0 == right.0).map(|batch| {
-            let timestamp = Timestamp(batch[0].0.0);
-            let updates = batch.iter().map(|((_, row), diff)| (row, *diff));
-            Ok((timestamp, self.output_counts.convert_updates(timestamp, updates)?))
-        });
-        batches.collect()
+        memory.shrink_reservation();
+        let Output { batches, acquired_bytes, .. } = output;
+        (self.output_bytes, self.memory.is_running) = (acquired_bytes, true);
+        Ok(batches)
     }
 }

@@ -2,16 +2,14 @@
 
 use std::ops::{Add, Mul};
 
-use differential_dataflow::difference::{Abelian, IsZero, Monoid, Multiply, Semigroup};
-use serde::{Deserialize, Serialize};
-
 /// A 128-bit integer that is exact or has overflowed. Every operation on an overflowed value
 /// overflows, and such a value is not zero, so consolidation cannot hide it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct CheckedInteger(i128);
 
 impl CheckedInteger {
-    pub const OVERFLOW: Self = Self(i128::MIN);
+    pub const ZERO: Self = Self(0);
+    const OVERFLOW: Self = Self(i128::MIN);
 
     pub fn new(value: impl Into<i128>) -> Self {
         Self(value.into())
@@ -20,6 +18,11 @@ impl CheckedInteger {
     /// Returns `None` after an overflow.
     pub fn get_value(self) -> Option<i128> {
         (self != Self::OVERFLOW).then_some(self.0)
+    }
+
+    /// Returns `None` if the magnitude is above `i64::MAX`.
+    pub fn to_count(self) -> Option<i64> {
+        i64::try_from(self.0).ok().filter(|count| *count != i64::MIN)
     }
 
     fn apply_operation(self, other: Self, operation: fn(i128, i128) -> Option<i128>) -> Self {
@@ -41,37 +44,5 @@ impl Mul for CheckedInteger {
 
     fn mul(self, other: Self) -> Self {
         self.apply_operation(other, i128::checked_mul)
-    }
-}
-
-impl IsZero for CheckedInteger {
-    fn is_zero(&self) -> bool {
-        self.0 == 0
-    }
-}
-
-impl Semigroup for CheckedInteger {
-    fn plus_equals(&mut self, other: &Self) {
-        *self = *self + *other;
-    }
-}
-
-impl Monoid for CheckedInteger {
-    fn zero() -> Self {
-        Self(0)
-    }
-}
-
-impl Abelian for CheckedInteger {
-    fn negate(&mut self) {
-        *self = *self * Self(-1);
-    }
-}
-
-impl Multiply for CheckedInteger {
-    type Output = Self;
-
-    fn multiply(self, other: &Self) -> Self {
-        self * *other
     }
 }

@@ -1,4 +1,4 @@
-//! The built-in view operators, maintained incrementally with `differential-dataflow`.
+//! The built-in view operators, maintained incrementally within a memory budget.
 //!
 //! An operator's output at a timestamp is a function of its inputs' contents at that timestamp. It
 //! does not depend on the order or the batching of updates, so any worker can resume any view.
@@ -17,12 +17,17 @@
 //! assert_eq!(dataflow.advance_to(Timestamp(6)).unwrap(), [(Timestamp(5), expected)]);
 //! ```
 
+mod aggregate;
 mod dataflow;
 mod decimal;
 mod integer;
 mod join;
+mod memory;
 mod operator;
+mod output;
 mod output_counts;
+mod row_counts;
 
 pub use dataflow::OperatorDataflow;
+pub use memory::MemoryBudget;
 pub use operator::Operator;

@@ -1,10 +1,15 @@
-//! Keeps the count of every output row within 64 bits, without an entry for every row.
+//! Keeps the count of every row of a union within 64 bits, without an entry for every row.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use jovial_types::{Error, Result, Row, Rows, Timestamp};
+use jovial_types::Result;
 
-use crate::operator::{Diff, KeyValue};
+use crate::memory::{MemoryAccount, estimate_entry_bytes};
+use crate::output::Output;
+use crate::row_counts::RowCounts;
+
+type KeyValue = (Vec<u8>, Vec<u8>);
 
 /// A row is tracked by itself from its first diff of this magnitude.
 const LARGE_DIFF: u64 = 1 << 20;
@@ -25,27 +30,31 @@ struct TrackedCount {
 }
 
 impl OutputCounts {
-    /// Converts the consolidated `updates` of `timestamp`. Fails with `invalid` if a diff, or the
-    /// resulting count, may have a magnitude above `i64::MAX`.
-    pub fn convert_updates<'a>(
+    /// Adds the consolidated `changes` of one timestamp to `output`. Fails with `invalid` if a diff,
+    /// or the resulting count, may have a magnitude above `i64::MAX`.
+    pub fn apply_changes(
         &mut self,
-        timestamp: Timestamp,
-        updates: impl Iterator<Item = (&'a KeyValue, Diff)>,
-    ) -> Result<Rows> {
+        changes: RowCounts,
+        output: &mut Output<'_>,
+        memory: &MemoryAccount,
+    ) -> Result<()> {
         let initial_bound = self.untracked_bound;
-        let convert_update = |(row, diff): (&'a KeyValue, Diff)| {
-            let (key, value) = row;
-            let diff = diff.get_value().and_then(|diff| i64::try_from(diff).ok());
-            match diff.filter(|diff| self.add_diff(row, *diff, initial_bound) <= i64::MAX as u128) {
-                Some(diff) => Ok(Row { key, value, diff }),
-                None => Err(Error::invalid(format!(
-                    "arithmetic overflow: a row's count is limited to 64 bits and a sum to 128: \
-                     key={:?}, timestamp={timestamp}",
-                    String::from_utf8_lossy(key)
-                ))),
+        for ((key, _, value), diff) in changes.drain_rows(memory) {
+            let (row, tracked_count) = ((key, value), self.tracked.len());
+            let bound = diff.to_count().map(|diff| self.add_diff(&row, diff, initial_bound));
+            let (key, value) = &row;
+            if bound.is_none_or(|bound| bound > i64::MAX as u128) {
+                return Err(output.describe_overflow(key));
             }
-        };
-        updates.map(convert_update).collect()
+            let entry_bytes = estimate_entry_bytes(key.len() + value.len());
+            match self.tracked.len().cmp(&tracked_count) {
+                Ordering::Greater => memory.acquire_bytes(entry_bytes)?,
+                Ordering::Less => memory.release_bytes(entry_bytes),
+                Ordering::Equal => {}
+            }
+            output.push_row(key, value, diff)?;
+        }
+        Ok(())
     }
 
     /// Returns the new bound on the magnitude of the count of `row`.

@@ -1,8 +1,9 @@
 //! Compares each operator with a recomputation from its inputs.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use jovial_dataflow::{Operator, OperatorDataflow};
+use jovial_dataflow::{MemoryBudget, Operator, OperatorDataflow};
 use jovial_types::{Row, Rows, Timestamp};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -198,11 +199,110 @@ fn refuse_join_of_skewed_key_without_enumerating_its_pairs() {
     assert!(message.contains("too large"), "{message}");
 }
 
-/// A known issue: the limit also counts the join of the first two inputs, whose key the third lacks.
 #[test]
-#[should_panic(expected = "the output of the join is too large")]
 fn compute_empty_join_whose_first_inputs_share_a_skewed_key() {
     let values: Vec<_> = (0..3000).map(|index| index.to_string()).collect();
     let updates = (0..2).flat_map(|input| values.iter().map(move |value| (input, &**value, 1)));
     assert_eq!(compute_output(Operator::Join, 3, &[&updates.collect::<Vec<_>>()]), Ok(Vec::new()));
+}
+
+#[test]
+fn compute_empty_join_whose_skewed_key_moves_to_the_other_input() {
+    let values: Vec<_> = (0..3000).map(|index| index.to_string()).collect();
+    let list_updates = |input, diff| values.iter().map(move |value| (input, &**value, diff));
+    let first = Vec::from_iter(list_updates(1, 1));
+    let second = Vec::from_iter(list_updates(0, 1).chain(list_updates(1, -1)));
+    assert_eq!(compute_output(Operator::Join, 2, &[&first, &second]), Ok(Vec::new()));
+}
+
+const OPERATORS: [Operator; 4] = [Operator::Count, Operator::Sum, Operator::Union, Operator::Join];
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn match_product_of_three_inputs_that_change_together(
+        steps in prop::collection::vec(
+            prop::collection::vec((0..3usize, prop::sample::select(&["a", "b", "c"][..]), -1..2i64), 0..16),
+            1..8,
+        ),
+    ) {
+        let mut expected = Contents::new();
+        let list_updates = |input| steps.iter().flatten().filter(move |update| update.0 == input);
+        for (_, first, first_diff) in list_updates(0) {
+            for (_, second, second_diff) in list_updates(1) {
+                for (_, third, third_diff) in list_updates(2) {
+                    let value = format!("{first},{second},{third}");
+                    add_row(&mut expected, "k", &value, first_diff * second_diff * third_diff);
+                }
+            }
+        }
+        let expected = expected.into_iter().map(|((_, value), count)| (value, count)).collect();
+        let steps = Vec::from_iter(steps.iter().map(Vec::as_slice));
+        prop_assert_eq!(compute_output(Operator::Join, 3, &steps), Ok(expected));
+    }
+
+    /// A panic would end the worker, with its other views.
+    #[test]
+    fn compute_or_refuse_extreme_inputs(
+        operator in prop::sample::select(&OPERATORS[..]),
+        updates in prop::collection::vec(
+            (
+                0..3usize,
+                prop::sample::select(
+                    &["", "-", "é.é", "-0.999999999999999999", "-9223372036854775808", MAX_TEXT][..]
+                ),
+                prop::sample::select(&[i64::MIN, -MAX, -1, 0, 1, 1 << 20, MAX][..]),
+            ),
+            1..24,
+        ),
+        step_size in 1..8usize,
+    ) {
+        if let Err(message) = compute_output(operator, 3, &Vec::from_iter(updates.chunks(step_size))) {
+            prop_assert!(message.contains("overflow"), "{message}");
+        }
+    }
+}
+
+const BUDGET_BYTES: usize = 8 << 20;
+
+/// Adds `diff` to a row of 1 KB in both inputs for each of `keys`, and advances past `timestamp`.
+fn apply_keys(
+    dataflow: &mut OperatorDataflow,
+    timestamp: u64,
+    keys: std::ops::Range<u64>,
+    diff: i64,
+) -> jovial_types::Result<()> {
+    for rows in keys.map(|key| create_rows(&format!("{key:01000}"), "text", diff)) {
+        (0..2).for_each(|input| dataflow.insert_rows(input, Timestamp(timestamp), &rows));
+    }
+    dataflow.advance_to(Timestamp(timestamp + 1)).map(drop)
+}
+
+#[test]
+fn fail_only_the_dataflow_that_exceeds_the_memory_budget() {
+    let budget = Arc::new(MemoryBudget::new(BUDGET_BYTES));
+    for (operator, step_size) in OPERATORS.into_iter().flat_map(|it| [(it, 10), (it, 10_000)]) {
+        let create_dataflow = || OperatorDataflow::with_budget(operator, 2, Arc::clone(&budget));
+        let (mut large, mut small) = (create_dataflow(), create_dataflow());
+        let mut starts = (0..10_000).step_by(step_size as usize);
+        let result =
+            starts.try_for_each(|it| apply_keys(&mut large, it, it..it + step_size, 1 << 20));
+        assert!(result.unwrap_err().message.contains("worker's memory"), "{operator:?}");
+        apply_keys(&mut small, 0, 0..10, 1).unwrap();
+        drop(large);
+        apply_keys(&mut small, 1, 0..1000, 1).unwrap();
+    }
+}
+
+#[test]
+fn release_memory_of_retracted_rows() {
+    for operator in OPERATORS {
+        let budget = Arc::new(MemoryBudget::new(BUDGET_BYTES / 32));
+        let mut dataflow = OperatorDataflow::with_budget(operator, 2, budget);
+        for key in 0..3000 {
+            apply_keys(&mut dataflow, 2 * key, key..key + 1, 1 << 20).unwrap();
+            apply_keys(&mut dataflow, 2 * key + 1, key..key + 1, -1 << 20).unwrap();
+        }
+    }
 }

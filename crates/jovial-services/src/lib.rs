@@ -1,11 +1,19 @@
 //! The controller, worker and session processes, with the built-in operators as their workload.
 
+mod memory_limit;
+
+use std::sync::{Arc, LazyLock};
+
 use jovial_client::{Error, Result, Rows, Timestamp};
-use jovial_dataflow::{Operator, OperatorDataflow};
+use jovial_dataflow::{MemoryBudget, Operator, OperatorDataflow};
 pub use jovial_reconciler::*;
 pub use jovial_session::{SessionOptions, register_session_metrics, run_session};
 
-/// The workload whose plans are `count`, `sum`, `union` and `join`.
+static MEMORY_BUDGET: LazyLock<Arc<MemoryBudget>> =
+    LazyLock::new(|| Arc::new(MemoryBudget::new(memory_limit::read_budget_bytes())));
+
+/// The workload whose plans are `count`, `sum`, `union` and `join`. All its dataflows in a process
+/// share one memory budget.
 pub struct OperatorWorkload;
 
 impl Workload for OperatorWorkload {
@@ -21,7 +29,8 @@ impl Workload for OperatorWorkload {
 
     fn build_dataflow(&self, view: &ViewDefinition) -> Result<Box<dyn Dataflow>> {
         self.validate_plan(&view.plan, view.inputs.len())?;
-        let dataflow = OperatorDataflow::new(view.plan.parse()?, view.inputs.len());
+        let budget = Arc::clone(&MEMORY_BUDGET);
+        let dataflow = OperatorDataflow::with_budget(view.plan.parse()?, view.inputs.len(), budget);
         Ok(Box::new(OperatorAdapter { dataflow, error: None }))
     }
 }
@@ -44,7 +53,7 @@ impl Dataflow for OperatorAdapter {
     }
 
     fn check_output(&self) -> Result<()> {
-        self.error.clone().map_or(Ok(()), Err)
+        self.error.clone().map_or_else(|| self.dataflow.check_insertions(), Err)
     }
 }
 

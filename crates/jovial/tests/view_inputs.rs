@@ -413,9 +413,7 @@ fn report_partial_drop_of_several_views_as_indeterminate() {
     drop_views(["t/view", "t/missing"]).expect_error("indeterminate");
 }
 
-/// A known issue: a worker has no budget for the state of its views.
 #[tokio::test]
-#[should_panic(expected = "the view ended its worker")]
 async fn keep_worker_whose_view_exceeds_its_memory() {
     let mut fixture = Fixture::start().await;
     fixture.fleet.spawn_controller("c1", &[]).unwrap();
@@ -444,7 +442,7 @@ async fn keep_worker_whose_view_exceeds_its_memory() {
     create_views(&fixture.fleet.lease, &OperatorWorkload, &[spec]).await.unwrap();
     let large = fixture.fleet.client.resolve_collection("t/large").await.unwrap();
     tokio::select! {
-        _ = fixture.read_values(&large, ReadTime::Latest) => {}
+        read = fixture.read_values(&large, ReadTime::Latest) => assert!(read.is_err()),
         () = wait_until(async || worker.child.try_wait().unwrap().is_some()) => {}
     }
     let signal = worker.child.try_wait().unwrap().and_then(|status| status.signal());

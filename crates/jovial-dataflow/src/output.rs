@@ -1,0 +1,53 @@
+//! Encodes the output of one advance.
+
+use jovial_types::{Error, Result, Rows, RowsBuilder, Timestamp};
+
+use crate::integer::CheckedInteger;
+use crate::memory::MemoryAccount;
+
+/// A batch ends at this size, so no buffer is large.
+const BATCH_BYTES: usize = 256 << 10;
+
+pub(crate) struct Output<'a> {
+    memory: &'a MemoryAccount,
+    /// The timestamp of the rows in `builder`.
+    pub timestamp: Timestamp,
+    builder: RowsBuilder,
+    pub batches: Vec<(Timestamp, Rows)>,
+    /// What `batches` have acquired from `memory`.
+    pub acquired_bytes: usize,
+}
+
+impl<'a> Output<'a> {
+    pub fn new(memory: &'a MemoryAccount) -> Self {
+        let (timestamp, builder, batches, acquired_bytes) = Default::default();
+        Self { memory, timestamp, builder, batches, acquired_bytes }
+    }
+
+    pub fn push_row(&mut self, key: &[u8], value: &[u8], diff: CheckedInteger) -> Result<()> {
+        match diff.to_count().ok_or_else(|| self.describe_overflow(key))? {
+            0 => {}
+            diff => self.builder.push(key, value, diff),
+        }
+        if self.builder.byte_count() >= BATCH_BYTES { self.finish_batch() } else { Ok(()) }
+    }
+
+    pub fn finish_batch(&mut self) -> Result<()> {
+        let rows = std::mem::take(&mut self.builder).finish();
+        // A buffer doubles when it grows.
+        let capacity = 2 * rows.byte_count();
+        self.memory.acquire_bytes(capacity)?;
+        self.acquired_bytes += capacity;
+        self.batches.extend((!rows.is_empty()).then_some((self.timestamp, rows)));
+        Ok(())
+    }
+
+    pub fn describe_overflow(&self, key: &[u8]) -> Error {
+        Error::invalid(format!(
+            "arithmetic overflow: a row's count is limited to 64 bits and a sum to 128: \
+             key={:?}, timestamp={}",
+            String::from_utf8_lossy(key),
+            self.timestamp
+        ))
+    }
+}
