@@ -396,3 +396,27 @@ def test_leave_limits_of_transaction_to_caller() -> None:
                 transaction.require_unchanged(name, read_timestamp)
                 transaction.write(name, "key", "")
         assert read_keys(client, names[-1]) == [b"key"]
+
+
+def test_resume_listen_of_slow_caller(client: jovial.Client, table: str) -> None:
+    batches, commit_count, keys = client.listen(table), 400, list[bytes]()
+    next(batches)
+
+    def take_batch() -> bool:
+        keys.extend(update.key for update in next(batches).updates)
+        return len(keys) == commit_count
+
+    # Small batches free too little of the channel's buffers for the session to see any progress.
+    for index in range(commit_count):
+        with client.transaction() as transaction:
+            transaction.write(table, f"{index:05}", bytes(100_000 if index >= 100 else 1))
+        time.sleep(0.02 if index < 100 else 0)
+        if index % 50 == 0:
+            take_batch()
+    # The session ends the listen after 20 s, and its position is then compacted.
+    for _ in range(15):
+        time.sleep(2)
+        take_batch()
+    while not take_batch():
+        pass
+    assert keys == [b"%05d" % index for index in range(commit_count)]

@@ -13,6 +13,7 @@ from jovial._connection import TRANSIENT_ERRORS, Connection, Response, Session
 from jovial._decoding import decode_rows, decode_updates
 from jovial._errors import CompactedError, ConflictError, InvalidError
 from jovial._hold import HOLD_DELAY_SECS, DeferredHolds, Hold
+from jovial._listen_hold import ListenHold
 from jovial._transaction import Transaction
 from jovial._types import (
     Batch,
@@ -192,6 +193,18 @@ class Client:
             history_version=history_version,
             as_batches=True,
         )
+        names = {target.collection for target in request.targets}
+        with (
+            contextlib.closing(ListenHold(self._connection, names)) as hold,
+            contextlib.closing(self._receive_batches(request)) as batches,
+        ):
+            for batch in batches:
+                yielded_at = time.monotonic()
+                yield batch
+                hold.record_batch(batch.upper, yielded_at)
+
+    def _receive_batches(self, request: api.ListenRequest) -> Generator[Batch, None, None]:
+        history_version = request.history_version if request.HasField("history_version") else None
         while True:
             updates: list[Update] = []
             with (
