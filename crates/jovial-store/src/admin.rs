@@ -109,6 +109,7 @@ pub async fn get_node_status(node: &Arc<Node>) -> NodeStatus {
         (status.node, status.cluster_id) =
             (Some(member.dialer.node), Some(member.dialer.cluster_id));
         status.corruption_count = member.engine.statistics().corruption_count
+            + node.directory.corruption_count.load(Ordering::Relaxed)
             + node.counters.log_corruptions.load(Ordering::Relaxed);
         status.write_refusal =
             member.engine.write_pressure().map(|pressure| describe_pressure(pressure).message);

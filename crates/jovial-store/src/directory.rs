@@ -13,6 +13,7 @@ use std::fs::{DirBuilder, File, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
 use jovial_proto::control::{Bootstrap, ClusterSecret, Topology};
@@ -55,6 +56,8 @@ pub struct Identity {
 pub struct DataDirectory {
     path: PathBuf,
     _lock: File,
+    /// The damaged copies of the identity that were found, and the missing `identity` files.
+    pub corruption_count: AtomicU64,
 }
 
 impl DataDirectory {
@@ -72,7 +75,7 @@ impl DataDirectory {
             Err(TryLockError::WouldBlock) => bail!("{}: another process is using it", context()),
             result => result.with_context(context)?,
         }
-        Ok(Self { path: path.into(), _lock: lock })
+        Ok(Self { path: path.into(), _lock: lock, corruption_count: AtomicU64::new(0) })
     }
 
     pub fn get_log_path(&self) -> PathBuf {
@@ -85,7 +88,9 @@ impl DataDirectory {
 
     /// Returns `None` for a blank node. Restores either copy of the identity from the other.
     pub fn read_identity(&self) -> Result<Option<Identity>> {
-        let copy = self.read_record::<Identity>(IDENTITY_COPY_NAME).ok().flatten();
+        let copy = self.read_record::<Identity>(IDENTITY_COPY_NAME);
+        self.corruption_count.fetch_add(copy.is_err().into(), Ordering::Relaxed);
+        let copy = copy.ok().flatten();
         let identity = match (self.read_record::<Identity>("identity"), copy) {
             (Ok(Some((version, identity))), copy) => {
                 if version == FORMAT_VERSION && copy.is_none_or(|(_, copy)| copy != identity) {
@@ -101,6 +106,7 @@ impl DataDirectory {
                 tracing::error!(
                     "the identity file is corrupt or missing, and is restored from its copy"
                 );
+                self.corruption_count.fetch_add(1, Ordering::Relaxed);
                 self.write_record("identity", &identity)?;
                 Some(identity)
             }
@@ -247,6 +253,7 @@ mod tests {
             }
             assert_eq!(directory.read_identity().unwrap().as_ref(), Some(&identity));
             assert_eq!(std::fs::read_to_string(&path).unwrap(), text);
+            assert_eq!(directory.corruption_count.swap(0, Ordering::Relaxed), 1);
         }
     }
 
