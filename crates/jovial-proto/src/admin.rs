@@ -27,6 +27,8 @@ pub enum AdminRequest {
     GetInstanceId,
     /// Returns `Reachability`: what this node finds at the address that another one advertises.
     ProbeAddress(String),
+    /// Returns the `Losses` of each partition that the node leads, unless they may still change.
+    ListLosses(Vec<LostInterval>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,6 +41,33 @@ pub enum AdminResponse {
     InstanceId(u64),
     /// The id of the process at the address, or why no connection to it opens.
     Reachability(Result<u64, String>),
+    Losses(Vec<PartitionLosses>),
+}
+
+/// The commit timestamps `start..end` that a forced recovery of `partition` may have lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LostInterval {
+    pub partition: GroupId,
+    pub start: Timestamp,
+    pub end: Timestamp,
+}
+
+/// The latest commit on `table` in which the partition of `interval` took part.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SharedCommit {
+    pub table: String,
+    /// At or above the start of `interval`.
+    pub timestamp: Timestamp,
+    pub interval: LostInterval,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartitionLosses {
+    pub partition: GroupId,
+    /// Its own, from the oldest to the latest.
+    pub intervals: Vec<LostInterval>,
+    /// Those of its tables, for the intervals of the request.
+    pub shared_commits: Vec<SharedCommit>,
 }
 
 /// What one node knows about itself.

@@ -60,6 +60,17 @@ pub async fn handle_admin_request(
             };
             Ok(AdminResponse::Groups(repair_replicas(node, force).await?))
         }
+        AdminRequest::ListLosses(intervals) => {
+            let list_losses = move |plane: &mut DataPlane| plane.list_losses(&intervals);
+            Ok(AdminResponse::Losses(get_member(node)?.planes.inspect(list_losses).await))
+        }
+    }
+}
+
+fn get_member(node: &Node) -> Result<&Member> {
+    match node.member.get() {
+        Some(member) => Ok(member),
+        None => Err(Error::new(ErrorKind::Unavailable, node.describe_absent_member())),
     }
 }
 
@@ -68,9 +79,7 @@ async fn repair_replicas(
     node: &Node,
     repair: impl FnOnce(&mut ReplicaHost) -> Vec<GroupId> + Clone + Send + 'static,
 ) -> Result<Vec<GroupId>> {
-    let member = node.member.get();
-    let member =
-        member.ok_or_else(|| Error::new(ErrorKind::Unavailable, node.describe_absent_member()))?;
+    let member = get_member(node)?;
     let repair_control = repair.clone();
     let control =
         member.planes.inspect(|plane: &mut ControlPlane| repair_control(plane.host_mut()));

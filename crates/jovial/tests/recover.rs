@@ -162,10 +162,8 @@ fn fence_leases_when_only_partitions_are_rebuilt() {
     assert!(!holder.wait_for_exit().success());
 }
 
-/// An open bug: see `journal/bugs/recover-leaves-partial-transaction.md`.
-#[test]
-#[should_panic(expected = "the transaction is partial")]
-fn keep_a_transaction_whole_when_one_partition_is_rebuilt() {
+/// Commits on `acme/orders` and `acme/items`, and wipes the disks that have the first one's part.
+fn lose_part_of_a_transaction() -> TestCluster {
     let mut cluster = TestCluster::start(5);
     cluster.run(&["collection", "create", "acme/orders"]);
     wait_until_groups_have_started(&cluster);
@@ -185,6 +183,26 @@ fn keep_a_transaction_whole_when_one_partition_is_rebuilt() {
     voters[1..].iter().for_each(|index| cluster.nodes[*index].kill());
     restart_node(&mut cluster, voters[0]);
     wipe_nodes(&mut cluster, &voters[1..]);
+    cluster
+}
+
+#[test]
+fn name_the_table_that_has_part_of_a_lost_transaction() {
+    let cluster = lose_part_of_a_transaction();
+    for arguments in [&["recover", "quorum", "--accept-risk"][..], &["recover", "quorum"]] {
+        let lines = cluster.run(arguments);
+        assert_eq!(
+            Vec::from_iter(lines.iter().filter_map(|it| it["table"].as_str())),
+            ["acme/items"]
+        );
+    }
+}
+
+/// An open bug: see `journal/bugs/recover-leaves-partial-transaction.md`.
+#[test]
+#[should_panic(expected = "the transaction is partial")]
+fn keep_a_transaction_whole_when_one_partition_is_rebuilt() {
+    let cluster = lose_part_of_a_transaction();
     cluster.run(&["recover", "quorum", "--accept-risk"]);
     let keys = ["acme/orders", "acme/items"].map(|table| cluster.read_keys(table));
     assert_eq!(keys[0], keys[1], "the transaction is partial");

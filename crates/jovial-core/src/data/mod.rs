@@ -27,6 +27,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jovial_proto::Rejection;
+use jovial_proto::admin::{LostInterval, PartitionLosses};
 use jovial_proto::control::Topology;
 use jovial_proto::data::DataResponse;
 use jovial_types::{CollectionId, GroupId, NodeId, TenantId, Timestamp};
@@ -171,6 +172,20 @@ impl DataPlane {
             load_per_sec: replica.leader.as_ref().map_or(0, Leader::load_per_sec),
         };
         self.partitions.iter().map(summarize).collect()
+    }
+
+    /// Answers `AdminRequest::ListLosses`.
+    pub fn list_losses(&self, intervals: &[LostInterval]) -> Vec<PartitionLosses> {
+        let describe = |(&partition, replica): (&GroupId, &PartitionReplica)| {
+            Some(PartitionLosses {
+                partition,
+                intervals: replica
+                    .state
+                    .list_lost_intervals(partition, replica.leader.as_ref()?.term)?,
+                shared_commits: replica.state.list_shared_commits(intervals)?,
+            })
+        };
+        self.partitions.iter().filter_map(describe).collect()
     }
 
     /// Returns the longest compaction lag among the partitions that this node leads.

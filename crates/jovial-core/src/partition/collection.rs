@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -55,6 +56,9 @@ pub struct Collection {
     /// derived, or it was created hidden and has had none.
     #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub is_derived: bool,
+    /// For each other partition, the latest commit on this table that may have written there too.
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    pub shared_commits: BTreeMap<GroupId, Timestamp>,
 }
 
 /// A move of a collection to `destination`.
@@ -92,6 +96,7 @@ impl Collection {
             move_count: 0,
             stable_upper: Timestamp::MIN,
             is_derived: false,
+            shared_commits: BTreeMap::new(),
         }
     }
 

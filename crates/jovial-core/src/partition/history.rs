@@ -90,6 +90,7 @@ impl Partition {
         let lagging_tables = self.list_lagging_tables(|_| false);
         let (table_upper, end) = (self.confirmed.next(), self.take_stamp());
         self.lost_until = Some(end);
+        self.record_lost_interval(end);
         let exports = self.collections.iter().filter_map(|(id, state)| Some((*id, state.export?)));
         // The destination may have copied lost entries.
         for (id, export) in Vec::from_iter(exports) {

@@ -14,6 +14,7 @@ mod deleted;
 mod history;
 mod holds;
 mod jumps;
+mod losses;
 mod metadata_history;
 mod moves;
 mod mutations;
@@ -102,6 +103,9 @@ pub struct Partition {
     pending_drops: BTreeSet<CollectionId>,
     #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     deleted_collections: DeletedCollections,
+    /// For each forced recovery, the range `start..end` of the commit timestamps that it may have lost.
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    lost_intervals: Vec<(Timestamp, Timestamp)>,
     #[serde(skip)]
     metadata_history: MetadataHistory,
     /// Those of the entry that is being applied.

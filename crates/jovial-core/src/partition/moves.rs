@@ -324,8 +324,10 @@ impl Partition {
         for (lease, watermark) in &moved.watermarks {
             self.attempts.raise_watermark(*lease, *watermark);
         }
-        let state =
+        let mut state =
             Collection { export: None, has_unconsolidated_updates: true, ..moved.state.clone() };
+        // Any of its commits may have written the origin's other tables too.
+        state.record_shared_commit(self.rules, self.imports[&collection].origin, state.last_write);
         self.collections.insert(collection, state);
         self.index_dropped_table(collection);
         for set in &moved.holds {

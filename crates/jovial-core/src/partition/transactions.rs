@@ -192,6 +192,7 @@ impl Partition {
             Decision::Commit(timestamp) if timestamp >= proposal => {
                 self.raise_closed(timestamp);
                 self.write_transaction(&transaction, timestamp, effects);
+                self.record_shared_commit(&transaction, timestamp);
                 self.unsettled
                     .insert(id, Unsettled { timestamp, participants: transaction.participants });
                 Ok(Outcome::Committed(timestamp))

@@ -313,3 +313,34 @@ fn remember_the_deletion_of_a_moved_collection_and_of_the_highest_id() {
     fixture.apply(2 * NOW, Command::AdvanceSinces);
     assert_eq!(fixture.partition.list_deleted(), [7, 9].map(CollectionId));
 }
+
+#[test]
+fn begin_a_lost_interval_at_the_lowest_undecided_vote() {
+    let (mut fixture, term) = (Fixture::new(), 2 + FORCED_TERM_INCREMENT);
+    fixture.apply(100, Command::Transaction(distribute(create_write(1, "a"))));
+    fixture.apply(200, Command::BeginTerm { term: 1 });
+    assert_eq!(fixture.partition.list_lost_intervals(GroupId(2), term), None);
+    fixture.apply(500, Command::BeginTerm { term });
+    let interval = fixture.partition.list_lost_intervals(GroupId(2), term).unwrap()[0];
+    assert_eq!((interval.start, interval.end), (Timestamp(100), Timestamp(500)));
+}
+
+#[test]
+fn list_the_commits_that_a_table_shares_with_a_participant_or_its_origin() {
+    let count_commits = |fixture: &Fixture, partition, start| {
+        let (partition, start, end) = (GroupId(partition), Timestamp(start), Timestamp(500));
+        let interval = jovial_proto::admin::LostInterval { partition, start, end };
+        fixture.partition.list_shared_commits(&[interval]).map(|commits| commits.len())
+    };
+    let (mut origin, mut destination) = (Fixture::new(), Fixture::default());
+    origin.apply(100, Command::Transaction(distribute(create_write(1, "a"))));
+    assert_eq!(count_commits(&origin, 3, 110), None);
+    origin.decide(1, Decision::Commit(Timestamp(110)));
+    origin.apply(120, Command::Transaction(create_write(2, "b")));
+    origin.move_table(&mut destination, 0);
+    for (partition, start, expected) in
+        [(3, 110, 1), (3, 111, 0), (2, 120, 1), (2, 121, 0), (4, 0, 0)]
+    {
+        assert_eq!(count_commits(&destination, partition, start), Some(expected));
+    }
+}

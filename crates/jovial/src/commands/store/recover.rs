@@ -7,7 +7,9 @@ use anyhow::{Context, Result, bail};
 use clap::Subcommand;
 use jovial_client::Client;
 use jovial_cluster::AdminClient;
-use jovial_proto::admin::{AdminRequest, AdminResponse, NodeStatus, ReplicaStatus};
+use jovial_proto::admin::{
+    AdminRequest, AdminResponse, LostInterval, NodeStatus, PartitionLosses, ReplicaStatus,
+};
 use jovial_proto::control::{ControlRequest, ControlResponse, LeaseState, Topology};
 use jovial_proto::{Request, Response};
 use jovial_types::{Error, ErrorKind, GroupId, LeaseId};
@@ -15,6 +17,7 @@ use serde_json::json;
 
 use super::create_admin_client;
 use crate::options::GlobalOptions;
+use crate::output::escape_control_characters;
 use crate::runtime;
 
 /// A group counts as lost only if it has no leader for this long, which is several elections.
@@ -121,12 +124,13 @@ async fn rebuild_groups(
     is_changed: &mut bool,
 ) -> Result<()> {
     let admin = create_admin_client(options)?;
+    let mut rebuilt_groups = BTreeSet::new();
     for _ in 0..MAX_PLAN_COUNT {
         // A rebuilt catalog may know of other groups than the topology that was saved.
         let client = Client::connect(options.client_config()?).await?;
-        let topology = client.get_topology().await?;
+        let mut topology = client.get_topology().await?;
         let pinned_admin = AdminClient { cluster_id: Some(topology.cluster_id), ..admin.clone() };
-        let plan = plan_recovery(&admin, &options.get_store_addresses(), topology).await?;
+        let plan = plan_recovery(&admin, &options.get_store_addresses(), &mut topology).await?;
         let loss = (!plan.unrecoverable.is_empty()).then(|| {
             format!(
                 "no node has an intact replica of groups {}: restore a backup into a new cluster",
@@ -134,6 +138,17 @@ async fn rebuild_groups(
             )
         });
         if plan.survivors.is_empty() {
+            let partitions = topology.partitions().iter().map(|placement| placement.group);
+            let partitions =
+                Vec::from_iter(partitions.filter(|it| !plan.unrecoverable.contains(it)));
+            report_partial_transactions(
+                &pinned_admin,
+                &topology,
+                &partitions,
+                &rebuilt_groups,
+                options,
+            )
+            .await?;
             return loss.map_or(Ok(()), |loss| bail!(Error::new(ErrorKind::Unavailable, loss)));
         }
         if !is_risk_accepted {
@@ -162,6 +177,7 @@ async fn rebuild_groups(
             let groups =
                 request_repair(&pinned_admin, &address, AdminRequest::ForceSoleVoter(groups))
                     .await?;
+            rebuilt_groups.extend(&groups);
             if !groups.is_empty() {
                 let text = format!(
                     "Rebuilding groups {} from {address}. They accept writes once a second node has a copy.",
@@ -177,6 +193,69 @@ async fn rebuild_groups(
             "some groups still have no leader after {MAX_PLAN_COUNT} attempts: see `jovial status`"
         )
     ))
+}
+
+/// Waits for the answer of the leader of each of `partitions` to `ListLosses`.
+async fn list_losses(
+    client: &AdminClient,
+    topology: &Topology,
+    partitions: &[GroupId],
+    intervals: &[LostInterval],
+) -> Result<Vec<PartitionLosses>> {
+    let (deadline, mut losses) = (Instant::now() + RECOVERY_TIMEOUT, BTreeMap::new());
+    loop {
+        let requests = topology
+            .nodes
+            .iter()
+            .map(|entry| client.call(&entry.address, AdminRequest::ListLosses(intervals.to_vec())));
+        for response in futures::future::join_all(requests).await {
+            if let Ok(AdminResponse::Losses(answers)) = response {
+                losses.extend(answers.into_iter().map(|answer| (answer.partition, answer)));
+            }
+        }
+        let missing =
+            Vec::from_iter(partitions.iter().copied().filter(|it| !losses.contains_key(it)));
+        if missing.is_empty() {
+            return Ok(losses.into_values().collect());
+        }
+        if Instant::now() > deadline {
+            let message = format!(
+                "partitions {} cannot be checked for partial transactions yet: repeat this command later",
+                format_groups(&missing)
+            );
+            bail!(Error::new(ErrorKind::Unavailable, message));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Prints each table that may have a transaction whose part in another partition was lost.
+async fn report_partial_transactions(
+    client: &AdminClient,
+    topology: &Topology,
+    partitions: &[GroupId],
+    rebuilt_groups: &BTreeSet<GroupId>,
+    options: &GlobalOptions,
+) -> Result<()> {
+    let losses = list_losses(client, topology, partitions, &[]).await?;
+    let intervals = Vec::from_iter(losses.iter().flat_map(|it| &it.intervals).copied());
+    let rebuilt = losses.iter().filter(|it| rebuilt_groups.contains(&it.partition));
+    let new_intervals = BTreeSet::from_iter(rebuilt.filter_map(|it| it.intervals.last()));
+    let answers = list_losses(client, topology, partitions, &intervals).await?;
+    for commit in BTreeSet::from_iter(answers.into_iter().flat_map(|it| it.shared_commits)) {
+        let LostInterval { partition, start, end } = commit.interval;
+        // A client that was not stopped may have committed again since the recovery.
+        if commit.timestamp < end || new_intervals.contains(&commit.interval) {
+            let record = json!({"table": commit.table, "lost_partition": partition, "gap_start": start, "gap_end": end});
+            let text = format!(
+                "{} may have a partial transaction, whose part in partition {partition} was lost: \
+                 gap_start={start}, gap_end={end}",
+                escape_control_characters(&commit.table)
+            );
+            options.output().print(&record, text)?;
+        }
+    }
+    Ok(())
 }
 
 /// Revokes every lease, and waits until each has ended. A rebuilt partition may lack a lease's holds
@@ -276,13 +355,13 @@ fn choose_survivor(statuses: &[NodeStatus], group: GroupId) -> Option<&str> {
 async fn plan_recovery(
     client: &AdminClient,
     seeds: &[String],
-    mut topology: Topology,
+    topology: &mut Topology,
 ) -> Result<Plan> {
     let started_at = Instant::now();
     let mut leaderless_since = BTreeMap::new();
     loop {
-        let is_topology_agreed = update_topology(client, seeds, &mut topology).await;
-        let (statuses, now) = (get_all_statuses(client, &topology).await?, Instant::now());
+        let is_topology_agreed = update_topology(client, seeds, topology).await;
+        let (statuses, now) = (get_all_statuses(client, topology).await?, Instant::now());
         let (mut plan, mut undecided) = (Plan::default(), Vec::new());
         let is_overdue = now > started_at + RECOVERY_TIMEOUT;
         for group in topology.groups.iter().map(|placement| placement.group) {
