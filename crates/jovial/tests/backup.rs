@@ -844,6 +844,30 @@ async fn refuse_the_past_times_of_a_source_that_is_restored_under_the_name_of_an
     assert_eq!(get_contents(&cluster.run(&["checksum", "unused/events", "--at", &time])).0, 1);
 }
 
+/// A known issue: only a renamed source gets a gap for the times of its predecessor.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a past time has another answer")]
+async fn refuse_the_past_times_of_a_source_that_is_restored_from_another_cluster() {
+    let (cluster, other, files) = (TestCluster::start(1), TestCluster::start(1), Files::new());
+    let lease = open_lease(cluster.addresses()).await;
+    let other_lease = open_lease(other.addresses()).await;
+    let timestamp = lease.client().get_timestamp().await.unwrap();
+    let timestamp = timestamp.min(other_lease.client().get_timestamp().await.unwrap());
+    create_source(&lease, "acme/events", timestamp, "original").await;
+    create_source(&other_lease, "acme/events", timestamp, "other").await;
+    other.run(&["backup", &files.get_path("backup")]);
+    cluster.run(&["collection", "drop", "acme/events"]);
+    cluster.run(&["restore", &files.get_path("backup")]);
+    let source = lease.client().list_collections(Some("acme")).await.unwrap().remove(0);
+    match lease.client().read(&[ReadTarget::all(&source)], ReadTime::At(timestamp)).await {
+        Ok(snapshot) => {
+            let keys: Vec<_> = snapshot.rows(0).map(|row| row.key).collect();
+            assert_eq!(keys, [b"original"], "a past time has another answer");
+        }
+        Err(error) => assert_eq!(error.kind, ErrorKind::Compacted),
+    }
+}
+
 #[test]
 fn restore_a_stopped_view_as_stopped() {
     let (cluster, files) = (TestCluster::start(1), Files::new());
