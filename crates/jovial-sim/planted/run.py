@@ -7,6 +7,7 @@ so an edit survives reformatting and the move of its code.
 """
 
 import argparse
+import json
 import os
 import re
 import subprocess
@@ -17,6 +18,8 @@ from typing import Any
 
 DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = DIRECTORY.parents[2]
+TARGET_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", REPOSITORY / "target"))
+BUILD_DIRECTORY = TARGET_DIRECTORY / "planted"
 CRATES = ["jovial-backup", "jovial-client", "jovial-core", "jovial-reconciler"]
 SWITCH_FILE = Path("crates/jovial-types/src/lib.rs")
 SWITCH = """
@@ -81,10 +84,9 @@ def plant_bug(bug: Bug, sources: dict[Path, str]) -> dict[Path, str]:
     return changed
 
 
-def build_simulator(sources: dict[Path, str]) -> Path:
-    """Builds the working tree with `sources` in place of its files. Returns the executable."""
-    target_directory = Path(os.environ.get("CARGO_TARGET_DIR", REPOSITORY / "target"))
-    source_directory = target_directory / "planted" / "source"
+def copy_sources(sources: dict[Path, str]) -> None:
+    """Copies the working tree, with `sources` in place of its files."""
+    source_directory = BUILD_DIRECTORY / "source"
     listing = ["git", "ls-files", "-z", "--cached", "--others", "--exclude-standard"]
     names = subprocess.check_output(listing, cwd=REPOSITORY, text=True).split("\0")
     paths = [Path(name) for name in names if (REPOSITORY / name).is_file()]
@@ -101,16 +103,42 @@ def build_simulator(sources: dict[Path, str]) -> Path:
         if not copy.exists() or copy.read_bytes() != data:
             copy.parent.mkdir(parents=True, exist_ok=True)
             copy.write_bytes(data)
-    output_directory = target_directory / "planted" / "target"
-    command = ["cargo", "build", "-q", "--profile", "simulation", "-p", "jovial-sim"]
+
+
+def build_executable(arguments: list[str]) -> Path:
+    """Runs Cargo with `arguments` in the copy. Returns the executable that it builds."""
     variables = {
         "RUSTFLAGS": "--cfg tokio_unstable -Awarnings",
-        "CARGO_TARGET_DIR": str(output_directory),
+        "CARGO_TARGET_DIR": str(BUILD_DIRECTORY / "target"),
     }
-    subprocess.run(
-        command, cwd=source_directory, env=os.environ | variables, check=True
+    output = subprocess.check_output(
+        [
+            "cargo",
+            *arguments,
+            "-q",
+            "--profile=simulation",
+            "--message-format=json-render-diagnostics",
+        ],
+        cwd=BUILD_DIRECTORY / "source",
+        env=os.environ | variables,
+        text=True,
     )
-    return output_directory / "simulation" / "jovial-sim"
+    paths = (json.loads(line).get("executable") for line in output.splitlines())
+    return Path(next(path for path in paths if path))
+
+
+def find_bug_by_test(executable: Path, bug: Bug) -> str | None:
+    """Names the unit test of `bug`, if it fails with the bug and passes without it."""
+
+    def run_test(bug_name: str) -> int:
+        command = [executable, "--exact", bug["test"]]
+        variables = os.environ | {"PLANTED_BUG": bug_name}
+        return subprocess.run(
+            command, check=False, env=variables, capture_output=True
+        ).returncode
+
+    is_found = run_test(bug["name"]) != 0 and run_test("") == 0
+    return f"test {bug['test']}" if is_found else None
 
 
 def run_seeds(
@@ -178,12 +206,18 @@ def main() -> int:
             print(f"{bug['name']}: STALE: {error}", flush=True)
             failure_count += 1
     if not options.check:
-        simulator = build_simulator(sources)
-        for bug in planted_bugs:
-            if not options.names or bug["name"] in options.names:
+        copy_sources(sources)
+        simulator = build_executable(["build", "-p", "jovial-sim"])
+        for bug in sorted(planted_bugs, key=lambda bug: "test" in bug):
+            if options.names and bug["name"] not in options.names:
+                continue
+            if "test" in bug:
+                arguments = ["test", "--no-run", "--lib", "-p", "jovial-core"]
+                finding = find_bug_by_test(build_executable(arguments), bug)
+            else:
                 finding = find_bug(simulator, bug, options.count, options.threads)
-                print(f"{bug['name']}: {finding or 'MISSED'}", flush=True)
-                failure_count += finding is None
+            print(f"{bug['name']}: {finding or 'MISSED'}", flush=True)
+            failure_count += finding is None
     return int(failure_count > 0)
 
 

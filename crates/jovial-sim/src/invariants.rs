@@ -13,6 +13,7 @@ use jovial_types::{CollectionId, GroupId, LeaseId, NodeId, Rows, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::counter::Ledger;
+use crate::timeline::TimelineMonitor;
 
 #[derive(Default)]
 pub struct Invariants {
@@ -40,6 +41,7 @@ pub struct Invariants {
     /// The value and diff of each update that some replica has applied. The workload never repeats
     /// a pair in a collection, but a move applies it again.
     applied_updates: FxHashSet<(CollectionId, Vec<u8>, i64)>,
+    pub timeline: TimelineMonitor,
     pub ledger: Rc<RefCell<Ledger>>,
     /// The leases that a client knows to be over.
     pub ended_leases: FxHashSet<LeaseId>,

@@ -18,6 +18,7 @@ mod node;
 mod scenario;
 mod simulation;
 mod storage;
+mod timeline;
 mod workload;
 mod world;
 

@@ -39,6 +39,7 @@ const STORAGE_SYNC_LATENCY: Duration = Duration::from_millis(30);
 const SNAPSHOT_TRANSFER_TIME: Duration = Duration::from_millis(60);
 /// A fast node pushes the timeline ahead of the others' estimates, so a stamp that skips its floor shows.
 const CLOCK_RATES_PERCENT: RangeInclusive<u32> = 70..=140;
+const REDIAL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_FRAMES_PER_SEC: u32 = 2000;
 
 pub trait HostedPlane: Plane + Any {
@@ -146,6 +147,8 @@ pub struct Node {
     pub scheduling_delay: Duration,
     /// It was removed from the cluster or destroyed, and never starts again.
     pub is_retired: bool,
+    /// When each plane of another node last failed to connect, since the process ended.
+    refused_dials: BTreeMap<(NodeId, PlaneKind), Duration>,
     start_count: u32,
     process: Option<Process>,
 }
@@ -164,6 +167,7 @@ impl Node {
             sync_stalled_until: Duration::ZERO,
             scheduling_delay: Duration::ZERO,
             is_retired: false,
+            refused_dials: BTreeMap::new(),
             start_count: 0,
             process: None,
         }
@@ -189,6 +193,7 @@ impl Node {
         }
         self.trust = Trust::Trusted;
         self.start_count += 1;
+        self.refused_dials.clear();
         if environment.scenario.has_clock_drift {
             self.clock_rate_percent = environment.random.random_range(CLOCK_RATES_PERCENT);
         }
@@ -318,6 +323,21 @@ impl Node {
         }
     }
 
+    /// Tells `peer` that its message found no process, as a failed dial does.
+    pub fn refuse_dial(&mut self, environment: &mut Environment, peer: NodeId, plane: PlaneKind) {
+        let (node, now) = (self.id, environment.now);
+        if self.refused_dials.get(&(peer, plane)).is_none_or(|it| now >= *it + REDIAL_INTERVAL)
+            && !environment.network.is_cut(node, peer)
+        {
+            self.refused_dials.insert((peer, plane), now);
+            let delay = environment.draw_latency(node.0, peer.0);
+            environment.schedule(
+                delay,
+                Event::Peer { to: peer, plane, input: Input::PeerMessagesLost { node } },
+            );
+        }
+    }
+
     pub fn push_storage_event(
         &mut self,
         environment: &mut Environment,
@@ -373,6 +393,9 @@ impl Node {
             plane.handle_input(now, input, &mut outputs);
         }
         let deadline = plane.poll(now, &mut outputs);
+        if let Some(plane) = (&**plane as &dyn Any).downcast_ref::<DataPlane>() {
+            environment.invariants.timeline.observe_node(self.id, plane.link().timeline());
+        }
         for output in outputs {
             tracing::trace!(?output);
             if let Some(trigger) =

@@ -279,7 +279,13 @@ impl World {
     fn run_node_event(&mut self, event: Event) -> Option<()> {
         match event {
             Event::Peer { to, plane, input } => {
-                self.nodes.get_mut(&to)?.push_input(&mut self.environment, plane, input)
+                let node = self.nodes.get_mut(&to)?;
+                match input {
+                    Input::Peer { from, .. } if node.get_process_id().is_none() => {
+                        node.refuse_dial(&mut self.environment, from, plane)
+                    }
+                    input => node.push_input(&mut self.environment, plane, input),
+                }
             }
             Event::Request { process, request } => self.deliver_request(process, request),
             Event::RepeatedRequest(request) => {

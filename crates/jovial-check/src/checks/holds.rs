@@ -14,8 +14,17 @@ use crate::operations::{Operations, Process, Span};
 use crate::report::{Findings, report_violation};
 use crate::staircase::{Sample, Staircase};
 
-/// The sinces that the store revealed, by collection.
-pub struct Sinces<'a>(FxHashMap<u32, Staircase<'a>>);
+/// A source's timestamps below this are offsets.
+const TIMELINE_START: u64 = 1_000_000_000_000_000;
+
+pub struct Sinces<'a> {
+    /// The sinces that the store revealed, by collection.
+    revealed: FxHashMap<u32, Staircase<'a>>,
+    /// The timestamp after each refused read that may precede its collection's creation, by the
+    /// collection and by whether the holds that forbid the refusal are at offsets. A re-created source
+    /// has a gap from `TIMELINE_START` to its creation, which a hold at an offset does not cover.
+    early_refusals: FxHashMap<(u32, bool), Staircase<'a>>,
+}
 
 impl<'a> Sinces<'a> {
     pub fn check(
@@ -31,6 +40,7 @@ impl<'a> Sinces<'a> {
                 .is_some_and(|end| timestamp <= timeline.get_upper_bound(end))
         };
         let mut revealed = FxHashMap::<u32, Vec<Sample<'a>>>::default();
+        let mut early_refusals = FxHashMap::<(u32, bool), Vec<Sample<'a>>>::default();
         let mut add_since = |&(collection, value): &(u32, u64), span| {
             revealed.entry(collection).or_default().push(Sample { value, span });
         };
@@ -42,10 +52,21 @@ impl<'a> Sinces<'a> {
                 (
                     Call::Read { collections, timestamp: Some(timestamp) },
                     Reply::Failed(Failure::Compacted),
-                ) if collections.len() == 1
-                    && !may_precede_creation(collections[0], *timestamp) =>
-                {
-                    add_since(&(collections[0], timestamp.saturating_add(1)), operation.span);
+                ) if collections.len() == 1 => {
+                    let (collection, value) = (collections[0], timestamp.saturating_add(1));
+                    if !may_precede_creation(collection, *timestamp) {
+                        add_since(&(collection, value), operation.span);
+                        continue;
+                    }
+                    for is_offset in [false, true] {
+                        if is_offset == (*timestamp < TIMELINE_START)
+                            || operations.tables.contains(&collection)
+                        {
+                            let refusals =
+                                early_refusals.entry((collection, is_offset)).or_default();
+                            refusals.push(Sample { value, span: operation.span });
+                        }
+                    }
                 }
                 _ => {}
             }
@@ -57,9 +78,13 @@ impl<'a> Sinces<'a> {
         }
         let since_count = revealed.values().map(Vec::len).sum::<usize>() as u64;
         findings.update_coverage(|coverage| coverage.revealed_sinces = since_count);
-        let sinces = Self(
-            revealed.into_par_iter().map(|(id, samples)| (id, Staircase::new(samples))).collect(),
-        );
+        let sinces = Self {
+            revealed: revealed.into_par_iter().map(|(id, it)| (id, Staircase::new(it))).collect(),
+            early_refusals: early_refusals
+                .into_iter()
+                .map(|(key, it)| (key, Staircase::new(it)))
+                .collect(),
+        };
         for operation in operations.iter() {
             if let Reply::Described { sinces: found, .. } | Reply::Held(found) = operation.reply {
                 found
@@ -85,7 +110,14 @@ impl<'a> Sinces<'a> {
     }
 
     fn find_higher_before(&self, collection: u32, since: u64, time: u64) -> Option<Sample<'a>> {
-        self.0.get(&collection)?.find_higher_before(since, time)
+        self.revealed.get(&collection)?.find_higher_before(since, time)
+    }
+
+    /// Returns evidence from before `time` that a timestamp under a hold at `held` is not readable.
+    fn find_hold_violation(&self, collection: u32, held: u64, time: u64) -> Option<Sample<'a>> {
+        let refusals = self.early_refusals.get(&(collection, held < TIMELINE_START));
+        self.find_higher_before(collection, held, time)
+            .or_else(|| refusals?.find_higher_before(held, time))
     }
 }
 
@@ -182,7 +214,7 @@ impl Owner<'_> {
             return;
         }
         self.interval_count += 1;
-        if let Some(Sample { value, span }) = self.sinces.find_higher_before(id, timestamp, end) {
+        if let Some(Sample { value, span }) = self.sinces.find_hold_violation(id, timestamp, end) {
             report_violation!(
                 self.findings,
                 ExactOrRefused,

@@ -312,6 +312,27 @@ fn detect_refusal_at_a_held_timestamp() {
 }
 
 #[test]
+fn detect_refusal_between_a_hold_and_the_creation() {
+    const TIME: u64 = 1_800_000_000 * SECOND;
+    // A hold at an offset does not cover the gap that precedes a source's creation.
+    for invalid in [(TIME, TIME + 1), (50, 51)] {
+        assert_detected(
+            [(50, TIME), invalid],
+            ExactOrRefused,
+            "held at",
+            |history, (held, refused)| {
+                let create = Call::CreateCollection { name: "a/s".into() };
+                history.call("operator", 1..2, create, Reply::Created { collection: 1 });
+                history.acquire(3..4, &[(1, held)]);
+                let read = Call::Read { collections: vec![1], timestamp: Some(refused) };
+                history.call("reader", 5..6, read, Reply::Failed(Failure::Compacted));
+                history.downgrade(7..8, &[]);
+            },
+        );
+    }
+}
+
+#[test]
 fn detect_two_leaders_in_one_epoch() {
     for expected_text in ["two leaders", "porcupine-rs"] {
         assert_detected([2, 1], Fenced, expected_text, |history, epoch| {

@@ -201,6 +201,13 @@ impl TimelineClient {
         self.view.published
     }
 
+    /// Returns the highest value that the local replica has accepted, and the number of replicas that
+    /// publish a value. Returns `None` if this node is not a replica.
+    pub fn describe_replica(&self) -> Option<(Timestamp, usize)> {
+        let is_replica = self.view.is_replica(self.batch.node);
+        is_replica.then(|| (self.replica.value(), self.view.get_majority()))
+    }
+
     /// Returns the stamp to use: above `floor`, and otherwise the clock, held below the ceiling.
     /// It never decreases.
     pub fn current_timestamp(&self, now: Now) -> Timestamp {

@@ -22,6 +22,10 @@ impl TimelineReplica {
         self.is_started
     }
 
+    pub fn value(&self) -> Timestamp {
+        self.value
+    }
+
     /// Returns whether the replica cannot give exact answers yet.
     pub fn has_estimate(&self) -> bool {
         !self.is_started || self.estimate > self.value

@@ -274,6 +274,21 @@ fn witness_a_forwarded_request_with_no_round_trip_of_the_leader() {
 }
 
 #[test]
+fn witness_no_request_with_reports_for_an_earlier_process() {
+    let mut network = Network::new(1, 5, 5);
+    let earlier_batch = network.forward_request(0, 1);
+    (0..2).for_each(|_| network.step(STEP));
+    network.restart_node(0);
+    let batch = network.forward_request(0, 1);
+    let (now, leader) = (network.get_now(1), &mut network.nodes[1].client);
+    let ticket = leader.join_batch();
+    leader.poll(now);
+    assert!(batch.number <= earlier_batch.number);
+    assert!(leader.is_witnessed(Some(&earlier_batch), ticket));
+    assert!(!leader.is_witnessed(Some(&batch), ticket));
+}
+
+#[test]
 fn avoid_a_paused_replica_after_one_hedge() {
     for paused in [1, 2] {
         let mut network = Network::new(1, 3, 3);

@@ -213,9 +213,14 @@ impl Process {
         describe: impl FnOnce(&T) -> Reply,
     ) -> Result<T> {
         let call_id = self.record_call(call);
+        let floor = self.simulation.world().environment.invariants.timeline.published;
         let result = operation.await;
         let reply =
             result.as_ref().map_or_else(|error| Reply::Failed(classify_error(error)), describe);
+        if let Reply::Committed { timestamp } = reply {
+            let timeline = &self.simulation.world().environment.invariants.timeline;
+            timeline.check_commit(floor, Timestamp(timestamp));
+        }
         self.record_reply(call_id, reply);
         result
     }

@@ -200,7 +200,13 @@ impl<'a> Writer<'a> {
     async fn append_for_reader(&self, handle: &WriteHandle) -> Result<()> {
         let (process, source, above) = (self.process, handle.source(), handle.upper().previous());
         let timestamp = process.get_present().max(handle.upper());
-        let read = process.read_snapshot(std::slice::from_ref(source), ReadTime::At(timestamp));
+        // A re-created source refuses an offset without its history version.
+        let version = match timestamp < Timestamp::TIMELINE_START {
+            true => Some(process.describe_collection(source).await?.history_version),
+            false => None,
+        };
+        let sources = std::slice::from_ref(source);
+        let read = process.read_versioned_snapshot(sources, ReadTime::At(timestamp), version);
         let append = async {
             let wait = process.client.wait_for_reader(source, above);
             let mut upper = timestamp.next();

@@ -1,0 +1,43 @@
+//! Checks the two rules of the timeline against the state of its replicas. A history shows a broken
+//! rule only if a second call falls within the milliseconds in which the nodes disagree.
+
+use std::collections::BTreeMap;
+
+use jovial_core::timeline::TimelineClient;
+use jovial_types::{NodeId, Timestamp};
+
+#[derive(Default)]
+pub struct TimelineMonitor {
+    /// The highest value that any process of each node has accepted as a replica.
+    accepted_values: BTreeMap<NodeId, Timestamp>,
+    /// The smallest majority of any generation.
+    majority: Option<usize>,
+    /// The highest timestamp that any node knows to be published.
+    pub published: Timestamp,
+}
+
+impl TimelineMonitor {
+    /// Must see the timeline of each data plane before its outputs are executed.
+    pub fn observe_node(&mut self, node: NodeId, timeline: &TimelineClient) {
+        self.published = self.published.max(timeline.published());
+        if let Some((value, majority)) = timeline.describe_replica() {
+            let accepted = self.accepted_values.entry(node).or_default();
+            *accepted = value.max(*accepted);
+            self.majority = Some(self.majority.map_or(majority, |it| it.min(majority)));
+        }
+    }
+
+    /// Checks a commit at `timestamp` that is acknowledged now. `published` had the value `floor`
+    /// when it started.
+    pub fn check_commit(&self, floor: Timestamp, timestamp: Timestamp) {
+        assert!(
+            timestamp > floor,
+            "a commit is not above its floor: timestamp={timestamp}, floor={floor}"
+        );
+        let replica_count = self.accepted_values.values().filter(|it| **it >= timestamp).count();
+        assert!(
+            Some(replica_count) >= self.majority,
+            "a commit was acknowledged before it was published: timestamp={timestamp}, replica_count={replica_count}"
+        );
+    }
+}
