@@ -219,18 +219,20 @@ fn torn_tail_is_dropped_and_the_disk_stays_trusted() {
     }
 }
 
-/// Writes a last record, in a new segment if `is_first`, and undoes the watermark and the marker as
-/// a power loss before its acknowledgement does. Returns the segment, its previous contents and the bytes of the record.
+/// Writes a last record, in a new segment if `is_first`, and deletes the marker as a power loss does.
+/// Unless `is_acknowledged`, it also undoes the watermark. Returns the segment, its previous contents
+/// and the bytes of the record up to its last nonzero one.
 fn write_until_power_loss(
     fixture: &mut Fixture,
     is_first: bool,
+    is_acknowledged: bool,
     text: &str,
 ) -> (PathBuf, Vec<u8>, Range<usize>) {
     let mut log = fixture.open().log;
     fixture.append(&mut log, "first");
     let watermark_path = fixture.config.directory.join("watermark");
     let deadline = Instant::now() + Duration::from_secs(60);
-    let (watermark, path, old, start) = loop {
+    let (watermark, path, old, record) = loop {
         assert!(Instant::now() < deadline);
         let watermark = fs::read(&watermark_path).unwrap();
         let segments = fixture.list_segments().into_iter();
@@ -243,23 +245,31 @@ fn write_until_power_loss(
         let new = fs::read(&path).unwrap();
         old.resize(new.len(), 0);
         let start = old.iter().zip(&new).position(|(old, new)| old != new).unwrap() / 8 * 8;
+        let end = old.iter().zip(&new).rposition(|(old, new)| old != new).unwrap() + 1;
         if (start == 0) == is_first {
-            break (watermark, path, old, start);
+            break (watermark, path, old, start..end);
         }
     };
     drop(log);
-    fs::write(watermark_path, watermark).unwrap();
+    if !is_acknowledged {
+        fs::write(watermark_path, watermark).unwrap();
+    }
     fixture.reboot();
-    (path, old, start..start + text.len())
+    (path, old, record)
+}
+
+/// Returns two texts of several sectors. One sector of the second has a single nonzero byte.
+fn build_long_texts() -> [String; 2] {
+    let dense = (0..300).map(|index| format!("{index},")).collect();
+    [dense, format!("{0}\x01{0}", "\0".repeat(1100))]
 }
 
 #[test]
 fn drop_any_torn_record_after_a_power_loss() {
-    let dense = (0..300).map(|index| format!("{index},")).collect::<String>();
-    let sparse = format!("{0}\x01{0}", "\0".repeat(1100));
+    let [dense, sparse] = build_long_texts();
     for (is_first, text) in [(false, &dense), (true, &dense), (false, &sparse)] {
         let mut fixture = Fixture::new(0);
-        let (path, old, record) = write_until_power_loss(&mut fixture, is_first, text);
+        let (path, old, record) = write_until_power_loss(&mut fixture, is_first, false, text);
         let image = fixture.save_image("image");
         for start in (record.start / 512 * 512..record.end).step_by(512) {
             for lost in [start..start + 512, start..old.len()] {
@@ -275,16 +285,37 @@ fn drop_any_torn_record_after_a_power_loss() {
 
 #[test]
 fn detect_any_wrong_byte_of_an_acknowledged_record_after_a_power_loss() {
-    let mut fixture = Fixture::new(0);
-    fixture.append(&mut fixture.open().log, "acknowledged");
-    let (path, text_offset) = fixture.find_text("acknowledged").unwrap();
-    let image = fixture.save_image("image");
-    // The record's header is within these bytes.
-    for offset in (text_offset - 56..text_offset + 12).step_by(3) {
-        fixture.restore_image(&image);
-        fixture.reboot();
-        edit_file(&path, |bytes| bytes[offset] ^= offset as u8 | 1);
-        assert_eq!(fixture.open().trust, Trust::Stale, "offset={offset}");
+    let [dense, sparse] = build_long_texts();
+    let short = "acknowledged".to_owned();
+    for (is_first, text) in [(false, &short), (false, &dense), (true, &dense), (false, &sparse)] {
+        let mut fixture = Fixture::new(0);
+        let (path, old, record) = write_until_power_loss(&mut fixture, is_first, true, text);
+        let (image, new) = (fixture.save_image("image"), fs::read(&path).unwrap());
+        let open_edited = |edit: &dyn Fn(&mut Vec<u8>)| {
+            fixture.restore_image(&image);
+            edit_file(&path, edit);
+            let trust = fixture.open().trust;
+            fixture.reboot();
+            trust
+        };
+        assert_eq!(open_edited(&|_| {}), Trust::Unverified, "is_first={is_first}");
+        // The record's header is within the first 72 bytes.
+        let offsets = record.clone().take(72).step_by(3).chain(record.clone().step_by(199));
+        for offset in offsets.chain([record.end - 1]) {
+            let trust = open_edited(&|bytes| bytes[offset] ^= offset as u8 | 1);
+            assert_eq!(trust, Trust::Stale, "is_first={is_first}, offset={offset}");
+        }
+        // Damage that looks like a torn write.
+        for start in (record.start / 512 * 512..record.end).step_by(512) {
+            for lost in [start..start + 512, start..old.len()] {
+                if old[lost.clone()] != new[lost.clone()] {
+                    let trust = open_edited(&|bytes| {
+                        bytes[lost.clone()].copy_from_slice(&old[lost.clone()])
+                    });
+                    assert_eq!(trust, Trust::Stale, "is_first={is_first}, lost={lost:?}");
+                }
+            }
+        }
     }
 }
 

@@ -74,8 +74,8 @@ impl World {
         members.filter(|member| !is_intact(member)).map(|(_, node)| node).collect()
     }
 
-    /// Acts as the operator where one lost disk and a reboot have stopped a group: vouches for the
-    /// rebooted disks, which must lose nothing.
+    /// Acts as the operator where one lost disk and the reboot of another member have stopped a group:
+    /// vouches for the rebooted disks, which must lose nothing. Any other group must elect by itself.
     pub fn vouch_for_rebooted_disks(&mut self) {
         let is_stopped = |node: &Node| !node.is_retired && node.get_process_id().is_none();
         if self.environment.scenario.has_overlapping_disk_loss
@@ -87,10 +87,17 @@ impl World {
         for group in Vec::from_iter(self.list_groups().map(|(group, _)| group)) {
             let replicas = statuses.range((group, NodeId(0))..=(group, NodeId(u32::MAX)));
             let newest = replicas.clone().map(|(_, status)| status).max_by_key(|it| it.last_entry);
-            let has_stale_member = newest.iter().flat_map(|status| &status.members).any(|member| {
-                self.nodes.get(&member.node).is_some_and(|node| node.disk.has_known_loss(group))
-            });
-            if has_stale_member && replicas.clone().all(|(_, status)| status.leader.is_none()) {
+            let members = newest.iter().flat_map(|status| &status.members).map(|it| it.node);
+            let has_known_loss =
+                |id: &NodeId| self.nodes.get(id).is_some_and(|it| it.disk.has_known_loss(group));
+            let is_unverified = |id: &NodeId| {
+                statuses.get(&(group, *id)).is_some_and(|it| it.trust == Trust::Unverified)
+            };
+            let needs_operator = members
+                .clone()
+                .filter(has_known_loss)
+                .any(|stale| members.clone().any(|other| other != stale && is_unverified(&other)));
+            if needs_operator && replicas.clone().all(|(_, status)| status.leader.is_none()) {
                 for host in self.nodes.values_mut().filter_map(|node| node.get_host(group)) {
                     host.vouch_for_replica(group);
                 }

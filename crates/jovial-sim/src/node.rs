@@ -147,6 +147,8 @@ pub struct Node {
     pub scheduling_delay: Duration,
     /// It was removed from the cluster or destroyed, and never starts again.
     pub is_retired: bool,
+    /// Whether the machine still answers connections after the end of its process.
+    is_refusing_dials: bool,
     /// When each plane of another node last failed to connect, since the process ended.
     refused_dials: BTreeMap<(NodeId, PlaneKind), Duration>,
     start_count: u32,
@@ -167,6 +169,7 @@ impl Node {
             sync_stalled_until: Duration::ZERO,
             scheduling_delay: Duration::ZERO,
             is_retired: false,
+            is_refusing_dials: false,
             refused_dials: BTreeMap::new(),
             start_count: 0,
             process: None,
@@ -260,8 +263,9 @@ impl Node {
     pub fn crash(&mut self, environment: &mut Environment) {
         let Some(process) = self.process.take() else { return };
         tracing::info!(time = ?environment.now, node = %self.id, "crashing a node");
-        // Otherwise a client learns of it only at its next send.
-        if environment.random.random_bool(0.7) {
+        // Otherwise a client learns of it only at its next send, and a peer gets no answer to a dial.
+        self.is_refusing_dials = environment.random.random_bool(0.7);
+        if self.is_refusing_dials {
             environment
                 .reset_connections(ConnectionFilter { node: Some(self.id), ..Default::default() });
         }
@@ -326,7 +330,8 @@ impl Node {
     /// Tells `peer` that its message found no process, as a failed dial does.
     pub fn refuse_dial(&mut self, environment: &mut Environment, peer: NodeId, plane: PlaneKind) {
         let (node, now) = (self.id, environment.now);
-        if self.refused_dials.get(&(peer, plane)).is_none_or(|it| now >= *it + REDIAL_INTERVAL)
+        if self.is_refusing_dials
+            && self.refused_dials.get(&(peer, plane)).is_none_or(|it| now >= *it + REDIAL_INTERVAL)
             && !environment.network.is_cut(node, peer)
         {
             self.refused_dials.insert((peer, plane), now);
