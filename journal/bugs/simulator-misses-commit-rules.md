@@ -11,4 +11,8 @@
 - **Open.** `skip-floor-of-every-part` passes 800 seeds, even with the check of the floor.
 
 One seed of 8,000 failed through the workload's fault: it read offset 0 of a re-created source without the history version, which
-the manual says is refused. It now passes the version.
+the manual says is refused. A replay of that seed (5002115 at `eaf3bd1`) shows this refusal and no other. It now passes the version.
+
+Two more checks had been weakened by fixes. `detect_any_wrong_byte_of_an_acknowledged_record_after_a_power_loss` damaged only one short
+record, and now also damages records of several sectors, first in their segment or not. The simulator's operator vouched for any
+leaderless group with a lost disk, which could hide a failed election, and now does so only if another member is unverified.
