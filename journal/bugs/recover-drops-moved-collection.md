@@ -12,6 +12,6 @@ lost first, the collection returns, with a gap from its freeze on. Finishing a m
 could then finish while a node is down.
 
 **Cost.** The origin keeps the space for about a second more, or until a stopped voter of the destination has caught up or been replaced.
-That copy counts toward no quota. A second move in that time replaces it.
+That copy counts toward no quota. A second move [waits for that](second-move-drops-collection.md).
 
 **Tests.** `undo_a_move_whose_import_only_lost_disks_had` and `serve_a_returned_table_and_refuse_the_times_of_its_other_owner`.

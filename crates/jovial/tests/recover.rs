@@ -5,7 +5,7 @@ mod common;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use common::{TestCluster, wait_until};
+use common::{Finished, TestCluster, wait_until};
 use jovial_proto::admin::{AdminRequest, AdminResponse, ReplicaStatus};
 use jovial_types::{GroupId, NodeId};
 
@@ -210,14 +210,10 @@ fn keep_a_transaction_whole_when_one_partition_is_rebuilt() {
 
 #[test]
 fn undo_a_move_whose_import_only_lost_disks_had() {
-    let mut cluster = TestCluster::start(5);
-    cluster.run(&["collection", "create", "acme/orders", "--retention", "1h"]);
-    cluster.commit_row("acme/orders", "a", "1");
-    wait_until_groups_have_started(&cluster);
+    let mut cluster = create_cluster_with_replicated_row();
     let (origin, _) = find_partition(&cluster);
     let (destination, indexes) =
         list_voter_indexes(&cluster).into_iter().find(|(id, _)| *id != origin).unwrap();
-    (0..5).for_each(|index| wait_until_caught_up(&cluster, index, &[0, 1, 2, 3, 4]));
     cluster.nodes[indexes[0]].kill();
     cluster.run(&["collection", "move", "acme/orders", "--to", &destination.to_string()]);
     let lost_at = cluster.commit_row("acme/orders", "lost", "1").to_string();
@@ -233,6 +229,87 @@ fn undo_a_move_whose_import_only_lost_disks_had() {
     cluster
         .run_with_input(&["read", "acme/orders", "--at", &lost_at], "")
         .expect_error("compacted");
+}
+
+/// Returns five nodes that have all applied the row `a` of `acme/orders`.
+fn create_cluster_with_replicated_row() -> TestCluster {
+    let cluster = TestCluster::start(5);
+    cluster.run(&["collection", "create", "acme/orders", "--retention", "1h"]);
+    cluster.commit_row("acme/orders", "a", "1");
+    wait_until_groups_have_started(&cluster);
+    (0..5).for_each(|index| wait_until_caught_up(&cluster, index, &[0, 1, 2, 3, 4]));
+    cluster
+}
+
+fn move_orders(cluster: &TestCluster, partition: GroupId) -> Finished {
+    cluster
+        .run_with_input(&["collection", "move", "acme/orders", "--to", &partition.to_string()], "")
+}
+
+/// Rebuilds the partitions with the voters `indexes` from the first, which has been killed.
+fn rebuild_from_stopped_voter(cluster: &mut TestCluster, indexes: &[usize]) {
+    let running = Vec::from_iter((0..5).filter(|index| *index != indexes[0]));
+    running.iter().for_each(|index| wait_until_caught_up(cluster, *index, &running));
+    indexes[1..].iter().for_each(|index| cluster.nodes[*index].kill());
+    restart_node(cluster, indexes[0]);
+    wipe_nodes(cluster, &indexes[1..]);
+    cluster.run(&["recover", "quorum", "--accept-risk"]);
+}
+
+fn wait_until_orders_are_in(cluster: &TestCluster, partition: GroupId) {
+    wait_until("the table to return to its former owner", || {
+        let finished = cluster.run_with_input(&["collection", "show", "acme/orders"], "");
+        finished.get_lines()[0]["partition"] == partition.0
+    });
+}
+
+/// Moves a table to a partition with a stopped voter, and then tries a second move, which either
+/// returns to the origin or goes to another partition with the same voters.
+fn assert_second_move_keeps_the_table(is_move_back: bool) {
+    let mut cluster = create_cluster_with_replicated_row();
+    let (origin, _) = find_partition(&cluster);
+    let mut others = list_voter_indexes(&cluster);
+    others.remove(&origin);
+    let find_pair = |(first, indexes): (&GroupId, &Vec<usize>)| {
+        let (second, _) = others.iter().find(|(id, it)| *id != first && *it == indexes)?;
+        Some((*first, *second, indexes.clone()))
+    };
+    let (first, second, indexes) = others.iter().find_map(find_pair).unwrap();
+    cluster.nodes[indexes[0]].kill();
+    move_orders(&cluster, first).expect_success();
+    let second_move = move_orders(&cluster, if is_move_back { origin } else { second });
+
+    rebuild_from_stopped_voter(&mut cluster, &indexes);
+    wait_until_orders_are_in(&cluster, origin);
+    assert_serves(&cluster);
+    let message = second_move.expect_error("conflict");
+    assert!(message.contains("previous move"), "{message}");
+}
+
+#[test]
+fn keep_a_table_that_moves_twice_while_a_voter_is_down() {
+    assert_second_move_keeps_the_table(false);
+}
+
+#[test]
+fn keep_the_former_owners_copy_during_a_move_back() {
+    assert_second_move_keeps_the_table(true);
+}
+
+#[test]
+fn prefer_the_former_owner_to_a_copy_from_before_a_move_back() {
+    let mut cluster = create_cluster_with_replicated_row();
+    let (origin, indexes) = find_partition(&cluster);
+    let mut others = list_voter_indexes(&cluster).into_iter();
+    let (other, _) = others.find(|(_, it)| !it.contains(&indexes[0])).unwrap();
+    cluster.nodes[indexes[0]].kill();
+    move_orders(&cluster, other).expect_success();
+    cluster.commit_row("acme/orders", "b", "2");
+    move_orders(&cluster, origin).expect_success();
+
+    rebuild_from_stopped_voter(&mut cluster, &indexes);
+    cluster.commit_row("acme/orders", "c", "3");
+    assert_eq!(cluster.read_keys("acme/orders"), ["a", "b", "c"]);
 }
 
 #[test]

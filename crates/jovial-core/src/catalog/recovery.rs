@@ -25,6 +25,7 @@ const FALLBACK_TENANT: &str = "lost+found";
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Reconciliation {
     pub recovery_version: u64,
+    /// A served copy may follow the exported copy of its former owner, which is kept.
     adopted: Vec<(GroupId, CollectionCopy)>,
     missing: Vec<CollectionId>,
     /// The highest id that a partition has deleted.
@@ -81,8 +82,13 @@ impl Reconciliation {
         let mut copies: Vec<_> =
             copies.filter(|(id, copy)| !is_cancelled(*id, copy) && !is_deleted(copy.id)).collect();
         copies.sort_by_key(|(_, copy)| get_recency(copy));
-        let mut latest = BTreeMap::new();
-        latest.extend(copies.into_iter().map(|(partition, copy)| (copy.id, (partition, copy))));
+        let (mut latest, mut exported) = (BTreeMap::new(), BTreeMap::new());
+        for (partition, copy) in copies {
+            if copy.state == CopyState::Exported {
+                exported.insert(copy.id, (partition, copy.clone()));
+            }
+            latest.insert(copy.id, (partition, copy));
+        }
         let ids = view.iter_collections().map(|entry| entry.id);
         let missing = ids.filter(|id| !latest.contains_key(id)).collect();
         let differs = |(partition, copy): &(GroupId, CollectionCopy)| {
@@ -91,12 +97,13 @@ impl Reconciliation {
             })
         };
         let last_deleted = deleted.last().copied().unwrap_or_default();
-        Self {
-            recovery_version,
-            adopted: latest.into_values().filter(differs).collect(),
-            missing,
-            last_deleted,
-        }
+        let adopted = latest.into_values().filter(differs).flat_map(|(partition, copy)| {
+            let kept = exported.remove(&copy.id).filter(|(_, kept)| {
+                copy.state == CopyState::Served && kept.move_count < copy.move_count
+            });
+            kept.into_iter().chain([(partition, copy)])
+        });
+        Self { recovery_version, adopted: adopted.collect(), missing, last_deleted }
     }
 }
 
@@ -109,7 +116,8 @@ impl CatalogState {
         let mut change = self.plan_loss(&reconciliation.missing);
         let mut entries = BTreeMap::new();
         let (mut sizes, mut tenants) = (self.get_partition_sizes(), BTreeMap::new());
-        for (partition, copy) in &reconciliation.adopted {
+        for copies in reconciliation.adopted.chunk_by(|left, right| left.1.id == right.1.id) {
+            let ((partition, copy), kept) = copies.split_last().expect("a chunk is not empty");
             // Entries that a stale leader never committed may have given the id to another collection.
             let listed = self.view.get_collection(copy.id).filter(|entry| {
                 entry.kind == copy.kind && (copy.name.is_empty() || entry.name == copy.name)
@@ -140,8 +148,10 @@ impl CatalogState {
             let is_returned = copy.state == CopyState::Exported && version >= StoredVersion::V3;
             if entry.partition != *partition || copy.state == CopyState::Imported || is_returned {
                 (entry.partition, entry.arrival) = (*partition, Some(copy.move_count));
-                entry.former_owner = None;
             }
+            // A voter of `partition` may still lack the import.
+            entry.former_owner = kept.last().map(|(former_owner, _)| *former_owner);
+            entry.arrival = kept.last().map(|(_, copy)| copy.move_count).or(entry.arrival);
             // Either side may be the newer one. A drop and a publication are final, and a longer
             // retention loses nothing.
             entry.is_dropped |= copy.is_dropped;

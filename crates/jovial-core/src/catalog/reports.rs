@@ -14,7 +14,8 @@ use super::{CatalogState, CatalogView};
 use crate::Monotonic;
 use crate::control::{CollectionCopy, CollectionReport};
 
-/// A move is abandoned when its origin or its destination has not reported for this long.
+/// A move is abandoned when its origin or its destination has not reported for this long, or when
+/// it has waited this long for the release of a former owner.
 const MOVE_PARTITION_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
@@ -34,6 +35,8 @@ pub(super) struct CollectionReports {
     /// Every `CollectionReport::deleted` that came with them.
     deleted: BTreeSet<CollectionId>,
     silent_since: BTreeMap<GroupId, Monotonic>,
+    /// When each move, by its id, began to wait for the release of a former owner.
+    waiting_since: BTreeMap<(CollectionId, u32), Monotonic>,
 }
 
 impl CollectionReports {
@@ -136,6 +139,7 @@ impl CollectionReports {
             *self = Self { seen_version, copies, deleted, ..Self::default() };
             return Vec::from_iter(self.plan_recovery(state));
         }
+        self.fail_waiting_moves(now, view);
         self.fail_unreachable_moves(now, state, health);
         maintenance.removed_collections = Vec::from_iter(take(&mut self.removed));
         maintenance.finished_moves = Vec::from_iter(take(&mut self.imported));
@@ -171,6 +175,22 @@ impl CollectionReports {
             copies.collect(),
             &take(&mut self.deleted),
         )))
+    }
+
+    fn fail_waiting_moves(&mut self, now: Monotonic, view: &CatalogView) {
+        let previous = take(&mut self.waiting_since);
+        for entry in view.iter_moving().filter(|it| it.former_owner.is_some()) {
+            let key = (entry.id, entry.move_count);
+            let waiting_since = previous.get(&key).copied().unwrap_or(now);
+            self.waiting_since.insert(key, waiting_since);
+            if now >= waiting_since + MOVE_PARTITION_TIMEOUT {
+                let reason = format!(
+                    "its previous move has not reached every voter of partition {} within {MOVE_PARTITION_TIMEOUT:?}",
+                    entry.partition
+                );
+                self.failed_moves.insert(entry.id, (entry.move_count, reason));
+            }
+        }
     }
 
     fn fail_unreachable_moves(

@@ -375,7 +375,7 @@ fn rebuild_lost_entries_from_the_most_recent_copies() {
         ("lost+found/9", 9, 3, None),
         ("t/finished", 4, 3, Some(0)),
         ("t/frozen", 3, 2, Some(0)),
-        ("t/moved", 2, 3, Some(1)),
+        ("t/moved", 2, 3, Some(0)),
         ("t/reused", 7, 3, None),
         ("t/same", 1, 2, None),
         ("u/new", 8, 3, None),
@@ -383,6 +383,8 @@ fn rebuild_lost_entries_from_the_most_recent_copies() {
     let expected =
         expected.map(|(name, id, partition, arrival)| (name.to_owned(), id, partition, arrival));
     assert_eq!(Vec::from_iter(view.iter_names(None, None).map(describe)), expected);
+    let kept = view.iter_collections().filter_map(|it| Some((&*it.name, it.former_owner?)));
+    assert_eq!(Vec::from_iter(kept), [("t/moved", GroupId(2))]);
     assert!([5, 6].iter().all(|id| view.get_collection(CollectionId(*id)).unwrap().is_dropped));
     assert_eq!(view.find_collection("u/new").unwrap().tenant, view.find_tenant("u").unwrap().id);
     assert_eq!(view.recovery_version(), None);

@@ -10,7 +10,8 @@
 //!    closed timestamp. Its copy is frozen too.
 //! 4. The catalog assigns the collection to the destination, which unfreezes its copy. The origin
 //!    deletes its own once every voter of the destination has the import. If a forced recovery loses
-//!    the import before that, the catalog gives the collection back.
+//!    the import before that, the catalog gives the collection back. The next move waits until
+//!    then, so some partition always has the collection on every voter.
 //!
 //! Until step 4 the catalog may cancel the move: the origin then unfreezes its copy, and the
 //! destination deletes its own. Either of them reports a move that cannot finish.
@@ -133,6 +134,12 @@ impl Partition {
             Some(import) => import.move_id == move_id && self.collections.contains_key(&collection),
             None => self.is_served_since_version_1(collection),
         }
+    }
+
+    /// Returns whether this partition has served `collection` since the move `arrival`.
+    pub fn has_arrived(&self, collection: CollectionId, arrival: Option<u32>) -> bool {
+        !self.imports.contains_key(&collection)
+            && self.collections.get(&collection).is_some_and(|it| Some(it.move_count) > arrival)
     }
 
     /// Under [`Rules::Version1`], a destination serves from the last page on.

@@ -36,6 +36,14 @@ pub enum PlacementRole {
     },
     /// The origin of a finished move, which keeps its copy frozen.
     FormerOwner(Export),
+    /// Like `Owner(None)`, while a `FormerOwner` keeps its copy.
+    NewOwner,
+}
+
+impl PlacementRole {
+    pub fn is_owner(self) -> bool {
+        matches!(self, Self::Owner(_) | Self::NewOwner)
+    }
 }
 
 impl Partition {
@@ -106,6 +114,16 @@ impl Partition {
     ) {
         let export = match placement.role {
             PlacementRole::Owner(export) => export,
+            PlacementRole::NewOwner => {
+                // After a forced recovery, this partition may have a copy from before the collection
+                // left it. The former owner's is more recent, and all its voters have it.
+                if !self.imports.contains_key(&collection)
+                    && !self.has_arrived(collection, placement.arrival)
+                {
+                    self.remove_collections(&[collection], effects);
+                }
+                None
+            }
             PlacementRole::FormerOwner(export) => {
                 return self.keep_frozen_copy(collection, export, effects);
             }
@@ -156,7 +174,7 @@ impl Partition {
         }
         let state = self.collections.get_mut(&collection).expect("the collection exists by now");
         (state.retention, state.export) = (placement.retention, export);
-        if let PlacementRole::Owner(_) = placement.role {
+        if placement.role.is_owner() {
             (state.name, state.move_count) = (placement.name.clone(), placement.move_count);
         }
         if !placement.is_dropped {

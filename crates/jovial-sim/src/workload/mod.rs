@@ -171,7 +171,9 @@ pub async fn run_recovery_workload(simulation: &Simulation) {
         (Fleet::new(simulation, &History::default()), Identifiers::default());
     let operator = fleet.start_process("operator", Role::Operator).await;
     operator.create_collections(&COLLECTIONS.map(|(name, _)| name)).await;
-    let mut tasks = Vec::new();
+    let has_moves = simulation.scenario.has_moves;
+    let mut tasks =
+        Vec::from_iter(has_moves.then(|| operator.spawn_for_fault_phase(operator::run_moves)));
     for _ in 0..3 {
         let (process, identifiers) =
             (fleet.start_process("session", Role::Session).await, identifiers.clone());

@@ -15,11 +15,16 @@ use crate::replica::GroupStatus;
 
 fn find_placement(partition: GroupId, entry: &CollectionEntry) -> Option<Placement> {
     let move_id = entry.move_count;
-    let role = if entry.partition == partition {
-        PlacementRole::Owner(entry.moving_to.map(|destination| Export { move_id, destination }))
-    } else if entry.moving_to == Some(partition) {
+    // A move would delete the former owner's copy, so it begins only once that is released.
+    let moving_to = entry.moving_to.filter(|_| entry.former_owner.is_none());
+    let has_kept_copy = entry.former_owner.is_some() && !entry.is_dropped;
+    let role = if entry.partition == partition && has_kept_copy {
+        PlacementRole::NewOwner
+    } else if entry.partition == partition {
+        PlacementRole::Owner(moving_to.map(|destination| Export { move_id, destination }))
+    } else if moving_to == Some(partition) {
         PlacementRole::Destination { move_id, origin: entry.partition }
-    } else if entry.former_owner == Some(partition) && !entry.is_dropped {
+    } else if entry.former_owner == Some(partition) && has_kept_copy {
         PlacementRole::FormerOwner(Export { move_id: entry.arrival?, destination: entry.partition })
     } else {
         return None;
@@ -123,10 +128,7 @@ impl CatalogSync {
             let placement =
                 catalog.get_collection(collection).and_then(|entry| find_placement(id, entry));
             // A collection that was lost here, and returned to its former owner, moves here again.
-            if placement
-                .as_ref()
-                .is_some_and(|it| !it.is_dropped && !matches!(it.role, PlacementRole::Owner(_)))
-            {
+            if placement.as_ref().is_some_and(|it| !it.is_dropped && !it.role.is_owner()) {
                 self.removed.remove(&collection);
             }
             if placement.is_some() {
@@ -182,9 +184,7 @@ impl CatalogSync {
         status: &GroupStatus,
     ) -> Vec<(CollectionId, u32)> {
         let arrived = catalog.iter_partition(status.group).filter(|entry| {
-            entry.former_owner.is_some()
-                && partition.collections().contains_key(&entry.id)
-                && !partition.imports().contains_key(&entry.id)
+            entry.former_owner.is_some() && partition.has_arrived(entry.id, entry.arrival)
         });
         let arrivals = arrived.filter_map(|entry| Some((entry.id, entry.arrival?)));
         let get_index =

@@ -107,6 +107,18 @@ fn refuse_the_times_of_another_owner_after_losing_a_move_back() {
 }
 
 #[test]
+fn report_a_lost_move_back_while_the_former_owner_has_a_later_copy() {
+    let role = PlacementRole::NewOwner;
+    for mut origin in [Fixture::new(), create_frozen_pair().0] {
+        let placement =
+            Placement { role, arrival: Some(1), move_count: 2, ..create_placement(TABLE) };
+        origin.apply_placement(500, TABLE, placement);
+        assert_eq!(origin.describe(TABLE), None);
+        assert!(matches!(origin.effects.last(), Some(Effect::Removed(TABLE))));
+    }
+}
+
+#[test]
 fn stop_the_upper_of_a_table_that_is_dropped_while_frozen() {
     let (mut origin, _) = create_frozen_pair();
     origin.place(TABLE, true, PlacementRole::Owner(None));
