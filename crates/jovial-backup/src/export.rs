@@ -130,6 +130,13 @@ async fn complete_export(
         let hold = resume.await.with_context(describe_resumption)?;
         (progress, hold)
     } else {
+        // A timestamp that the export picks belongs to the present history.
+        let history_version = match (history_version, time) {
+            (None, ReadTime::Latest | ReadTime::Freshest) => {
+                Some(lease.client().describe_collection(collection).await?.history_version)
+            }
+            _ => history_version,
+        };
         let (timestamp, hold) = hold_at(time).await?;
         let (byte_count, contents, next_key) = Default::default();
         let collection = collection.id();

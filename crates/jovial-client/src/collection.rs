@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use jovial_proto::Refusal;
 use jovial_proto::control::CollectionEntry;
 use jovial_types::limits::MAX_MUTATION_COLLECTIONS;
-use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, GroupId, Result, Timestamp};
-use parking_lot::{Mutex, RwLock};
+use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, GroupId, Result};
+use parking_lot::RwLock;
 use tokio::time::Instant;
 
 use crate::Client;
@@ -33,8 +33,6 @@ struct Identity {
     name: Arc<str>,
     kind: CollectionKind,
     partition: AtomicU32,
-    /// A history version, and the lowest timestamp that `hold_timestamp` has picked under it.
-    held_history: Mutex<Option<(u64, Timestamp)>>,
 }
 
 impl Collection {
@@ -44,8 +42,8 @@ impl Collection {
         kind: CollectionKind,
         partition: GroupId,
     ) -> Self {
-        let (partition, held_history) = (partition.0.into(), Mutex::default());
-        Self { id, identity: Arc::new(Identity { name, kind, partition, held_history }) }
+        let partition = partition.0.into();
+        Self { id, identity: Arc::new(Identity { name, kind, partition }) }
     }
 
     /// Returns the id, which is never reused.
@@ -71,19 +69,6 @@ impl Collection {
 
     pub(crate) fn set_partition(&self, partition: GroupId) {
         self.identity.partition.store(partition.0, Ordering::Relaxed);
-    }
-
-    pub(crate) fn record_held_history(&self, history_version: u64, timestamp: Timestamp) {
-        let mut held = self.identity.held_history.lock();
-        if held.is_none_or(|(version, lowest)| (version, timestamp) < (history_version, lowest)) {
-            *held = Some((history_version, timestamp));
-        }
-    }
-
-    /// Returns whether `hold_timestamp` has picked `timestamp`, or a lower one, under `history_version`.
-    pub(crate) fn has_held_history(&self, history_version: u64, timestamp: Timestamp) -> bool {
-        let held = *self.identity.held_history.lock();
-        held.is_some_and(|(version, lowest)| version == history_version && lowest <= timestamp)
     }
 
     pub(crate) fn build_dropped_error(&self) -> Error {

@@ -116,7 +116,6 @@ impl Lease {
         collections: &[Collection],
         time: ReadTime,
     ) -> Result<(Timestamp, ReadHold)> {
-        let versions = self.client().describe_history_versions(collections, time).await?;
         let deadline = self.client().get_deadline();
         let mut timestamp = self.client().choose_timestamp(collections, time, deadline).await?;
         // It stops the sinces, so that only a new gap can refuse the next `Exact` acquire.
@@ -127,13 +126,7 @@ impl Lease {
                     if error.kind == ErrorKind::Compacted
                         && !matches!(time, ReadTime::At(_))
                         && Instant::now() < deadline => {}
-                result => {
-                    let hold = result?;
-                    for (source, history_version) in versions {
-                        source.record_held_history(history_version, timestamp);
-                    }
-                    return Ok((timestamp, hold));
-                }
+                result => return Ok((timestamp, result?)),
             }
             let (readable_timestamp, hold) = self.hold_at_least(collections, timestamp).await?;
             (timestamp, _lower_hold) = (readable_timestamp, Some(hold));

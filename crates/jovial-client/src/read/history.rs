@@ -8,7 +8,6 @@ use jovial_proto::data::CollectionDescription;
 use jovial_proto::read::ReadTime;
 use jovial_types::{Error, ErrorKind, Result, Timestamp};
 
-use super::time::list_sources;
 use crate::{Client, Collection};
 
 /// Versions are timestamps, so a later one of any collection is above the highest.
@@ -47,7 +46,6 @@ impl Client {
                 timestamp >= state.stable_upper
                     && timestamp < state.upper.max(Timestamp::TIMELINE_START)
                     && !state.is_derived
-                    && !source.has_held_history(state.history_version, timestamp)
             };
             if let Some(timestamp) = timestamps.iter().find(|it| is_ambiguous(**it)) {
                 let message = format!(
@@ -82,17 +80,5 @@ impl Client {
             }
         }
         Ok(find_highest_version(&descriptions))
-    }
-
-    /// Returns the sources among `collections` with their history versions, if `time` may pick a
-    /// timestamp that is off the timeline.
-    pub(crate) async fn describe_history_versions(
-        &self,
-        collections: &[Collection],
-        time: ReadTime,
-    ) -> Result<Vec<(Collection, u64)>> {
-        let sources = list_sources(collections.iter().filter(|_| time == ReadTime::Freshest));
-        let descriptions = Box::pin(self.describe_live_collections(&sources)).await?;
-        Ok(sources.into_iter().zip(descriptions.iter().map(|it| it.history_version)).collect())
     }
 }

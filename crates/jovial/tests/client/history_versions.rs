@@ -62,7 +62,10 @@ async fn refuse_offset_or_future_time_of_replaced_source_without_its_version() {
         assert_eq!(fixture.read_keys(&source, ReadTime::Freshest).await.unwrap(), ["new"]);
         let hold = fixture.lease.hold_timestamp(slice::from_ref(&source), ReadTime::Freshest);
         let (timestamp, _hold) = hold.await.unwrap();
-        assert_eq!(fixture.read_keys(&source, ReadTime::At(timestamp)).await.unwrap(), ["new"]);
+        // The hold may be another caller's, so it does not tell which history a read means.
+        assert_eq!(ReadTime::At(timestamp), time);
+        assert_error_kind(fixture.read_keys(&source, time).await, ErrorKind::Compacted);
+        assert_eq!(read_version(version).await.unwrap().rows(0).next().unwrap().key, b"new");
     }
 }
 
