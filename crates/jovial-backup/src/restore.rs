@@ -287,11 +287,19 @@ impl<'a> Restore<'a> {
         destination: &Destination<'_>,
     ) -> Result<Option<(Timestamp, Timestamp)>> {
         let Destination { record, collection, .. } = destination;
-        if !record.is_renamed || record.kind == CollectionKind::Table {
+        let is_own_history = !record.is_renamed
+            && self.backup.manifest.cluster_id == Some(self.client().get_cluster_id());
+        if is_own_history || record.kind == CollectionKind::Table {
             return Ok(None);
         }
+        let is_unused = |predecessor| match predecessor {
+            Predecessor::None => true,
+            // Only the cluster of the backup has used the name.
+            Predecessor::Unrecorded => !record.is_renamed,
+            Predecessor::Recent => false,
+        };
         let entries = self.client().get_catalog_entries(&[collection.id()]).await?;
-        if entries.iter().flatten().any(|entry| entry.predecessor == Predecessor::None) {
+        if entries.iter().flatten().any(|entry| is_unused(entry.predecessor)) {
             return Ok(None);
         }
         Ok(Some((Timestamp::TIMELINE_START, self.client().get_timestamp().await?)))

@@ -844,9 +844,7 @@ async fn refuse_the_past_times_of_a_source_that_is_restored_under_the_name_of_an
     assert_eq!(get_contents(&cluster.run(&["checksum", "unused/events", "--at", &time])).0, 1);
 }
 
-/// A known issue: only a renamed source gets a gap for the times of its predecessor.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a past time has another answer")]
 async fn refuse_the_past_times_of_a_source_that_is_restored_from_another_cluster() {
     let (cluster, other, files) = (TestCluster::start(1), TestCluster::start(1), Files::new());
     let lease = open_lease(cluster.addresses()).await;
@@ -855,6 +853,7 @@ async fn refuse_the_past_times_of_a_source_that_is_restored_from_another_cluster
     let timestamp = timestamp.min(other_lease.client().get_timestamp().await.unwrap());
     create_source(&lease, "acme/events", timestamp, "original").await;
     create_source(&other_lease, "acme/events", timestamp, "other").await;
+    create_source(&other_lease, "acme/unused", timestamp, "other").await;
     other.run(&["backup", &files.get_path("backup")]);
     cluster.run(&["collection", "drop", "acme/events"]);
     cluster.run(&["restore", &files.get_path("backup")]);
@@ -866,6 +865,25 @@ async fn refuse_the_past_times_of_a_source_that_is_restored_from_another_cluster
         }
         Err(error) => assert_eq!(error.kind, ErrorKind::Compacted),
     }
+    let time = timestamp.to_string();
+    assert_eq!(get_contents(&cluster.run(&["checksum", "acme/unused", "--at", &time])).0, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_the_past_times_of_a_source_whose_interrupted_restore_is_repeated() {
+    let (cluster, other, files) = (TestCluster::start(1), TestCluster::start(1), Files::new());
+    let lease = open_lease(other.addresses()).await;
+    let timestamp = lease.client().get_timestamp().await.unwrap();
+    create_source(&lease, "acme/events", timestamp, "key").await;
+    other.run(&["backup", &files.get_path("backup")]);
+    let lease = open_lease(cluster.addresses()).await;
+    for _ in 0..2 {
+        let specs = [CollectionSpec::source("acme/events")];
+        lease.client().create_hidden_collections(&specs).await.unwrap();
+    }
+    cluster.run(&["restore", &files.get_path("backup")]);
+    let time = timestamp.to_string();
+    assert_eq!(get_contents(&cluster.run(&["checksum", "acme/events", "--at", &time])).0, 1);
 }
 
 #[test]

@@ -130,20 +130,34 @@ impl CatalogState {
         Ok(missing)
     }
 
-    fn find_predecessor(&self, version: StoredVersion, name: &str) -> Predecessor {
+    fn find_predecessor(
+        &self,
+        version: StoredVersion,
+        name: &str,
+        creation: Creation,
+    ) -> Predecessor {
         // Every id up to `last_collection` has an entry or a tombstone, unless version 1 removed it
         // or it was skipped as possibly lost.
         let recorded_count =
             self.view.iter_collections().len() as u64 + self.tombstones.insertion_count();
+        let has_unrecorded = recorded_count < u64::from(self.last_collection.0);
+        let is_used = match self.view.find_hidden_collection(name) {
+            // It has reserved the name since its creation, and has never answered for it.
+            Some(hidden) => {
+                version < StoredVersion::V3 || hidden.predecessor == Predecessor::Recent
+            }
+            None => {
+                self.tombstones.may_contain(name)
+                    || self.view.iter_dropped(name.into()).next().is_some()
+            }
+        };
+        // A restore takes `Unrecorded` to mean that only an earlier cluster has used the name.
         if version == StoredVersion::V1
-            || self.tombstones.may_contain(name)
-            || self.view.iter_dropped(name.into()).next().is_some()
-            || self.view.find_hidden_collection(name).is_some()
+            || is_used
+            || (has_unrecorded && creation == Creation::Restored)
         {
             Predecessor::Recent
-        } else if self.restores.earlier_cluster_end.is_some()
-            || recorded_count < u64::from(self.last_collection.0)
-        {
+        } else if self.restores.earlier_cluster_end.is_some() || has_unrecorded {
             Predecessor::Unrecorded
         } else {
             Predecessor::None
@@ -228,7 +242,7 @@ impl CatalogState {
                 is_dropped: false,
                 arrival: None,
                 former_owner: None,
-                predecessor: self.find_predecessor(version, &new.name),
+                predecessor: self.find_predecessor(version, &new.name, creation),
                 is_hidden: matches!(creation, Creation::Hidden | Creation::Restored),
             });
         }
