@@ -1,6 +1,11 @@
-# A short gap in a source becomes a long one in its view
+# A short gap in a source became a long one in its view
 
 - **Found by:** a tester of views
 - **Symptom:** A source skipped 1 ms during a worker's outage of 10 s. The view was then `compacted` for seconds on both sides.
-- **Cause:** Not confirmed.
-- **Open.** No fix has been tried, and it has no test.
+- **Cause:** A listen's poll covered the whole backlog, and was refused if any of it was in a gap, so the view stopped before the
+  gap. It was then recomputed at the latest timestamp, and not at the gap's end.
+- **Fix:** A poll ends before a gap, and a listen reports `Compacted` only when its other partitions have reached that point.
+  A view that has reached a gap is rebuilt at the end of its inputs' last gap.
+- **Cost:** A view still skips the times between two gaps of one backlog. Each gap takes a rebuild of its state, so it might
+  otherwise never catch up.
+- **Test:** `skip_only_the_gap_that_source_left_during_outage_of_worker`.

@@ -449,3 +449,47 @@ async fn keep_worker_whose_view_exceeds_its_memory() {
     assert_ne!(signal, Some(Signal::SIGABRT as i32), "the view ended its worker");
     assert_eq!(fixture.read_values(&small, ReadTime::Latest).await.unwrap(), ["8"]);
 }
+
+#[tokio::test]
+async fn skip_only_the_gap_that_source_left_during_outage_of_worker() {
+    for is_separate in [false, true] {
+        let mut fixture = Fixture::start().await;
+        let worker = fixture.start_cluster();
+        let client = fixture.fleet.client.clone();
+        let writer = fixture.load_source("t/source", "first", fixture.get_timestamp().await).await;
+        for input in [writer.source(), &fixture.table] {
+            client.set_retention(input, HOUR).await.unwrap();
+        }
+        if is_separate {
+            fixture.separate_source(writer.source()).await;
+        }
+        let append_row = async |value, gap_length| {
+            let (mut append, timestamp) = (writer.begin_append(), writer.upper() + gap_length);
+            append.set_readable_from(timestamp);
+            append.write(timestamp, b"key", str::as_bytes(value), 1);
+            let upper = client.get_timestamp().await.unwrap().max(timestamp).next();
+            append.compare_and_append(writer.upper(), upper).await.unwrap();
+        };
+        let view = fixture.create_view("t/view", "union", &["t/source", "t/table"]).await;
+        append_row("second", Duration::ZERO).await;
+        fixture.read_values(&view, ReadTime::At(writer.upper().previous())).await.unwrap();
+        fixture.fleet.cluster.services[worker].kill();
+        fixture.commit_rows(&build_rows("before", 1)).await;
+        append_row("third", Duration::ZERO).await;
+        let (gap_start, gap_length) = (writer.upper(), Duration::from_millis(1));
+        append_row("fourth", gap_length).await;
+        wait_until(async || fixture.get_timestamp().await > writer.upper()).await;
+        let last_commit = fixture.commit_rows(&build_rows("after", 1)).await;
+        writer.compare_and_append(writer.upper(), Timestamp::MAX, Vec::new()).await.unwrap();
+        fixture.fleet.spawn_worker("c1").unwrap();
+
+        let read_values = async |time| fixture.read_values(&view, ReadTime::At(time)).await;
+        let mut expected = vec!["before", "first", "second", "third"];
+        assert_eq!(read_values(gap_start.previous()).await.unwrap(), expected);
+        assert_eq!(read_values(gap_start).await.unwrap_err().kind, ErrorKind::Compacted);
+        expected.insert(2, "fourth");
+        assert_eq!(read_values(gap_start + gap_length).await.unwrap(), expected);
+        expected.insert(0, "after");
+        assert_eq!(read_values(last_commit).await.unwrap(), expected);
+    }
+}

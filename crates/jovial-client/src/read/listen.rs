@@ -341,6 +341,8 @@ struct Feed {
     has_waited_for_sources: bool,
     /// Set while requests fail.
     backoff: Option<Backoff>,
+    /// The `Compacted` that ends the listen once the other feeds have reached this one's upper.
+    error: Option<Error>,
 }
 
 struct PendingRequest {
@@ -366,6 +368,7 @@ impl Feed {
             request: None,
             has_waited_for_sources: false,
             backoff: None,
+            error: None,
         }
     }
 
@@ -442,6 +445,12 @@ impl Merger {
                 self.sender.send(Ok(batch)).await.map_err(|_| build_stopped_error())?;
                 continue;
             }
+            let is_reached = |feed: &Feed| feed.get_upper() <= self.upper;
+            if let Some(error) =
+                self.feeds.iter().find_map(|feed| feed.error.clone().filter(|_| is_reached(feed)))
+            {
+                return Err(error);
+            }
             let response = std::future::poll_fn(|context| {
                 let requests = self.feeds.iter_mut().enumerate();
                 let mut requests =
@@ -480,7 +489,11 @@ impl Merger {
             Err(error) if is_transient(&error) => drop(feed.backoff.get_or_insert_default()),
             Err(error) => {
                 let collections = self.feeds.iter().flat_map(|feed| feed.pager.collections());
-                return Err(self.client.shared.names.interpret_error(error, collections));
+                let error = self.client.shared.names.interpret_error(error, collections);
+                if error.kind != ErrorKind::Compacted {
+                    return Err(error);
+                }
+                self.feeds[index].error = Some(error);
             }
         }
         Ok(())
@@ -520,16 +533,16 @@ impl Merger {
     fn ensure_request(&mut self, index: usize) {
         let blocked = self.find_blocked_updates(self.feeds[index].get_upper());
         let feed = &mut self.feeds[index];
-        let is_full = feed.is_full();
+        let is_paused = feed.is_full() || feed.error.is_some();
         let is_replaceable = |request: &PendingRequest| match request.kind {
             RequestKind::Read => false,
             RequestKind::LongPoll => blocked.is_some(),
-            RequestKind::DropCheck => !is_full,
+            RequestKind::DropCheck => !is_paused,
         };
         if !feed.request.as_ref().is_none_or(is_replaceable) {
             return;
         }
-        if is_full {
+        if is_paused {
             let (client, collections) =
                 (self.client.clone(), Vec::from_iter(feed.pager.collections().cloned()));
             let page = async move { Err(client.wait_for_drop(&collections).await) }.boxed();

@@ -2,9 +2,9 @@
 //!
 //! It *resumes* if it can: it rebuilds the dataflow from the inputs at the output's `upper - 1`,
 //! and appends what follows, so every timestamp stays readable. If the inputs are compacted there,
-//! or an upstream view has skipped later timestamps, it *recomputes*: it builds the dataflow at the
-//! latest timestamp, replaces the output there, and marks the timestamps in between as never
-//! computed. A new view has an upper of 0, and is computed in the same way at its creation time.
+//! it *recomputes*: it builds the dataflow at the latest timestamp, replaces the output there, and
+//! marks the timestamps in between as never computed. It does the same at the end of an input's gap
+//! that it has reached, and for a new view, which has an upper of 0, at its creation time.
 //!
 //! While the view cannot be computed at all, because of an overflow, a dropped input or an upstream
 //! view in that state, the task *refuses reads*: it extends a gap to the present, and tries to
@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use tracing::Instrument;
 
 use super::dataflow_thread::DataflowThread;
-use super::inputs::{PROGRESS_INTERVAL, ViewInputs};
+use super::inputs::{PROGRESS_INTERVAL, ViewInputs, find_gap_end};
 use super::output::{ViewOutput, has_contents};
 use super::split_points::SplitPoints;
 use crate::catalog::select_live_ids;
@@ -139,6 +139,10 @@ impl ViewTask {
         let gap_ends = description.gaps.iter().map(|(_, end)| *end);
         let first_timestamp =
             gap_ends.fold(initial_upper.previous().max(view.created_at), Ord::max);
+        let first_timestamp =
+            find_gap_end(client, &collections, first_timestamp.max(initial_upper))
+                .await?
+                .unwrap_or(first_timestamp);
         self.is_recomputing = self.initial_upper == self.unresumable_upper
             || (initial_upper > Timestamp::MIN && !has_contents(&description));
         let timestamp = (!self.is_recomputing).then_some(first_timestamp);

@@ -103,6 +103,13 @@ impl<'a> Window<'a> {
         find_readable_timestamp(self.since, self.source_upper.min(self.revealed_upper), &gaps)
     }
 
+    /// Returns the last time before the first gap that begins above `after + 1`.
+    fn find_time_before_gap(&self, after: Timestamp) -> Timestamp {
+        let gaps = self.targets.iter().flat_map(|(_, state)| &state.gaps);
+        let times = gaps.map(|(start, _)| start.previous()).filter(|time| *time > after);
+        times.min().unwrap_or(Timestamp::MAX)
+    }
+
     /// Returns the earliest last write above `after`, if each one is that of a source and lies
     /// beyond `present` and the window. A poll would find such a source written at any time.
     fn find_future_write(&self, after: Timestamp, present: Timestamp) -> Option<Timestamp> {
@@ -176,8 +183,13 @@ impl WaitingRead {
             (ReadTime::Freshest, None) => window.find_freshest(&self.query),
             (ReadTime::Freshest, Some(after)) => freshest.max(after.next()),
         };
-        // A dropped collection must not pass for the present one of the same name.
         let options = self.query.options;
+        // A listen delivers the updates up to a gap, and its next poll is refused.
+        let timestamp = match after.filter(|_| options.is_listen && self.query.cursor.is_none()) {
+            Some(after) => timestamp.min(window.find_time_before_gap(after)),
+            None => timestamp,
+        };
+        // A dropped collection must not pass for the present one of the same name.
         let is_current = !matches!(self.time, ReadTime::At(_)) && !options.is_listen;
         // A listen with a dropped target does not wait for a source, which may have stalled.
         let is_final = is_current || (options.is_listen && timestamp >= window.source_upper);
