@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import itertools
 import json
 import resource
 import shutil
@@ -10,6 +11,7 @@ import socket
 import ssl
 import subprocess
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -122,17 +124,38 @@ def test_leave_connections_for_other_tenants(secure_cluster: Cluster, tmp_path: 
         context.load_cert_chain(directory / "tls.crt", directory / "tls.key")
         return context
 
-    def open_connection(context: ssl.SSLContext) -> bytes:
-        """Returns the response to one call. The connection stays open."""
+    def send_call(connection: http.client.HTTPSConnection) -> bytes:
+        """Returns the response, or nothing if the session has closed the connection."""
+        try:
+            connection.request("POST", "/v1/commit", "{}")
+            return connection.getresponse().read()
+        except OSError:
+            return b""
+
+    def open_connection(context: ssl.SSLContext) -> http.client.HTTPSConnection:
         connection = http.client.HTTPSConnection(secure_cluster.sessions[1], context=context)
         stack.callback(connection.close)
-        connection.request("POST", "/v1/commit", "{}")
-        return connection.getresponse().read()
+        return connection
 
     busy_context, other_context = create_context("busy"), create_context("other")
+    # The open connections with their latest use, oldest first.
+    connections: deque[tuple[float, http.client.HTTPSConnection]] = deque()
+    deadline = time.monotonic() + 600
     with contextlib.ExitStack() as stack:
-        assert any(b"max_connections" in open_connection(busy_context) for _ in range(1100))
-        assert b"timestamp" in open_connection(other_context)
+        for call_count in itertools.count():
+            assert len(connections) < 1100 and time.monotonic() < deadline
+            # The session closes a connection that is idle for 30 s, and a refused one after 0.5 s.
+            is_idle = bool(connections) and time.monotonic() > connections[0][0] + 15
+            is_reused = is_idle and call_count % 8 > 0
+            connection = connections.popleft()[1] if is_reused else open_connection(busy_context)
+            response = send_call(connection)
+            if b"max_connections" in response:
+                break
+            if b"timestamp" in response:
+                connections.append((time.monotonic(), connection))
+            else:
+                connection.close()
+        assert b"timestamp" in send_call(open_connection(other_context))
 
 
 def test_end_listen_when_credential_is_revoked(secure_cluster: Cluster, tmp_path: Path) -> None:
