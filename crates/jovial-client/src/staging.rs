@@ -175,6 +175,14 @@ impl RowBuffer {
         }
     }
 
+    /// Stages the buffered rows if necessary, so that a last row of `row_bytes` is not staged.
+    pub fn reserve_request_bytes(&mut self, row_bytes: usize) {
+        if self.buffered_bytes + row_bytes > MAX_REQUEST_ROW_BYTES {
+            let result = self.cut_chunks();
+            self.record_result(result);
+        }
+    }
+
     /// Moves all buffered rows to `unsent_chunks`.
     pub fn cut_chunks(&mut self) -> Result<()> {
         self.buffered_bytes = 0;

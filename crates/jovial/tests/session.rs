@@ -381,52 +381,82 @@ async fn refuse_stream_whose_abort_record_has_expired() {
     assert_eq!(snapshot.unwrap().rows(0).count(), 0);
 }
 
-/// Repeats two commits after the history of their keys is compacted, of which a session has recorded
-/// only the first one's timestamp. Returns the second one's timestamp, and the response to its repeat.
-async fn repeat_commits_after_compaction() -> (jovial_types::Timestamp, api::CommitResponse) {
-    let (mut fleet, _) = start_store().await;
-    let (index, mut session) =
-        fleet.spawn_session(&["--idempotency-retention", "60s"]).await.unwrap();
-    let commit = async |session: &mut SessionStub, key| {
-        session.commit(create_commit(key, 1)).await.unwrap().into_inner()
-    };
-    let recorded = commit(&mut session, "recorded").await;
-    poll_until(async || read_key_records(&fleet).await[0]["v1"]["committed_at"].is_u64()).await;
-    fleet.cluster.services[index].kill();
-    // The record of a commit that precedes the end of the last session by less than a tick.
+/// Compacts the history of all keys, and returns a new session.
+async fn compact_keys_and_spawn_session(fleet: &mut Fleet) -> SessionStub {
     let keys = fleet.client.resolve_collection("t/_idempotency").await.unwrap();
-    let record = serde_json::json!({"v1": {
-        "is_committed": true, "read_timestamp": recorded.timestamp, "written_at": recorded.timestamp,
-    }});
-    let mut transaction = fleet.lease.begin_transaction();
-    transaction.write(&keys, b"unrecorded", record.to_string().as_bytes(), 1);
-    let timestamp = transaction.commit().await.unwrap();
+    let timestamp = fleet.client.get_timestamp().await.unwrap();
     fleet.client.set_retention(&keys, Duration::ZERO).await.unwrap();
     poll_until(async || fleet.client.describe_collection(&keys).await.unwrap().since > timestamp)
         .await;
-
-    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
-    assert_eq!(
-        commit(&mut session, "recorded").await,
-        api::CommitResponse { is_duplicate: true, ..recorded }
-    );
-    (timestamp, commit(&mut session, "unrecorded").await)
+    fleet.spawn_session(&[]).await.unwrap().1
 }
 
 #[tokio::test]
 async fn report_exact_or_flagged_timestamp_of_key_that_outlives_its_history() {
-    let (timestamp, repeat) = repeat_commits_after_compaction().await;
-    assert!(
-        repeat.is_duplicate && repeat.is_timestamp_inexact() && repeat.timestamp >= timestamp.0
+    let (mut fleet, _) = start_store().await;
+    let spec = CollectionSpec::table("t/_idempotency").with_retention(2 * TIMEOUT);
+    let keys = fleet.client.create_collections(&[spec]).await.unwrap().remove(0);
+    let start = fleet.client.get_timestamp().await.unwrap();
+    // Release 0.4.0 wrote no `committed_at`.
+    let commit_old_record = async |fleet: &Fleet, key: &[u8]| {
+        let record = serde_json::json!({"v1": {
+            "is_committed": true, "read_timestamp": start, "written_at": start,
+        }});
+        let mut transaction = fleet.lease.begin_transaction();
+        transaction.write(&keys, key, record.to_string().as_bytes(), 1);
+        transaction.commit().await.unwrap().0
+    };
+    let recorded = commit_old_record(&fleet, b"recorded").await;
+    let (index, _) = fleet.spawn_session(&[]).await.unwrap();
+    poll_until(async || read_key_records(&fleet).await[0]["v1"]["committed_at"].is_u64()).await;
+    fleet.cluster.services[index].kill();
+    let unrecorded = commit_old_record(&fleet, b"unrecorded").await;
+
+    let mut session = compact_keys_and_spawn_session(&mut fleet).await;
+    let mut commit = async |key| session.commit(create_commit(key, 1)).await.unwrap().into_inner();
+    assert_eq!(
+        commit("recorded").await,
+        api::CommitResponse { timestamp: recorded, is_duplicate: true, ..Default::default() }
     );
+    let repeat = commit("unrecorded").await;
+    assert!(repeat.is_duplicate && repeat.is_timestamp_inexact() && repeat.timestamp >= unrecorded);
 }
 
-/// A known issue: only the history of the key's row had the timestamp.
 #[tokio::test]
-#[should_panic(expected = "the repeat has another timestamp than the commit")]
 async fn report_exact_timestamp_of_key_committed_just_before_all_sessions_end() {
-    let (timestamp, repeat) = repeat_commits_after_compaction().await;
-    assert_eq!(repeat.timestamp, timestamp.0, "the repeat has another timestamp than the commit");
+    let mut fleet = Fleet::start(Path::new(env!("CARGO_BIN_EXE_jovial")), 3).await.unwrap();
+    let specs: Vec<_> = (0..24).map(|index| CollectionSpec::table(format!("t{index}/t"))).collect();
+    let other_tables = fleet.client.create_collections(&specs).await.unwrap();
+    fleet.client.create_collections(&[CollectionSpec::table("t/table")]).await.unwrap();
+    let (index, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    let mut distributed = create_commit("distributed", 1);
+    distributed.attempt_id = Some("attempt".into());
+    let write = distributed.writes[0].clone();
+    let copy_write =
+        |table: &Collection| api::Write { table: table.name().into(), ..write.clone() };
+    distributed.writes.extend(other_tables.iter().map(copy_write));
+    // The four rows fill a request exactly, so the key's record does not fit beside them.
+    let parts = (0..4).map(|index| {
+        let mut part = create_commit("s", jovial_client::limits::MAX_REQUEST_ROW_BYTES / 4 - 6);
+        part.idempotency_key.retain(|_| index == 0);
+        api::CommitStreamRequest { part: Some(part), is_last: index == 3 }
+    });
+    let responses = [
+        ("s", session.commit_stream(futures::stream::iter(parts)).await.unwrap().into_inner()),
+        ("distributed", session.commit(distributed).await.unwrap().into_inner()),
+        ("local", session.commit(create_commit("local", 1)).await.unwrap().into_inner()),
+    ];
+    fleet.cluster.services[index].kill();
+
+    let mut session = compact_keys_and_spawn_session(&mut fleet).await;
+    for (key, original) in responses {
+        let repeat = session.commit(create_commit(key, 1)).await.unwrap().into_inner();
+        assert_eq!(
+            (repeat.timestamp, repeat.is_duplicate, repeat.is_timestamp_inexact()),
+            (original.timestamp, true, false),
+            "the repeat has another timestamp than the commit: key={key}"
+        );
+    }
 }
 
 async fn acquire_hold(session: &mut SessionStub) -> api::RenewHoldRequest {

@@ -160,6 +160,15 @@ impl Transaction {
         self.has_idempotency_key = true;
     }
 
+    /// Writes the record of an idempotency key, which must be the last row. The store adds the commit
+    /// timestamp only to a record that is not staged.
+    #[doc(hidden)]
+    pub fn write_key_record(&mut self, table: &Collection, key: &[u8], value: &[u8]) {
+        let record = Rows::from_iter([jovial_types::Row { key, value, diff: 1 }]);
+        self.rows.reserve_request_bytes(record.byte_count());
+        self.write_rows(table, &record);
+    }
+
     /// Makes the commit fail with `Conflict` unless the metadata of `collection` has `version`.
     pub fn require_metadata_version(&mut self, collection: &Collection, version: u64) {
         let count = self.metadata_versions.len() + 1;

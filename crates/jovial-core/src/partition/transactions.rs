@@ -8,6 +8,7 @@ use jovial_types::{CollectionId, CollectionKind, ErrorKind, GroupId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::attempts::{AttemptResult, refuse_reused_sequence};
+use super::key_records::{KEY_TABLE_SUFFIX, fill_commit_timestamps};
 use super::undecided::{Undecided, iter_used, iter_written};
 use super::{
     Applied, Collection, Decision, Effect, Partition, RangeSet, Rules, Transaction, TransactionId,
@@ -160,7 +161,13 @@ impl Partition {
         effects: &mut Vec<Effect>,
     ) {
         for (table, rows) in &transaction.part.writes {
-            self.write_rows(*table, timestamp, rows, effects);
+            let has_key_records = self.rules >= Rules::Version3
+                && self
+                    .collections
+                    .get(table)
+                    .is_some_and(|it| it.name.ends_with(KEY_TABLE_SUFFIX));
+            let filled = has_key_records.then(|| fill_commit_timestamps(rows, timestamp));
+            self.write_rows(*table, timestamp, filled.as_ref().unwrap_or(rows), effects);
         }
         for (table, staged) in &transaction.part.staged_writes {
             let stage = StageId { lease: transaction.id().lease, stage: staged.stage };

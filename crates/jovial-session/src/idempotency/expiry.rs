@@ -13,7 +13,7 @@ use jovial_reconciler::{SYSTEM_TENANT, ensure_table};
 use tokio::sync::watch;
 
 use super::age::{AgeIndex, get_tick_interval};
-use super::timestamps::TimestampWriter;
+use super::timestamps::copy_timestamps;
 use super::{MAX_BATCH_KEYS, MAX_CONCURRENT_TABLES, Record, TABLE_NAME, get_history_retention};
 
 /// The session that wins this role removes the expired keys.
@@ -33,15 +33,24 @@ pub async fn expire_keys(lease: &Lease, retention: Duration) -> Result<Infallibl
             () = leadership.wait_until_ended() => {}
             never = advance_cutoff(&leadership, retention, cutoff_sender) => match never {},
             () = retract_keys_at_each_cutoff(&leadership, cutoff_receiver) => {}
-            never = write_timestamps_at_each_tick(&leadership, retention) => match never {},
+            never = write_missing_timestamps(&leadership, retention) => match never {},
         }
     }
 }
 
-async fn write_timestamps_at_each_tick(lease: &Lease, retention: Duration) -> Infallible {
-    let mut writer = TimestampWriter::default();
+/// Completes the records of earlier releases, once in each table.
+async fn write_missing_timestamps(lease: &Lease, retention: Duration) -> Infallible {
+    let mut remaining = None;
     loop {
-        writer.update_tables(lease, list_key_tables(lease.client()).await, retention).await;
+        let tables = match remaining {
+            None => list_key_tables(lease.client()).await,
+            tables => tables,
+        };
+        remaining = match tables {
+            Some(tables) if tables.is_empty() => return std::future::pending().await,
+            Some(tables) => Some(copy_timestamps(lease, tables, retention).await),
+            None => None,
+        };
         tokio::time::sleep(get_tick_interval(retention)).await;
     }
 }
@@ -60,7 +69,8 @@ async fn advance_cutoff(
                 .inspect_err(|error| tracing::warn!(%error, "cannot raise the retention of idempotency tables"))
                 .is_ok();
         tokio::time::sleep(get_tick_interval(retention)).await;
-        has_key_tables = has_key_tables || !list_key_tables(lease.client()).await.is_empty();
+        has_key_tables = has_key_tables
+            || list_key_tables(lease.client()).await.is_some_and(|it| !it.is_empty());
         if !has_key_tables {
             continue;
         }
@@ -120,7 +130,8 @@ async fn record_tick(
 async fn retract_keys_at_each_cutoff(lease: &Lease, mut cutoffs: watch::Receiver<Timestamp>) {
     while cutoffs.changed().await.is_ok() {
         let cutoff = *cutoffs.borrow_and_update();
-        let tables = futures::stream::iter(list_key_tables(lease.client()).await);
+        let tables =
+            futures::stream::iter(list_key_tables(lease.client()).await.unwrap_or_default());
         let retract = |table: Collection| async move {
             if let Err(error) = retract_old_keys(lease, &table, cutoff).await {
                 tracing::warn!(table = table.name(), %error, "cannot expire idempotency keys");
@@ -130,13 +141,12 @@ async fn retract_keys_at_each_cutoff(lease: &Lease, mut cutoffs: watch::Receiver
     }
 }
 
-async fn list_key_tables(client: &Client) -> Vec<Collection> {
-    let mut collections = client.list_collections(None).await.unwrap_or_else(|error| {
-        tracing::warn!(%error, "cannot list the tables of idempotency keys");
-        Vec::new()
-    });
+async fn list_key_tables(client: &Client) -> Option<Vec<Collection>> {
+    let mut collections = (client.list_collections(None).await)
+        .inspect_err(|error| tracing::warn!(%error, "cannot list the tables of idempotency keys"))
+        .ok()?;
     collections.retain(|table| table.kind() == CollectionKind::Table && is_key_table(table.name()));
-    collections
+    Some(collections)
 }
 
 /// Retracts the rows that were committed at or below `cutoff`.

@@ -9,9 +9,9 @@
 //! one attempt writes its abort record under `KEY \0 ATTEMPT_ID` instead. Only the commits of that
 //! attempt depend on that row, so the key stays usable.
 //!
-//! The transaction cannot write its own commit timestamp. That is the timestamp of the row's update,
-//! and the table retains its history for longer than its keys. The elected session and a backup copy
-//! it into the row.
+//! The store replaces the `null` at the end of a new row with the commit timestamp. In a row of
+//! release 0.4.0 or earlier, that is only the timestamp of the row's update, which the elected session
+//! and a backup copy into the row.
 
 mod age;
 mod expiry;
@@ -55,8 +55,8 @@ enum Record {
         /// The attempt that committed, if it had a name.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         attempt_id: Option<String>,
-        /// The commit timestamp, once it has been copied from the history.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
+        /// The commit timestamp. The store fills it in only if it is the last field, and `null`.
+        #[serde(default)]
         committed_at: Option<Timestamp>,
     },
 }
@@ -171,9 +171,9 @@ impl IdempotencyKey {
 
     /// Returns the commit that wrote `record`, which is present at `through`.
     ///
-    /// If neither the record nor the history has its timestamp, that is inexact. For a key of this
-    /// store it is `through`. For a key from a backup, it is an estimate, at which nothing restored
-    /// is readable.
+    /// An earlier release's record may have lost its timestamp with the history. The timestamp is then
+    /// inexact: `through` for a key of this store, and for a key from a backup an estimate, at which
+    /// nothing restored is readable.
     async fn find_commit(&self, record: Record, through: Timestamp) -> Result<KeyCommit> {
         let estimate = record.estimate_commit_timestamp();
         let Record::V1 { read_timestamp, committed_at, attempt_id, .. } = record;
@@ -227,7 +227,7 @@ impl IdempotencyKey {
         let record =
             Record::V1 { is_committed, read_timestamp, written_at, committed_at: None, attempt_id };
         let value = serde_json::to_vec(&record).expect("a record has no map");
-        transaction.write(&target.collection, &target.range.start, &value, 1);
+        transaction.write_key_record(&target.collection, &target.range.start, &value);
     }
 
     /// Returns the key's commit if it has one. Otherwise aborts the attempt, or the

@@ -1,21 +1,16 @@
-//! Copies commit timestamps from the history of a key table into its rows.
+//! Copies commit timestamps from the history of a key table into the rows of earlier releases.
 //!
 //! The history ends with the timeline, and keys expire only while a session runs. So after an
 //! outage or a step of the clocks, a key can outlive the update that has its timestamp.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 use futures::StreamExt;
 use jovial_client::{
-    Collection, CollectionId, Lease, QueryOptions, ReadTarget, ReadTime, Result, Timestamp,
+    Collection, ErrorKind, Lease, QueryOptions, ReadTarget, ReadTime, Result, Timestamp,
 };
 
 use super::{MAX_BATCH_KEYS, MAX_CONCURRENT_TABLES, Record};
-
-/// For each key table, the timestamp through which its commits have been copied.
-#[derive(Default)]
-pub struct TimestampWriter(HashMap<CollectionId, Timestamp>);
 
 /// A row, and the value that replaces it.
 struct Replacement {
@@ -24,44 +19,28 @@ struct Replacement {
     new_value: Vec<u8>,
 }
 
-impl TimestampWriter {
-    /// Copies the timestamps of the commits since the previous call. `retention` is that of keys.
-    pub async fn update_tables(
-        &mut self,
-        lease: &Lease,
-        tables: Vec<Collection>,
-        retention: Duration,
-    ) {
-        let previous = &std::mem::take(&mut self.0);
-        let updates = futures::stream::iter(tables).map(|table| async move {
-            let result = update_table(lease, &table, previous.get(&table.id()).copied(), retention);
-            let through = result.await.inspect_err(|error| {
-                tracing::warn!(table = table.name(), %error, "cannot record the timestamps of idempotency keys");
-            });
-            Some((table.id(), through.ok()?))
-        });
-        let results: Vec<_> = updates.buffer_unordered(MAX_CONCURRENT_TABLES).collect().await;
-        self.0.extend(results.into_iter().flatten());
-    }
+/// Returns the `tables` for which it failed. `retention` is that of keys.
+pub async fn copy_timestamps(
+    lease: &Lease,
+    tables: Vec<Collection>,
+    retention: Duration,
+) -> Vec<Collection> {
+    let updates = futures::stream::iter(tables).map(|table| async move {
+        let error = update_table(lease, &table, retention).await.err();
+        let error = error.filter(|error| error.kind != ErrorKind::NotFound)?;
+        tracing::warn!(table = table.name(), %error, "cannot record the timestamps of idempotency keys");
+        Some(table)
+    });
+    updates.buffer_unordered(MAX_CONCURRENT_TABLES).filter_map(std::future::ready).collect().await
 }
 
-/// Copies the timestamps above `after`, or else of the recent history. Returns where it stopped.
-async fn update_table(
-    lease: &Lease,
-    table: &Collection,
-    after: Option<Timestamp>,
-    retention: Duration,
-) -> Result<Timestamp> {
+/// Copies the timestamps of the recent history.
+async fn update_table(lease: &Lease, table: &Collection, retention: Duration) -> Result<()> {
     let client = lease.client();
-    let after = match after {
-        Some(after) => after,
-        None => {
-            // The since advances, so the scan starts above it. A restore wrote what precedes `created_at`.
-            let entry = client.describe_collection(table).await?;
-            let oldest = entry.upper - (retention + retention / 2);
-            oldest.max(entry.since).max(entry.created_at)
-        }
-    };
+    // The since advances, so the scan starts above it. A restore wrote what precedes `created_at`.
+    let entry = client.describe_collection(table).await?;
+    let oldest = entry.upper - (retention + retention / 2);
+    let after = oldest.max(entry.since).max(entry.created_at);
     // An update is intact even if a forced recovery has lost later ones.
     let options = QueryOptions { can_read_gaps: true, ..QueryOptions::default() };
     let targets = [ReadTarget::all(table)];
@@ -83,7 +62,7 @@ async fn update_table(
     if !replacements.is_empty() {
         replace_rows(lease, table, &replacements).await?;
     }
-    Ok(scan.timestamp().max(after))
+    Ok(())
 }
 
 /// Returns `value` with `committed_at`, if it is the record of a commit that lacks it.
