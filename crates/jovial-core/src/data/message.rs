@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ConnectionId;
 use crate::frontier::MirrorMessage;
+use crate::gateway::WriteCharge;
 use crate::partition::{Decision, ImportPage, ImportProgress, Transaction, TransactionId, Vote};
 use crate::timeline::Batch;
 
@@ -45,6 +46,11 @@ pub enum DataMessage {
     /// A connection whose reservations the sender has forwarded was closed.
     ClientDisconnected(ConnectionId),
     Mirror(MirrorMessage),
+    /// For every node. `sent_at` is the sender's estimate of the timeline.
+    WriteCharges {
+        sent_at: Timestamp,
+        charges: Vec<WriteCharge>,
+    },
 }
 
 impl DataMessage {

@@ -48,6 +48,22 @@ impl DataPlane {
             DataMessage::Mirror(message) => {
                 self.handle_mirror_message(now.monotonic, from, message, outputs)
             }
+            DataMessage::WriteCharges { sent_at, charges } => {
+                let delay = self.link.timeline().current_timestamp(now).duration_since(sent_at);
+                let quotas = &mut self.admission.quotas;
+                quotas.follow_catalog(self.link.catalog());
+                quotas.add_charges(now.monotonic.saturating_sub(delay), from, &charges);
+            }
+        }
+    }
+
+    /// Tells the other nodes what this one has charged to tenants' write rates, if that is due.
+    fn send_write_charges(&mut self, now: Now) {
+        let Some(charges) = self.admission.quotas.take_charges(now.monotonic) else { return };
+        let sent_at = self.link.timeline().current_timestamp(now);
+        for node in self.link.catalog().topology().nodes.iter().filter(|it| it.id != self.node) {
+            let message = DataMessage::WriteCharges { sent_at, charges: charges.clone() };
+            self.outbox.send(Outgoing::Message(node.id, message));
         }
     }
 
@@ -227,6 +243,7 @@ impl DataPlane {
 
     /// Sends everything that may be sent. Returns whether any of it was for this node.
     pub(super) fn flush_outbox(&mut self, now: Now, outputs: &mut Vec<Output>) -> bool {
+        self.send_write_charges(now);
         for action in std::mem::take(&mut self.coordinator_actions) {
             match action {
                 CoordinatorAction::Send(partition, request) => {

@@ -441,10 +441,7 @@ impl DataPlane {
         caller: Caller,
         request: DataRequest,
     ) -> Result<(), Rejection> {
-        let admission =
-            self.admission.admit_request(now.monotonic, self.link.catalog(), caller, &request);
-        admission.map_err(Rejection::Failed)?;
-        let DataRequest::Commit { attempt, parts } = request else {
+        let DataRequest::Commit { parts, .. } = &request else {
             unreachable!("only a commit has parts")
         };
         let is_conditional = parts.iter().any(|part| !part.preconditions.is_empty());
@@ -460,6 +457,11 @@ impl DataPlane {
                 });
             }
         }
+        // It charges the write rate, so it follows the checks after which the client sends again.
+        let admission =
+            self.admission.admit_request(now.monotonic, self.link.catalog(), caller, &request);
+        admission.map_err(Rejection::Failed)?;
+        let DataRequest::Commit { attempt, parts } = request else { unreachable!() };
         let digest = TransactionId::from_commit(&attempt, &parts).digest;
         let create_share = |part| Transaction {
             attempt,

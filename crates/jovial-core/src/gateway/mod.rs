@@ -39,6 +39,7 @@ pub use self::control_requests::ControlForward;
 pub(crate) use self::control_requests::ControlRequests;
 pub(crate) use self::deferral::{Deferral, MAX_DEFERRAL};
 pub(crate) use self::leader_admission::LeaderAdmission;
+pub use self::quotas::WriteCharge;
 use self::signature::Signer;
 pub use self::signature::VerifiedTokens;
 use self::tenants::TenantIndex;

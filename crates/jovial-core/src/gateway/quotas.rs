@@ -1,4 +1,8 @@
-//! Tenants' quotas, which each leader enforces on the rows that it takes.
+//! Tenants' quotas.
+//!
+//! A write is charged to the write rate once, by its leader or its coordinator. That node tells all
+//! others, which add the charge to their own account of the tenant. So no node reserves a share of
+//! the rate, and what several nodes admit before they hear of each other delays the next writes.
 //!
 //! A tenant over its storage quota may still retract rows, settle idempotency keys and maintain its
 //! views. A retraction of an absent row is a new row, and any writer may claim to maintain a view, so
@@ -11,24 +15,27 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jovial_proto::control::TenantEntry;
-use jovial_types::{Error, GroupId, Result, TenantId};
+use jovial_types::{Error, GroupId, NodeId, Result, TenantId};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::access_set::{Touch, WrittenRows};
 use crate::Monotonic;
 use crate::catalog::CatalogView;
-use crate::partition::TransactionId;
+use crate::partition::KEY_TABLE_SUFFIX;
 
 /// A tenant may write this far ahead of its rate.
 const BURST: Duration = Duration::from_secs(1);
+/// How long a node collects charges before it sends them. When a tenant may write again, every node
+/// thus has this long to admit a write, and the busiest one cannot starve the others.
+const CHARGE_DELAY: Duration = Duration::from_millis(100);
 const SPACE_RETRY_AFTER: Duration = Duration::from_secs(5);
 /// The allowance is this plus twice the bytes that the tenant had on this node's leaders.
 const MIN_ALLOWANCE_BYTES: u64 = 1 << 20;
 /// The tables with a tenant's idempotency keys and the progress of its imports, which a retraction
 /// may have to write.
 const RECORD_TABLE_SUFFIXES: [&str; 2] = [KEY_TABLE_SUFFIX, "/_imports"];
-const KEY_TABLE_SUFFIX: &str = "/_idempotency";
-/// The maintenance of keys has this multiple of the write rate. It writes each key three more times.
+/// The maintenance of keys has this multiple of the write rate. It writes a key up to three more times.
 const KEY_MAINTENANCE_RATE_FACTOR: u32 = 5;
 /// Twice the longest interval between a session's rounds of maintenance.
 const KEY_MAINTENANCE_BURST: Duration = Duration::from_secs(60);
@@ -36,33 +43,49 @@ const KEY_MAINTENANCE_BURST: Duration = Duration::from_secs(60);
 /// The stored bytes of the tenants with a storage quota, in each partition that the node leads.
 pub type TenantBytes = BTreeMap<GroupId, Vec<(TenantId, u64)>>;
 
-pub type PartId = (TransactionId, GroupId);
+/// What a node does with the rows that it admits.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum WriteRole {
+    /// It leads the only partition of the request.
+    Leader,
+    /// It charges the write rate for all parts of a transaction, which thus pass it together.
+    Coordinator,
+    /// It leads one of those parts.
+    Participant,
+}
+
+/// What the sender has admitted of one tenant since its previous message.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WriteCharge {
+    tenant: TenantId,
+    /// The time that the rows take at the write rate.
+    cost: Duration,
+    /// The time since the first of them.
+    age: Duration,
+    /// The time until all writes that the sender knows of are paid for.
+    debt: Duration,
+}
 
 #[derive(Default)]
 pub struct Quotas {
     catalog_version: u64,
     /// The tenants that have a quota in `catalog_version`.
     usage: FxHashMap<TenantId, Usage>,
+    /// The charges that the other nodes have not been sent: the time of the first, and their cost.
+    unsent_charges: BTreeMap<TenantId, (Monotonic, Duration)>,
+    send_at: Option<Monotonic>,
+    /// Like `Usage::paid_until`, for the charges of one other node alone.
+    peer_paid_until: FxHashMap<(TenantId, NodeId), Monotonic>,
 }
 
 #[derive(Clone, Default)]
 struct Usage {
-    /// The time at which the tenant's past writes are paid for, at its write rate.
+    /// The time at which the tenant's past writes on all nodes are paid for, at its write rate.
     paid_until: Monotonic,
     /// The same for the maintenance of its idempotency keys.
     maintenance_paid_until: Monotonic,
-    /// The parts of one transaction that were charged since the write rate was last checked.
-    recent_parts: Vec<PartId>,
     /// Set from its first use until the tenant is under its storage quota again.
     allowance_bytes: Option<u64>,
-}
-
-impl Usage {
-    /// Returns whether `part` is a new part of the transaction that was charged last.
-    fn is_continued_by(&self, part: PartId) -> bool {
-        self.recent_parts.first().is_some_and(|(id, _)| *id == part.0)
-            && !self.recent_parts.contains(&part)
-    }
 }
 
 fn is_key_maintenance(table_name: &str, touches: &[Touch<'_>]) -> bool {
@@ -93,20 +116,19 @@ impl Quotas {
                 (tenant.id, usage)
             };
             self.usage = limited.map(carry_usage).collect();
+            self.peer_paid_until.retain(|(tenant, _), _| self.usage.contains_key(tenant));
         }
         !self.usage.is_empty()
     }
 
     /// Charges the rows of one request to their tenants, or refuses it and charges nothing.
-    ///
-    /// Consecutive parts of one transaction pass a tenant's write rate together, as one request does.
     pub fn charge_rows(
         &mut self,
         now: Monotonic,
         catalog: &CatalogView,
         tenant_bytes: &TenantBytes,
         touches: &[Touch<'_>],
-        part: Option<PartId>,
+        role: WriteRole,
     ) -> Result<()> {
         let mut charged = BTreeMap::new();
         for touch in touches {
@@ -126,32 +148,75 @@ impl Quotas {
                     let own = tenant_bytes.values().flatten().filter(|(id, _)| *id == tenant.id);
                     MIN_ALLOWANCE_BYTES + 2 * own.map(|(_, byte_count)| byte_count).sum::<u64>()
                 });
-                usage.allowance_bytes = allowance_bytes.checked_sub(touch.row_bytes as u64);
-                if !is_exempt || usage.allowance_bytes.is_none() {
+                let has_allowance = role == WriteRole::Coordinator || {
+                    usage.allowance_bytes = allowance_bytes.checked_sub(touch.row_bytes as u64);
+                    usage.allowance_bytes.is_some()
+                };
+                if !is_exempt || !has_allowance {
                     let name = &tenant.name;
                     let message =
                         format!("tenant {name:?} is over its storage quota: storage_bytes={limit}");
                     return Err(Error::overloaded(message, SPACE_RETRY_AFTER));
                 }
             }
+            if role == WriteRole::Participant {
+                continue;
+            }
             let cost = match tenant.quota.write_bytes_per_sec {
                 Some(rate @ 1..) => Duration::from_secs_f64(touch.row_bytes as f64 / rate as f64),
                 _ => Duration::ZERO,
             };
-            if part.is_none() && is_key_maintenance(&collection.name, touches) {
+            if role == WriteRole::Leader && is_key_maintenance(&collection.name, touches) {
                 check_rate(tenant, usage.maintenance_paid_until, now + KEY_MAINTENANCE_BURST)?;
                 usage.maintenance_paid_until =
                     now.max(usage.maintenance_paid_until) + cost / KEY_MAINTENANCE_RATE_FACTOR;
                 continue;
             }
-            if !part.is_some_and(|part| previous.is_continued_by(part)) {
-                check_rate(tenant, previous.paid_until, now + BURST)?;
-                usage.recent_parts.clear();
-            }
+            check_rate(tenant, previous.paid_until, now + BURST)?;
             usage.paid_until = now.max(usage.paid_until) + cost;
         }
-        charged.values_mut().for_each(|usage| usage.recent_parts.extend(part));
-        self.usage.extend(charged);
+        for (tenant, usage) in charged {
+            let paid_until = usage.paid_until;
+            let start = self.usage.insert(tenant, usage).map_or(now, |it| it.paid_until.max(now));
+            if paid_until > start {
+                self.unsent_charges.entry(tenant).or_insert((now, Duration::ZERO)).1 +=
+                    paid_until - start;
+                let has_used_whole_burst = start == now && paid_until >= now + BURST;
+                let send_at = if has_used_whole_burst { now } else { now + CHARGE_DELAY };
+                self.send_at = Some(self.send_at.map_or(send_at, |it| it.min(send_at)));
+            }
+        }
         Ok(())
+    }
+
+    /// Returns when `take_charges` has a result.
+    pub fn get_send_time(&self) -> Option<Monotonic> {
+        self.send_at
+    }
+
+    /// Returns the charges for all other nodes, if they are due.
+    pub fn take_charges(&mut self, now: Monotonic) -> Option<Vec<WriteCharge>> {
+        self.send_at.take_if(|send_at| *send_at <= now)?;
+        let build_charge = |(tenant, (first_at, cost))| {
+            let debt = self.usage.get(&tenant)?.paid_until.saturating_sub(now);
+            Some(WriteCharge { tenant, cost, age: now.saturating_sub(first_at), debt })
+        };
+        Some(
+            std::mem::take(&mut self.unsent_charges).into_iter().filter_map(build_charge).collect(),
+        )
+    }
+
+    /// Adds the `charges` that the node `from` sent at `sent_at`.
+    pub fn add_charges(&mut self, sent_at: Monotonic, from: NodeId, charges: &[WriteCharge]) {
+        for charge in charges {
+            let Some(usage) = self.usage.get_mut(&charge.tenant) else { continue };
+            let first_at = sent_at.saturating_sub(charge.age);
+            let peer_paid_until = self.peer_paid_until.entry((charge.tenant, from)).or_default();
+            // The sender's debt includes all its charges, so delayed or repeated ones cannot add up to more.
+            let start = first_at.max(*peer_paid_until);
+            let cost = charge.cost.min((sent_at + charge.debt).saturating_sub(start));
+            *peer_paid_until = start + cost;
+            usage.paid_until = first_at.max(usage.paid_until) + cost;
+        }
     }
 }

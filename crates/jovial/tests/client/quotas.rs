@@ -45,36 +45,78 @@ async fn finish_a_staged_write_whose_chunks_each_outlast_the_timeout_at_the_writ
     assert_eq!(fixture.read_keys(table, ReadTime::Latest).await.unwrap().len(), 8);
 }
 
-/// A known issue: each leader allows the whole rate.
-#[tokio::test]
-#[should_panic(expected = "the tenant exceeded its write rate")]
-async fn enforce_one_write_rate_on_all_leaders_of_a_tenant() {
-    let fixture = Fixture::start().await;
+/// Creates two tables of a tenant with `write_rate`, on partitions that have different leaders.
+async fn create_tables_on_two_leaders(fixture: &Fixture, write_rate: &str) -> [Collection; 2] {
     // A leader that knows a table then knows the quota too.
-    fixture.cluster.run(&["tenant", "set-quota", "a", "--write-rate", "1"]);
+    fixture.cluster.run(&["tenant", "set-quota", "a", "--write-rate", write_rate]);
     let tables = [fixture.create_table("a/first").await, fixture.create_table("a/second").await];
     if tables[0].partition() == tables[1].partition() {
         fixture.move_collection(&tables[1]).await;
-        fixture.client.describe_collection(&tables[1]).await.unwrap();
     }
-    let find_leaders = async || {
+    for table in &tables {
+        fixture.client.describe_collection(table).await.unwrap();
+    }
+    wait_until("two leaders", async || {
         let first = fixture.find_leader(tables[0].partition()).await;
-        [first, fixture.find_leader(tables[1].partition()).await]
-    };
-    // Each commit takes a day of the rate. Its retry-after exceeds the timeout, so a refusal is final.
-    let mut commit_count = 0;
-    wait_until("a write to each of two leaders", async || {
-        let leaders = find_leaders().await;
-        for table in &tables {
-            let mut transaction = fixture.lease.begin_transaction();
-            transaction.write(table, b"key", &[0; 86_400], 1);
-            match transaction.commit().await {
-                Ok(_) => commit_count += 1,
-                Err(error) => assert_eq!(error.kind, ErrorKind::Overloaded, "{error}"),
-            }
-        }
-        commit_count > 1 || (leaders[0] != leaders[1] && leaders == find_leaders().await)
+        first != fixture.find_leader(tables[1].partition()).await
     })
     .await;
-    assert!(commit_count <= 1, "the tenant exceeded its write rate: commit_count={commit_count}");
+    tables
+}
+
+async fn commit_value(lease: &Lease, tables: &[&Collection], value_bytes: usize) -> Result<()> {
+    let mut transaction = lease.begin_transaction();
+    tables.iter().for_each(|table| transaction.write(table, b"key", &vec![0; value_bytes], 1));
+    transaction.commit().await.map(drop)
+}
+
+/// Waits until each node has received what the leader of `partition` has sent so far.
+async fn wait_for_messages_of_leader(fixture: &Fixture, partition: GroupId) {
+    let list_indexes = || {
+        (0..fixture.cluster.nodes.len()).map(move |node| {
+            let replicas = fixture.cluster.get_node_status(node).unwrap().replicas;
+            replicas.iter().find(|it| it.group == partition).map_or(0, |it| it.applied_index)
+        })
+    };
+    let index = list_indexes().max().unwrap();
+    wait_until("a later entry", async || list_indexes().all(|it| it > index)).await;
+}
+
+#[tokio::test]
+async fn enforce_one_write_rate_on_all_leaders_of_a_tenant() {
+    let fixture = Fixture::start().await;
+    let [first, second] = &create_tables_on_two_leaders(&fixture, "1").await;
+    // Each commit takes a day of the rate. Its retry-after exceeds the timeout, so a refusal is final.
+    let mut commit_count = 0;
+    for tables in [&[first][..], &[second], &[first, second]] {
+        match commit_value(&fixture.lease, tables, 86_400).await {
+            Ok(()) => commit_count += 1,
+            Err(error) => assert_eq!(error.kind, ErrorKind::Overloaded, "{error}"),
+        }
+        wait_for_messages_of_leader(&fixture, tables[0].partition()).await;
+    }
+    assert_eq!(commit_count, 1, "the tenant exceeded its write rate");
+}
+
+#[tokio::test]
+async fn share_one_write_rate_among_steady_writers_on_two_leaders() {
+    const RATE: usize = 100_000;
+    const VALUE_BYTES: usize = RATE / 5;
+    let fixture = Fixture::start().await;
+    let [first, second] = &create_tables_on_two_leaders(&fixture, &RATE.to_string()).await;
+    // Each writer must get its share, and writes 8 s of the rate.
+    let write_share = async |tables: &[&Collection]| {
+        for _ in 0..8 * RATE / VALUE_BYTES / tables.len() {
+            while let Err(error) = commit_value(&fixture.lease, tables, VALUE_BYTES).await {
+                assert_eq!(error.kind, ErrorKind::Overloaded, "{error}");
+                tokio::time::sleep(error.retry_after.unwrap()).await;
+            }
+        }
+    };
+    let (started_at, writers) = (Instant::now(), [&[first][..], &[second], &[first, second]]);
+    let write_all = futures::future::join_all(writers.map(write_share));
+    tokio::time::timeout(2 * TIMEOUT, write_all).await.unwrap();
+    // One rate takes 23 s after the burst, and one for each leader 11 s.
+    let elapsed = started_at.elapsed();
+    assert!(elapsed.as_secs() >= 18, "the tenant exceeded its write rate: elapsed={elapsed:?}");
 }

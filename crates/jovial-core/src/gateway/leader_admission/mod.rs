@@ -18,7 +18,7 @@ use super::charge::{
     measure_encoded_bytes,
 };
 use super::listen_pacer::ListenPacer;
-use super::quotas::{PartId, Quotas, TenantBytes};
+use super::quotas::{Quotas, TenantBytes, WriteRole};
 use crate::catalog::CatalogView;
 use crate::partition::{Transaction, TransactionId};
 use crate::storage::StorageCommand;
@@ -29,9 +29,11 @@ const PART_TIMEOUT: Duration = Duration::from_secs(2);
 /// The limiter is told of one applied write in this many. A prime avoids transactions' patterns.
 const WRITE_SAMPLE_PERIOD: u64 = 61;
 
+type PartId = (TransactionId, GroupId);
+
 pub struct LeaderAdmission {
     admission: Admission,
-    quotas: Quotas,
+    pub quotas: Quotas,
     listen_pacer: ListenPacer,
     pub tenant_bytes: TenantBytes,
     /// The error that new rows get while the node's storage cannot take them.
@@ -75,18 +77,20 @@ impl LeaderAdmission {
         self.admission.set_time(now);
         let mut permit = self.admission.admit(key, charge, byte_count)?;
         let is_deferrable = matches!(request, DataRequest::Mutate { mutation, .. } if Mutation::is_deferrable(mutation));
-        if let DataRequest::Commit { attempt, parts } = request
-            && parts.len() > 1
-        {
+        let coordinated: Option<TransactionId> = match request {
+            DataRequest::Commit { attempt, parts } if parts.len() > 1 => Some(attempt.into()),
+            _ => None,
+        };
+        if coordinated.is_some() || is_deferrable {
             permit.exclude_from_latency();
-            self.coordinated.insert(attempt.into(), caller);
-        } else if is_deferrable {
-            permit.exclude_from_latency();
-        } else if self.must_check_rows(catalog) {
+        }
+        if !is_deferrable && self.must_check_rows(catalog) {
             let mut touches = Vec::new();
             AccessSet(request).try_visit(|touch| collect_rows(&mut touches, touch))?;
-            self.check_rows(now, catalog, &touches, None)?;
+            let role = coordinated.map_or(WriteRole::Leader, |_| WriteRole::Coordinator);
+            self.check_rows(now, catalog, &touches, role)?;
         }
+        self.coordinated.extend(coordinated.map(|id| (id, caller)));
         self.requests.insert(caller, permit);
         Ok(())
     }
@@ -132,7 +136,7 @@ impl LeaderAdmission {
         if self.must_check_rows(catalog) {
             let mut touches = Vec::new();
             try_visit_part(part, &mut |touch| collect_rows(&mut touches, touch))?;
-            self.check_rows(now, catalog, &touches, Some((id, part.partition)))?;
+            self.check_rows(now, catalog, &touches, WriteRole::Participant)?;
         }
         self.parts.insert((id, part.partition), (permit, now));
         Ok(())
@@ -157,11 +161,13 @@ impl LeaderAdmission {
         now: Monotonic,
         catalog: &CatalogView,
         touches: &[Touch<'_>],
-        part: Option<PartId>,
+        role: WriteRole,
     ) -> Result<()> {
         match &self.storage_refusal {
-            Some(error) if !touches.is_empty() => Err(error.clone()),
-            _ => self.quotas.charge_rows(now, catalog, &self.tenant_bytes, touches, part),
+            Some(error) if !touches.is_empty() && role != WriteRole::Coordinator => {
+                Err(error.clone())
+            }
+            _ => self.quotas.charge_rows(now, catalog, &self.tenant_bytes, touches, role),
         }
     }
 

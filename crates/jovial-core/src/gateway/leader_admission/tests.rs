@@ -81,12 +81,9 @@ fn admit_commit(
 fn share_one_write_rate_among_gateways_and_parts() {
     let catalog = create_catalog(Quota { write_bytes_per_sec: Some(10_000), storage_bytes: None });
     let mut admission = LeaderAdmission::new(AdmissionLimits::default());
-    let admit = |sequence: &u64| {
-        let share = create_share(*sequence, ORDERS, 1000, 1);
-        match sequence % 2 {
-            0 => admit_commit(&mut admission, &catalog, share),
-            _ => admission.admit_part(NOW, &catalog, &share).is_ok(),
-        }
+    let admit = |sequence: &u64| match sequence % 2 {
+        0 => admit_commit(&mut admission, &catalog, create_share(*sequence, ORDERS, 1000, 1)),
+        _ => admit_transaction(&mut admission, &catalog, &create_shares(*sequence, 2, 500)).is_ok(),
     };
     assert_eq!((0..100).filter(admit).count(), 10);
     assert!(admit_commit(&mut admission, &catalog, create_share(100, RIVAL, 1000, 1)));
@@ -213,16 +210,81 @@ fn refuse_part_over_write_rate_after_part_without_rows() {
 }
 
 #[test]
-fn refuse_resent_part_over_write_rate() {
+fn refuse_resent_transaction_over_write_rate() {
     let catalog = create_catalog(Quota { write_bytes_per_sec: Some(1000), storage_bytes: None });
     let mut admission = LeaderAdmission::new(AdmissionLimits::default());
     let shares = create_shares(1, 2, 2000);
     admit_transaction(&mut admission, &catalog, &shares).unwrap();
-    for share in &shares {
-        admission.release_part(share.part.partition, share.id());
-        let error = admission.admit_part(NOW, &catalog, share).unwrap_err();
-        assert!(error.to_string().contains("write quota"), "{error}");
+    admission.release_request(Caller::new(ConnectionId(1), 1));
+    shares.iter().for_each(|share| admission.release_part(share.part.partition, share.id()));
+    let error = admit_transaction(&mut admission, &catalog, &shares).unwrap_err();
+    assert!(error.to_string().contains("write quota"), "{error}");
+}
+
+/// Runs 100 s in which node `index` is offered a write of `value_bytes` every `periods_ms[index]`,
+/// under a rate of 100,000. Returns the percentage of that rate that each node admits.
+fn measure_shares_of_rate(periods_ms: &[u64], value_bytes: usize, copy_count: usize) -> Vec<usize> {
+    let catalog = create_catalog(Quota { write_bytes_per_sec: Some(100_000), storage_bytes: None });
+    let create_node = |_| (LeaderAdmission::new(AdmissionLimits::default()), 0);
+    let mut nodes: Vec<_> = periods_ms.iter().map(create_node).collect();
+    let share = create_share(1, ORDERS, value_bytes, 1);
+    let request = DataRequest::Commit { attempt: share.attempt, parts: vec![share.part] };
+    for elapsed_ms in 0..100_000 {
+        let now = NOW + Duration::from_millis(elapsed_ms);
+        for (index, period_ms) in periods_ms.iter().enumerate() {
+            let (admission, byte_count) = &mut nodes[index];
+            if elapsed_ms % period_ms == 0
+                && admission.admit_request(now, &catalog, create_caller(1), &request).is_ok()
+            {
+                *byte_count += value_bytes;
+            }
+            let Some(charges) = admission.quotas.take_charges(now) else { continue };
+            for (_, (other, _)) in nodes.iter_mut().enumerate().filter(|(it, _)| *it != index) {
+                other.quotas.follow_catalog(&catalog);
+                for _ in 0..copy_count {
+                    other.quotas.add_charges(now, NodeId(index as u32), &charges);
+                }
+            }
+        }
     }
+    nodes.iter().map(|(_, byte_count)| byte_count / 100_000).collect()
+}
+
+#[test]
+fn share_one_write_rate_among_nodes() {
+    for (periods_ms, value_bytes, min_share) in [
+        (&[1][..], 1000, 100),
+        (&[1, 1, 1], 1000, 20),
+        // Each is below the rate.
+        (&[12, 12], 1000, 40),
+        (&[1, 50], 1000, 10),
+        (&[1, 50], 150_000, 40),
+    ] {
+        let shares = measure_shares_of_rate(periods_ms, value_bytes, 1);
+        let is_fair = shares.iter().all(|share| *share >= min_share);
+        assert!(is_fair && (98..=104).contains(&shares.iter().sum::<usize>()), "{shares:?}");
+    }
+}
+
+#[test]
+fn leave_whole_write_rate_to_only_busy_node_despite_duplicated_charges() {
+    let shares = measure_shares_of_rate(&[1, 100_000], 1000, 2);
+    assert!(shares[0] >= 99, "{shares:?}");
+}
+
+#[test]
+fn add_no_debt_for_old_charges_that_arrive_together() {
+    let catalog = create_catalog(Quota { write_bytes_per_sec: Some(1000), storage_bytes: None });
+    let [mut sender, mut receiver] =
+        [(); 2].map(|()| LeaderAdmission::new(AdmissionLimits::default()));
+    assert!(admit_commit(&mut sender, &catalog, create_share(1, ORDERS, 500, 1)));
+    let charges = sender.quotas.take_charges(sender.quotas.get_send_time().unwrap()).unwrap();
+    receiver.quotas.follow_catalog(&catalog);
+    (0..100).for_each(|_| receiver.quotas.add_charges(NOW, NodeId(1), &charges));
+    let admit = |sequence: &u64| {
+        admit_commit(&mut receiver, &catalog, create_share(*sequence, ORDERS, 100, 1))
+    };
+    assert_eq!((0..100).filter(admit).count(), 6);
 }
 
 #[test]
