@@ -87,6 +87,9 @@ pub enum Fault {
     MuteTimeline,
     /// The node's disk is nearly full or full, until the fault ends or the node restarts.
     FillDisk,
+    /// The delay between the node and one other rises to as much as 2 s, in one direction or in both,
+    /// and the link is never silent. It lasts 24 s, so only `--fault` selects it.
+    SlowLink,
 }
 
 impl Fault {
@@ -321,12 +324,12 @@ impl Injector {
                     .await;
             }
             Fault::CutLink => {
-                let others = Vec::from_iter(self.list_nodes().into_iter().filter(|it| *it != id));
-                let (other, is_mutual) = (simulation.choose(&others), simulation.draw_bool(0.5));
+                let (other, is_mutual) = (self.choose_peer(id), simulation.draw_bool(0.5));
                 let is_cut = |from, to| from == id && Some(to) == other;
                 self.cut_links(until, |from, to| is_cut(from, to) || is_mutual && is_cut(to, from))
                     .await;
             }
+            Fault::SlowLink => self.delay_link(id).await,
             Fault::Partition if simulation.draw_bool(0.5) => {
                 self.cut_links(until, |_, _| simulation.draw_bool(0.3)).await
             }
@@ -443,6 +446,30 @@ impl Injector {
             self.state.borrow_mut().stopped.remove(&id);
             self.with_node(id, Node::start);
         }
+    }
+
+    fn choose_peer(&self, id: NodeId) -> Option<NodeId> {
+        let others = Vec::from_iter(self.list_nodes().into_iter().filter(|it| *it != id));
+        self.simulation.choose(&others)
+    }
+
+    /// Raises the delay of one link of `id` for 8 s, and keeps it for 16 s.
+    async fn delay_link(&self, id: NodeId) {
+        const STEP_COUNT: u32 = 400;
+        let (simulation, peer) =
+            (&self.simulation, self.choose_peer(id).expect("a node has peers"));
+        let directions = &[(id, peer), (peer, id)][..simulation.draw(1..=2)];
+        let max_delay = simulation.choose_millis(&[400, 800, 2000]);
+        let set_delay = |delay| {
+            let delays = directions.iter().map(|direction| (*direction, delay));
+            simulation.world().environment.network.link_delays.extend(delays)
+        };
+        for step in 1..=STEP_COUNT {
+            set_delay(max_delay * step / STEP_COUNT);
+            simulation.sleep(Duration::from_secs(8) / STEP_COUNT).await;
+        }
+        simulation.sleep(Duration::from_secs(16)).await;
+        set_delay(Duration::ZERO);
     }
 
     async fn cut_links(&self, until: Duration, is_cut: impl Fn(NodeId, NodeId) -> bool) {

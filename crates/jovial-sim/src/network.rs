@@ -69,6 +69,8 @@ pub struct MessageStall {
 #[derive(Default)]
 pub struct Network {
     pub cuts: BTreeMap<(NodeId, NodeId), Cut>,
+    /// The extra delay of each slow direction between two nodes.
+    pub link_delays: BTreeMap<(NodeId, NodeId), Duration>,
     pub message_stalls: Vec<MessageStall>,
     /// The probability of each of loss, duplication and lateness.
     pub fault_probability: f64,
@@ -116,7 +118,7 @@ impl Environment {
         let buffered = match self.network.cuts.get(&(from, to)) {
             Some(Cut { until, mode: CutMode::Buffer }) => until.saturating_sub(self.now),
             Some(_) => return,
-            None => Duration::ZERO,
+            None => self.network.link_delays.get(&(from, to)).copied().unwrap_or_default(),
         };
         let class = MessageClass::of(plane, &message);
         let stalls = self.network.message_stalls.iter().filter(|stall| {

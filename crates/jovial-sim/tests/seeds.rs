@@ -84,6 +84,13 @@ fn release_holds_and_keep_healthy_leases_under_single_faults() {
 }
 
 #[test]
+fn commit_across_partitions_while_one_link_is_slow() {
+    let summaries = run_seeds(Profile::SingleFault, Some(Fault::SlowLink), 8);
+    let waits = Vec::from_iter(summaries.iter().map(|summary| summary.longest_commit_wait));
+    assert!(waits.iter().all(|wait| wait.as_secs() < 5), "longest_commit_waits={waits:?}");
+}
+
+#[test]
 fn keep_replicas_identical() {
     assert_covered(&run_seeds(Profile::Replica, None, 150), "snapshots");
 }

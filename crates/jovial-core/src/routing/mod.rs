@@ -1,8 +1,8 @@
-//! Carries a plane's messages around links that fail.
+//! Carries a plane's messages around links that fail or are slow.
 //!
-//! Each link that is in use is pinged. While one is *suspected*, messages for the node at its end take
-//! a *detour*, through any node that passes on pings. Raft's messages take none: a follower that is cut
-//! off from its leader only falls behind.
+//! Each link that is in use is pinged. While one is *suspected*, or much slower than a path through
+//! another node, messages for the node at its end take that path, a *detour*. Raft's messages take none:
+//! a follower that is cut off from its leader only falls behind.
 //!
 //! A message is never duplicated, and passes at most one other node.
 
@@ -29,9 +29,9 @@ const CANDIDATES_PER_PING: usize = 2;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RoutingMessage {
     Envelope(Box<Envelope>),
-    /// Its `Pong` returns by the same path.
-    Ping(usize),
-    Pong(usize),
+    /// Has the sender's running time in milliseconds, which its `Pong` returns by the same path.
+    Ping(u64),
+    Pong(u64),
     /// The sender is receiving a large message from the recipient.
     LinkBusy,
 }
@@ -81,7 +81,7 @@ impl Routes {
         self.links.get(&node).is_some_and(LinkMonitor::is_suspected)
     }
 
-    /// Returns whether `node` answers through a detour, although its direct link fails.
+    /// Returns whether `node` answers through a detour.
     pub fn has_detour(&self, node: NodeId) -> bool {
         self.links.get(&node).is_some_and(|link| link.get_detour().is_some())
     }
@@ -97,9 +97,10 @@ impl Routes {
             Input::Peer { from, message: PeerMessage::Routing(message) } => {
                 self.handle_message((from, from), message)
             }
-            // The dials of a link with a detour keep failing, and lose nothing.
+            // The dials of a suspected link with a detour keep failing, and lose nothing.
             Input::PeerMessagesLost { node } => {
-                self.losses.extend((!self.has_detour(node)).then_some(node));
+                let is_bypassed = self.is_suspected(node) && self.has_detour(node);
+                self.losses.extend((!is_bypassed).then_some(node));
                 None
             }
             Input::PeerDisconnected { node } => {
@@ -130,20 +131,21 @@ impl Routes {
         let now = self.clock.running_time();
         match message {
             RoutingMessage::Envelope(envelope) => return self.handle_envelope(via, *envelope),
-            RoutingMessage::Ping(number) => {
-                self.send_through(via, from, RoutingMessage::Pong(number))
+            RoutingMessage::Ping(sent_millis) => {
+                self.send_through(via, from, RoutingMessage::Pong(sent_millis))
             }
             RoutingMessage::LinkBusy => {
                 self.get_link(from).restart_wait(now);
                 return Some(Input::PeerLinkBusy { node: from });
             }
-            RoutingMessage::Pong(number) if via == from => {
-                self.get_link(from).record_pong(now, number)
+            RoutingMessage::Pong(sent_millis) if via == from => {
+                self.get_link(from).record_pong(now, Duration::from_millis(sent_millis))
             }
-            RoutingMessage::Pong(_) => {
-                if self.get_link(from).record_detour(now, via) {
+            RoutingMessage::Pong(sent_millis) => {
+                let was_unreachable = self.is_unreachable(from);
+                if self.get_link(from).record_detour(now, via, Duration::from_millis(sent_millis)) {
                     tracing::info!(peer = %from, %via, plane = ?self.plane, "routing around a link");
-                    self.losses.push(from);
+                    self.losses.extend(was_unreachable.then_some(from));
                 }
             }
         }
@@ -164,10 +166,8 @@ impl Routes {
             return self.handle_message((origin, via), message);
         }
         if via != self.node {
-            // The origin has seen this path work in both directions, so the answer takes it too.
             let now = self.clock.running_time();
-            self.get_link(origin).suspect(now);
-            self.get_link(origin).record_detour(now, via);
+            self.get_link(origin).record_peer_detour(now, via);
         }
         if plane != self.plane {
             self.outgoing.push(Output::Send { to: self.node, plane, message: envelope.into() });
@@ -191,12 +191,13 @@ impl Routes {
             }
             // A removed node stays suspected, since a route may still name it.
             if link.is_ping_due(now) && (link.is_used || topology.get_node(*node).is_some()) {
-                pings.push((*node, link.begin_ping(now)));
+                link.begin_ping(now);
+                pings.push(*node);
             }
         }
-        for (peer, number) in pings {
+        for peer in pings {
             for via in self.list_ping_paths(peer, topology) {
-                self.send_through(via, peer, RoutingMessage::Ping(number));
+                self.send_through(via, peer, RoutingMessage::Ping(now.as_millis() as u64));
             }
         }
         std::mem::take(&mut self.losses)
@@ -205,11 +206,11 @@ impl Routes {
     /// Returns the first hop of each path on which `peer` is pinged.
     fn list_ping_paths(&mut self, peer: NodeId, topology: &Topology) -> Vec<NodeId> {
         let mut paths = Vec::from_iter([peer].into_iter().chain(self.links[&peer].get_detour()));
-        if self.is_unreachable(peer) {
+        if self.links[&peer].is_slower_than(Duration::ZERO) {
             let nodes = topology.nodes.iter().map(|entry| entry.id);
-            let candidates = Vec::from_iter(
-                nodes.filter(|node| *node != self.node && !self.is_suspected(*node)),
-            );
+            let candidates = Vec::from_iter(nodes.filter(|node| {
+                *node != self.node && !paths.contains(node) && !self.is_suspected(*node)
+            }));
             let start = self.links[&peer].ping_count() * CANDIDATES_PER_PING;
             let indexes = start..start + candidates.len().min(CANDIDATES_PER_PING);
             paths.extend(indexes.map(|index| candidates[index % candidates.len()]));
@@ -253,7 +254,7 @@ impl Routes {
             if let Output::Send { to, plane, message } = output
                 && *to != self.node
             {
-                let placeholder = PeerMessage::Routing(RoutingMessage::Ping(0));
+                let placeholder = PeerMessage::Routing(RoutingMessage::LinkBusy);
                 let original = std::mem::replace(message, placeholder);
                 (*to, *plane, *message) = self.route_message(*to, *plane, original);
             }

@@ -1,4 +1,4 @@
-//! Routes on a network whose links can be cut.
+//! Routes on a network whose links can be cut or delayed.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -32,7 +32,9 @@ struct Network {
     now: Monotonic,
     routes: Vec<Routes>,
     is_cut: fn(u32, u32) -> bool,
-    in_flight: Vec<(NodeId, NodeId, PeerMessage)>,
+    get_delay_millis: fn(u32, u32) -> u64,
+    /// Each message with its earliest arrival.
+    in_flight: Vec<(Monotonic, NodeId, NodeId, PeerMessage)>,
     /// The origin and the destination of each delivered message.
     deliveries: Vec<(NodeId, NodeId)>,
     /// Each node with one that it may have lost messages to or from.
@@ -48,6 +50,7 @@ impl Network {
             now: Monotonic::ZERO,
             routes: (1..=node_count).map(create_routes).collect(),
             is_cut: |_, _| false,
+            get_delay_millis: |_, _| 0,
             in_flight: Vec::new(),
             deliveries: Vec::new(),
             losses: BTreeSet::new(),
@@ -65,7 +68,7 @@ impl Network {
     /// Passes each message over one link, and then sends one from each origin of `pairs`.
     fn step(&mut self, pairs: &[(NodeId, NodeId)]) {
         self.now += STEP;
-        for (from, to, message) in std::mem::take(&mut self.in_flight) {
+        for (_, from, to, message) in self.in_flight.extract_if(.., |it| it.0 <= self.now) {
             if !(self.is_cut)(from.0, to.0)
                 && let Some(Input::Peer { from: origin, .. }) =
                     self.routes[to.0 as usize - 1].filter_input(Input::Peer { from, message })
@@ -86,7 +89,8 @@ impl Network {
             routes.route_outputs(&mut outputs);
             for output in outputs {
                 let Output::Send { to, message, .. } = output else { unreachable!() };
-                self.in_flight.push((node, to, message));
+                let delay = Duration::from_millis((self.get_delay_millis)(node.0, to.0));
+                self.in_flight.push((self.now + delay, node, to, message));
             }
         }
     }
@@ -111,6 +115,18 @@ impl Network {
         [affected, self.exchange_messages()]
     }
 
+    /// Delays links, and sends between every two nodes in each step for 10 s. Returns the origin, the
+    /// destination and the intermediate node of each detour.
+    fn delay_links(&mut self, get_delay_millis: fn(u32, u32) -> u64) -> Vec<[u32; 3]> {
+        self.get_delay_millis = get_delay_millis;
+        let pairs = self.list_pairs();
+        (0..1000).for_each(|_| self.step(&pairs));
+        let get_detour = |(from, to): (NodeId, NodeId)| {
+            Some([from.0, to.0, self.routes[from.0 as usize - 1].links[&to].get_detour()?.0])
+        };
+        pairs.into_iter().filter_map(get_detour).collect()
+    }
+
     fn assert_losses_reported(&self, pairs: impl Iterator<Item = (NodeId, NodeId)>) {
         for (from, to) in pairs {
             assert!(self.losses.contains(&(from, to)), "from={from}, to={to}");
@@ -131,6 +147,52 @@ fn route_around_cut_between_two_zones() {
         assert_eq!(network.cut_links(|_, _| false), [[], []]);
         assert!(network.routes.iter().all(|it| (1..=12).all(|id| !it.is_suspected(NodeId(id)))));
     }
+}
+
+#[test]
+fn route_around_slow_link_until_it_recovers() {
+    let delays: [fn(u32, u32) -> u64; 3] = [
+        |from, to| if from + to == 3 { 400 } else { 0 },
+        |from, to| if from + to == 3 { 2030 } else { 0 },
+        |from, to| if (from, to) == (1, 2) { 300 } else { 0 },
+    ];
+    for get_delay_millis in delays {
+        let mut network = Network::new(3, 3);
+        assert_eq!(network.delay_links(get_delay_millis), [[1, 2, 3], [2, 1, 3]]);
+        network.losses.clear();
+        network.delay_links(get_delay_millis);
+        assert_eq!(network.losses, BTreeSet::new());
+        assert!(network.delay_links(|_, _| 0).is_empty());
+    }
+}
+
+#[test]
+fn choose_fastest_detour() {
+    let detours = Network::new(6, 3).delay_links(|from, to| match (from.min(to), from.max(to)) {
+        (1, 2) => 900,
+        (1, 3..=5) => 400,
+        _ => 0,
+    });
+    assert!(detours.len() == 8 && detours.iter().all(|[_, _, via]| *via == 6), "{detours:?}");
+}
+
+#[test]
+fn take_no_detour_when_all_links_of_node_are_slow() {
+    let detours =
+        Network::new(5, 3).delay_links(|from, to| if from.min(to) == 1 { 400 } else { 0 });
+    assert!(detours.is_empty(), "{detours:?}");
+}
+
+#[test]
+fn leave_detour_when_pongs_reach_its_ends_at_different_times() {
+    let mut network = Network::new(3, 3);
+    // Node 1 pings 50 ms before node 2.
+    (0..100).for_each(|_| network.step(&[]));
+    (0..5).for_each(|_| network.step(&[(NodeId(1), NodeId(2))]));
+    network.is_cut = |from, to| from + to == 3;
+    assert_eq!(network.delay_links(|_, _| 0), [[1, 2, 3], [2, 1, 3]]);
+    network.is_cut = |_, _| false;
+    assert!(network.delay_links(|_, _| 0).is_empty());
 }
 
 #[test]

@@ -11,8 +11,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use jovial_proto::Rejection;
 use jovial_proto::data::Outcome;
+use jovial_proto::{Refusal, Rejection};
 use jovial_types::{GroupId, Timestamp};
 
 use crate::data::PartitionRequest;
@@ -27,6 +27,8 @@ const RESEND_TIMEOUT: Duration = Duration::from_millis(400);
 const TASK_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_RECOVERY_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_RECOVERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the recovery timeout stays doubled after a recovery has aborted a transaction.
+const RECOVERY_BACKOFF_PERIOD: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub enum CoordinatorAction {
@@ -61,6 +63,8 @@ struct Task {
     callers: Vec<Caller>,
     vote_request_count: usize,
     started_at: Monotonic,
+    /// The timeout that started the task, if it is a recovery.
+    recovery_timeout: Option<Duration>,
 }
 
 impl Task {
@@ -126,13 +130,18 @@ pub struct Coordinator {
     tasks: BTreeMap<TransactionId, Task>,
     /// A moving average of the time from the start of a transaction to its outcome.
     average_vote_time: Duration,
+    /// A lower bound on the recovery timeout, and when it expires.
+    recovery_backoff: Option<(Duration, Monotonic)>,
 }
 
 impl Coordinator {
     /// Returns how long a participant waits for a decision before it starts recovery. It grows
-    /// with the load, so that slow votes do not become aborts.
-    pub fn get_recovery_timeout(&self) -> Duration {
-        (self.average_vote_time * 4).clamp(MIN_RECOVERY_TIMEOUT, MAX_RECOVERY_TIMEOUT)
+    /// with the load, so that slow votes do not become aborts. It also doubles when a recovery aborts,
+    /// since the `Prepare` may only have been slow, and that of the next attempt would be as slow.
+    pub fn get_recovery_timeout(&self, now: Monotonic) -> Duration {
+        let backoff = self.recovery_backoff.filter(|(_, expires_at)| now < *expires_at);
+        let min_timeout = backoff.map_or(MIN_RECOVERY_TIMEOUT, |(timeout, _)| timeout);
+        (self.average_vote_time * 4).max(min_timeout).min(MAX_RECOVERY_TIMEOUT)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -160,6 +169,7 @@ impl Coordinator {
                 callers: Vec::new(),
                 vote_request_count: 0,
                 started_at: now,
+                recovery_timeout: None,
             };
             task.send_requests(now, id, actions, |_| true);
             task
@@ -200,13 +210,15 @@ impl Coordinator {
     ) {
         let (id, expiry) = (transaction.id(), transaction.attempt.lease_token.expiry);
         let force_vote = || Progress::Voting(PartitionRequest::ForceVote { id, expiry });
-        self.start_task(
+        let timeout = (!self.tasks.contains_key(&id)).then(|| self.get_recovery_timeout(now));
+        let task = self.start_task(
             now,
             id,
             transaction.participants.iter().map(|partition| (*partition, force_vote())),
             None,
             actions,
         );
+        task.recovery_timeout = task.recovery_timeout.or(timeout);
     }
 
     /// Settles a commit whose coordinator did not finish.
@@ -230,6 +242,7 @@ impl Coordinator {
         vote: Vote,
         actions: &mut Vec<CoordinatorAction>,
     ) {
+        let current_timeout = self.get_recovery_timeout(now);
         let Some(task) = self.tasks.get_mut(&id) else { return };
         let is_voter = |participant: &&mut Participant| {
             participant.partition == partition
@@ -261,6 +274,11 @@ impl Coordinator {
             task.outcome = outcome;
             task.reply_to_callers(actions);
             task.send_requests(now, id, actions, |_| true);
+            if task.outcome == Some(Err(Rejection::Refused(Refusal::Aborted)))
+                && let Some(timeout) = task.recovery_timeout.filter(|it| 2 * *it >= current_timeout)
+            {
+                self.recovery_backoff = Some((2 * timeout, now + RECOVERY_BACKOFF_PERIOD));
+            }
             // A failed participant is not load, so one sample counts for a bounded amount.
             let vote_time = (now - task.started_at).min(self.average_vote_time * 2 + PROBE_TIMEOUT);
             self.average_vote_time = (self.average_vote_time * 31 + vote_time) / 32;
@@ -351,26 +369,52 @@ impl Coordinator {
 
 #[cfg(test)]
 mod tests {
+    use jovial_proto::LeaseToken;
     use jovial_proto::data::{Attempt, TransactionPart};
-    use jovial_proto::{LeaseToken, Refusal};
     use jovial_types::LeaseId;
 
     use super::*;
     use crate::ConnectionId;
 
-    #[test]
-    fn abort_vote_that_follows_its_decision() {
+    const PARTICIPANTS: [GroupId; 2] = [GroupId(2), GroupId(3)];
+
+    fn build_shares(sequence: u64) -> [Transaction; 2] {
         let lease_token =
             LeaseToken { lease: LeaseId(1), expiry: Timestamp::MAX, signature: [0; 16] };
-        let participants @ [refusing, blocked] = [GroupId(2), GroupId(3)];
-        let shares = participants.map(|partition| Transaction {
-            attempt: Attempt { lease_token, sequence: 1, watermark: 1 },
+        PARTICIPANTS.map(|partition| Transaction {
+            attempt: Attempt { lease_token, sequence, watermark: 1 },
             part: TransactionPart { partition, ..TransactionPart::default() },
-            participants: participants.into(),
+            participants: PARTICIPANTS.into(),
             is_conditional: false,
             conflict: None,
             digest: 0,
-        });
+        })
+    }
+
+    #[test]
+    fn double_recovery_timeout_once_for_concurrent_aborts() {
+        let (mut coordinator, now, actions) =
+            (Coordinator::default(), Monotonic::ZERO, &mut Vec::new());
+        for (round, expected_millis) in (0..).zip([600, 1200, 2000, 2000]) {
+            let transactions = [1, 2, 3].map(|index| build_shares(3 * round + index));
+            for [share, _] in &transactions {
+                coordinator.start_recovery(now, share, actions);
+            }
+            for [share, _] in &transactions {
+                let no = Vote::No(Rejection::Refused(Refusal::Aborted));
+                coordinator.handle_vote(now, PARTICIPANTS[1], share.id(), no, actions);
+            }
+            assert_eq!(coordinator.get_recovery_timeout(now).as_millis(), expected_millis);
+        }
+        assert_eq!(
+            coordinator.get_recovery_timeout(now + RECOVERY_BACKOFF_PERIOD),
+            MIN_RECOVERY_TIMEOUT
+        );
+    }
+
+    #[test]
+    fn abort_vote_that_follows_its_decision() {
+        let ([refusing, blocked], shares) = (PARTICIPANTS, build_shares(1));
         let (id, now, actions) = (shares[0].id(), Monotonic::ZERO, &mut Vec::new());
         let caller = Caller::new(ConnectionId(1), 1);
         let mut coordinator = Coordinator::default();

@@ -41,7 +41,7 @@ impl RecoveryTimer {
         actions: &mut Vec<CoordinatorAction>,
     ) {
         self.samples.push_back((now, partition.closed()));
-        let recovery_timeout = coordinator.get_recovery_timeout();
+        let recovery_timeout = coordinator.get_recovery_timeout(now);
         let max_age = SETTLE_TIMEOUT.max(recovery_timeout);
         while self.samples.get(1).is_some_and(|(sampled_at, _)| *sampled_at + max_age <= now) {
             self.inherited_closed = self.samples.pop_front().expect("there are two samples").1;

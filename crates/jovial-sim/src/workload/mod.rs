@@ -18,7 +18,6 @@ use std::rc::Rc;
 use std::slice::from_ref;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{RemoteHandle, join_all};
 use jovial_check::history::{Call, Observation, Reply};
 use jovial_client::CollectionKind::{self, Source, Table};
@@ -30,6 +29,7 @@ use self::holds::HoldSet;
 use self::process::{Fleet, Process};
 use self::recovery::Identifiers;
 use self::writes::Writer;
+use crate::faults::Fault;
 use crate::history::History;
 use crate::scenario::Profile;
 use crate::simulation::Simulation;
@@ -99,8 +99,9 @@ async fn run_silent_owner(owner: &Process, operator: &Process) {
     operator.retry_call(list_holds).await;
 }
 
-/// Commits under a lease of the default duration. Returns the longest wait for a commit.
-async fn run_healthy_session(process: &Process) -> Duration {
+/// Commits to the tables `names`, or to random ones, under a lease of the default duration. Returns
+/// the longest wait for a commit.
+async fn run_healthy_session(process: &Process, names: Option<[&str; 2]>) -> Duration {
     let (simulation, lease) =
         (&process.simulation, process.open_lease(DEFAULT_LEASE_DURATION).await);
     let (writer, mut longest_wait) = (Writer::new(process, &lease), Duration::ZERO);
@@ -108,7 +109,16 @@ async fn run_healthy_session(process: &Process) -> Duration {
         let started_at = simulation.now();
         let commit = async || {
             assert!(lease.state() != LeaseState::Fenced, "a healthy lease expired: {lease:?}");
-            writer.commit_blind().await
+            match names {
+                Some(names) => {
+                    writer
+                        .insert_into_all(
+                            join_all(names.map(|name| process.resolve_name(name))).await,
+                        )
+                        .await
+                }
+                None => writer.commit_blind().await,
+            }
         };
         process.retry_call(commit).await;
         longest_wait = longest_wait.max(simulation.now() - started_at);
@@ -247,7 +257,7 @@ pub async fn run_workload(simulation: &Simulation, history: &History) -> Duratio
         services = views::start_services(&fleet).await;
         tasks.push(observer.spawn(views::run_view_reader));
     }
-    let mut measurement = async { Duration::ZERO }.boxed_local();
+    let mut measurements = Vec::new();
     if scenario.profile == Profile::SingleFault {
         let operator = operator.clone();
         tasks.push(
@@ -255,9 +265,20 @@ pub async fn run_workload(simulation: &Simulation, history: &History) -> Duratio
                 .await
                 .spawn(async move |it| run_silent_owner(it, &operator).await),
         );
-        measurement = start_session("healthy").await.spawn(run_healthy_session).boxed_local();
+        let healthy = start_session("healthy").await;
+        measurements.push(healthy.spawn(async |it| run_healthy_session(it, None).await));
+        // A slow link affects only some combinations of a gateway and two leaders.
+        if scenario.faults == [Fault::SlowLink] {
+            for process in join_all(["probe"; 3].map(start_session)).await {
+                for names in [["t0/a", "t1/a"], ["t1/a", "t2/a"], ["t2/a", "t0/a"]] {
+                    measurements.push(
+                        process.spawn(async move |it| run_healthy_session(it, Some(names)).await),
+                    );
+                }
+            }
+        }
     }
-    let (longest_wait, _) = futures::join!(measurement, join_all(tasks));
+    let (longest_waits, _) = futures::join!(join_all(measurements), join_all(tasks));
     drop(services);
 
     check_final_state(&operator).await;
@@ -268,5 +289,5 @@ pub async fn run_workload(simulation: &Simulation, history: &History) -> Duratio
         .await
         .expect_err("it is another tenant's");
     assert!(error.kind != ErrorKind::NotFound, "another tenant's name was looked up: {error}");
-    longest_wait
+    longest_waits.into_iter().max().unwrap_or_default()
 }
