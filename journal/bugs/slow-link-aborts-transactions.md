@@ -16,9 +16,6 @@ A node no longer adopts its peer's detour while the direct link answers. Under s
 **Cost.** A link with a round trip over 250 ms is pinged on two more paths. If a second gateway fails within 10 s of the first, its
 transactions are recovered after 600 ms instead of 300 ms.
 
-**Limit.** Raft's messages take no detour. If the leader's log does not cover the slow link's round trip, the follower needs repeated
-snapshots, and writes wait for them. With a log of 32 KiB the simulator shows a wait of 11 s.
-
 **Tests.** `commit_across_partitions_while_one_link_is_slow`, with the simulator's fault `slow-link`;
 `route_around_slow_link_until_it_recovers`, `choose_fastest_detour`, `leave_detour_when_pongs_reach_its_ends_at_different_times` and
 `double_recovery_timeout_once_for_concurrent_aborts`.

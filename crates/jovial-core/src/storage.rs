@@ -91,7 +91,11 @@ pub enum StorageCommand {
     /// Deletes the group's data and checkpoint.
     DestroyGroup,
     /// Keeps log entries for a lagging follower, until a restart at most. They follow the archived ones.
-    ArchiveEntries(Vec<Entry>),
+    ArchiveEntries {
+        entries: Vec<Entry>,
+        /// Snapshots have not let the follower catch up, so only the disk space limits the archive.
+        is_required: bool,
+    },
     /// Is answered with `ArchiveLoaded` or `ArchiveLost`.
     LoadArchive {
         first_index: u64,

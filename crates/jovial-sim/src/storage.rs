@@ -136,7 +136,7 @@ impl Engine {
                 self.archives.remove(&group);
                 self.unsynced.push_back((group, None, StorageEvent::GroupDestroyed { group }));
             }
-            StorageCommand::ArchiveEntries(entries) => {
+            StorageCommand::ArchiveEntries { entries, .. } => {
                 self.archives.entry(group).or_default().extend(entries)
             }
             StorageCommand::DiscardArchive => drop(self.archives.remove(&group)),

@@ -18,11 +18,15 @@ use crate::file_store::StoredFile;
 use crate::frame::FrameHandle;
 use crate::policy;
 
-/// An archive may be this many times the size of its group's files, plus one memtable limit.
+/// An archive that is not required may be this many times the size of its group's files, plus one memtable limit.
 const MAX_SIZE_RATIO: u64 = 2;
 
 pub(crate) enum ArchiveTask {
-    Store(Vec<Entry>),
+    /// As in `StorageCommand::ArchiveEntries`.
+    Store {
+        entries: Vec<Entry>,
+        is_required: bool,
+    },
     /// Stands for a `Store` that found the queue full.
     Overflow,
     /// The disk is nearly full, so the group's archive is dropped if it has one.
@@ -52,7 +56,7 @@ impl ArchiveQueue {
     }
 
     pub fn push(&self, group: GroupId, mut task: ArchiveTask) {
-        if let ArchiveTask::Store(entries) = &task {
+        if let ArchiveTask::Store { entries, .. } = &task {
             if self.queued_bytes.load(Relaxed) < self.limit_bytes {
                 self.queued_bytes.fetch_add(count_bytes(entries), Relaxed);
             } else {
@@ -77,8 +81,9 @@ pub(crate) struct Archives(BTreeMap<GroupId, GroupArchive>);
 impl Archives {
     pub fn run_task(&mut self, shared: &Shared, group: GroupId, task: ArchiveTask) {
         let result = match task {
-            ArchiveTask::Store(entries) => {
-                let result = self.0.entry(group).or_default().store(shared, group, &entries);
+            ArchiveTask::Store { entries, is_required } => {
+                let archive = self.0.entry(group).or_default();
+                let result = archive.store(shared, group, &entries, is_required);
                 shared.archive_queue.queued_bytes.fetch_sub(count_bytes(&entries), Relaxed);
                 result
             }
@@ -99,11 +104,19 @@ impl Archives {
 }
 
 impl GroupArchive {
-    fn store(&mut self, shared: &Shared, group: GroupId, mut entries: &[Entry]) -> Result<()> {
+    fn store(
+        &mut self,
+        shared: &Shared,
+        group: GroupId,
+        mut entries: &[Entry],
+        is_required: bool,
+    ) -> Result<()> {
         let tuning = &shared.store.tuning;
         let data_bytes = shared.get_group(group).state.lock().version.disk_bytes();
         self.byte_count += count_bytes(entries);
-        if self.byte_count > MAX_SIZE_RATIO * data_bytes + tuning.memtable_limit_bytes {
+        if !is_required
+            && self.byte_count > MAX_SIZE_RATIO * data_bytes + tuning.memtable_limit_bytes
+        {
             return Err(StorageError::Aborted(format!(
                 "a snapshot is smaller: archive_bytes={}, data_bytes={data_bytes}",
                 self.byte_count

@@ -170,8 +170,8 @@ impl Engine {
         let mut state = group.state.lock();
         let queue_archive_task = |task| self.shared.archive_queue.push(group_id, task);
         match command {
-            StorageCommand::ArchiveEntries(entries) => {
-                queue_archive_task(ArchiveTask::Store(entries))
+            StorageCommand::ArchiveEntries { entries, is_required } => {
+                queue_archive_task(ArchiveTask::Store { entries, is_required })
             }
             StorageCommand::LoadArchive { first_index } => {
                 queue_archive_task(ArchiveTask::Load { first_index })

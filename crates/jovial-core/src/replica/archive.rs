@@ -56,6 +56,7 @@ impl Archive {
         &mut self,
         previous: Position,
         entries: Vec<Entry>,
+        is_required: bool,
         commands: &mut Vec<StorageCommand>,
     ) {
         for position in [previous].into_iter().chain(entries.iter().map(Entry::position)) {
@@ -63,7 +64,7 @@ impl Archive {
                 self.term_starts.push(position);
             }
         }
-        commands.push(StorageCommand::ArchiveEntries(entries));
+        commands.push(StorageCommand::ArchiveEntries { entries, is_required });
     }
 
     pub fn discard_entries(&mut self, commands: &mut Vec<StorageCommand>) {

@@ -170,6 +170,10 @@ impl Leader {
             .map(|(node, _)| *node)
     }
 
+    pub fn has_repeated_snapshots(&self) -> bool {
+        self.followers.values().any(Progress::has_repeated_snapshots)
+    }
+
     /// Appends to the log, and returns the index. The next poll sends all new entries together.
     pub fn append_entry(&mut self, core: &mut RaftCore, kind: EntryKind, data: Bytes) -> u64 {
         self.catch_up.record_new_entry(data.len());
@@ -411,12 +415,8 @@ impl Leader {
         let voters = &core.membership.voters;
         let lacks_space =
             has_nearly_full_voter && voters.iter().filter(has_space).count() <= voters.len() / 2;
-        self.row_refusal = if lacks_space || self.full_voter_ticks > MAX_TIMEOUT_TICKS {
-            Some(RowRefusal::DiskSpace)
-        } else {
-            let is_throttled = self.followers.values().any(Progress::has_repeated_snapshots);
-            is_throttled.then_some(RowRefusal::RepeatedSnapshots)
-        };
+        self.row_refusal = (lacks_space || self.full_voter_ticks > MAX_TIMEOUT_TICKS)
+            .then_some(RowRefusal::DiskSpace);
     }
 
     /// A follower lags if it lacks entry `recent_commit`.

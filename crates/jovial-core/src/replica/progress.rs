@@ -18,8 +18,6 @@ const MAX_CATCH_UP_WINDOW_BYTES: usize = 16 * MAX_APPEND_BYTES;
 /// The same for a follower that keeps up. A limit on the number of appends would instead make small
 /// entries wait on a long round trip.
 const REPLICATION_WINDOW_BYTES: usize = 64 * MAX_APPEND_BYTES;
-/// A follower that needs more snapshots in a row is overtaken by the writes, which must then wait for it.
-const MAX_UNTHROTTLED_SNAPSHOT_COUNT: u32 = 2;
 
 #[derive(Debug, PartialEq, Eq)]
 enum Mode {
@@ -137,8 +135,10 @@ impl Progress {
         self.withheld_index.is_some_and(|it| it == self.matched + 1 && it <= index)
     }
 
+    /// Returns whether the writes have overtaken it during a snapshot, so that it needed another.
     pub fn has_repeated_snapshots(&self) -> bool {
-        self.snapshot_count > MAX_UNTHROTTLED_SNAPSHOT_COUNT && self.is_active()
+        // A replica is silent while it installs one.
+        self.snapshot_count > 1 && (self.is_active() || matches!(self.mode, Mode::Snapshot { .. }))
     }
 
     pub fn is_window_full(&self) -> bool {

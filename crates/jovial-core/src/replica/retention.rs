@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use super::leader::Leader;
 use super::raft::Raft;
 
 /// Requests checkpoints and truncates, and returns the memory in use.
@@ -78,16 +79,18 @@ fn truncate_log(raft: &mut Raft, index: u64) {
     {
         return;
     }
+    let is_required = raft.as_leader().is_some_and(Leader::has_repeated_snapshots);
     // A follower that needs a snapshot has a use for the later entries only once it is back.
     let is_useful = raft.as_leader().is_some()
         && core.replicated_index < index
-        && (!core.archive.is_lost || has_follower_behind(raft, index));
+        && (is_required || !core.archive.is_lost || has_follower_behind(raft, index));
     let core = &mut raft.core;
     if is_useful {
         let entries = core.log.entries_after(0).take_while(|entry| entry.index <= index);
         core.archive.store_entries(
             core.log.truncated(),
             entries.cloned().collect(),
+            is_required,
             &mut core.storage_commands,
         );
     } else {

@@ -21,6 +21,10 @@ fn create_entries(indexes: Range<u64>) -> Vec<Entry> {
     indexes.map(create_entry).collect()
 }
 
+fn build_archive_command(indexes: Range<u64>) -> StorageCommand {
+    StorageCommand::ArchiveEntries { entries: create_entries(indexes), is_required: false }
+}
+
 struct Fixture {
     node: TestEngine,
     archives: Archives,
@@ -65,7 +69,7 @@ impl Fixture {
 fn load_entries_from_any_index_until_discarded() {
     let mut fixture = Fixture::new();
     for indexes in [10..25, 25..40] {
-        assert!(fixture.run(StorageCommand::ArchiveEntries(create_entries(indexes))).is_none());
+        assert!(fixture.run(build_archive_command(indexes)).is_none());
     }
     let mut loaded = Vec::new();
     while loaded.len() < 27 {
@@ -80,24 +84,36 @@ fn load_entries_from_any_index_until_discarded() {
 #[test]
 fn drop_archive_that_outgrows_a_snapshot() {
     let mut fixture = Fixture::new();
-    fixture.run(StorageCommand::ArchiveEntries(create_entries(1..60)));
-    let event = fixture.run(StorageCommand::ArchiveEntries(create_entries(60..120)));
+    fixture.run(build_archive_command(1..60));
+    let event = fixture.run(build_archive_command(60..120));
     assert!(matches!(event, Some(StorageEvent::ArchiveLost { .. })), "{event:?}");
     assert_eq!(fixture.count_files(), 0);
 }
 
 #[test]
+fn keep_required_archive_that_outgrows_a_snapshot() {
+    let mut fixture = Fixture::new();
+    for indexes in [1..60, 60..120, 120..180] {
+        let entries = create_entries(indexes);
+        assert!(
+            fixture.run(StorageCommand::ArchiveEntries { entries, is_required: true }).is_none()
+        );
+    }
+    assert_eq!(fixture.load(1).unwrap()[0].index, 1);
+}
+
+#[test]
 fn drop_archive_when_its_queue_is_full() {
     let mut fixture = Fixture::new();
-    fixture.node.execute(StorageCommand::ArchiveEntries(create_entries(1..60)));
-    let event = fixture.run(StorageCommand::ArchiveEntries(create_entries(60..61)));
+    fixture.node.execute(build_archive_command(1..60));
+    let event = fixture.run(build_archive_command(60..61));
     assert!(matches!(event, Some(StorageEvent::ArchiveLost { .. })), "{event:?}");
 }
 
 #[test]
 fn delete_archive_at_restart() {
     let mut fixture = Fixture::new();
-    fixture.run(StorageCommand::ArchiveEntries(create_entries(1..10)));
+    fixture.run(build_archive_command(1..10));
     assert_eq!(fixture.count_files(), 1);
     let restarted = TestEngine::open(fixture.node.disk.clone(), get_default_tuning()).unwrap();
     restarted.delete_obsolete_files();
@@ -112,7 +128,7 @@ fn keep_archive_until_the_disk_is_nearly_full() {
     let data_bytes = fixture.node.engine.statistics().disk_bytes;
     fixture.node.disk.lock().capacity_bytes = 3 * data_bytes;
     fixture.node.run_background(1);
-    assert!(fixture.run(StorageCommand::ArchiveEntries(create_entries(1..10))).is_none());
+    assert!(fixture.run(build_archive_command(1..10)).is_none());
 
     fixture.node.disk.lock().capacity_bytes = 2 * data_bytes;
     fixture.node.run_background(1);

@@ -8,8 +8,8 @@ use jovial_types::{GroupId, NodeId};
 
 use crate::replica::message::Body;
 use crate::replica::{
-    GroupLog, GroupStatus, GroupTarget, LogEvent, NodeConfig, PayloadValidator, ReplicaEvent,
-    ReplicaHost, ReplicaMessage, RestoredState,
+    Entry, GroupLog, GroupStatus, GroupTarget, LogEvent, NodeConfig, PayloadValidator,
+    ReplicaEvent, ReplicaHost, ReplicaMessage, RestoredState,
 };
 use crate::storage::{Checkpoint, SnapshotId, StorageCommand, StorageEvent};
 use crate::{Monotonic, Output, PeerMessage, PlaneKind};
@@ -28,6 +28,8 @@ pub struct Node {
     pub pending_install: Option<SnapshotId>,
     pub install_count: usize,
     pub destruction_count: usize,
+    /// The entries of a required archive. Any other is lost.
+    archive: Vec<Entry>,
     pending_sync: Option<LogEvent>,
 }
 
@@ -105,6 +107,7 @@ impl Cluster {
             pending_install: None,
             install_count: 0,
             destruction_count: 0,
+            archive: Vec::new(),
             pending_sync: None,
         };
         self.nodes.insert(id, node);
@@ -241,8 +244,21 @@ impl Cluster {
                     (node.checkpoint, node.destruction_count) = (None, node.destruction_count + 1);
                     node.host.handle_storage_event(StorageEvent::GroupDestroyed { group: GROUP });
                 }
-                StorageCommand::LoadArchive { .. } => {
-                    node.host.handle_storage_event(StorageEvent::ArchiveLost { group: GROUP })
+                StorageCommand::ArchiveEntries { entries, is_required: true } => {
+                    node.archive.extend(entries)
+                }
+                StorageCommand::ArchiveEntries { .. } | StorageCommand::DiscardArchive => {
+                    node.archive.clear()
+                }
+                StorageCommand::LoadArchive { first_index } => {
+                    let event = match node.archive.iter().position(|it| it.index == first_index) {
+                        Some(offset) => StorageEvent::ArchiveLoaded {
+                            group: GROUP,
+                            entries: node.archive[offset..].to_vec(),
+                        },
+                        None => StorageEvent::ArchiveLost { group: GROUP },
+                    };
+                    node.host.handle_storage_event(event)
                 }
                 _ => {}
             },

@@ -94,32 +94,27 @@ fn hand_over_leadership_to_a_voter_with_space_and_back() {
 }
 
 #[test]
-fn refuse_rows_until_a_follower_that_snapshots_overtake_has_caught_up() {
+fn accept_rows_until_a_follower_that_snapshots_overtake_has_caught_up() {
     let mut cluster = Cluster::start(&[1, 2, 3]);
-    // The leader discards each entry as soon as it can, and its archive is always lost.
+    // The leader discards each entry as soon as it can, and loses every archive that is not required.
     cluster.log_memory_bytes = Some(1);
     cluster.start_node(1, cluster.nodes[&1].log.clone(), None);
     cluster.run_for(5000);
     cluster.get_node(2).is_install_stalled = true;
     cluster.propose("rows");
     cluster.run_without(1000, 2);
-    let mut snapshot_count = 0;
-    while get_row_refusal(&cluster).is_none() {
-        assert!(snapshot_count < 3, "the writes go on overtaking the snapshots");
-        snapshot_count += 1;
+    for _ in 0..5 {
         cluster.run_for(400);
-        assert!(cluster.nodes[&2].pending_install.is_some());
         cluster.propose("rows");
         cluster.run_for(400);
         cluster.get_node(2).is_install_stalled = false;
         cluster.poll_node(2);
         cluster.get_node(2).is_install_stalled = true;
         cluster.run_for(100);
+        assert_eq!(get_row_refusal(&cluster), None);
     }
-    assert_eq!(get_row_refusal(&cluster), Some(RowRefusal::RepeatedSnapshots));
-    cluster.get_node(2).is_install_stalled = false;
-    cluster.run_for(1000);
-    assert_eq!(get_row_refusal(&cluster), None);
+    assert_eq!(cluster.nodes[&2].install_count, 2);
+    assert_eq!(cluster.nodes[&2].commands, ["rows"; 6]);
 }
 
 #[test]
