@@ -8,7 +8,7 @@
 - **Tests.** The planted bugs `reply-before-publish` and `vote-before-publish`, each within 40 seeds;
   `witness_no_request_with_reports_for_an_earlier_process` for `ignore-incarnation`;
   `ignore_the_report_of_a_move_that_has_been_ended` for `keep-moving-after-drop`; `detect_refusal_between_a_hold_and_the_creation`.
-- **Open.** `skip-floor-of-every-part` passes 800 seeds, even with the check of the floor.
+  `skip-floor-of-every-part` shows only if every participant's leader is behind the timeline, which the fault `lag-timeline` arranges.
 
 One seed of 8,000 failed through the workload's fault: it read offset 0 of a re-created source without the history version, which
 the manual says is refused. A replay of that seed (5002115 at `eaf3bd1`) shows this refusal and no other. It now passes the version.

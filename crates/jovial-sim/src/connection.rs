@@ -100,10 +100,16 @@ impl Connector for SimulatedConnector {
 }
 
 impl SimulatedConnector {
-    /// Returns the connector of the process `client`, whose credential proves `principal`.
-    pub fn start(simulation: &Simulation, client: u32, principal: Principal) -> Self {
+    /// Returns the connector of the process `client`, whose credential proves `principal`. With a
+    /// `gateway`, every other node refuses its connections.
+    pub fn start(
+        simulation: &Simulation,
+        client: u32,
+        principal: Principal,
+        gateway: Option<NodeId>,
+    ) -> Self {
         let (sender, mut requests) = mpsc::unbounded();
-        let acceptor = Acceptor { simulation: simulation.clone(), client, principal };
+        let acceptor = Acceptor { simulation: simulation.clone(), client, principal, gateway };
         simulation.spawn_detached(async move {
             while let Some(request) = requests.next().await {
                 acceptor.simulation.spawn_detached(acceptor.clone().serve(request).map(drop));
@@ -118,6 +124,7 @@ struct Acceptor {
     simulation: Simulation,
     client: u32,
     principal: Principal,
+    gateway: Option<NodeId>,
 }
 
 impl Acceptor {
@@ -131,6 +138,7 @@ impl Acceptor {
         if 2 * delay > CONNECT_TIMEOUT {
             return None;
         }
+        let node = node.filter(|node| self.gateway.is_none_or(|gateway| gateway == *node));
         let Some(process) = node.and_then(|node| simulation.world().nodes[&node].get_process_id())
         else {
             return reply.send(Err(Error::new(ErrorKind::Unavailable, "connection refused"))).ok();

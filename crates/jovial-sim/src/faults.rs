@@ -85,6 +85,9 @@ pub enum Fault {
     StaleLeader,
     /// The timeline messages that one node sends are delayed, so its stamps are not published.
     MuteTimeline,
+    /// Timeline messages reach about half of the nodes late, and their stamps fall behind while the
+    /// wall clocks of the others step forward.
+    LagTimeline,
     /// The node's disk is nearly full or full, until the fault ends or the node restarts.
     FillDisk,
     /// The delay between the node and one other rises to as much as 2 s, in one direction or in both,
@@ -124,6 +127,7 @@ impl Fault {
         Self::StaleLeader,
         Self::MuteTimeline,
         Self::FillDisk,
+        Self::LagTimeline,
     ];
     /// The faults that must cause no outage when they come one at a time.
     pub(crate) const OF_ONE_NODE: &[Self] = Self::ALL.split_at(10).0;
@@ -169,6 +173,15 @@ pub async fn run_faults(simulation: Simulation) {
         simulation.sleep_about(simulation.scenario.fault_interval).await;
     }
     join_all(tasks).await;
+}
+
+/// Crashes `id`, and leaves it stopped.
+pub fn kill_node(simulation: &Simulation, id: NodeId) {
+    let injector = Injector { simulation: simulation.clone(), state: Rc::default() };
+    injector.with_node(id, Node::crash);
+    if simulation.draw_bool(0.7) {
+        injector.report_disconnect(id);
+    }
 }
 
 impl Injector {
@@ -256,6 +269,7 @@ impl Injector {
                 simulation.sleep_until(until).await;
                 self.set_disk_level(id, DiskLevel::Normal);
             }
+            Fault::LagTimeline => self.lag_timeline(until).await,
             Fault::StallInDrop => self.stall_in_drop(id).await,
             Fault::StallMessages => {
                 let class = simulation.choose(&MessageClass::ALL).expect("the list is not empty");
@@ -384,6 +398,23 @@ impl Injector {
         let (stalls, now) = (&mut environment.network.message_stalls, environment.now);
         stalls.retain(|stall| stall.until > now);
         stalls.push(stall);
+    }
+
+    async fn lag_timeline(&self, until: Duration) {
+        let simulation = &self.simulation;
+        let (lagging, leading): (Vec<_>, Vec<_>) =
+            self.list_nodes().into_iter().partition(|_| simulation.draw_bool(0.4));
+        for id in lagging {
+            self.stall_messages(MessageClass::Timeline, Some(id), until);
+        }
+        let set_offsets = |offset| {
+            for id in &leading {
+                self.with_node(*id, |node, _| node.wall_offset_micros = offset);
+            }
+        };
+        set_offsets(simulation.choose_millis(&[100, 1000, 5000]).as_micros() as i64);
+        simulation.sleep_until(until).await;
+        set_offsets(0);
     }
 
     async fn keep_stale_leader(&self, id: NodeId) {

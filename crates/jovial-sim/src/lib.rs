@@ -54,7 +54,7 @@ pub struct Summary {
     pub trace_digest: u64,
     pub event_count: u64,
     pub simulated_time: Duration,
-    /// The longest that a client waited for a commit, in `Profile::SingleFault`.
+    /// The longest that a client waited for a commit, in `Profile::SingleFault` and `Profile::LostNode`.
     pub longest_commit_wait: Duration,
     /// How often each kind of event occurred.
     pub counts: BTreeMap<&'static str, u64>,
@@ -100,7 +100,10 @@ async fn run_scenario(simulation: &Simulation, history: &History) -> Duration {
             Profile::Store | Profile::SingleFault => {
                 return workload::run_workload(simulation, history).await;
             }
-            Profile::Recovery => workload::run_recovery_workload(simulation).await,
+            Profile::LostNode => {
+                return workload::run_lost_node_workload(simulation, history).await;
+            }
+            Profile::Recovery => workload::run_recovery_workload(simulation, history).await,
             Profile::Replica => {
                 simulation.spawn_detached(counter::run_placement(simulation.clone()))
             }

@@ -7,6 +7,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
+use self::SourceMode::{Closed, FarAhead, Offsets, Present};
 use crate::faults::Fault;
 use crate::network::ZONE_COUNT;
 
@@ -21,6 +22,21 @@ pub enum Profile {
     Replica,
     /// Three nodes, of which two lose their disks. An operator forces every group onto the third.
     Recovery,
+    /// Six to ten nodes, each the only gateway of a client. One node is killed or removed.
+    LostNode,
+}
+
+/// The uppers to which writers advance a source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SourceMode {
+    /// The present, or up to 3 s ahead of it.
+    Present,
+    /// Offsets, which stay below `Timestamp::TIMELINE_START`.
+    Offsets,
+    /// Like `Present`, and eventually an hour ahead.
+    FarAhead,
+    /// Like `Present`, and eventually `Timestamp::MAX`.
+    Closed,
 }
 
 /// Overrides what a seed would select.
@@ -52,6 +68,8 @@ pub struct Scenario {
     pub has_clock_drift: bool,
     pub has_busy_session: bool,
     pub has_late_release: bool,
+    /// Of every source but that of the first tenant.
+    pub source_mode: SourceMode,
     /// Of a client's request being overtaken or repeated.
     pub late_request_probability: f64,
     pub network_latency: Duration,
@@ -92,13 +110,15 @@ impl Scenario {
             0 => Profile::SingleFault,
             1..4 => Profile::Recovery,
             4..21 => Profile::Replica,
+            21 => Profile::LostNode,
             _ => Profile::Store,
         };
         let profile = selection.profile.unwrap_or(drawn_profile);
-        let is_single_fault = profile == Profile::SingleFault;
+        let is_single_fault = matches!(profile, Profile::SingleFault | Profile::LostNode);
         let candidates = match profile {
             Profile::SingleFault => Fault::OF_ONE_NODE,
             Profile::Recovery => Fault::OF_TIMING,
+            Profile::LostNode => &[Fault::StepClock, Fault::ResetClients],
             Profile::Store | Profile::Replica => Fault::ALL,
         };
         let mut faults: Vec<Fault> =
@@ -108,6 +128,7 @@ impl Scenario {
         {
             Profile::Store => (choose(random, &[3, 4, 4, 8]), &[200, 500, 1200], &[30, 100, 200]),
             Profile::Recovery => (6, &[1000], &[20, 60]),
+            Profile::LostNode => (12, &[2000], &[100, 300]),
             Profile::SingleFault => (34, &[2000], &[300]),
             Profile::Replica => (20, &[100, 250, 600], &[10, 50, 400]),
         };
@@ -118,6 +139,7 @@ impl Scenario {
                 match profile {
                     Profile::Replica => &[3, 4, 5, 6],
                     Profile::Recovery => &[3],
+                    Profile::LostNode => &[6, 7, 8, 10],
                     _ => &[3, 3, 3, 3, 4, 5, 6, 7],
                 },
             ),
@@ -155,6 +177,7 @@ impl Scenario {
                 if profile == Profile::Recovery { &[60_000] } else { &[0, 200, 2000] },
             ),
             operation_interval: choose_millis(random, operation_intervals),
+            source_mode: choose(random, &[Present, Present, Offsets, FarAhead, Closed]),
         }
     }
 }

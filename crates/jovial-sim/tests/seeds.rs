@@ -23,9 +23,10 @@ fn assert_covered(summaries: &[Summary], name: &str) {
     assert!(is_covered(summaries, name), "no seed had {name}");
 }
 
-fn assert_commits_survive(fault: Fault) {
-    let summaries = run_seeds(Profile::Store, Some(fault), 24);
-    assert!(sum_counts(&summaries, |summary| summary.coverage.acknowledged_commits) > 100);
+fn assert_commits_survive(fault: Fault, seed_count: u64) {
+    let summaries = run_seeds(Profile::Store, Some(fault), seed_count);
+    let commit_count = sum_counts(&summaries, |summary| summary.coverage.acknowledged_commits);
+    assert!(commit_count > 300, "too few commits were checked: commit_count={commit_count}");
 }
 
 #[test]
@@ -53,7 +54,10 @@ fn keep_promises_under_overlapping_faults() {
     assert!(sum_counts(&summaries, |summary| summary.coverage.calls_after_fence) > 0);
     assert!(sum_counts(&summaries, |summary| summary.coverage.frontier_changes) > 0);
     for name in [
+        "appends at an offset",
+        "appends far ahead",
         "backups",
+        "closed sources",
         "commits during a re-creation",
         "membership changes",
         "moves",
@@ -97,27 +101,37 @@ fn keep_replicas_identical() {
 
 #[test]
 fn keep_revealed_since_after_crash_in_downgrade() {
-    assert_commits_survive(Fault::CrashInDowngrade);
+    assert_commits_survive(Fault::CrashInDowngrade, 24);
 }
 
 #[test]
 fn ignore_delayed_packets() {
-    assert_commits_survive(Fault::LossyNetwork);
+    assert_commits_survive(Fault::LossyNetwork, 24);
 }
 
 #[test]
 fn decide_transaction_after_crash_at_any_step() {
-    assert_commits_survive(Fault::CrashInCommit);
+    assert_commits_survive(Fault::CrashInCommit, 24);
 }
 
 #[test]
 fn keep_commits_after_power_loss_in_sync_and_two_restarts() {
-    assert_commits_survive(Fault::PowerLossInSync);
+    // This fault stops every node for most of a run, so each seed has few commits.
+    assert_commits_survive(Fault::PowerLossInSync, 48);
 }
 
 #[test]
 fn refuse_history_that_forced_recovery_has_lost() {
-    let summaries = run_seeds(Profile::Recovery, None, 10);
+    let summaries = run_seeds(Profile::Recovery, None, 40);
+    assert!(sum_counts(&summaries, |summary| summary.coverage.acknowledged_commits) > 300);
     assert_covered(&summaries, "forced recoveries");
     assert_covered(&summaries, "repeated reads");
+    assert_covered(&summaries, "repeated reads at an offset");
+}
+
+#[test]
+fn commit_through_every_gateway_after_a_node_is_lost() {
+    let summaries = run_seeds(Profile::LostNode, None, 12);
+    assert_covered(&summaries, "killed nodes");
+    assert_covered(&summaries, "removed nodes");
 }

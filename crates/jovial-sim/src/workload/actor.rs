@@ -40,6 +40,7 @@ async fn run_operation(
         11 => read_tables(1, ReadTime::At(process.draw_recent_timestamp())).await,
         12 => read_tables(2, ReadTime::Freshest).await,
         13 => process.describe_collection(&process.choose_collection(None).await?).await.map(drop),
+        14..18 if !process.has_sources() => Ok(()),
         14..17 => writer.write_source().await,
         17 => {
             let source = process.choose_collection(Some(CollectionKind::Source)).await?;

@@ -6,6 +6,7 @@ mod backups;
 mod holds;
 mod late_release;
 mod listener;
+mod lost_node;
 mod operator;
 mod process;
 mod reads;
@@ -26,6 +27,7 @@ use jovial_proto::Role;
 use jovial_proto::control::DEFAULT_LEASE_DURATION;
 
 use self::holds::HoldSet;
+pub use self::lost_node::run_lost_node_workload;
 use self::process::{Fleet, Process};
 use self::recovery::Identifiers;
 use self::writes::Writer;
@@ -137,13 +139,17 @@ async fn check_final_state(operator: &Process) {
         simulation.report_obstacle(format!("a move has not finished: {entry:?}"));
         simulation.sleep_about(RETRY_INTERVAL).await;
     }
-    let lease = operator.open_lease(DEFAULT_LEASE_DURATION).await;
-    let commit = async || {
-        let tables = client.resolve_collections(&operator.list_names(Some(Table))).await?;
-        Writer::new(operator, &lease).insert_into_all(tables).await
-    };
-    operator.retry_call(commit).await;
+    commit_to_all_tables(operator).await;
     join_all(COLLECTIONS.map(|(name, _)| read_name(operator, name))).await;
+}
+
+async fn commit_to_all_tables(process: &Process) {
+    let lease = process.open_lease(DEFAULT_LEASE_DURATION).await;
+    let commit = async || {
+        let tables = process.client.resolve_collections(&process.list_names(Some(Table))).await?;
+        Writer::new(process, &lease).insert_into_all(tables).await
+    };
+    process.retry_call(commit).await;
 }
 
 /// Reads the collection that has `name` now, so a cached predecessor must be replaced by itself.
@@ -176,7 +182,7 @@ async fn read_name(process: &Process, name: &str) {
 }
 
 /// Runs the clients of `Profile::Recovery`, and then checks that every collection works.
-pub async fn run_recovery_workload(simulation: &Simulation) {
+pub async fn run_recovery_workload(simulation: &Simulation, history: &History) {
     let (fleet, identifiers) =
         (Fleet::new(simulation, &History::default()), Identifiers::default());
     let operator = fleet.start_process("operator", Role::Operator).await;
@@ -194,7 +200,11 @@ pub async fn run_recovery_workload(simulation: &Simulation) {
             }),
         );
     }
-    futures::join!(join_all(tasks), crate::faults::force_recovery(simulation.clone()));
+    let recover = async {
+        crate::faults::force_recovery(simulation.clone()).await;
+        recovery::run_recovered_clients(&operator, history).await;
+    };
+    futures::join!(join_all(tasks), recover);
     check_final_state(&operator).await;
 }
 

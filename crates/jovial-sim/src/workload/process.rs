@@ -12,6 +12,7 @@ use jovial_client::{
     LeaseId, LeaseOptions, OwnerKind, Result, Timestamp,
 };
 use jovial_proto::{Principal, Role};
+use jovial_types::NodeId;
 
 use super::reads::Contents;
 use super::{COLLECTIONS, RETRY_INTERVAL};
@@ -27,8 +28,14 @@ pub struct Fleet {
     pub answers: RefCell<BTreeMap<(CollectionId, Timestamp, u64), Contents>>,
     pub insertion_count: Cell<u64>,
     pub has_failed_creation: Cell<bool>,
+    /// Set in a fleet that starts after a forced recovery. It uses no earlier timestamp and no source,
+    /// and its history omits the rows of the other fleet.
+    pub recovered_at: Option<Timestamp>,
     process_count: Cell<u32>,
 }
+
+/// The insertions of a fleet that starts after a forced recovery are numbered from this.
+pub const FIRST_INSERTION_AFTER_RECOVERY: u64 = 1 << 24;
 
 pub struct Process {
     pub fleet: Rc<Fleet>,
@@ -51,11 +58,35 @@ impl Fleet {
             answers,
             insertion_count,
             has_failed_creation,
+            recovered_at: None,
             process_count,
         })
     }
 
+    /// Returns a fleet that runs beside this one, from `recovered_at` on, and records into `history`.
+    pub fn create_successor(&self, history: &History, recovered_at: Timestamp) -> Rc<Self> {
+        Rc::new(Self {
+            simulation: self.simulation.clone(),
+            history: history.clone(),
+            answers: RefCell::default(),
+            insertion_count: Cell::new(FIRST_INSERTION_AFTER_RECOVERY),
+            has_failed_creation: Cell::default(),
+            recovered_at: Some(recovered_at),
+            process_count: self.process_count.clone(),
+        })
+    }
+
     pub async fn start_process(self: &Rc<Self>, kind: &str, role: Role) -> Rc<Process> {
+        self.start_process_at(kind, role, None).await
+    }
+
+    /// With a `gateway`, the process reaches no other node.
+    pub async fn start_process_at(
+        self: &Rc<Self>,
+        kind: &str,
+        role: Role,
+        gateway: Option<NodeId>,
+    ) -> Rc<Process> {
         let (simulation, number) = (self.simulation.clone(), self.process_count.get());
         self.process_count.set(number + 1);
         let name: Rc<str> = format!("{kind}-{number}").into();
@@ -64,7 +95,8 @@ impl Fleet {
             Vec::from_iter(simulation.world().nodes.values().map(|it| it.address.clone()));
         let mut config = ClientConfig::new(addresses);
         config.timeout = simulation.scenario.call_timeout;
-        config.connector = Arc::new(SimulatedConnector::start(&simulation, number, principal));
+        config.connector =
+            Arc::new(SimulatedConnector::start(&simulation, number, principal, gateway));
         config.heartbeat_runtime = Some(tokio::runtime::Handle::current());
         let client =
             retry_call(&simulation, &name, async || Client::connect(config.clone()).await).await;
@@ -148,7 +180,12 @@ impl Process {
         let retention = self.simulation.scenario.retention;
         let mean_age =
             if self.simulation.draw_bool(0.2) { Duration::from_secs(1) } else { retention / 2 };
-        self.get_present() - self.simulation.draw_delay(mean_age)
+        let timestamp = self.get_present() - self.simulation.draw_delay(mean_age);
+        timestamp.max(self.fleet.recovered_at.unwrap_or_default())
+    }
+
+    pub fn has_sources(&self) -> bool {
+        self.fleet.recovered_at.is_none()
     }
 
     /// Returns the names of the collections of `kind` that the process's role may use.
@@ -158,6 +195,7 @@ impl Process {
             _ => true,
         };
         let selected = COLLECTIONS.iter().filter(|it| kind.is_none_or(|kind| kind == it.1));
+        let selected = selected.filter(|it| self.has_sources() || it.1 == CollectionKind::Table);
         selected.map(|(name, _)| *name).filter(|name| is_allowed(name)).collect()
     }
 

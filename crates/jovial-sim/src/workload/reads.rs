@@ -8,7 +8,7 @@ use jovial_client::{
     Row, Snapshot, Timestamp,
 };
 
-use super::process::Process;
+use super::process::{FIRST_INSERTION_AFTER_RECOVERY, Process};
 use super::writes::Update;
 use crate::scenario::Profile;
 
@@ -87,10 +87,17 @@ impl Process {
         let mut slices = Vec::new();
         for (collection, contents) in contents {
             invariants.record_read(collection, timestamp);
-            if self.simulation.scenario.profile == Profile::Recovery {
+            if self.simulation.scenario.profile == Profile::Recovery
+                && range == history::KeyRange::ALL
+            {
                 self.check_repeatable(collection, timestamp, history_version, contents);
             }
-            slices.extend(contents.build_slices(collection, range));
+            let is_recorded = |update: &Update| {
+                self.fleet.recovered_at.is_none()
+                    || update.get_insertion_number() >= FIRST_INSERTION_AFTER_RECOVERY
+            };
+            let recorded = Contents::from_iter(contents.iter_updates().filter(is_recorded));
+            slices.extend(recorded.build_slices(collection, range));
         }
         Reply::Read { timestamp: timestamp.0, slices }
     }

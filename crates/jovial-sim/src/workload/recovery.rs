@@ -1,6 +1,7 @@
 //! The workload of `Profile::Recovery`, in which an operator forces every group onto one node that
-//! has fallen behind. Acknowledged writes are then lost, so the history checker does not apply.
-//! What must still hold is that lost history is refused and never rewritten:
+//! has fallen behind. Acknowledged writes are then lost, so the history checker applies only to
+//! the clients that start afterwards. For the others, what must still hold is that lost history is refused
+//! and never rewritten:
 //!
 //! - Two answers for one collection and timestamp are equal, whether from a read or from a listen.
 //!   Only a listen with a later history version may get another answer for an offset.
@@ -13,14 +14,18 @@ use std::rc::Rc;
 use std::slice::from_ref;
 use std::time::Duration;
 
+use futures::future::join_all;
 use jovial_client::{
     Collection, CollectionId, CollectionKind, KeyRange, Lease, LeaseState, ReadTarget, ReadTime,
     Result, Timestamp,
 };
+use jovial_proto::Role;
 
 use super::process::Process;
 use super::reads::Contents;
 use super::writes::Writer;
+use super::{actor, commit_to_all_tables, listener, read_name, watchers};
+use crate::history::History;
 
 const LEASE_DURATION: Duration = Duration::from_secs(1);
 const CAMPAIGN_TIMEOUT: Duration = Duration::from_millis(200);
@@ -41,23 +46,41 @@ impl Identifiers {
     }
 }
 
-/// Returns a collection and a timestamp for which some client has received contents.
-async fn choose_earlier_answer(
-    process: &Process,
-) -> Result<Option<(Collection, Timestamp, Contents)>> {
+struct Answer {
+    collection: Collection,
+    timestamp: Timestamp,
+    history_version: u64,
+    contents: Contents,
+}
+
+/// Returns contents that some client has received.
+async fn choose_earlier_answer(process: &Process) -> Result<Option<Answer>> {
     let collection = process.choose_collection(None).await?;
     let answers = process.fleet.answers.borrow();
     let range = answers
         .range((collection.id(), Timestamp::MIN, 0)..=(collection.id(), Timestamp::MAX, u64::MAX));
     let answer = process.simulation.choose(&Vec::from_iter(range));
-    Ok(answer.map(|((_, timestamp, _), contents)| (collection, *timestamp, contents.clone())))
+    Ok(answer.map(|(&(_, timestamp, history_version), contents)| Answer {
+        collection,
+        timestamp,
+        history_version,
+        contents: contents.clone(),
+    }))
 }
 
+/// Repeats a read with the history version of its first answer, or without one.
 async fn repeat_read(process: &Process) -> Result<()> {
-    let Some((collection, timestamp, _)) = choose_earlier_answer(process).await? else {
+    let Some(Answer { collection, timestamp, history_version, .. }) =
+        choose_earlier_answer(process).await?
+    else {
         return Ok(());
     };
-    process.read_snapshot(from_ref(&collection), ReadTime::At(timestamp)).await?;
+    let (time, version) = (ReadTime::At(timestamp), Some(history_version));
+    let version = version.filter(|version| *version > 0 && process.simulation.draw_bool(0.5));
+    process.read_versioned_snapshot(from_ref(&collection), time, version).await?;
+    if timestamp < Timestamp::TIMELINE_START {
+        process.simulation.record_coverage("repeated reads at an offset");
+    }
     process.simulation.record_coverage("repeated reads");
     Ok(())
 }
@@ -65,8 +88,8 @@ async fn repeat_read(process: &Process) -> Result<()> {
 /// Commits nothing but the condition that a table has not changed since an earlier answer.
 async fn validate_read(process: &Process, lease: &Lease) -> Result<()> {
     let answer = choose_earlier_answer(process).await?;
-    let Some((table, read_timestamp, expected)) =
-        answer.filter(|it| it.0.kind() == CollectionKind::Table)
+    let Some(Answer { collection: table, timestamp: read_timestamp, contents: expected, .. }) =
+        answer.filter(|it| it.collection.kind() == CollectionKind::Table)
     else {
         return Ok(());
     };
@@ -148,5 +171,33 @@ pub async fn run_session(process: &Process, identifiers: &Identifiers) {
             let _ = Box::pin(run_operation(process, &lease, &writer, identifiers)).await;
             process.simulation.sleep_about(process.simulation.scenario.operation_interval).await;
         }
+    }
+}
+
+/// Starts the clients whose `history` must keep every promise after a forced recovery.
+pub async fn run_recovered_clients(operator: &Process, history: &History) {
+    // The interval that a partition has lost ends below its first commit.
+    commit_to_all_tables(operator).await;
+    let recovered_at = operator.get_present();
+    let fleet = operator.fleet.create_successor(history, recovered_at);
+    let (operator, observer, session, candidate) = futures::join!(
+        fleet.start_process("operator", Role::Operator),
+        fleet.start_process("observer", Role::Session),
+        fleet.start_process("session", Role::Session),
+        fleet.start_process("candidate", Role::Session),
+    );
+    let (first_operator, second_operator) = (operator.clone(), operator.clone());
+    join_all([
+        observer.spawn(watchers::watch_frontiers),
+        observer.spawn_for_fault_phase(listener::run_listener),
+        session
+            .spawn_for_fault_phase(async move |it| actor::run_session(it, &first_operator).await),
+        candidate.spawn_for_fault_phase(async move |it| {
+            actor::run_candidate(it, &second_operator).await
+        }),
+    ])
+    .await;
+    for name in operator.list_names(None) {
+        read_name(&operator, name).await;
     }
 }

@@ -10,11 +10,14 @@ use jovial_client::{
     Result, RowsBuilder, Timestamp, Transaction, WriteHandle,
 };
 
+use super::DROPPABLE_NAMES;
 use super::process::{Process, classify_error};
 use super::reads::Contents;
+use crate::scenario::{Profile, SourceMode};
 
 /// Few keys, so that conditional transactions conflict.
 const KEY_COUNT: u64 = 6;
+const FAR_LEAD: Duration = Duration::from_secs(3600);
 const MAX_READER_WAIT: Duration = Duration::from_millis(200);
 
 /// The high half of `value` is the id of the collection, so a view's rows show their input.
@@ -28,6 +31,10 @@ pub struct Update {
 impl Update {
     pub fn get_collection(self) -> CollectionId {
         CollectionId((self.value >> 32) as u32)
+    }
+
+    pub fn get_insertion_number(self) -> u64 {
+        self.value & u64::from(u32::MAX)
     }
 
     pub fn to_history(self) -> history::Row {
@@ -179,11 +186,34 @@ impl<'a> Writer<'a> {
             Some(handle) => handle,
             None => self.open_handle().await?,
         };
-        if handle.upper() <= self.process.get_present() && self.process.simulation.draw_bool(0.3) {
-            self.append_for_reader(&handle).await?;
-        } else {
-            let lead = self.process.simulation.choose_millis(&[0, 0, 0, 0, 3000]);
-            self.append(&handle, self.process.get_present() + lead).await?;
+        let (simulation, present) = (&self.process.simulation, self.process.get_present());
+        let mode = match handle.source().name().starts_with("t0/") {
+            true => SourceMode::Present,
+            false => simulation.scenario.source_mode,
+        };
+        let has_reader = handle.upper() <= present && simulation.draw_bool(0.3);
+        match mode {
+            _ if handle.upper() == Timestamp::MAX => return Ok(()),
+            SourceMode::Offsets if has_reader => {
+                self.append_for_reader(&handle, handle.upper()).await?
+            }
+            SourceMode::Offsets => {
+                self.append(&handle, Timestamp(handle.upper().0 + simulation.draw(1..=3))).await?;
+                simulation.record_coverage("appends at an offset");
+            }
+            _ if has_reader => self.append_for_reader(&handle, present).await?,
+            SourceMode::FarAhead if simulation.draw_bool(0.3) => {
+                self.append(&handle, present + FAR_LEAD).await?;
+                simulation.record_coverage("appends far ahead");
+            }
+            SourceMode::Closed if simulation.draw_bool(0.3) => {
+                self.append(&handle, Timestamp::MAX).await?;
+                simulation.record_coverage("closed sources");
+            }
+            _ => {
+                self.append(&handle, present + simulation.choose_millis(&[0, 0, 0, 0, 3000]))
+                    .await?
+            }
         }
         self.handle.set(Some(handle));
         Ok(())
@@ -196,12 +226,14 @@ impl<'a> Writer<'a> {
         self.process.record_operation(call, self.lease.open_writer(&source), describe).await
     }
 
-    /// Starts a read ahead of the source's upper, waits to be told of it, and appends past it.
-    async fn append_for_reader(&self, handle: &WriteHandle) -> Result<()> {
+    /// Starts a read at `timestamp`, which the source has not reached, waits to be told of it, and
+    /// appends past it.
+    async fn append_for_reader(&self, handle: &WriteHandle, timestamp: Timestamp) -> Result<()> {
         let (process, source, above) = (self.process, handle.source(), handle.upper().previous());
-        let timestamp = process.get_present().max(handle.upper());
-        // A re-created source refuses an offset without its history version.
-        let version = match timestamp < Timestamp::TIMELINE_START {
+        // A re-created or recovered source refuses an offset without its history version.
+        let may_be_replaced = DROPPABLE_NAMES.contains(&source.name())
+            || process.simulation.scenario.profile == Profile::Recovery;
+        let version = match may_be_replaced && timestamp < Timestamp::TIMELINE_START {
             true => Some(process.describe_collection(source).await?.history_version),
             false => None,
         };
@@ -227,7 +259,10 @@ impl<'a> Writer<'a> {
         let (process, source, expected_upper) = (self.process, handle.source(), handle.upper());
         let new_upper = min_upper.max(expected_upper.next());
         let update = process.simulation.draw_bool(0.6).then(|| self.draw_insertion(source));
-        let timestamp = new_upper.previous();
+        let timestamp = match new_upper {
+            Timestamp::MAX => expected_upper.max(process.get_present()),
+            _ => new_upper.previous(),
+        };
         let call_id = process.record_call(Call::Append {
             lease: self.lease.id().0,
             collection: source.id().0,
