@@ -21,9 +21,18 @@ The second row refuses commits while the backlog of a failover drains, and the t
 
 **Cost.** Commits or pages that take over a quarter of their timeout for another reason, 16 or more at once on one partition, may be refused too.
 
-**Still open.** Some calls time out, since those sent before the first slow successes have no limit, and appends and hold changes have none.
-A machine that is starved of CPU can still end leases; see [overload](../overload.md).
+## Without spare CPU
+
+Thousands of calls still ended as `indeterminate` when the whole load had two cores. A log of each such call's sends showed why.
+Appends and hold changes, the first suspects, were under 5% of them.
+
+| Cause | Fix |
+|---|---|
+| A session's tasks waited up to 8 s for their turn, so its calls timed out with their answers unread | A probe task measures that delay. While it makes calls slow, a partition has at most 16 of them in flight. No write is sent whose answer would be read too late |
+| A waiting call whose task ran late was sent after all, since a timeout polls its future first | It checks the time itself |
+| The commit of a read-then-write, an append and a change of holds were sent again until their deadline | They stop at half of the timeout, like other commits |
 
 **Tests.** `bound_queue_that_node_never_refuses`, `bound_queue_of_reads_that_node_never_refuses`,
 `refuse_no_read_of_source_that_falls_behind`, `admit_reads_of_tenant_that_waits_for_source_during_congestion`, `refuse_nothing_while_backlog_of_stall_drains`,
-`refuse_no_slow_call_that_is_far_from_its_timeout` and `send_no_waiting_call_in_second_half_of_timeout`.
+`refuse_no_slow_call_that_is_far_from_its_timeout`, `send_no_waiting_call_in_second_half_of_timeout`, `send_no_waiting_call_whose_task_runs_late`,
+`refuse_calls_only_while_runtime_stays_slow`, and those in `crates/jovial/tests/client/overload.rs`.

@@ -102,7 +102,7 @@ impl Client {
             router,
             names: NameCache::default(),
             leases: LeaseRegistry::default(),
-            throttle: Throttle::default(),
+            throttle: Throttle::new(Handle::current()),
             recent_commits: RecentCommits::default(),
             clock: Arc::default(),
             counters: Arc::default(),

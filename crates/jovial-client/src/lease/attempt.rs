@@ -56,8 +56,19 @@ impl Lease {
             Attempt { lease_token: self.get_lease_token()?, sequence: 0, watermark: 0 };
         let mut request = Request::Data(build_request(placeholder));
         let (router, backoff) = (self.client.router(), Backoff::default());
+        // A late change of holds or a cleanup is better than none.
+        let is_write = matches!(
+            request,
+            Request::Data(
+                DataRequest::Commit { .. }
+                    | DataRequest::Mutate { mutation: Mutation::Append(_), .. }
+            )
+        );
         loop {
             let lease_token = self.get_lease_token()?;
+            if is_write {
+                self.client.shared.throttle.check_deadline(call.deadline)?;
+            }
             let attempt = OpenAttempt::begin(self.record());
             hops::trace_attempt(hops::SENT, self.id(), attempt.sequence);
             let result =
@@ -115,7 +126,12 @@ impl Lease {
         mutation: Mutation,
         deadline: Instant,
     ) -> Result<Outcome, Failure> {
-        let call = Call::new(partition, Effect::Sequenced, deadline);
+        let mut call = Call::new(partition, Effect::Sequenced, deadline);
+        // A send shortly before the deadline would turn a refusal into an unknown outcome, which
+        // is harmless only for staged rows.
+        if !matches!(mutation, Mutation::Stage { .. } | Mutation::StageUpdates { .. }) {
+            call.overload_budget /= 2;
+        }
         self.run_attempts(call, |attempt| DataRequest::Mutate { partition, attempt, mutation })
             .await
     }

@@ -17,8 +17,12 @@ const DETECTION_DURATION: Duration = Duration::from_millis(500);
 /// It then gets as many calls in flight as succeeded in this fraction of the timeout, which by
 /// Little's law is about their latency. The congestion ends when no success was slow for as long.
 const TARGET_LATENCY_DIVISOR: u32 = 4;
-const RETRY_AFTER: Duration = Duration::from_secs(1);
-const MIN_IN_FLIGHT_COUNT: usize = 16;
+pub const RETRY_AFTER: Duration = Duration::from_secs(1);
+pub const MIN_IN_FLIGHT_COUNT: usize = 16;
+
+pub fn is_slow(latency: Duration, timeout: Duration) -> bool {
+    latency >= MIN_SLOW_LATENCY.max(timeout / SLOW_LATENCY_DIVISOR)
+}
 
 #[derive(Default)]
 pub struct CongestionDetector {
@@ -34,7 +38,7 @@ pub struct CongestionDetector {
 impl CongestionDetector {
     pub fn record_success(&mut self, now: Instant, latency: Duration, timeout: Duration) {
         self.forget_old_successes(now);
-        let is_slow = latency >= MIN_SLOW_LATENCY.max(timeout / SLOW_LATENCY_DIVISOR);
+        let is_slow = is_slow(latency, timeout);
         let is_congested = Some(now) < self.congested_until;
         if is_slow {
             self.target_latency = (timeout / TARGET_LATENCY_DIVISOR).max(2 * MIN_SLOW_LATENCY);

@@ -5,13 +5,15 @@
 //! until a refusal, and then a window: the number of calls that the store did accept. Further calls
 //! wait in order. When the queue would take long to empty, new calls fail at once, without a send.
 //!
-//! A queue can also grow where no node refuses anything. Then slow successes make new calls fail.
+//! A queue can also grow where no node refuses anything. Then slow successes make new calls fail,
+//! and so does a long queue of tasks in this process.
 //!
 //! The backlog of a stall is not overload, so no flow starts to fail calls during one or soon after.
 //! journal/isolation.md has the measurements.
 
 mod congestion;
 mod flow;
+mod scheduling;
 mod stall;
 
 use std::hash::BuildHasher;
@@ -21,11 +23,13 @@ use std::time::Duration;
 use jovial_types::{Error, ErrorKind, GroupId};
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use self::congestion::CongestionDetector;
+use self::congestion::{CongestionDetector, MIN_IN_FLIGHT_COUNT, RETRY_AFTER, is_slow};
 use self::flow::{Flow, Queue};
+use self::scheduling::SchedulingMonitor;
 use self::stall::StallDetector;
 use crate::Collection;
 use crate::transport::Failure;
@@ -66,7 +70,7 @@ impl FlowKey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum OverloadPolicy {
     Fail,
-    /// Wait until the deadline, because earlier work would be lost.
+    /// Wait, because earlier work would be lost.
     Wait,
 }
 
@@ -90,12 +94,17 @@ struct Destination {
     flows: FxHashMap<u64, Flow>,
 }
 
-#[derive(Default)]
 pub(crate) struct Throttle {
     destinations: Mutex<FxHashMap<(GroupId, CallClass), Destination>>,
+    scheduling: SchedulingMonitor,
 }
 
 impl Throttle {
+    /// `runtime` serves the connections.
+    pub fn new(runtime: Handle) -> Self {
+        Self { destinations: Mutex::default(), scheduling: SchedulingMonitor::new(runtime) }
+    }
+
     /// Calls `send` when the flow's window allows, and again after each brief refusal for load.
     /// `send` must return such a refusal only if the request had no effect.
     pub async fn run_call<T, F: Future<Output = Result<T, Failure>>>(
@@ -117,12 +126,15 @@ impl Throttle {
         wait: &TimestampWait,
         mut send: impl FnMut() -> F,
     ) -> Result<T, Failure> {
-        let (mut call, mut queue) = ThrottledCall::begin(self, key, policy)?;
         let timeout = deadline - Instant::now();
+        self.check_scheduling(key, policy, timeout)?;
+        let (mut call, mut queue) = ThrottledCall::begin(self, key, policy)?;
         // A send shortly before the deadline would turn a refusal into an unknown outcome.
-        let send_deadline = match policy {
-            OverloadPolicy::Fail => deadline - timeout / 2,
-            OverloadPolicy::Wait => deadline,
+        let send_deadline = match (policy, key.class) {
+            (OverloadPolicy::Fail, _) | (_, CallClass::Commit | CallClass::ReservedCommit) => {
+                deadline - timeout / 2
+            }
+            (OverloadPolicy::Wait, _) => deadline,
         };
         let mut refusal_count = 0;
         loop {
@@ -151,11 +163,43 @@ impl Throttle {
     }
 
     /// Fails if a new call of the flow would fail without a send.
-    pub fn check_capacity(&self, key: FlowKey) -> Result<(), Error> {
+    pub fn check_capacity(&self, key: FlowKey, timeout: Duration) -> Result<(), Error> {
+        self.check_scheduling(key, OverloadPolicy::Fail, timeout)?;
         self.check_congestion(key)?;
         self.update_flow(key, |flow, stalls, now| {
             flow.check_capacity(now, stalls.is_recovering(now))
         })
+    }
+
+    /// Fails if this process would not read the answer to a send before `deadline`.
+    pub fn check_deadline(&self, deadline: Instant) -> Result<(), Error> {
+        let (latency, remaining) = (self.scheduling.estimate_latency(), deadline - Instant::now());
+        if latency > remaining {
+            return Err(build_scheduling_error(latency, remaining));
+        }
+        Ok(())
+    }
+
+    /// Fails if this process alone makes calls slow, and the partition has enough in flight.
+    fn check_scheduling(
+        &self,
+        key: FlowKey,
+        policy: OverloadPolicy,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        let latency = self.scheduling.estimate_latency();
+        let count_calls = || {
+            let destinations = self.destinations.lock();
+            let destination = destinations.get(&(key.partition, key.class));
+            destination.map_or(0, |it| it.stalls.get_in_flight_count() - it.not_ready_count)
+        };
+        if policy == OverloadPolicy::Fail
+            && is_slow(latency, timeout)
+            && count_calls() >= MIN_IN_FLIGHT_COUNT
+        {
+            return Err(build_scheduling_error(latency, timeout));
+        }
+        Ok(())
     }
 
     fn check_congestion(&self, key: FlowKey) -> Result<(), Error> {
@@ -193,6 +237,13 @@ impl Throttle {
         }
         result
     }
+}
+
+fn build_scheduling_error(latency: Duration, timeout: Duration) -> Error {
+    let message = format!(
+        "the client's runtime lacks CPU, and delays each call: delay={latency:.0?}, timeout={timeout:.0?}"
+    );
+    Error::overloaded(message, RETRY_AFTER)
 }
 
 fn is_brief_refusal(error: &Error) -> bool {
@@ -267,12 +318,17 @@ impl<'a> ThrottledCall<'a> {
     async fn wait_for_window(&mut self, queue: &Queue, deadline: Instant) -> Result<(), Error> {
         let wait = async {
             let _head = queue.head.lock().await;
-            while let Err(retry_at) = self.try_start() {
+            // A timeout polls its future once more, however late its task runs.
+            while Instant::now() < deadline {
+                let Err(retry_at) = self.try_start() else { return true };
                 let _ = tokio::time::timeout_at(retry_at, queue.window_opened.notified()).await;
             }
+            false
         };
-        let result = tokio::time::timeout_at(deadline, wait).await;
-        result.map_err(|_| self.throttle.update_flow(self.key, |flow, _, _| flow.get_refusal()))
+        match tokio::time::timeout_at(deadline, wait).await {
+            Ok(true) => Ok(()),
+            _ => Err(self.throttle.update_flow(self.key, |flow, _, _| flow.get_refusal())),
+        }
     }
 
     fn try_start(&mut self) -> Result<(), Instant> {

@@ -29,7 +29,7 @@ fn build_key(name: &str) -> FlowKey {
 impl Node {
     fn new(limit: usize, stall_duration: Duration) -> Arc<Self> {
         Arc::new(Self {
-            throttle: Throttle::default(),
+            throttle: Throttle::new(Handle::current()),
             permits: Semaphore::new(limit),
             stalled_until: Instant::now() + stall_duration,
             refusal_count: AtomicUsize::new(0),
@@ -97,7 +97,7 @@ async fn lengthen_retry_after_while_overload_lasts() {
     let get_retry_after = async {
         sleep(Duration::from_millis(2500)).await;
         loop {
-            match node.throttle.check_capacity(build_key("a/t")) {
+            match node.throttle.check_capacity(build_key("a/t"), TIMEOUT) {
                 Err(error) => return error.retry_after,
                 Ok(()) => drop(tokio::spawn(node.clone().call(OverloadPolicy::Fail))),
             }
@@ -119,7 +119,11 @@ async fn fail_no_call_in_backlog_of_stall() {
 async fn end_call_that_is_always_refused_by_its_policy() {
     let node = Node::new(0, Duration::ZERO);
     assert_eq!(node.clone().call(OverloadPolicy::Fail).await, Err(14 * LATENCY));
-    assert_eq!(node.clone().call(OverloadPolicy::Wait).await, Err(TIMEOUT));
+    assert_eq!(node.clone().call(OverloadPolicy::Wait).await, Err(TIMEOUT / 2));
+    let (key, start) = (FlowKey { class: CallClass::Scan, ..build_key("a/t") }, Instant::now());
+    let send = || async { Err::<(), _>(Error::overloaded("busy", LATENCY).into()) };
+    node.throttle.run_call(key, OverloadPolicy::Wait, start + TIMEOUT, send).await.unwrap_err();
+    assert_eq!(start.elapsed(), TIMEOUT);
     assert_eq!(node.count_flows(), 0);
 }
 
@@ -139,7 +143,7 @@ async fn send_calls_of_other_tenant_at_once() {
 
 #[tokio::test(start_paused = true)]
 async fn return_long_refusal_without_retry() {
-    let (throttle, start) = (Throttle::default(), Instant::now());
+    let (throttle, start) = (Throttle::new(Handle::current()), Instant::now());
     let send = || async { Err::<(), _>(Error::overloaded("quota", TIMEOUT).into()) };
     let result =
         throttle.run_call(build_key("a/t"), OverloadPolicy::Fail, start + TIMEOUT, send).await;
@@ -154,7 +158,7 @@ async fn offer_load_to_queue(
     calls_per_ms: f64,
     stall_duration: Duration,
 ) -> (Duration, usize) {
-    let (throttle, start) = (Arc::new(Throttle::default()), Instant::now());
+    let (throttle, start) = (Arc::new(Throttle::new(Handle::current())), Instant::now());
     let busy_until = Arc::new(Mutex::new(start + stall_duration));
     let mut calls = tokio::task::JoinSet::new();
     for elapsed_ms in 0..20_000 {
@@ -228,7 +232,7 @@ async fn run_read(throttle: &Throttle, name: &str, ready_at: Instant, latency: D
 
 #[tokio::test(start_paused = true)]
 async fn refuse_no_read_of_source_that_falls_behind() {
-    let (throttle, start) = (&Throttle::default(), Instant::now());
+    let (throttle, start) = (&Throttle::new(Handle::current()), Instant::now());
     let read = |index: u32| async move {
         sleep(LATENCY * index).await;
         assert!(run_read(throttle, "a/t", start + 3 * LATENCY * index, LATENCY).await);
@@ -238,7 +242,7 @@ async fn refuse_no_read_of_source_that_falls_behind() {
 
 #[tokio::test(start_paused = true)]
 async fn admit_reads_of_tenant_that_waits_for_source_during_congestion() {
-    let (throttle, start) = (&Throttle::default(), Instant::now());
+    let (throttle, start) = (&Throttle::new(Handle::current()), Instant::now());
     let run_queued_read = |index: u32| async move {
         sleep(LATENCY * index).await;
         run_read(throttle, "a/t", start, 3 * LATENCY * index).await
@@ -264,7 +268,7 @@ async fn admit_reads_of_tenant_that_waits_for_source_during_congestion() {
 
 #[tokio::test(start_paused = true)]
 async fn refuse_no_slow_call_that_is_far_from_its_timeout() {
-    let throttle = &Throttle::default();
+    let throttle = &Throttle::new(Handle::current());
     let repeat_call = |index: u32| async move {
         sleep(LATENCY * index).await;
         for _ in 0..10 {
@@ -274,4 +278,44 @@ async fn refuse_no_slow_call_that_is_far_from_its_timeout() {
         }
     };
     futures::future::join_all((0..64).map(repeat_call)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_no_waiting_call_whose_task_runs_late() {
+    let node = Node::new(0, Duration::ZERO);
+    let mut call = std::pin::pin!(node.clone().call(OverloadPolicy::Fail));
+    assert!(call.as_mut().now_or_never().is_none());
+    node.permits.add_permits(1);
+    sleep(TIMEOUT - LATENCY).await;
+    assert_eq!(call.await, Err(TIMEOUT - LATENCY));
+}
+
+/// Makes each of the next `turn_count` turns of the runtime take `delay`.
+async fn delay_turns(throttle: &Throttle, turn_count: usize, delay: Duration) {
+    throttle.check_deadline(Instant::now() + TIMEOUT).unwrap();
+    for _ in 0..turn_count {
+        tokio::time::advance(delay).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuse_calls_only_while_runtime_stays_slow() {
+    let throttle = &Throttle::new(Handle::current());
+    let count_sent_calls = || {
+        let (deadline, send) = (Instant::now() + TIMEOUT, std::future::pending::<Result<(), _>>);
+        let start_call =
+            |_| Box::pin(throttle.run_call(build_key("a/t"), OverloadPolicy::Fail, deadline, send));
+        let mut calls = Vec::from_iter((0..100).map(start_call));
+        calls.iter_mut().filter_map(|call| call.now_or_never().is_none().then_some(())).count()
+    };
+    delay_turns(throttle, 1, TIMEOUT).await;
+    assert_eq!(count_sent_calls(), 100);
+    sleep(TIMEOUT).await;
+    delay_turns(throttle, 4, TIMEOUT / 100).await;
+    assert_eq!(count_sent_calls(), 100);
+    delay_turns(throttle, 4, TIMEOUT / 20).await;
+    assert_eq!(count_sent_calls(), MIN_IN_FLIGHT_COUNT);
+    assert!(throttle.check_deadline(Instant::now() + TIMEOUT / 10).is_err());
+    sleep(LATENCY).await;
+    assert_eq!(count_sent_calls(), 100);
 }

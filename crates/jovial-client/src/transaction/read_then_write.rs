@@ -44,7 +44,7 @@ impl Lease {
         // The read would be wasted if the commit then failed without a send.
         if let Some(ReadTarget { collection, .. }) = targets.first() {
             let flow = FlowKey::new(collection.partition(), CallClass::Commit, collection);
-            self.client().shared.throttle.check_capacity(flow)?;
+            self.client().shared.throttle.check_capacity(flow, self.client().timeout())?;
         }
         let mut deadline = self.client().get_deadline();
         let (mut conflict_count, backoff, mut previous) = (0, Backoff::default(), None);

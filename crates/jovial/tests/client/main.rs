@@ -11,6 +11,7 @@ mod history_versions;
 mod holds;
 mod large_writes;
 mod leases;
+mod overload;
 mod quotas;
 mod reads;
 mod transactions;
