@@ -189,7 +189,8 @@ impl WriteHandle {
     }
 
     /// Declares that the source is computed from collections that its writer holds, as a view is.
-    /// Its appends then pass a storage quota as retractions do, because they let those be compacted.
+    /// Its appends then pass a storage quota, because they let retractions be compacted, until they
+    /// have used up an allowance and fail with `Invalid`.
     /// They may exceed 2 GiB. If the source was created hidden, they may leave gaps under holds.
     #[must_use]
     pub fn mark_derived(self) -> Self {

@@ -24,17 +24,17 @@ pub enum WrittenRows<'a> {
 }
 
 impl WrittenRows<'_> {
-    /// Returns whether a tenant may need these rows to free space. A view adds rows to retract
-    /// others, and keeps its inputs from being compacted until it has.
-    pub fn can_free_space(self) -> bool {
-        let is_retraction = |rows: &Rows| rows.iter().all(|row| row.diff < 0);
+    pub fn is_retraction(self) -> bool {
+        let is_negative = |rows: &Rows| rows.iter().all(|row| row.diff < 0);
         match self {
             Self::None => false,
-            Self::Table(rows) => is_retraction(rows),
-            Self::Source { updates, is_derived } => {
-                is_derived || updates.iter().all(|(_, rows)| is_retraction(rows))
-            }
+            Self::Table(rows) => is_negative(rows),
+            Self::Source { updates, .. } => updates.iter().all(|(_, rows)| is_negative(rows)),
         }
+    }
+
+    pub fn is_derived(self) -> bool {
+        matches!(self, Self::Source { is_derived: true, .. })
     }
 }
 

@@ -6,7 +6,8 @@
 //!
 //! A tenant over its storage quota may still retract rows, settle idempotency keys and maintain its
 //! views. A retraction of an absent row is a new row, and any writer may claim to maintain a view, so
-//! all of these draw on an allowance that follows what the tenant stores.
+//! these draw on allowances that follow what the tenant stores. Views have their own, since they can
+//! add any amount. A view that waited for it would keep its inputs from being compacted, so it fails.
 //!
 //! Sessions rewrite and expire idempotency keys in large batches, which must not stop the tenant's
 //! writes. Any writer may claim to do that too, so it has a rate of its own.
@@ -30,7 +31,7 @@ const BURST: Duration = Duration::from_secs(1);
 /// thus has this long to admit a write, and the busiest one cannot starve the others.
 const CHARGE_DELAY: Duration = Duration::from_millis(100);
 const SPACE_RETRY_AFTER: Duration = Duration::from_secs(5);
-/// The allowance is this plus twice the bytes that the tenant had on this node's leaders.
+/// Each allowance is this plus twice the bytes that the tenant had on this node's leaders.
 const MIN_ALLOWANCE_BYTES: u64 = 1 << 20;
 /// The tables with a tenant's idempotency keys and the progress of its imports, which a retraction
 /// may have to write.
@@ -84,8 +85,53 @@ struct Usage {
     paid_until: Monotonic,
     /// The same for the maintenance of its idempotency keys.
     maintenance_paid_until: Monotonic,
-    /// Set from its first use until the tenant is under its storage quota again.
-    allowance_bytes: Option<u64>,
+    /// Set from their first use until the tenant is under its storage quota again.
+    allowances: Option<Allowances>,
+}
+
+/// What a tenant over its storage quota may still write.
+#[derive(Clone, Copy)]
+struct Allowances {
+    /// For retractions, and the records that they may have to write.
+    retraction_bytes: u64,
+    /// For the other output of views.
+    view_bytes: u64,
+}
+
+impl Allowances {
+    /// For a transaction, which writes no view.
+    const UNLIMITED: Self = Self { retraction_bytes: u64::MAX, view_bytes: 0 };
+
+    fn new(tenant: TenantId, tenant_bytes: &TenantBytes) -> Self {
+        let own = tenant_bytes.values().flatten().filter(|(id, _)| *id == tenant);
+        let byte_count = MIN_ALLOWANCE_BYTES + 2 * own.map(|(_, count)| count).sum::<u64>();
+        Self { retraction_bytes: byte_count, view_bytes: byte_count }
+    }
+
+    /// Returns what remains after `touch` of the collection `name`, or `None` if it is not allowed.
+    fn subtract_rows(mut self, name: &str, touch: &Touch<'_>) -> Option<Self> {
+        let byte_count = touch.row_bytes as u64;
+        if touch.rows.is_retraction() || RECORD_TABLE_SUFFIXES.iter().any(|it| name.ends_with(it)) {
+            self.retraction_bytes = self.retraction_bytes.checked_sub(byte_count)?;
+        } else if touch.rows.is_derived() {
+            self.view_bytes = self.view_bytes.checked_sub(byte_count)?;
+            // The view may have to retract these rows.
+            self.retraction_bytes += byte_count;
+        } else {
+            return None;
+        }
+        Some(self)
+    }
+}
+
+fn build_storage_error(tenant: &TenantEntry, limit: u64, is_derived: bool) -> Error {
+    let message =
+        format!("tenant {:?} is over its storage quota: storage_bytes={limit}", tenant.name);
+    if is_derived {
+        Error::invalid(format!("the allowance for views is used up, and {message}"))
+    } else {
+        Error::overloaded(message, SPACE_RETRY_AFTER)
+    }
 }
 
 fn is_key_maintenance(table_name: &str, touches: &[Touch<'_>]) -> bool {
@@ -112,7 +158,7 @@ impl Quotas {
             let limited = catalog.iter_tenants().filter(|it| it.quota != Default::default());
             let carry_usage = |tenant: &TenantEntry| {
                 let mut usage = self.usage.get(&tenant.id).cloned().unwrap_or_default();
-                usage.allowance_bytes.take_if(|_| !tenant.is_over_storage_quota);
+                usage.allowances.take_if(|_| !tenant.is_over_storage_quota);
                 (tenant.id, usage)
             };
             self.usage = limited.map(carry_usage).collect();
@@ -141,22 +187,18 @@ impl Quotas {
             let usage: &mut Usage = charged.entry(tenant.id).or_insert_with(|| previous.clone());
             if let Some(limit) = tenant.quota.storage_bytes.filter(|_| tenant.is_over_storage_quota)
             {
-                let is_exempt =
-                    RECORD_TABLE_SUFFIXES.iter().any(|it| collection.name.ends_with(it))
-                        || touch.rows.can_free_space();
-                let allowance_bytes = usage.allowance_bytes.unwrap_or_else(|| {
-                    let own = tenant_bytes.values().flatten().filter(|(id, _)| *id == tenant.id);
-                    MIN_ALLOWANCE_BYTES + 2 * own.map(|(_, byte_count)| byte_count).sum::<u64>()
-                });
-                let has_allowance = role == WriteRole::Coordinator || {
-                    usage.allowance_bytes = allowance_bytes.checked_sub(touch.row_bytes as u64);
-                    usage.allowance_bytes.is_some()
+                let allowances = match role {
+                    // The leaders of the parts keep the accounts.
+                    WriteRole::Coordinator => Allowances::UNLIMITED,
+                    _ => {
+                        usage.allowances.unwrap_or_else(|| Allowances::new(tenant.id, tenant_bytes))
+                    }
                 };
-                if !is_exempt || !has_allowance {
-                    let name = &tenant.name;
-                    let message =
-                        format!("tenant {name:?} is over its storage quota: storage_bytes={limit}");
-                    return Err(Error::overloaded(message, SPACE_RETRY_AFTER));
+                let remaining = allowances.subtract_rows(&collection.name, touch);
+                if remaining.is_none() {
+                    return Err(build_storage_error(tenant, limit, touch.rows.is_derived()));
+                } else if role != WriteRole::Coordinator {
+                    usage.allowances = remaining;
                 }
             }
             if role == WriteRole::Participant {

@@ -120,3 +120,37 @@ async fn share_one_write_rate_among_steady_writers_on_two_leaders() {
     let elapsed = started_at.elapsed();
     assert!(elapsed.as_secs() >= 18, "the tenant exceeded its write rate: elapsed={elapsed:?}");
 }
+
+#[tokio::test]
+async fn keep_allowance_for_retractions_when_views_have_used_theirs() {
+    let fixture = Fixture::start().await;
+    let table = &fixture.create_table("a/table").await;
+    let source = &fixture.create(CollectionSpec::source("a/source")).await;
+    commit_key(&fixture.lease, &[table], "key").await.unwrap();
+    fixture.cluster.run(&["tenant", "set-quota", "a", "--storage", "1"]);
+    let is_refused = async || commit_key(&fixture.lease, &[table], "other").await.is_err();
+    wait_until("the quota to be enforced", is_refused).await;
+
+    let writer = fixture.lease.open_writer(source).await.unwrap().mark_derived();
+    let value = [0; 100_000];
+    let append_row = async |diff| {
+        let rows = Rows::from_iter([Row { key: b"", value: &value, diff }]);
+        let upper = writer.upper();
+        let result = writer.compare_and_append(upper, upper.next(), vec![(upper, rows)]).await;
+        result.map_err(Error::from)
+    };
+    let error = loop {
+        if let Err(error) = append_row(1).await {
+            break error;
+        }
+        assert!(writer.upper() < Timestamp(100), "the allowance has no limit");
+    };
+    let mut transaction = fixture.lease.begin_transaction();
+    transaction.write(table, b"key", &value, -1);
+    transaction.commit().await.unwrap();
+    assert_eq!(error.kind, ErrorKind::Invalid, "{error}");
+    // The view can retract all that it has added, also after that retraction.
+    for _ in 0..writer.upper().0 {
+        append_row(-1).await.unwrap();
+    }
+}
