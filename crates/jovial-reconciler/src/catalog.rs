@@ -102,7 +102,7 @@ pub async fn create_views(
 }
 
 /// Fails if one of `inputs` is dropped, or has offsets, which never reach a view's timestamps.
-async fn check_inputs(client: &Client, inputs: &[Collection]) -> Result<()> {
+pub(crate) async fn check_inputs(client: &Client, inputs: &[Collection]) -> Result<()> {
     for (input, description) in inputs.iter().zip(client.describe_collections(inputs).await?) {
         let upper = description.upper;
         if description.is_dropped {

@@ -6,9 +6,9 @@
 //! marks the timestamps in between as never computed. It does the same at the end of an input's gap
 //! that it has reached, and for a new view, which has an upper of 0, at its creation time.
 //!
-//! While the view cannot be computed at all, because of an overflow, a dropped input or an upstream
-//! view in that state, the task *refuses reads*: it extends a gap to the present, and tries to
-//! recompute with a backoff. A gap is permanent, so no transient error leaves one.
+//! While the view cannot be computed at all, because of a limit, an input that is dropped or has
+//! offsets, or an upstream view in that state, the task *refuses reads*: it extends a gap to the
+//! present, and tries to recompute with a backoff. A gap is permanent, so no transient error leaves one.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -23,13 +23,13 @@ use super::dataflow_thread::DataflowThread;
 use super::inputs::{PROGRESS_INTERVAL, ViewInputs, find_gap_end};
 use super::output::{ViewOutput, has_contents};
 use super::split_points::SplitPoints;
-use crate::catalog::select_live_ids;
+use crate::catalog::{check_inputs, select_live_ids};
 use crate::metrics::{GaugeShare, METRICS};
 use crate::{Assignment, ViewDefinition, Workload};
 
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(10);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
-/// A view that appends nothing for this long checks whether one of its collections was dropped.
+/// A view that appends nothing for this long checks whether one of its collections is unusable.
 const DROP_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 struct ViewTask {
@@ -75,7 +75,7 @@ impl ViewTask {
             let progress = Notify::new();
             let error = tokio::select! {
                 Err(error) = self.run_dataflow(&view, &progress) => error,
-                error = wait_for_drop(&client, &view, &progress) => error,
+                error = wait_for_unusable_collection(&client, &view, &progress) => error,
             };
             match error.kind {
                 ErrorKind::Fenced => tracing::info!(%error, "superseded"),
@@ -130,6 +130,7 @@ impl ViewTask {
         let _running = GaugeShare::new(&METRICS.running_views, 1);
         let client = self.lease.client();
         let (source, collections) = view.resolve_collections(client).await?;
+        check_inputs(client, &collections).await?;
         let mut dataflow = DataflowThread::start(Arc::clone(&self.workload), view.clone()).await?;
 
         let description = client.describe_collection(&source).await?;
@@ -183,17 +184,27 @@ impl ViewTask {
     }
 }
 
-/// Returns `not_found` once `view` makes no `progress` and has a dropped collection. Its listen
-/// cannot report that while the view computes, or repeats an append that the store refuses.
-async fn wait_for_drop(client: &Client, view: &ViewDefinition, progress: &Notify) -> Error {
+/// Returns an error once `view` makes no `progress` and has a dropped collection or an input with
+/// offsets. Its listen does not report offsets, nor a drop while the view computes or repeats an append.
+async fn wait_for_unusable_collection(
+    client: &Client,
+    view: &ViewDefinition,
+    progress: &Notify,
+) -> Error {
+    let check_collections = async || {
+        let live_ids = select_live_ids(client, view.iter_collections().map(|it| it.id)).await?;
+        if let Some(dropped) = view.iter_collections().find(|it| !live_ids.contains(&it.id)) {
+            let message = format!("collection {} was dropped", dropped.name);
+            return Err(Error::new(ErrorKind::NotFound, message));
+        }
+        check_inputs(client, &view.resolve_collections(client).await?.1).await
+    };
     loop {
         if tokio::time::timeout(DROP_CHECK_INTERVAL, progress.notified()).await.is_err()
-            && let Ok(live_ids) =
-                select_live_ids(client, view.iter_collections().map(|it| it.id)).await
-            && let Some(dropped) = view.iter_collections().find(|it| !live_ids.contains(&it.id))
+            && let Err(error) = check_collections().await
+            && matches!(error.kind, ErrorKind::NotFound | ErrorKind::Invalid)
         {
-            let message = format!("collection {} was dropped", dropped.name);
-            return Error::new(ErrorKind::NotFound, message);
+            return error;
         }
     }
 }
