@@ -10,9 +10,7 @@
   below the upper that it kept, and refuses to resume a listen. A view is exempt at past times, since it is never ahead.
   Tables have a version. The pages of a read share one version.
 - **Cost.** One more request for a read of a source at `Freshest`, at an offset or at a future time.
-- **What remains.** A time that was read ahead of the present, and has passed since the source was replaced, shows the
-  successor to a read without a version. A latest read must return the successor at that very time, so only refusing every
-  read ahead of the present, or every explicit timestamp of a replaced source, would prevent it. Both break correct programs.
+- **What remains.** See [times that were answered in advance](passed-time-shows-new-history.md).
 - **Tests.** `refuse_offset_or_future_time_of_replaced_source_without_its_version`,
   `refuse_to_resume_from_passed_upper_of_replaced_source` and `refuse_listen_from_lost_offset`. The simulator's recovery
   profile compares answers at offsets again, within each history version.

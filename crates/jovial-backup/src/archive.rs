@@ -15,6 +15,7 @@ use futures::{StreamExt, TryStreamExt};
 use jovial_api::json::text;
 use jovial_client::limits::MAX_FRAME_BYTES;
 use jovial_client::{CollectionKind, Quota, Rows, Timestamp};
+use jovial_proto::control::AheadInterval;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
@@ -23,8 +24,8 @@ use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt, BufWriter};
 use crate::checksum::{Checksum, Contents};
 use crate::files::{sync_file, write_atomically};
 
-/// Version 1 has no `later_updates` and no `imports`. Version 2 has no `cluster_id`, `later_gaps`
-/// or `dropped_inputs`.
+/// Version 1 has no `later_updates` and no `imports`. Version 2 has no `cluster_id`, `later_gaps`,
+/// `dropped_inputs` or `predecessor_interval`.
 const FORMAT_VERSION: u32 = 3;
 const MANIFEST_NAME: &str = "manifest.json";
 
@@ -80,6 +81,9 @@ pub(crate) struct CollectionRecord {
     /// The number of rows that each import had added to the table.
     #[serde(default)]
     pub imports: BTreeMap<String, u64>,
+    /// The times that an earlier source of this name may have answered for in advance.
+    #[serde(default)]
+    pub predecessor_interval: Option<AheadInterval>,
     /// `name` is not the one that the collection had in the backup.
     #[serde(skip)]
     pub is_renamed: bool,

@@ -214,6 +214,7 @@ async fn copy_collection(
         later_updates: Vec::new(),
         later_gaps: Vec::new(),
         imports: BTreeMap::new(),
+        predecessor_interval: collection.get_predecessor_interval(),
         is_renamed: false,
     };
     if let Some((timestamp, upper)) = bounds.filter(|(timestamp, upper)| timestamp.next() < *upper)

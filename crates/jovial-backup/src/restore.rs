@@ -15,7 +15,9 @@ use jovial_client::{
     Client, Collection, CollectionId, CollectionKind, CollectionSpec, Epoch, Error, ErrorKind,
     Leadership, Lease, LeaseId, Quota, Timestamp, validate_name,
 };
-use jovial_proto::control::{CatalogMutation, Floors, Predecessor, RestoreStep};
+use jovial_proto::control::{
+    AheadInterval, CatalogMutation, Floors, MAX_CATALOG_BATCH, Predecessor, RestoreStep,
+};
 use jovial_reconciler::{CollectionReference, ViewDefinition, define_views, list_views};
 
 use crate::archive::{Backup, CONCURRENCY, CollectionRecord, Manifest, ViewRecord};
@@ -107,6 +109,13 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
         if backup.manifest.cluster_id != Some(client.get_cluster_id()) {
             send_step(RestoreStep::RecordEarlierCluster(present)).await?;
         }
+        let listed_at = client.get_timestamp().await?;
+        let intervals = Vec::from_iter(missing.iter().filter_map(|record| {
+            Some((record.name.clone(), find_ahead_interval(record, timestamp, listed_at)?))
+        }));
+        for batch in intervals.chunks(MAX_CATALOG_BATCH) {
+            send_step(RestoreStep::RecordAheadIntervals(batch.to_vec())).await?;
+        }
         let destinations = restore.prepare_destinations(&missing).await?;
         futures::stream::iter(destinations.iter().map(Ok))
             .try_for_each_concurrent(CONCURRENCY, async |destination: &Destination<'_>| {
@@ -139,6 +148,24 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
         Ok(progress.update(&restored, false).await?)
     };
     result.await.map_err(|error| mark_incomplete("restore", &error))
+}
+
+/// Returns the times that the name of `record` may have had other contents for in the cluster of the
+/// backup, which ran until `present` at most, and that no gap will cover.
+fn find_ahead_interval(
+    record: &CollectionRecord,
+    backup_timestamp: Timestamp,
+    present: Timestamp,
+) -> Option<AheadInterval> {
+    // A closed source had no later append, but it may have been replaced.
+    let end = match record.upper {
+        Timestamp::MAX => present,
+        upper => present + upper.duration_since(backup_timestamp),
+    };
+    let own =
+        record.snapshot_timestamp.map(|_| AheadInterval { start: backup_timestamp.next(), end });
+    let intervals = own.into_iter().chain(record.predecessor_interval);
+    intervals.reduce(AheadInterval::merge).filter(|_| !record.is_renamed)
 }
 
 /// The hidden collection that receives `record`.
@@ -292,11 +319,9 @@ impl<'a> Restore<'a> {
         if is_own_history || record.kind == CollectionKind::Table {
             return Ok(None);
         }
-        let is_unused = |predecessor| match predecessor {
-            Predecessor::None => true,
-            // Only the cluster of the backup has used the name.
-            Predecessor::Unrecorded => !record.is_renamed,
-            Predecessor::Recent => false,
+        // Unless it is recent, a predecessor of a source's own name is in the cluster of the backup.
+        let is_unused = |predecessor: Predecessor| {
+            predecessor == Predecessor::None || !(record.is_renamed || predecessor.is_recent())
         };
         let entries = self.client().get_catalog_entries(&[collection.id()]).await?;
         if entries.iter().flatten().any(|entry| is_unused(entry.predecessor)) {

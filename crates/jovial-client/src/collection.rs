@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use jovial_proto::Refusal;
-use jovial_proto::control::CollectionEntry;
+use jovial_proto::control::{AheadInterval, CollectionEntry, Predecessor};
 use jovial_types::limits::MAX_MUTATION_COLLECTIONS;
 use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, GroupId, Result};
 use parking_lot::RwLock;
@@ -33,6 +33,7 @@ struct Identity {
     name: Arc<str>,
     kind: CollectionKind,
     partition: AtomicU32,
+    predecessor_interval: OnceLock<AheadInterval>,
 }
 
 impl Collection {
@@ -42,8 +43,8 @@ impl Collection {
         kind: CollectionKind,
         partition: GroupId,
     ) -> Self {
-        let partition = partition.0.into();
-        Self { id, identity: Arc::new(Identity { name, kind, partition }) }
+        let (partition, predecessor_interval) = (partition.0.into(), OnceLock::new());
+        Self { id, identity: Arc::new(Identity { name, kind, partition, predecessor_interval }) }
     }
 
     /// Returns the id, which is never reused.
@@ -69,6 +70,12 @@ impl Collection {
 
     pub(crate) fn set_partition(&self, partition: GroupId) {
         self.identity.partition.store(partition.0, Ordering::Relaxed);
+    }
+
+    /// Returns the times that an earlier source of this name may have answered for in advance. A read
+    /// at one of them needs the history version.
+    pub fn get_predecessor_interval(&self) -> Option<AheadInterval> {
+        self.identity.predecessor_interval.get().copied()
     }
 
     pub(crate) fn build_dropped_error(&self) -> Error {
@@ -143,6 +150,9 @@ impl NameCache {
             _ => Collection::new(entry.id, entry.name.clone(), entry.kind, entry.partition),
         };
         collection.set_partition(entry.partition);
+        if let Predecessor::Ahead { interval, .. } = entry.predecessor {
+            collection.identity.predecessor_interval.get_or_init(|| interval);
+        }
         if is_newest && (entry.is_dropped || entry.is_hidden) {
             names.remove(&entry.name);
         } else if is_newest {

@@ -31,12 +31,30 @@ where
     if STORED_VERSION.get() < 3 { Ok(T::default()) } else { T::deserialize(deserializer) }
 }
 
+/// Like [`deserialize_since_version_3`], for a field at the end of a checkpoint. The earliest
+/// checkpoints of version 3 end before it.
+pub fn deserialize_last_field<'de, D, T>(deserializer: D) -> Result<T, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de> + Default,
+{
+    Ok(deserialize_since_version_3(deserializer).unwrap_or_default())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[derive(Debug, Deserialize, PartialEq)]
     struct Value(u8, #[serde(deserialize_with = "deserialize_since_version_3")] u8, u8);
+
+    #[test]
+    fn read_a_last_field_only_if_it_is_present() {
+        #[derive(Debug, Deserialize, PartialEq)]
+        struct Checkpoint(u8, #[serde(deserialize_with = "deserialize_last_field")] Vec<u8>);
+        assert_eq!(decode_stored(3, &[1, 1, 2]), Some(Checkpoint(1, vec![2])));
+        assert_eq!(decode_stored(3, &[1]), Some(Checkpoint(1, vec![])));
+    }
 
     #[test]
     fn read_an_added_field_only_from_its_version_on() {

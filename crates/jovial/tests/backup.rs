@@ -886,6 +886,93 @@ async fn keep_the_past_times_of_a_source_whose_interrupted_restore_is_repeated()
     assert_eq!(get_contents(&cluster.run(&["checksum", "acme/events", "--at", &time])).0, 1);
 }
 
+/// Closes the source `name` with the row `key` at its upper, and creates it if it is missing.
+async fn close_source(lease: &Lease, name: &str, key: &str) -> jovial_client::Collection {
+    let specs = [CollectionSpec::source(name).with_retention(10 * TIMEOUT)];
+    let source = lease.client().ensure_collections(&specs).await.unwrap().remove(0);
+    let writer = lease.open_writer(&source).await.unwrap();
+    let mut append = writer.begin_append();
+    append.write(writer.upper(), key.as_bytes(), b"", 1);
+    append.compare_and_append(writer.upper(), Timestamp::MAX).await.unwrap();
+    source
+}
+
+/// Reads the closed `source` at a time that outlasts the test, and drops it.
+async fn read_ahead_and_drop(client: &Client, source: jovial_client::Collection) {
+    let time = ReadTime::At(client.get_timestamp().await.unwrap() + 100 * TIMEOUT);
+    client.read(&[ReadTarget::all(&source)], time).await.unwrap();
+    client.drop_collections(&[source]).await.unwrap();
+}
+
+/// Checks that `name` has one row at `timestamp`, but only for a read with its history version.
+async fn assert_version_required(cluster: &TestCluster, name: &str, timestamp: Timestamp) {
+    let (lease, time) = (open_lease(cluster.addresses()).await, timestamp.to_string());
+    let arguments = ["checksum", name, "--at", &time];
+    cluster.run_with_input(&arguments, "").expect_error("compacted");
+    let source = lease.client().resolve_collection(name).await.unwrap();
+    let description = lease.client().describe_collection(&source).await.unwrap();
+    let version = description.history_version.to_string();
+    let lines = cluster.run(&[&arguments[..], &["--history-version", &version]].concat());
+    assert_eq!(get_contents(&lines).0, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_passed_time_that_source_answered_in_advance_before_its_restore() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let lease = open_lease(cluster.addresses()).await;
+    let specs = [CollectionSpec::source("acme/events")];
+    lease.client().create_collections(&specs).await.unwrap();
+    let closed = close_source(&lease, "acme/closed", "first").await;
+    cluster.run(&["backup", &files.get_path("backup")]);
+    read_ahead_and_drop(lease.client(), close_source(&lease, "acme/events", "lost").await).await;
+    lease.client().drop_collections(&[closed]).await.unwrap();
+    let successor = close_source(&lease, "acme/closed", "second").await;
+    let successor_time = lease.client().get_timestamp().await.unwrap();
+    lease.client().drop_collections(&[successor]).await.unwrap();
+    cluster.run(&["restore", &files.get_path("backup")]);
+    close_source(&lease, "acme/events", "new").await;
+
+    assert_version_required(&cluster, "acme/closed", successor_time).await;
+    let present = lease.client().get_timestamp().await.unwrap();
+    assert_version_required(&cluster, "acme/events", present).await;
+    // A timestamp that the command picks needs no version.
+    assert_eq!(get_contents(&cluster.run(&["checksum", "acme/events"])).0, 1);
+    let path = files.get_path("rows");
+    assert_eq!(get_contents(&cluster.run(&["export", "acme/events", &path])).0, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_passed_times_that_sources_of_earlier_cluster_answered_in_advance() {
+    const LEAD: Duration = Duration::from_secs(3600);
+    let (old, new, files) = (TestCluster::start(1), TestCluster::start(1), Files::new());
+    let lease = open_lease(old.addresses()).await;
+    let client = lease.client();
+    read_ahead_and_drop(client, close_source(&lease, "acme/reloaded", "first").await).await;
+    close_source(&lease, "acme/reloaded", "second").await;
+    let closed = close_source(&lease, "acme/closed", "first").await;
+    let future = client.get_timestamp().await.unwrap() + LEAD;
+    create_source(&lease, "acme/leading", future, "first").await;
+    let summary = old.run(&["backup", &files.get_path("backup")]);
+    let kept_time = Timestamp(summary[0]["timestamp"].as_u64().unwrap());
+    let lead = future.duration_since(kept_time);
+    client.drop_collections(&[closed]).await.unwrap();
+    close_source(&lease, "acme/closed", "second").await;
+    let lost_time = client.get_timestamp().await.unwrap();
+    let lease = open_lease(new.addresses()).await;
+    while lease.client().get_timestamp().await.unwrap() <= lost_time {}
+    new.run(&["restore", &files.get_path("backup")]);
+
+    assert_version_required(&new, "acme/closed", lost_time).await;
+    let present = lease.client().get_timestamp().await.unwrap();
+    assert_version_required(&new, "acme/reloaded", present).await;
+    for time in [kept_time, present] {
+        let lines = new.run(&["checksum", "acme/closed", "--at", &time.to_string()]);
+        assert_eq!(get_contents(&lines).0, 1);
+    }
+    let leading = lease.client().resolve_collection("acme/leading").await.unwrap();
+    assert!(leading.get_predecessor_interval().unwrap().end > lost_time + lead);
+}
+
 #[test]
 fn restore_a_stopped_view_as_stopped() {
     let (cluster, files) = (TestCluster::start(1), Files::new());

@@ -122,7 +122,9 @@ async fn refuse_listen_from_lost_upper_ahead_of_the_timeline() {
     let source = client.create_collections(&[spec]).await.unwrap().remove(0);
     let targets = [ReadTarget::all(&source)];
     let kept_upper = client.get_timestamp().await.unwrap() + Duration::from_secs(600);
-    let (lost_upper, new_upper) = (kept_upper.next(), kept_upper.next().next());
+    // It is beyond the gap that the recovery leaves, so only the history version refuses the listen.
+    let lost_upper = kept_upper + Duration::from_secs(86_400);
+    let new_upper = lost_upper.next();
     let writer = fleet.lease.open_writer(&source).await.unwrap();
     writer.compare_and_append(Timestamp::MIN, kept_upper, Vec::new()).await.unwrap();
     kill_survivor(&mut fleet);
@@ -164,4 +166,53 @@ async fn refuse_listen_from_lost_offset() {
     let options = ListenOptions { history_version, ..ListenOptions::default() };
     let mut listen = lease.listen_with(&targets, start, options).await.unwrap();
     assert_eq!(listen.next_batch().await.unwrap().upper, Timestamp(20));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_times_that_lost_append_of_leading_source_answered_in_advance() {
+    const LEAD: Duration = Duration::from_secs(3600);
+    let mut fleet = start_fleet().await;
+    let client = fleet.client.clone();
+    let spec = CollectionSpec::source("t/leading").with_retention(10 * TIMEOUT);
+    let source = client.create_collections(&[spec]).await.unwrap().remove(0);
+    let writer = fleet.lease.open_writer(&source).await.unwrap();
+    let kept_upper = client.get_timestamp().await.unwrap() + LEAD;
+    writer.compare_and_append(Timestamp::MIN, kept_upper, Vec::new()).await.unwrap();
+    kill_survivor(&mut fleet);
+    let rows = [jovial_client::Row { key: b"lost", value: b"", diff: 1 }].into_iter().collect();
+    let lost_upper = client.get_timestamp().await.unwrap() + LEAD;
+    writer.compare_and_append(kept_upper, lost_upper, vec![(kept_upper, rows)]).await.unwrap();
+    assert_eq!(read_keys(&client, &source, ReadTime::Freshest).await.unwrap(), ["lost"]);
+    recover_from_survivor(&mut fleet);
+
+    // A gap is refused also after its times have passed.
+    let gaps = client.describe_collection(&source).await.unwrap().gaps;
+    let is_covered = gaps.iter().any(|(start, end)| *start <= kept_upper && lost_upper <= *end);
+    assert!(is_covered, "gaps={gaps:?}, kept_upper={kept_upper}, lost_upper={lost_upper}");
+}
+
+/// A known issue: the survivor has no record that the source was ahead.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the answer has changed")]
+async fn refuse_passed_time_that_lost_append_answered_in_advance() {
+    let mut fleet = start_fleet().await;
+    let client = fleet.client.clone();
+    let spec = CollectionSpec::source("t/closed").with_retention(10 * TIMEOUT);
+    let source = client.create_collections(&[spec]).await.unwrap().remove(0);
+    let writer = fleet.lease.open_writer(&source).await.unwrap();
+    kill_survivor(&mut fleet);
+    let rows = [jovial_client::Row { key: b"lost", value: b"", diff: 1 }].into_iter().collect();
+    let updates = vec![(client.get_timestamp().await.unwrap(), rows)];
+    writer.compare_and_append(Timestamp::MIN, Timestamp::MAX, updates).await.unwrap();
+    // The closed source has these contents at every later time.
+    assert_eq!(read_keys(&client, &source, ReadTime::Freshest).await.unwrap(), ["lost"]);
+    recover_from_survivor(&mut fleet);
+
+    let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "test")).await.unwrap();
+    let writer = lease.open_writer(&source).await.unwrap();
+    writer.compare_and_append(Timestamp::MIN, Timestamp::MAX, Vec::new()).await.unwrap();
+    let timestamp =
+        client.read(&[ReadTarget::all(&source)], ReadTime::Latest).await.unwrap().timestamp();
+    let second = read_keys(&client, &source, ReadTime::At(timestamp)).await;
+    assert!(second.is_err(), "the answer has changed: {second:?}");
 }

@@ -201,19 +201,54 @@ async fn report_drop_of_held_table_to_frontier_watch_and_read_of_updates() {
 async fn read_successor_of_closed_source_through_session_that_cached_its_name() {
     let mut fixture = Fixture::start().await;
     let (_, mut session) = fixture.fleet.spawn_session(&[]).await.unwrap();
-    let mut read_value = async |timestamp: Timestamp| {
+    let mut read_value = async |timestamp: Timestamp, history_version| {
         let targets = vec![api::Target { collection: "t/source".into(), ..<_>::default() }];
-        let request = api::ReadRequest { targets, timestamp: Some(timestamp.0), ..<_>::default() };
-        let mut pages = session.read(request).await.unwrap().into_inner();
-        pages.message().await.unwrap().unwrap().rows.remove(0).value
+        let timestamp = Some(timestamp.0);
+        let request = api::ReadRequest { targets, timestamp, history_version, ..<_>::default() };
+        let mut pages = session.read(request).await.map_err(|it| it.to_string())?.into_inner();
+        Ok::<_, String>(pages.message().await.unwrap().unwrap().rows.remove(0).value)
     };
     let mut holds = Vec::new();
     for value in ["old", "new"] {
         let source = fixture.load_source("t/source", value, Timestamp::MAX).await.source().clone();
         holds.push(fixture.hold_collection(&source).await);
-        assert_eq!(read_value(fixture.get_timestamp().await).await, value);
+        let timestamp = fixture.get_timestamp().await;
+        match read_value(timestamp, None).await {
+            Ok(actual) => assert_eq!(actual, value),
+            // After a change of leader, the old source may have answered in advance.
+            Err(error) => {
+                assert!(source.get_predecessor_interval().is_some(), "{error}");
+                assert!(error.contains("need the history version"), "{error}");
+            }
+        }
+        let description = fixture.fleet.client.describe_collection(&source).await.unwrap();
+        assert_eq!(read_value(timestamp, Some(description.history_version)).await.unwrap(), value);
         fixture.drop_collection(&source).await;
     }
+}
+
+#[tokio::test]
+async fn compute_views_that_read_or_are_successors_of_sources_that_answered_in_advance() {
+    let mut fixture = Fixture::start().await;
+    let worker = fixture.start_cluster();
+    for name in ["t/source", "t/view"] {
+        let source = fixture.load_source(name, "old", Timestamp::MAX).await.source().clone();
+        let future = ReadTime::At(fixture.get_timestamp().await + HOUR);
+        assert_eq!(fixture.read_values(&source, future).await.unwrap(), ["old"]);
+        fixture.drop_collection(&source).await;
+    }
+    let source = fixture.load_source("t/source", "new", Timestamp::MAX).await.source().clone();
+    let view = fixture.create_view("t/view", "union", &["t/source"]).await;
+    let downstream = fixture.create_view("t/downstream", "union", &["t/view"]).await;
+    assert_eq!(fixture.read_values(&downstream, ReadTime::Latest).await.unwrap(), ["new"]);
+    let present = ReadTime::At(fixture.get_timestamp().await);
+    assert_eq!(fixture.read_values(&view, present).await.unwrap_err().kind, ErrorKind::Compacted);
+    fixture.fleet.cluster.services[worker].kill();
+    fixture.fleet.spawn_worker("c1").unwrap();
+    assert_eq!(fixture.read_values(&downstream, ReadTime::Latest).await.unwrap(), ["new"]);
+    // The worker reads the view's contents to retract them.
+    fixture.drop_collection(&source).await;
+    fixture.assert_refused(&downstream).await;
 }
 
 #[tokio::test]
@@ -492,4 +527,51 @@ async fn skip_only_the_gap_that_source_left_during_outage_of_worker() {
         expected.insert(0, "after");
         assert_eq!(read_values(last_commit).await.unwrap(), expected);
     }
+}
+
+#[tokio::test]
+async fn refuse_view_while_its_unwritten_source_has_got_offsets() {
+    let mut fixture = Fixture::start().await;
+    fixture.start_cluster();
+    let specs = [CollectionSpec::source("t/source")];
+    let source = fixture.fleet.client.create_collections(&specs).await.unwrap().remove(0);
+    let view = fixture.create_view("t/view", "union", &["t/source", "t/table"]).await;
+    // The worker has begun to wait for the source.
+    within_timeout(fixture.fleet.client.wait_for_reader(&source, Timestamp::MIN)).await.unwrap();
+    let writer = fixture.fleet.lease.open_writer(&source).await.unwrap();
+    let updates = vec![(Timestamp(5), build_rows("v", 1))];
+    writer.compare_and_append(Timestamp::MIN, Timestamp(10), updates).await.unwrap();
+    fixture.assert_refused(&view).await;
+
+    writer.compare_and_append(Timestamp(10), Timestamp::MAX, Vec::new()).await.unwrap();
+    let read_view = async || fixture.read_values(&view, ReadTime::Latest).await;
+    wait_until(async || read_view().await.is_ok_and(|values| values == ["v"])).await;
+}
+
+#[tokio::test]
+async fn free_space_beside_join_that_was_created_over_storage_quota() {
+    let mut fixture = Fixture::start().await;
+    fixture.start_cluster();
+    let values = Vec::from_iter((0..40).map(|index| format!("{index:02}").repeat(10_000)));
+    for value in &values {
+        fixture.commit_rows(&build_rows(value, 1)).await;
+    }
+    let mut command = common::create_command(&["tenant", "set-quota", "t", "--storage", "400kB"]);
+    command.env("JOVIAL_STORE", fixture.fleet.cluster.addresses().join(","));
+    common::run_command(command, "").expect_success();
+    let is_over_quota = async || {
+        let tenants = fixture.fleet.client.list_tenants().await.unwrap();
+        tenants.iter().any(|it| it.entry.is_over_storage_quota)
+    };
+    wait_until(is_over_quota).await;
+
+    // The output has 64 MB.
+    let view = fixture.create_view("t/view", "join", &["t/table", "t/table"]).await;
+    fixture.assert_refused(&view).await;
+    for value in &values[1..] {
+        fixture.commit_rows(&build_rows(value, -1)).await;
+    }
+    wait_until(async || !is_over_quota().await).await;
+    let read_view = async || fixture.read_values(&view, ReadTime::Latest).await;
+    wait_until(async || read_view().await.is_ok_and(|values| values.len() == 1)).await;
 }

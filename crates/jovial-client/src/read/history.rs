@@ -3,16 +3,36 @@
 //! A drop and a create, a restore or a forced recovery raise a collection's history version, and
 //! leave a gap up to the present. That gap does not cover the timestamps of a source that are *off
 //! the timeline*: offsets, and times ahead of the present. So there a caller must give the version.
+//! It must also do so at a time that has passed since, if the catalog knows that a source was ahead.
 
+use jovial_proto::control::AheadInterval;
 use jovial_proto::data::CollectionDescription;
 use jovial_proto::read::ReadTime;
 use jovial_types::{Error, ErrorKind, Result, Timestamp};
 
-use crate::{Client, Collection};
+use crate::{Client, Collection, ReadTarget};
 
 /// Versions are timestamps, so a later one of any collection is above the highest.
 fn find_highest_version(descriptions: &[CollectionDescription]) -> Option<u64> {
     descriptions.iter().map(|description| description.history_version).max()
+}
+
+/// Fails with `Compacted` if a dropped source with the name of one of `targets` may have answered for
+/// `timestamp` in advance. It is for a caller that gave no history version.
+pub(super) fn check_predecessors(targets: &[ReadTarget], timestamp: Timestamp) -> Result<()> {
+    for ReadTarget { collection, .. } in targets {
+        if let Some(AheadInterval { start, end }) = collection.get_predecessor_interval()
+            && (start..end).contains(&timestamp)
+        {
+            let message = format!(
+                "collection {collection} replaced a source that was closed or ahead of the present, so \
+                 the times that it could answer for need the history version: timestamp={timestamp}, \
+                 start={start}, end={end}"
+            );
+            return Err(Error::new(ErrorKind::Compacted, message));
+        }
+    }
+    Ok(())
 }
 
 impl Client {

@@ -162,6 +162,9 @@ impl Lease {
             }
             ListenStart::From(timestamp) => ReadTime::At(timestamp.previous()),
         };
+        if let (ReadTime::At(timestamp), None) = (time, options.history_version) {
+            super::history::check_predecessors(targets, timestamp)?;
+        }
         let mut start_timestamp =
             client.choose_timestamp(&collections, time, client.get_deadline()).await?;
         let mut hold = None;
@@ -175,10 +178,11 @@ impl Lease {
             hold = Some(held);
         }
         let sources = list_sources(&collections);
+        let has_predecessor = collections.iter().any(|it| it.get_predecessor_interval().is_some());
         let history_version = match (options.history_version, start) {
             (Some(version), ListenStart::After(_) | ListenStart::From(_)) => Some(version),
             (Some(version), ListenStart::Snapshot(ReadTime::At(_))) => Some(version),
-            _ if sources.is_empty() => None,
+            _ if sources.is_empty() && !has_predecessor => None,
             (_, ListenStart::Snapshot(ReadTime::At(_))) => {
                 match client.choose_read_version(&collections, None, time).await? {
                     None => client.choose_listen_version(&collections, None).await?,
@@ -264,7 +268,7 @@ impl Listen {
     }
 
     /// Returns the [`ListenOptions::history_version`] with which to resume from any upper of this
-    /// listen, or `None` if no target is a source and none was given.
+    /// listen, or `None` if no target is or replaced a source, and none was given.
     pub fn history_version(&self) -> Option<u64> {
         self.history_version
     }

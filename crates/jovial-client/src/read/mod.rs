@@ -253,6 +253,13 @@ impl Client {
         is_held: bool,
         deadline: Instant,
     ) -> Result<Scan> {
+        if options.history_version.is_none() {
+            let explicit = if let ReadTime::At(timestamp) = time { Some(timestamp) } else { None };
+            after
+                .into_iter()
+                .chain(explicit)
+                .try_for_each(|it| history::check_predecessors(targets, it))?;
+        }
         // While one target lags, compaction could pass the timestamp in the others.
         let has_source = targets.iter().any(|it| it.collection.kind() == CollectionKind::Source);
         if has_source && options.history_version.is_none() {

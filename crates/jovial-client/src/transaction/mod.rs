@@ -357,7 +357,11 @@ impl Transaction {
             .client()
             .with_timeout(deadline.saturating_duration_since(Instant::now()));
         let present = client.get_timestamp().await?;
-        let options = QueryOptions { includes_cancelled_rows: true, ..QueryOptions::default() };
+        let options = QueryOptions {
+            includes_cancelled_rows: true,
+            history_version: Some(u64::MAX),
+            ..QueryOptions::default()
+        };
         let mut targets_by_time = BTreeMap::<_, Vec<_>>::new();
         for (target, read_timestamp) in
             self.preconditions.iter().filter(|(_, time)| *time < present)

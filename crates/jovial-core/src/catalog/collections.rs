@@ -143,21 +143,24 @@ impl CatalogState {
         let has_unrecorded = recorded_count < u64::from(self.last_collection.0);
         let is_used = match self.view.find_hidden_collection(name) {
             // It has reserved the name since its creation, and has never answered for it.
-            Some(hidden) => {
-                version < StoredVersion::V3 || hidden.predecessor == Predecessor::Recent
-            }
+            Some(hidden) => version < StoredVersion::V3 || hidden.predecessor.is_recent(),
             None => {
                 self.tombstones.may_contain(name)
                     || self.view.iter_dropped(name.into()).next().is_some()
             }
         };
         // A restore takes `Unrecorded` to mean that only an earlier cluster has used the name.
-        if version == StoredVersion::V1
+        let is_recent = version == StoredVersion::V1
             || is_used
-            || (has_unrecorded && creation == Creation::Restored)
+            || (has_unrecorded && creation == Creation::Restored);
+        let is_unrecorded = self.restores.earlier_cluster_end.is_some() || has_unrecorded;
+        if let Some(interval) = self.ahead_intervals.get_interval(name)
+            && (is_recent || is_unrecorded)
         {
+            Predecessor::Ahead { is_recent, interval }
+        } else if is_recent {
             Predecessor::Recent
-        } else if self.restores.earlier_cluster_end.is_some() || has_unrecorded {
+        } else if is_unrecorded {
             Predecessor::Unrecorded
         } else {
             Predecessor::None

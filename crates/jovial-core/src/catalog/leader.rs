@@ -312,6 +312,11 @@ impl CatalogLeader {
     }
 
     fn propose(&mut self, context: &mut Context, proposer: Option<Proposer>, action: Action) {
+        if matches!(action, Action::Mutate { .. } | Action::Maintain(_))
+            && let Some(record) = self.reports.take_ahead_intervals()
+        {
+            self.propose(context, None, record);
+        }
         context.propose(GroupId::CATALOG, &Command { timestamp: context.now.wall, action });
         self.proposed.push_back(proposer);
     }
@@ -551,6 +556,12 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
             } => {
                 check_count(collections.len().max(quotas.len()))?;
                 quotas.iter().try_for_each(|(tenant, _)| validate_tenant(tenant))
+            }
+            CatalogMutation::Restore {
+                step: RestoreStep::RecordAheadIntervals(intervals), ..
+            } => {
+                check_count(intervals.len())?;
+                intervals.iter().try_for_each(|(name, _)| check_name(name))
             }
             CatalogMutation::SetQuota { tenant, .. }
             | CatalogMutation::UpdateQuota { tenant, .. } => validate_tenant(tenant),

@@ -5,6 +5,7 @@
 //! desired state and runs the balancer, whose decisions are log entries of its own term: a deposed
 //! leader's plans are never applied. Nothing here is on the commit path.
 
+mod ahead_intervals;
 mod balancer;
 mod cells;
 mod collections;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::time::Duration;
 
-use jovial_proto::control::CollectionEntry;
+use jovial_proto::control::{AheadInterval, CollectionEntry};
 use jovial_types::{CollectionId, GroupId};
 
 use super::health::ClusterHealth;
@@ -25,6 +25,8 @@ pub(super) struct CollectionReports {
     /// Each partition's latest `CollectionReport::dropped`.
     dropped: BTreeMap<GroupId, Vec<CollectionId>>,
     removed: BTreeSet<CollectionId>,
+    /// The `CollectionReport::ahead_intervals` that are not logged yet.
+    ahead_intervals: BTreeMap<CollectionId, AheadInterval>,
     /// Each with the partition that has lost it.
     lost: BTreeSet<(CollectionId, GroupId)>,
     replicated: BTreeSet<(CollectionId, u32)>,
@@ -62,6 +64,10 @@ impl CollectionReports {
             return;
         }
         self.dropped.insert(group, report.dropped);
+        self.ahead_intervals.extend(report.ahead_intervals.into_iter().filter(|(id, interval)| {
+            view.get_collection(*id)
+                .is_some_and(|it| !state.ahead_intervals.covers_interval(&it.name, *interval))
+        }));
         for entry in report.removed.iter().filter_map(|id| view.get_collection(*id)) {
             // A partition that a collection has left cannot speak for it.
             if entry.is_dropped && (entry.partition == group || entry.moving_to == Some(group)) {
@@ -84,6 +90,12 @@ impl CollectionReports {
             find_destination(*id, *move_id)
                 .is_some_and(|it| it == group || !state.version_1_moves.contains(id))
         }));
+    }
+
+    /// Returns the action that must precede a creation, or the removal of a dropped collection.
+    pub fn take_ahead_intervals(&mut self) -> Option<Action> {
+        (!self.ahead_intervals.is_empty())
+            .then(|| Action::RecordAheadIntervals(take(&mut self.ahead_intervals)))
     }
 
     /// Returns whether a frozen collection waits for the catalog.

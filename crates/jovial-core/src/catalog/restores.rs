@@ -54,6 +54,12 @@ impl CatalogState {
                 *earlier_cluster_end = Some(*end).max(*earlier_cluster_end);
                 Ok(Change::default())
             }
+            RestoreStep::RecordAheadIntervals(intervals) => {
+                for (name, interval) in intervals {
+                    self.ahead_intervals.record_interval(name, *interval);
+                }
+                Ok(Change::default())
+            }
             RestoreStep::Create(collections) => {
                 let change = self.plan_creation(version, collections, Creation::Restored)?;
                 self.restores.collections.extend(change.delta.collections.iter().map(|it| it.id));

@@ -5,13 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use jovial_proto::control::{
-    Bootstrap, CatalogMutation, ClusterSecret, CollectionChanges, CollectionEntry, ControlResponse,
-    EventKind, IdempotencyToken, MAX_CATALOG_BATCH, NewCollection, Quota, RestoreStep, TenantEntry,
-    Topology, get_token_outcome_count,
+    AheadInterval, Bootstrap, CatalogMutation, ClusterSecret, CollectionChanges, CollectionEntry,
+    ControlResponse, EventKind, IdempotencyToken, MAX_CATALOG_BATCH, NewCollection, Quota,
+    RestoreStep, TenantEntry, Topology, get_token_outcome_count,
 };
 use jovial_types::{CollectionId, Error, ErrorKind, GroupId, NodeId, Result, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::ahead_intervals::AheadIntervals;
 use super::collections::Creation;
 use super::recovery::Reconciliation;
 use super::restores::Restores;
@@ -61,6 +62,8 @@ pub(super) enum Action {
     ReleaseFormerOwners(Vec<(CollectionId, u32)>),
     /// With the id of each finished move whose import a forced recovery has lost.
     ReturnToFormerOwners(Vec<(CollectionId, u32)>),
+    /// For the dropped sources that were closed or ahead of the present.
+    RecordAheadIntervals(BTreeMap<CollectionId, AheadInterval>),
 }
 
 /// What the leader concluded from the nodes' reports.
@@ -110,6 +113,8 @@ pub(crate) struct CatalogState {
     pub(super) last_known_collection: CollectionId,
     #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub(super) restores: Restores,
+    #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
+    pub(super) ahead_intervals: AheadIntervals,
     /// Replaces [`MAX_OUTCOMES`].
     #[serde(skip)]
     pub(crate) max_outcomes: Option<usize>,
@@ -190,6 +195,13 @@ impl CatalogState {
             }
             Action::ReturnToFormerOwners(arrivals) => {
                 self.commit_change(timestamp, None, self.plan_return(&arrivals))
+            }
+            Action::RecordAheadIntervals(intervals) => {
+                for (id, interval) in intervals {
+                    if let Some(entry) = self.view.get_collection(id) {
+                        self.ahead_intervals.record_interval(&entry.name, interval);
+                    }
+                }
             }
             Action::Maintain(maintenance) => {
                 let change = self.plan_maintenance(version, maintenance);

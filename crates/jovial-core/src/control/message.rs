@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jovial_proto::control::{Bootstrap, ClusterSecret, GroupPlacement, TimelineJump, Topology};
+use jovial_proto::control::{
+    AheadInterval, Bootstrap, ClusterSecret, GroupPlacement, TimelineJump, Topology,
+};
 use jovial_proto::{Rejection, Response};
 use jovial_types::{CollectionId, CollectionKind, GroupId, NodeId, TenantId};
 use serde::{Deserialize, Serialize};
@@ -121,6 +123,8 @@ pub struct CollectionReport {
     pub dropped: Vec<CollectionId>,
     /// The collections that the catalog lists and the partition has deleted or lost.
     pub removed: Vec<CollectionId>,
+    /// For the dropped or removed sources that are still ahead of the present.
+    pub ahead_intervals: Vec<(CollectionId, AheadInterval)>,
     /// The moves that the catalog may finish, each with its id.
     pub imported: Vec<(CollectionId, u32)>,
     /// The finished moves whose import is on every voter, each with its id.

@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 
+use jovial_proto::control::AheadInterval;
 use jovial_types::CollectionId;
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +31,24 @@ impl DeletedCollections {
     }
 }
 
+impl Collection {
+    /// Returns the times above its drop that a source may have answered for by name. A gap above its
+    /// upper stands for appends that a forced recovery has lost.
+    pub fn get_ahead_interval(&self) -> Option<AheadInterval> {
+        let start = self.dropped_at?.next();
+        let end = self.gaps.iter().map(|(_, end)| *end).fold(self.source_upper, Ord::max);
+        (start < end && !self.is_hidden()).then_some(AheadInterval { start, end })
+    }
+}
+
 impl Partition {
+    /// Iterates over the sources, also deleted ones, that were ahead of their drop.
+    pub fn iter_ahead_intervals(&self) -> impl Iterator<Item = (CollectionId, AheadInterval)> {
+        let stored =
+            self.collections.iter().filter_map(|(id, it)| Some((*id, it.get_ahead_interval()?)));
+        stored.chain(self.deleted_ahead_intervals.iter().map(|(id, interval)| (*id, *interval)))
+    }
+
     /// Lists the deleted collections that it remembers.
     pub fn list_deleted(&self) -> Vec<CollectionId> {
         let DeletedCollections { moved, highest } = &self.deleted_collections;

@@ -23,7 +23,7 @@ impl Partition {
         state.is_derived = placement.is_hidden && self.rules >= Rules::Version3;
         let predecessor_end = match placement.predecessor {
             _ if placement.is_hidden => Some(stamp),
-            Predecessor::Recent => Some(stamp),
+            Predecessor::Ahead { .. } | Predecessor::Recent => Some(stamp),
             Predecessor::Unrecorded => self.unrecorded_until,
             Predecessor::None => None,
         };
@@ -135,7 +135,13 @@ impl Collection {
             CollectionKind::Table => self.add_gap(table_upper, end),
             CollectionKind::Source => {
                 let upper = self.get_confirmed_upper(confirmed);
+                // The lost appends of a writer that runs ahead of the present were ahead too.
+                let (appended_at, _) = self.unconfirmed_append;
+                let has_lead = rules >= Rules::Version3 && appended_at > Timestamp::MIN;
+                let lead = self.source_upper.duration_since(appended_at);
+                let lead_end = if has_lead { end + lead } else { end };
                 let end = if upper < self.source_upper { end.max(self.source_upper) } else { end };
+                let end = end.max(lead_end);
                 self.add_gap(upper.max(Timestamp::TIMELINE_START), end);
                 // A lost entry may have superseded the write handle. No lease has the id 0.
                 self.writer = self.writer.map(|(generation, _)| (generation, LeaseId(0)));

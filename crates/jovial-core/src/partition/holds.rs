@@ -128,9 +128,12 @@ impl MergeCursor {
 }
 
 impl Partition {
+    pub fn list_held_times(&self, collection: CollectionId) -> Vec<Timestamp> {
+        self.holds.describe_sets(collection).iter().map(|set| set.sinces[0].1).collect()
+    }
+
     pub fn has_hold_at(&self, collection: CollectionId, timestamp: Timestamp) -> bool {
-        let sets = self.holds.describe_sets(collection);
-        sets.iter().any(|set| set.sinces[0].1 == timestamp)
+        self.list_held_times(collection).contains(&timestamp)
     }
 }
 
@@ -252,6 +255,11 @@ impl HoldTable {
     }
 
     /// Returns the holds on `collection`.
+    pub fn has_logged_hold_at(&self, collection: CollectionId, timestamp: Timestamp) -> bool {
+        let get_time = |set: &HoldSet| Some(set.sinces[set.find_index(collection)?].1);
+        self.sets.values().any(|set| get_time(set) == Some(timestamp))
+    }
+
     pub fn describe_sets(&self, collection: CollectionId) -> Vec<HoldDescription> {
         self.sets.iter().filter_map(|(id, set)| set.describe(*id, &[collection])).collect()
     }

@@ -30,6 +30,7 @@ mod undecided;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use jovial_proto::control::AheadInterval;
 use jovial_proto::data::{Attempt, CollectionDescription, HoldPage};
 use jovial_proto::{Refusal, Rejection};
 use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, LeaseId, Rows, Timestamp};
@@ -108,6 +109,9 @@ pub struct Partition {
     /// For each forced recovery, the range `start..end` of the commit timestamps that it may have lost.
     #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     lost_intervals: Vec<(Timestamp, Timestamp)>,
+    /// Of the deleted sources, until the catalog has recorded them and removed their entries.
+    #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
+    deleted_ahead_intervals: BTreeMap<CollectionId, AheadInterval>,
     #[serde(skip)]
     metadata_history: MetadataHistory,
     /// Those of the entry that is being applied.

@@ -319,7 +319,13 @@ impl Partition {
             }
             let is_past_drop = state.dropped_at.is_some_and(|dropped_at| match state.kind {
                 CollectionKind::Table => timestamp > dropped_at,
-                CollectionKind::Source => timestamp >= state.source_upper,
+                // A held time is readable, and one after the drop belongs to the successor.
+                CollectionKind::Source => {
+                    timestamp >= state.source_upper
+                        || (self.rules >= Rules::Version3
+                            && requested > dropped_at
+                            && !self.holds.has_logged_hold_at(collection, requested))
+                }
             });
             if is_past_drop {
                 self.get_live(collection)?;

@@ -98,6 +98,9 @@ impl Partition {
             }
         }
         self.remove_collections(&removed, effects);
+        for collection in &removed {
+            self.deleted_ahead_intervals.remove(collection);
+        }
         // A dropped table is readable at `dropped_at`, so the next latest read must be above that.
         if self.rules >= Rules::Version2
             && placements.iter().flat_map(|(_, placement)| placement).any(|it| it.is_dropped)
@@ -225,6 +228,7 @@ impl Partition {
                 state.as_ref().filter(|it| it.is_dropped() && self.rules >= Rules::Version3)
             {
                 self.deleted_collections.record_deletion(*id, state);
+                self.deleted_ahead_intervals.extend(state.get_ahead_interval().map(|it| (*id, it)));
             }
             state.is_some() | self.imports.remove(id).is_some()
         };

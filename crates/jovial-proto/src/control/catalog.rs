@@ -106,6 +106,8 @@ pub enum RestoreStep {
     Create(Vec<NewCollection>),
     /// Like `PublishCollections`. Also gives each tenant of `quotas` its quota, unless it has one.
     Publish { collections: Vec<CollectionId>, quotas: Vec<(String, Quota)> },
+    /// Returns `Done`. Declares an interval for which each name may have had another answer.
+    RecordAheadIntervals(Vec<(String, AheadInterval)>),
 }
 
 impl CatalogMutation {
@@ -174,6 +176,31 @@ pub enum Predecessor {
     Unrecorded,
     /// At any time before the collection's creation.
     Recent,
+    /// Like `Recent` if `is_recent`, and else like `Unrecorded`. Also at the times in `interval`.
+    Ahead { is_recent: bool, interval: AheadInterval },
+}
+
+impl Predecessor {
+    /// Returns whether this cluster may have used the name.
+    pub fn is_recent(self) -> bool {
+        matches!(self, Self::Recent | Self::Ahead { is_recent: true, .. })
+    }
+}
+
+/// The times `start..end` that a source may have answered for before it was replaced, because it was
+/// closed or ahead of the present.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AheadInterval {
+    pub start: Timestamp,
+    pub end: Timestamp,
+}
+
+impl AheadInterval {
+    /// Returns the shortest interval that covers both.
+    #[must_use]
+    pub fn merge(self, other: Self) -> Self {
+        Self { start: self.start.min(other.start), end: self.end.max(other.end) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

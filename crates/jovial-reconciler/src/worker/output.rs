@@ -114,7 +114,11 @@ impl ViewOutput {
         let mut batch = self.writer.begin_append();
         if self.upper > Timestamp::MIN {
             // The upper may be inside the gap that a publication or a forced recovery left.
-            let options = QueryOptions { can_read_gaps: true, ..QueryOptions::default() };
+            let options = QueryOptions {
+                can_read_gaps: true,
+                history_version: Some(u64::MAX),
+                ..QueryOptions::default()
+            };
             let time = ReadTime::At(self.upper.previous());
             let mut contents = client.scan_with(&[ReadTarget::all(source)], time, options).await?;
             while let Some(chunk) = contents.next_chunk().await? {

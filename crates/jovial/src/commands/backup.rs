@@ -203,13 +203,18 @@ impl ChecksumArguments {
     async fn run(self, client: &Client, output: Output) -> Result<()> {
         let collections = client.resolve_collections(&self.names).await?;
         let lease = client.open_lease(build_lease_options("checksum")).await?;
+        let mut history_version = self.time.history_version;
+        // A timestamp that the command picks belongs to the present history.
+        if self.time.at.is_none() && history_version.is_none() {
+            let descriptions = client.describe_collections(&collections).await?;
+            history_version = descriptions.iter().map(|it| it.history_version).max();
+        }
         let (timestamp, _hold) =
             lease.hold_timestamp(&collections, self.time.get_read_time()).await?;
         for collection in &collections {
             let time = ReadTime::At(timestamp);
             let (_, contents) =
-                compute_collection_checksum(client, collection, time, self.time.history_version)
-                    .await?;
+                compute_collection_checksum(client, collection, time, history_version).await?;
             let record = json!({
                 "name": collection.name(),
                 "timestamp": timestamp,

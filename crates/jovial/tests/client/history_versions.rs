@@ -3,7 +3,8 @@
 use std::slice;
 
 use jovial_client::{
-    HoldMode, ListenBatch, ListenOptions, ListenStart, QueryOptions, Row, Rows, WriteHandle,
+    HoldMode, KeyRange, ListenBatch, ListenOptions, ListenStart, QueryOptions, Row, Rows,
+    WriteHandle,
 };
 
 use super::*;
@@ -139,9 +140,7 @@ async fn extend_last_gap_of_source_at_the_limit() {
     assert_error_kind(append_gap(1).await, ErrorKind::Invalid);
 }
 
-/// A known issue: only the history version tells the two answers apart.
 #[tokio::test]
-#[should_panic(expected = "the answer has changed")]
 async fn refuse_passed_time_that_replaced_source_answered_in_advance() {
     let fixture = Fixture::start().await;
     let get_timestamp = async || fixture.client.get_timestamp().await.unwrap();
@@ -163,4 +162,91 @@ async fn refuse_passed_time_that_replaced_source_answered_in_advance() {
     wait_until("the time to pass", async || get_timestamp().await > time).await;
     let second = fixture.read_keys(&successor, ReadTime::At(time)).await;
     assert!(second.is_err(), "the answer has changed: {second:?}");
+}
+
+#[tokio::test]
+async fn require_history_version_of_table_that_replaced_deleted_closed_source() {
+    let fixture = Fixture::start().await;
+    let writer = load_source(&fixture, "old", Timestamp::MAX).await;
+    let ids = [writer.source().id()];
+    let future = fixture.client.get_timestamp().await.unwrap() + 100 * TIMEOUT;
+    assert_eq!(fixture.read_keys(writer.source(), ReadTime::At(future)).await.unwrap(), [""; 0]);
+    drop_source(&fixture, writer).await;
+    wait_until("the deletion", async || fixture.client.resolve_collection_ids(&ids).await.is_err())
+        .await;
+    let table = fixture.create(CollectionSpec::table(NAME).with_retention(10 * TIMEOUT)).await;
+    let (targets, start) = ([ReadTarget::all(&table)], ListenStart::Snapshot(ReadTime::Latest));
+    let listen = fixture.lease.listen(&targets, start).await.unwrap();
+    let timestamp = listen.start_timestamp();
+    assert_error_kind(
+        fixture.read_keys(&table, ReadTime::At(timestamp)).await,
+        ErrorKind::Compacted,
+    );
+    let resume = async |version| {
+        receive_first_batch(&fixture, &table, ListenStart::After(timestamp), version).await
+    };
+    assert_error_kind(resume(None).await, ErrorKind::Compacted);
+    resume(listen.history_version()).await.unwrap();
+
+    // A precondition that is older than the leader's record makes the client read the updates.
+    let written_at = commit_key(&fixture.lease, &[&table], "other").await.unwrap();
+    let get_age = async || fixture.client.get_timestamp().await.unwrap().duration_since(written_at);
+    wait_until("the record to end", async || get_age().await > Duration::from_secs(4)).await;
+    commit_key(&fixture.lease, &[&table], "other").await.unwrap();
+    let mut transaction = fixture.lease.begin_transaction();
+    transaction.require_unchanged(&table, KeyRange::single(b"key".to_vec()), timestamp);
+    transaction.write(&table, b"key", b"value", 1);
+    transaction.commit().await.unwrap();
+}
+
+#[tokio::test]
+async fn require_history_version_unless_one_leader_saw_that_closed_source_was_not_read_ahead() {
+    for usage in ["latest", "listen", "hold", "restart"] {
+        // One node keeps its leaderships.
+        let cluster = TestCluster::start(1);
+        let client = Client::connect(build_config(&cluster)).await.unwrap();
+        let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "test")).await.unwrap();
+        let mut fixture = Fixture { client, lease, cluster };
+        let source = load_source(&fixture, "old", Timestamp::MAX).await.source().clone();
+        for time in [ReadTime::Latest, ReadTime::Freshest] {
+            fixture.read_keys(&source, time).await.unwrap();
+        }
+        let present = fixture.client.get_timestamp().await.unwrap();
+        let mut _hold = None;
+        match usage {
+            "listen" => {
+                let start = ListenStart::After(present);
+                receive_first_batch(&fixture, &source, start, None).await.unwrap();
+            }
+            "hold" => {
+                let sinces = [(source.clone(), present + 100 * TIMEOUT)];
+                _hold = Some(fixture.lease.acquire_holds(&sinces, HoldMode::Exact).await.unwrap());
+            }
+            "restart" => fixture.cluster.nodes[0].restart().unwrap(),
+            _ => {}
+        }
+        fixture.client.drop_collections(&[source]).await.unwrap();
+        let table = fixture.create_table(NAME).await;
+        let timestamp = fixture.client.get_timestamp().await.unwrap();
+        let result = fixture.read_keys(&table, ReadTime::At(timestamp)).await;
+        let expected = (usage != "latest").then_some(ErrorKind::Compacted);
+        assert_eq!(result.err().map(|error| error.kind), expected, "usage={usage}");
+    }
+}
+
+#[tokio::test]
+async fn refuse_hold_after_the_drop_of_closed_source() {
+    let fixture = Fixture::start().await;
+    let writer = load_source(&fixture, "old", Timestamp::MAX).await;
+    let source = writer.source().clone();
+    let hold_at = async |timestamp| {
+        fixture.lease.acquire_holds(&[(source.clone(), timestamp)], HoldMode::Exact).await
+    };
+    let before = fixture.client.get_timestamp().await.unwrap();
+    let _holds = [hold_at(before).await.unwrap(), hold_at(before + TIMEOUT).await.unwrap()];
+    drop_source(&fixture, writer).await;
+    let after = fixture.client.get_timestamp().await.unwrap() + 2 * TIMEOUT;
+    assert_error_kind(hold_at(after).await, ErrorKind::NotFound);
+    hold_at(before).await.unwrap();
+    hold_at(before + TIMEOUT).await.unwrap();
 }

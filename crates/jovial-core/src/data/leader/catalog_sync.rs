@@ -105,6 +105,8 @@ impl CatalogSync {
         if self.version.is_none() {
             self.assigned =
                 partition.collections().keys().chain(partition.imports().keys()).copied().collect();
+            self.assigned
+                .extend(partition.iter_ahead_intervals().map(|(collection, _)| collection));
         }
         if self.version.is_none() || changes.is_some_and(|changes| changes.is_everything) {
             let mut collections = self.assigned.clone();
@@ -170,6 +172,7 @@ impl CatalogSync {
             removed: removed.map(|(collection, _)| *collection).collect(),
             imported: moves.filter(|(it, move_id)| partition.has_imported(*it, *move_id)).collect(),
             replicated: Vec::new(),
+            ahead_intervals: Vec::new(),
             failed_moves: partition.failed_moves().clone(),
             copies: fenced_version.map(|_| partition.list_copies()),
             deleted: fenced_version.map_or(Vec::new(), |_| partition.list_deleted()),

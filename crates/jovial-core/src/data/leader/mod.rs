@@ -80,7 +80,7 @@ impl Leader {
             id,
             term,
             proposals: Proposals::new(partition.closed(), term),
-            reads: Reads::default(),
+            reads: Reads::new(partition),
             catalog_sync: CatalogSync::default(),
             imports: Imports::default(),
             export_backlogs: ExportBacklogs::default(),
@@ -137,6 +137,7 @@ impl Leader {
                 self.count_operation(collection);
             }
             Effect::PlacementChanged(collection) => {
+                self.reads.ahead.handle_placement(partition, collection);
                 self.reads.wake_readers(collection);
             }
             Effect::Removed(collection) => {
@@ -233,7 +234,9 @@ impl Leader {
             (self.last_report.busiest_collections, self.load_counted_from) = (busiest, now);
         }
         self.has_finished_work = false;
-        let collections = self.catalog_sync.build_report(self.id, partition, catalog);
+        let mut collections = self.catalog_sync.build_report(self.id, partition, catalog);
+        collections.ahead_intervals =
+            self.reads.ahead.list_intervals(partition, self.catalog_sync.published);
         PartitionReport { collections, ..self.last_report.clone() }
     }
 

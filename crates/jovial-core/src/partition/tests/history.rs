@@ -169,7 +169,8 @@ fn refuse_what_a_stale_leader_logged_before_its_forced_recovery() {
     assert!(!fixture.partition.has_unmarked_loss(term));
     let get_gaps = |id| fixture.describe(id).unwrap().gaps;
     assert_eq!(get_gaps(TABLE), [(Timestamp(NOW + 1), Timestamp(NOW + 500))]);
-    assert_eq!(get_gaps(SOURCE), [(Timestamp(NOW - 50), Timestamp(NOW + 900))]);
+    // The last append was 600 ahead of its stamp.
+    assert_eq!(get_gaps(SOURCE), [(Timestamp(NOW - 50), Timestamp(NOW + 500 + 600))]);
 }
 
 #[test]

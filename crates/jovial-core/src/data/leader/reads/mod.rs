@@ -4,6 +4,7 @@
 //! table or the read stops at the present, `t` is published. Both hold on a deposed leader too, so serving needs no quorum.
 //! `revealed_closed` is the leader's closed timestamp, which is published and may be ahead of the log.
 
+mod ahead;
 mod writers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,7 @@ use jovial_proto::data::DataResponse;
 use jovial_proto::read::{Query, ReadPage, ReadRequest, ReadTime, find_readable_timestamp};
 use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, GroupId, Timestamp};
 
+use self::ahead::AheadReads;
 use self::writers::{WaitingWriter, WaitingWriters};
 use super::Context;
 use crate::data::outbox::Outgoing;
@@ -258,9 +260,14 @@ pub struct Reads {
     /// Writers that are checked on the next poll.
     new_writers: Vec<WaitingWriter>,
     writers: WaitingWriters,
+    pub ahead: AheadReads,
 }
 
 impl Reads {
+    pub fn new(partition: &Partition) -> Self {
+        Self { ahead: AheadReads::new(partition), ..Self::default() }
+    }
+
     /// The read's `max_wait` counts from `start_at`.
     pub fn add_read(
         &mut self,
@@ -368,6 +375,11 @@ impl Reads {
                 && timestamp <= context.current_timestamp
             {
                 required_closed = required_closed.max(timestamp);
+            }
+            if let Ok(Step::Serve(timestamp) | Step::ReportProgress(timestamp)) = step
+                && timestamp > context.published
+            {
+                self.ahead.record_answer(partition, &read.query, timestamp);
             }
             match step {
                 Ok(Step::Serve(timestamp)) => context.outputs.push(Output::Read {
