@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use jovial_check::history::{self, Call, Event, Failure, Reply};
 use jovial_client::{
-    AppendError, Collection, CollectionId, CollectionKind, KeyRange, Lease, ReadTarget, ReadTime,
-    Result, RowsBuilder, Timestamp, Transaction, WriteHandle,
+    AppendError, Collection, CollectionId, CollectionKind, ErrorKind, KeyRange, Lease,
+    QueryOptions, ReadTarget, ReadTime, Result, RowsBuilder, Timestamp, Transaction, WriteHandle,
 };
 
 use super::DROPPABLE_NAMES;
@@ -230,15 +230,30 @@ impl<'a> Writer<'a> {
     /// appends past it.
     async fn append_for_reader(&self, handle: &WriteHandle, timestamp: Timestamp) -> Result<()> {
         let (process, source, above) = (self.process, handle.source(), handle.upper().previous());
-        // A re-created or recovered source refuses an offset without its history version.
-        let may_be_replaced = DROPPABLE_NAMES.contains(&source.name())
-            || process.simulation.scenario.profile == Profile::Recovery;
-        let version = match may_be_replaced && timestamp < Timestamp::TIMELINE_START {
+        let (sources, time) = (std::slice::from_ref(source), ReadTime::At(timestamp));
+        // A recovered source refuses an offset without its history version.
+        let is_recovery = process.simulation.scenario.profile == Profile::Recovery;
+        let version = match is_recovery && timestamp < Timestamp::TIMELINE_START {
             true => Some(process.describe_collection(source).await?.history_version),
             false => None,
         };
-        let sources = std::slice::from_ref(source);
-        let read = process.read_versioned_snapshot(sources, ReadTime::At(timestamp), version);
+        let read_with = async |history_version| {
+            let options = QueryOptions { history_version, ..QueryOptions::default() };
+            process.client.read_with(&[ReadTarget::all(source)], time, options).await
+        };
+        let read = process.record_read(sources, time, version, async {
+            match read_with(version).await {
+                // A re-created source may need the version wherever its predecessor could answer.
+                Err(error)
+                    if error.kind == ErrorKind::Compacted
+                        && DROPPABLE_NAMES.contains(&source.name()) =>
+                {
+                    read_with(Some(process.describe_collection(source).await?.history_version))
+                        .await
+                }
+                result => result,
+            }
+        });
         let append = async {
             let wait = process.client.wait_for_reader(source, above);
             let mut upper = timestamp.next();
