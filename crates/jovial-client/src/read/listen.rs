@@ -426,8 +426,15 @@ impl Merger {
         options: QueryOptions,
     ) -> Result<std::convert::Infallible> {
         match start {
-            ListenStart::Snapshot(_) => {
-                let scan = self.start_snapshot(targets, start_timestamp, options).await?;
+            ListenStart::Snapshot(time) => {
+                let client = self.client.clone();
+                let sources = list_sources(&list_collections(targets));
+                let may_wait_in_vain = time == ReadTime::Latest && !sources.is_empty();
+                let scan = tokio::select! {
+                    biased;
+                    scan = self.start_snapshot(targets, start_timestamp, options) => scan?,
+                    error = wait_for_offsets(&client, &sources), if may_wait_in_vain => return Err(error),
+                };
                 deliver_snapshot(scan, &self.sender).await?;
             }
             ListenStart::After(Timestamp::MIN) => {
@@ -589,6 +596,22 @@ impl Merger {
         };
         let kind = if is_long_poll { RequestKind::LongPoll } else { RequestKind::Read };
         feed.request = Some(PendingRequest { kind, page: page.boxed() });
+    }
+}
+
+/// Returns `Invalid` once one of `sources` has offsets, which never reach the latest time.
+async fn wait_for_offsets(client: &Client, sources: &[Collection]) -> Error {
+    loop {
+        tokio::time::sleep(MAX_PROGRESS_INTERVAL).await;
+        let descriptions = client.describe_collections(sources).await.unwrap_or_default();
+        let offsets = Timestamp::MIN.next()..Timestamp::TIMELINE_START;
+        let mut uppers = sources.iter().zip(descriptions.iter().map(|it| it.upper));
+        if let Some((source, upper)) = uppers.find(|(_, upper)| offsets.contains(upper)) {
+            return Error::invalid(format!(
+                "source {source} has offsets, so a listen must start at one of them or at the \
+                 freshest, and not at the latest time: upper={upper}"
+            ));
+        }
     }
 }
 

@@ -250,3 +250,14 @@ async fn refuse_hold_after_the_drop_of_closed_source() {
     hold_at(before).await.unwrap();
     hold_at(before + TIMEOUT).await.unwrap();
 }
+
+#[tokio::test]
+async fn end_listen_that_waits_for_the_latest_time_of_source_with_offsets() {
+    let fixture = Fixture::start().await;
+    let writer = load_source(&fixture, "key", Timestamp(10)).await;
+    let receive = async |time| {
+        receive_first_batch(&fixture, writer.source(), ListenStart::Snapshot(time), None).await
+    };
+    assert_error_kind(receive(ReadTime::Latest).await, ErrorKind::Invalid);
+    assert_eq!(receive(ReadTime::Freshest).await.unwrap().upper, Timestamp(10));
+}
