@@ -109,6 +109,49 @@ async fn repair_a_corrupt_leader_from_its_peers_without_serving_its_data() {
     assert_batches(&lease, &table, ReadTime::Latest, 11).await;
 }
 
+/// Restarts the nodes, each with one flipped bit in the row of its element of `keys`.
+fn restart_with_damaged_rows(cluster: &mut TestCluster, keys: [u32; 3]) {
+    cluster.nodes.iter_mut().for_each(|node| node.kill());
+    for (index, key) in keys.into_iter().enumerate() {
+        // The key, and the length of its value as a varint.
+        let pattern = [&key.to_be_bytes()[..], &[0xe8, 0x07]].concat();
+        let damage_row = |(path, _): &(PathBuf, u64)| {
+            let mut bytes = std::fs::read(path).unwrap();
+            let offset = bytes.windows(pattern.len()).position(|it| it == pattern)?;
+            bytes[offset + pattern.len()] ^= 1;
+            std::fs::write(path, bytes).ok()
+        };
+        assert!(list_batch_files(cluster, index).iter().filter_map(damage_row).count() > 0);
+    }
+    cluster.nodes.iter_mut().for_each(|node| node.restart().unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_and_avoid_a_partition_whose_replicas_all_lack_a_row() {
+    let mut cluster = start_cluster(None);
+    let (lease, table) = create_table(&cluster, "acme/orders").await;
+    commit_batch(&lease, &table, 0, 1).await.unwrap();
+    wait_for_batch_bytes(&cluster, "the flush", |bytes| bytes >= BATCH_BYTES);
+    restart_with_damaged_rows(&mut cluster, [500; 3]);
+    let expected = format!(
+        "partition {}: unavailable, because its data is corrupt on node 1, 2, 3",
+        table.partition()
+    );
+    wait_until("the status to name the corruption", || {
+        let finished = cluster.run_with_input(&["read", "acme/orders", "--timeout", "1s"], "");
+        assert!(!finished.0.status.success());
+        cluster.run_with_input(&["status"], "").get_lines()[0].to_string().contains(&expected)
+    });
+
+    let mut names = (0..).map(|index| format!("acme/table-{index}"));
+    let is_placed_elsewhere = |name: &str| {
+        cluster.run(&["collection", "create", name]);
+        cluster.run(&["collection", "show", name])[0]["partition"] != table.partition().0
+    };
+    wait_until("the catalog to learn of it", || is_placed_elsewhere(&names.next().unwrap()));
+    assert!((0..36).all(|index| is_placed_elsewhere(&format!("tenant-{index}/table"))));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn free_the_space_of_retracted_rows_after_their_hold_is_released() {
     let cluster = start_cluster(None);

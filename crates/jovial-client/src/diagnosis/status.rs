@@ -116,10 +116,12 @@ pub struct GroupReport {
     pub voters: Vec<NodeId>,
     /// The number of voters in its placement.
     pub target_voter_count: usize,
-    /// The voters that answer, are caught up and are not recovering.
+    /// The voters that answer, are caught up and are neither recovering nor corrupt.
     pub healthy_voters: Vec<NodeId>,
     /// The voters that wait to show that their disks lost nothing.
     pub recovering_voters: Vec<NodeId>,
+    /// The voters whose stored data is damaged. They still vote.
+    pub corrupt_voters: Vec<NodeId>,
     /// The other voters that answer, which are behind the leader or do not hear it.
     pub lagging_voters: Vec<NodeId>,
     /// How many more voters can fail. `None` if the group is unavailable.
@@ -346,6 +348,7 @@ impl GroupReport {
                     is_recovering: false,
                     is_lagging: false,
                     is_repairing: false,
+                    is_corrupt: false,
                     ..follower.clone()
                 },
             );
@@ -362,36 +365,57 @@ impl GroupReport {
         let answering = voters.iter().copied().filter(|voter| replicas.contains_key(voter));
         let (recovering_voters, trusted_voters): (Vec<_>, Vec<_>) =
             answering.partition(|voter| replicas[voter].is_recovering);
+        let (corrupt_voters, intact_voters): (Vec<_>, Vec<_>) =
+            trusted_voters.into_iter().partition(|voter| replicas[voter].is_corrupt);
         let (lagging_voters, healthy_voters): (Vec<_>, Vec<_>) =
-            trusted_voters.into_iter().partition(|voter| {
+            intact_voters.into_iter().partition(|voter| {
                 let replica = &replicas[voter];
                 leader.is_some() && (replica.is_catching_up() || replica.is_lagging)
             });
+        let majority = voters.len() / 2 + 1;
+        let is_serving = leader.is_some()
+            && !healthy_voters.is_empty()
+            && healthy_voters.len() + corrupt_voters.len() >= majority;
         Self {
             id,
             name: name_group(id),
             leader: leader.map(|(node, _)| *node),
             term: replicas.values().map(|replica| replica.term).max().unwrap_or(0),
-            failures_survivable: leader.and(healthy_voters.len().checked_sub(voters.len() / 2 + 1)),
+            failures_survivable: is_serving
+                .then_some(healthy_voters.len().saturating_sub(majority)),
             voters: voters.clone(),
             target_voter_count: placement.replicas.len(),
             healthy_voters,
             recovering_voters,
+            corrupt_voters,
             lagging_voters,
         }
     }
 
     fn describe_problem(&self) -> Option<String> {
         let is_missing = |voter: &&NodeId| {
-            [&self.healthy_voters, &self.recovering_voters, &self.lagging_voters]
-                .iter()
-                .all(|it| !it.contains(voter))
+            [
+                &self.healthy_voters,
+                &self.recovering_voters,
+                &self.corrupt_voters,
+                &self.lagging_voters,
+            ]
+            .iter()
+            .all(|it| !it.contains(voter))
         };
         let missing = join_values(self.voters.iter().filter(is_missing));
         let recovering = join_values(&self.recovering_voters);
         let has_majority = self.healthy_voters.len() > self.voters.len() / 2;
         let lagging = join_values(&self.lagging_voters);
+        let corrupt = join_values(&self.corrupt_voters);
         Some(match self.failures_survivable {
+            None if self.healthy_voters.is_empty() && !corrupt.is_empty() => format!(
+                "unavailable, because its data is corrupt on node {corrupt}: if this lasts, start its \
+                 other nodes, or drop and restore the collections that the nodes' logs name"
+            ),
+            Some(_) if !corrupt.is_empty() => {
+                format!("its data is corrupt on node {corrupt}, until that is repaired")
+            }
             None if !lagging.is_empty() => {
                 format!("unavailable until node {lagging} has caught up")
             }
@@ -487,6 +511,8 @@ mod tests {
         Follower,
         Recovering,
         Lagging,
+        Corrupt,
+        CorruptLeader,
         Down,
     }
 
@@ -502,7 +528,8 @@ mod tests {
                 state: NodeState::Active,
             };
             let (leader, is_recovering) = (
-                matches!(replica, Replica::Leader | Replica::SoleVoter).then_some(id),
+                matches!(replica, Replica::Leader | Replica::SoleVoter | Replica::CorruptLeader)
+                    .then_some(id),
                 replica == Replica::Recovering,
             );
             let is_lagging = replica == Replica::Lagging;
@@ -511,6 +538,7 @@ mod tests {
                 leader,
                 is_recovering,
                 is_lagging,
+                is_corrupt: matches!(replica, Replica::Corrupt | Replica::CorruptLeader),
                 voters: Vec::from_iter((replica == Replica::SoleVoter).then_some(id)),
                 ..ReplicaStatus::default()
             }];
@@ -535,6 +563,8 @@ mod tests {
             (&[Leader, Follower, Follower, Follower, Down], Availability::Degraded, Some(1)),
             (&[Leader, Follower, Lagging], Availability::Degraded, Some(0)),
             (&[Leader, Lagging, Down], Availability::Unavailable, None),
+            (&[Leader, Corrupt, Corrupt], Availability::Degraded, Some(0)),
+            (&[CorruptLeader, Corrupt, Corrupt], Availability::Unavailable, None),
             (&[Leader, Down, Down], Availability::Unavailable, None),
             (&[Follower, Follower, Follower], Availability::Unavailable, None),
         ] {

@@ -54,7 +54,12 @@ impl CatalogState {
     pub(super) fn get_partition_sizes(&self) -> PartitionSizes {
         let partitions = self.view.topology().partitions().iter().map(|placement| placement.group);
         let usable = partitions.filter(|&partition| self.is_usable_partition(partition));
-        PartitionSizes(usable.map(|it| (it, self.view.count_partition(it))).collect())
+        let (damaged, intact): (Vec<_>, Vec<_>) =
+            usable.partition(|partition| self.damaged_partitions.contains(partition));
+        let partitions = if intact.is_empty() { damaged } else { intact };
+        PartitionSizes(
+            partitions.into_iter().map(|it| (it, self.view.count_partition(it))).collect(),
+        )
     }
 
     /// Returns the entry of `name` with room for `count` more collections, and adds it to `change`

@@ -1,6 +1,6 @@
 //! What the nodes have reported to the catalog's current leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use jovial_proto::control::{
@@ -158,6 +158,17 @@ impl ClusterHealth {
             silence if silence < self.rebuild_delay => Liveness::Suspect,
             _ => Liveness::Dead,
         }
+    }
+
+    /// Lists the partitions whose leader is corrupt and has no healthy successor, with those of
+    /// `previous` that have not reported to this leader.
+    pub fn list_damaged_partitions(&self, previous: &BTreeSet<GroupId>) -> BTreeSet<GroupId> {
+        let reported = self
+            .groups
+            .iter()
+            .filter(|(id, group)| id.is_partition() && group.replicas.healthy_voters.is_empty());
+        let unreported = previous.iter().filter(|id| !self.groups.contains_key(id));
+        reported.map(|(id, _)| id).chain(unreported).copied().collect()
     }
 
     pub fn is_unfit(&self, node: NodeId) -> bool {

@@ -364,6 +364,10 @@ impl CatalogLeader {
             self.propose(context, None, Action::Maintain(maintenance));
         }
         actions.into_iter().for_each(|action| self.propose(context, None, action));
+        let damaged = self.health.list_damaged_partitions(&state.damaged_partitions);
+        if damaged != state.damaged_partitions {
+            self.propose(context, None, Action::SetDamagedPartitions(damaged));
+        }
     }
 
     /// Returns the tenants whose `is_over_storage_quota` is wrong. The flag is cleared only on the

@@ -64,6 +64,8 @@ pub(super) enum Action {
     ReturnToFormerOwners(Vec<(CollectionId, u32)>),
     /// For the dropped sources that were closed or ahead of the present.
     RecordAheadIntervals(BTreeMap<CollectionId, AheadInterval>),
+    /// Replaces the set of partitions that have no intact replica.
+    SetDamagedPartitions(BTreeSet<GroupId>),
 }
 
 /// What the leader concluded from the nodes' reports.
@@ -115,6 +117,9 @@ pub(crate) struct CatalogState {
     pub(super) restores: Restores,
     #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
     pub(super) ahead_intervals: AheadIntervals,
+    /// They serve no reads, so they get no new collections.
+    #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
+    pub(super) damaged_partitions: BTreeSet<GroupId>,
     /// Replaces [`MAX_OUTCOMES`].
     #[serde(skip)]
     pub(crate) max_outcomes: Option<usize>,
@@ -203,6 +208,7 @@ impl CatalogState {
                     }
                 }
             }
+            Action::SetDamagedPartitions(partitions) => self.damaged_partitions = partitions,
             Action::Maintain(maintenance) => {
                 let change = self.plan_maintenance(version, maintenance);
                 if version > StoredVersion::V1 {

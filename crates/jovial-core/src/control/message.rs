@@ -181,7 +181,7 @@ pub struct GroupReport {
     pub term: u64,
     /// In order of id.
     pub voters: Vec<NodeId>,
-    /// The voters that respond, are caught up and are not recovering, with the leader.
+    /// The voters that respond, are caught up and are not recovering, with the leader. None of them is corrupt.
     pub healthy_voters: Vec<NodeId>,
 }
 
@@ -204,7 +204,10 @@ impl From<&GroupStatus> for GroupReport {
             group: status.group,
             term: status.term,
             voters: list_voters(&|_| true),
-            healthy_voters: list_voters(&|it| it.is_caught_up || Some(it.node) == status.leader),
+            healthy_voters: list_voters(&|it| match Some(it.node) == status.leader {
+                true => !status.is_corrupt,
+                false => it.is_caught_up,
+            }),
         }
     }
 }
