@@ -33,6 +33,6 @@ pub(crate) fn replenish_ballast(shared: &Shared) -> io::Result<()> {
 pub(crate) fn release_ballast(shared: &Shared, group: &Group, error: &StorageError) -> bool {
     use io::ErrorKind::{QuotaExceeded, StorageFull};
     let is_out_of_space = matches!(error, StorageError::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded));
-    let has_drop = group.state.lock().list_memtables().any(|it| it.edits.has_dropped_collection());
+    let has_drop = group.state.lock().frozen.iter().any(|it| it.edits.has_dropped_collection());
     is_out_of_space && has_drop && shared.store.directory.remove_file(FILE_NAME).is_ok()
 }

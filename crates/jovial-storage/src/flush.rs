@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use jovial_core::storage::StorageEvent;
+use jovial_types::{CollectionId, Timestamp};
 use parking_lot::MutexGuard;
 
 use crate::ballast::release_ballast;
@@ -91,6 +92,12 @@ impl<'a> Flush<'a> {
         drop(state);
         let mut edits = Edits::default();
         memtables.iter().for_each(|memtable| edits.extend(&memtable.edits));
+        if self.shared.metrics.is_disk_nearly_full() {
+            let dropped = version.list_dropped_collections(&edits);
+            if !dropped.is_empty() {
+                return self.commit_drops(&version, &dropped);
+            }
+        }
         let mut batches: Vec<_> =
             version.batches.iter().filter_map(|batch| batch.apply_edits(&edits)).collect();
         let file = self.write_memtables(&memtables, &pending.sinces)?;
@@ -105,6 +112,22 @@ impl<'a> Flush<'a> {
             state.compactions.iter_mut().for_each(|record| record.edits.extend(&edits));
             drop(state);
             (self.shared.on_event)(StorageEvent::CheckpointDurable { group: self.group.id, index });
+        }
+        Ok(())
+    }
+
+    /// Removes the collections `dropped` from the durable `version`, since the memtables of the
+    /// pending checkpoint may fit only in their space. After a restart from the result, the highest
+    /// since refuses their reads until the log repeats the drops.
+    fn commit_drops(&mut self, version: &Version, dropped: &BTreeSet<CollectionId>) -> Result<()> {
+        let (mut version, mut edits) = (version.clone(), Edits::default());
+        for collection in dropped {
+            edits.drop_owner(Owner::Collection(*collection));
+            Arc::make_mut(&mut version.sinces).0.insert(*collection, Timestamp::MAX);
+        }
+        version.batches = version.batches.iter().filter_map(|it| it.apply_edits(&edits)).collect();
+        if let Some(mut state) = self.commit_version(version)? {
+            state.compactions.iter_mut().for_each(|record| record.edits.extend(&edits));
         }
         Ok(())
     }

@@ -285,9 +285,10 @@ impl GroupHistory {
         let state = self.group.state.lock();
         let (version, latest_sinces) = (state.version.clone(), state.sinces.clone());
         let (has_commands, has_edits) = (!state.active.is_empty(), !state.active.edits.is_empty());
-        let is_flushing = state.pending_checkpoint.is_some();
         let is_compacting = !state.compactions.is_empty();
         let edits = &state.active.edits;
+        // The pending checkpoint may fail until a later one, which has the drop, frees space.
+        let waits_for_flush = state.pending_checkpoint.is_some() && !edits.has_dropped_collection();
         let edits = edits.has_dropped_collection().then(|| edits.clone());
         drop(state);
 
@@ -313,7 +314,7 @@ impl GroupHistory {
                     .latest_estimate
                     .get_or_compute(&version, &latest_sinces)
                     .justifies_full_merge(activity));
-        if needs_checkpoint && !is_flushing {
+        if needs_checkpoint && !waits_for_flush {
             self.request_checkpoint(shared, now);
         }
         let input_ids = version.batches.iter().map(|batch| batch.file.file.id).collect();

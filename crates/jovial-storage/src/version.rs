@@ -1,5 +1,6 @@
 //! The immutable, durable state of a group.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use jovial_core::storage::Checkpoint;
@@ -86,6 +87,16 @@ impl Version {
         for batch in &self.batches {
             aliases.iter().for_each(|alias| batch.collect_runs(*alias, window, sources));
         }
+    }
+
+    /// Lists the collections that have runs here and that `edits` drop.
+    pub fn list_dropped_collections(&self, edits: &Edits) -> BTreeSet<CollectionId> {
+        let runs = self.batches.iter().flat_map(Batch::list_live_runs);
+        let dropped = runs.filter_map(|(owner, ..)| match owner {
+            Owner::Collection(collection) if edits.is_cleared(owner) => Some(collection),
+            _ => None,
+        });
+        dropped.collect()
     }
 
     pub fn disk_bytes(&self) -> u64 {

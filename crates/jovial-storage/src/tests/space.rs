@@ -2,9 +2,11 @@
 
 use jovial_core::storage::{DiskLevel, StageId, StorageCommand};
 use jovial_proto::read::Query;
-use jovial_types::{CollectionId, KeyRange, LeaseId, Row, Timestamp};
+use jovial_types::{CollectionId, ErrorKind, KeyRange, LeaseId, Row, Timestamp};
 
-use super::harness::{GROUP, TABLE, TestEngine, get_default_tuning, query_table};
+use super::harness::{
+    GROUP, TABLE, TestEngine, create_checkpoint, get_default_tuning, query_table,
+};
 use super::simulated_disk::SimulatedDisk;
 use crate::WritePressure;
 use crate::file_system::Directory;
@@ -303,4 +305,58 @@ fn free_the_space_of_a_dropped_table_without_a_free_byte() {
     node.execute(StorageCommand::DropCollection { collection: TABLE });
     node.run_background(4);
     assert_eq!(node.engine.get_disk_level(), DiskLevel::Normal);
+}
+
+/// Returns a replica with a ballast file, and with unflushed rows of `collection` that exceed it.
+fn create_replica_with_unflushed_rows(collection: CollectionId) -> TestEngine {
+    let node = create_replica(50_000);
+    let keys = Vec::from_iter((0..20_000).map(|index| format!("{index:0100}")));
+    let rows = keys.iter().map(|key| Row { key: key.as_bytes(), value: b"", diff: 1 }).collect();
+    node.execute(StorageCommand::Write { collection, timestamp: Timestamp(20), rows });
+    crate::ballast::replenish_ballast(&node.engine.shared).unwrap();
+    node
+}
+
+#[test]
+fn free_the_space_of_a_dropped_table_whose_flush_has_failed() {
+    let mut node = create_replica_with_unflushed_rows(TABLE);
+    shrink_disk(&mut node, 0);
+    node.write_checkpoint(2);
+    assert_eq!(node.disk.measure_space().unwrap().free_bytes, 0);
+    node.execute(StorageCommand::DropCollection { collection: TABLE });
+    node.run_background(4);
+    assert_eq!(node.engine.statistics().disk_bytes, 0);
+    assert_eq!(node.engine.get_disk_level(), DiskLevel::Normal);
+}
+
+#[test]
+fn free_the_space_of_a_dropped_table_beside_unflushed_rows_of_another() {
+    let other = CollectionId(2);
+    let mut node = create_replica_with_unflushed_rows(other);
+    let initial_bytes = node.engine.statistics().disk_bytes;
+    shrink_disk(&mut node, 0);
+    node.write_checkpoint(2);
+    node.execute(StorageCommand::DropCollection { collection: TABLE });
+    node.run_background(4);
+    assert!(node.engine.statistics().disk_bytes < initial_bytes, "the drop freed nothing");
+    assert_eq!(node.read(20, &query_table(other)).unwrap().len(), 20_000);
+}
+
+#[test]
+fn refuse_a_table_whose_files_were_deleted_before_the_checkpoint_of_its_drop() {
+    let mut node = create_replica_with_unflushed_rows(CollectionId(2));
+    shrink_disk(&mut node, 100_000);
+    node.execute(StorageCommand::DropCollection { collection: TABLE });
+    node.execute(StorageCommand::Checkpoint(create_checkpoint(2)));
+    node.run_flush_step().unwrap().unwrap();
+    node.delete_obsolete_files();
+
+    let node = TestEngine::open(node.disk.clone(), get_default_tuning()).unwrap();
+    assert_eq!(node.recovered.as_ref().unwrap().index, 1);
+    node.write_keys(0..10, 20, 1);
+    node.write_checkpoint(2);
+    assert_eq!(node.read(20, &query_table(TABLE)).unwrap_err().kind, ErrorKind::Compacted);
+    node.execute(StorageCommand::DropCollection { collection: TABLE });
+    node.write_keys(0..10, 30, 1);
+    assert_eq!(node.count_rows(30), 10);
 }
