@@ -7,7 +7,7 @@ use jovial_proto::data::Mutation;
 use jovial_types::{CollectionId, CollectionKind, Timestamp};
 
 use super::holds::{Durability, MergeCursor};
-use super::{Command, Effect, Partition, Rules};
+use super::{Collection, Command, Effect, Partition, Rules};
 use crate::storage::StorageCommand;
 
 /// Lists the holds that `command` may add, at or below the timestamps that they get.
@@ -45,7 +45,11 @@ impl Partition {
 
     /// Returns the furthest that holds keep a since behind its retention window.
     pub fn get_compaction_lag(&self) -> Duration {
-        let lags = self.collections.iter().map(|(_, state)| {
+        // A move stops the since of both copies, whatever their holds.
+        let is_moving =
+            |id, state: &Collection| state.export.is_some() || self.imports.contains_key(id);
+        let stationary = self.collections.iter().filter(|(id, state)| !is_moving(*id, state));
+        let lags = stationary.map(|(_, state)| {
             let last_readable = match state.kind {
                 CollectionKind::Source => state.source_upper.previous().min(self.closed),
                 CollectionKind::Table => self.closed,

@@ -217,3 +217,16 @@ fn freeze_or_fail_whatever_the_lengths_of_the_rounds() {
         assert_eq!(actual, (is_caught_up, has_failed), "page_counts={page_counts:?}");
     }
 }
+
+#[test]
+fn count_no_compaction_lag_for_a_frozen_copy() {
+    let (mut origin, mut destination) = create_frozen_pair();
+    let export = Export { move_id: 0, destination: GroupId(3) };
+    origin.place(TABLE, false, PlacementRole::FormerOwner(export));
+    for fixture in [&mut origin, &mut destination] {
+        fixture.apply(60 * SECOND, Command::AdvanceSinces);
+        assert!(fixture.partition.get_compaction_lag() < Duration::from_secs(1));
+    }
+    destination.finish_move(0);
+    assert!(destination.partition.get_compaction_lag() > Duration::from_secs(50));
+}
