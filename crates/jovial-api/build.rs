@@ -22,10 +22,18 @@ const REQUIRED_FIELDS: &[(&str, &[&str])] = &[
     ("SetMetadataRequest", &["name", "metadata"]),
 ];
 
-/// The optional fields for which `null` is refused, since their absence changes what is written
-/// or checked. They are omitted when they are absent.
-const NON_NULL_FIELDS: &[&str] =
-    &["diff", "key", "attempt_id", "history_version", "is_timestamp_inexact"];
+/// The optional fields for which `null` is refused, since their absence changes what is read,
+/// written or checked. They are omitted when they are absent.
+const NON_NULL_FIELDS: &[&str] = &[
+    "diff",
+    "key",
+    "attempt_id",
+    "history_version",
+    "is_timestamp_inexact",
+    "timestamp",
+    "from_timestamp",
+    "retention_ms",
+];
 
 /// The field for which `""` is refused: protobuf would take an unset variable for no key.
 const NON_EMPTY_FIELD: &str = "jovial.v1.CommitRequest.idempotency_key";

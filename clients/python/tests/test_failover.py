@@ -199,3 +199,22 @@ def test_repeat_large_transaction_through_second_session(cluster: Cluster, table
         with writer.transaction() as transaction:
             write_large_rows(transaction, table)
         assert read_keys(writer, table)
+
+
+def test_resume_listens_after_session_is_terminated() -> None:
+    with start_cluster() as cluster, jovial.Client(cluster.sessions) as client:
+        client.create_collections("a/table", "a/witness", retention_ms=0)
+        batches = client.listen("a/table")
+        next(batches)
+        # This call keeps the session running while it stops, so a release would reach the store.
+        host, port = cluster.sessions[0].split(":")
+        with socket.create_connection((host, int(port))) as call:
+            call.sendall(b"POST /v1/commit HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\n")
+            next(batches)
+            cluster.signal_session(0, signal.SIGTERM)
+            with jovial.Client(cluster.sessions[1]) as other:
+                end = other.read("a/witness").timestamp + 2_000_000
+                wait_until(lambda: other.describe_collection("a/witness").since > end)
+                commit_row(other, "a/table", "key")
+        updates = next(batch.updates for batch in batches if batch.updates)
+        assert [update.key for update in updates] == [b"key"]

@@ -2,10 +2,12 @@
 
 import http.client
 import json
+import socket
+from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import Cluster
+from conftest import Cluster, wait_until
 
 import jovial
 
@@ -42,6 +44,10 @@ def post(cluster: Cluster, call: str, body: bytes, **headers: str) -> tuple[int,
         ("set-metadata", b'{"name": "a/t", "expected_version": 0}', "missing field `metadata`"),
         ("release-hold", b"", "missing field `hold`"),
         ("drop-collections", b'{"names": []}', "names must have 1 to"),
+        ("read", b'{"timestamp": null}', "null"),
+        ("acquire-hold", b'{"timestamp": null}', "null"),
+        ("listen", b'{"from_timestamp": null}', "null"),
+        ("create-collections", b'{"retention_ms": null}', "null"),
         ("read", b"{}", "targets must have 1 to 4096"),
         ("read", b'{"freshness": "stale"}', "expected `latest` or `available`"),
         (
@@ -136,3 +142,18 @@ def test_abort_attempt_and_keep_key_usable(cluster: Cluster, table: str) -> None
 def test_refuse_unknown_call_and_browser_request(cluster: Cluster) -> None:
     assert post(cluster, "unknown", b"{}")[1]["error"] == "not_found"
     assert post(cluster, "list-collections", b"{}", Origin="null")[1]["error"] == "denied"
+
+
+def test_enable_keepalive_on_connection(cluster: Cluster) -> None:
+    """An HTTP/1 listen without progress sends nothing else that would detect a dead caller."""
+    host, port = cluster.sessions[0].split(":")
+    with socket.create_connection((host, int(port))) as connection:
+        ports = [f"{int(port):04X}", f"{connection.getsockname()[1]:04X}"]
+
+        def has_keepalive_timer() -> bool:
+            rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
+            return any(
+                [row[1][-4:], row[2][-4:]] == ports and row[5].startswith("02:") for row in rows
+            )
+
+        wait_until(has_keepalive_timer)

@@ -365,3 +365,26 @@ def test_keep_certificate_beside_replacement_of_unknown_authority(
             shutil.copy(other_cluster.directory / "tls/operator" / name, tmp_path)
     wait_until(lambda: directory.get_credential() != expected or "no authority" in caplog.text)
     assert directory.get_credential() == expected
+
+
+def test_end_connection_when_certificate_of_session_expires() -> None:
+    with start_cluster("--tls") as cluster:
+        operator, session = (cluster.directory / "tls" / name for name in ("operator", "session-1"))
+        address = cluster.sessions[0]
+        trust = CredentialDirectory(operator).get_credential().trust
+
+        def renew_certificate(*options: str) -> None:
+            previous = trust.fetch_chain(address, 30)
+            command = [str(BINARY), "cert", "issue", "session-1", "--role", "session", *options]
+            command += ["--host", "127.0.0.1", f"--ca-dir={cluster.directory}/tls/ca"]
+            subprocess.check_call([*command, "--output-dir", session])
+            wait_until(lambda: trust.fetch_chain(address, 30) != previous)
+
+        renew_certificate("--valid-for", "20s")
+        with jovial.Client(address, tls_directory=operator) as client:
+            client.create_collections("own/table", retention_ms=600_000)
+            batches = client.listen("own/table")
+            next(batches)
+            (call,) = client._connection.find_live_session().list_calls()
+            renew_certificate()
+            wait_until(lambda: next(batches) and not call.rpc.is_active())

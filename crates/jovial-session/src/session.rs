@@ -7,6 +7,7 @@ use std::time::Duration;
 use jovial_client::{
     Client, Error, ErrorKind, Lease, LeaseState, ReadHold, Reservation, Result, Timestamp,
 };
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -54,6 +55,9 @@ pub struct Session {
     pub scan_pages: Budget,
     pub connection_backlog: Backlog,
     pub listen_backlog: Backlog,
+    /// The sources of the streams that `shutdown` has ended. Like `holds`, they keep their holds
+    /// until the lease expires, so that their callers can resume through another session.
+    pub interrupted_sources: Arc<Mutex<Vec<Box<dyn Send>>>>,
     /// The calls that run to completion whether or not their callers wait.
     pub detached_calls: TaskTracker,
     lease: watch::Sender<Option<Lease>>,
@@ -76,6 +80,7 @@ impl Session {
             scan_pages: Budget::new("max_scan_bytes", MAX_SCAN_BYTES),
             connection_backlog: Backlog::new(MAX_UNSENT_RESPONSE_BYTES),
             listen_backlog: Backlog::new(MAX_UNSENT_RESPONSE_BYTES),
+            interrupted_sources: Arc::default(),
             detached_calls: TaskTracker::new(),
             lease: watch::Sender::default(),
         }

@@ -1,6 +1,5 @@
 //! Response streams that cannot pin history for a caller who has stopped reading.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -37,7 +36,7 @@ pub type ResponseStream<T> = BoxStream<'static, Result<T>>;
 
 impl Session {
     /// Polls `source` from a task of its own. The task drops it, and with it its holds, if the
-    /// caller takes no message for `CALLER_TIMEOUT`, the backlog evicts it, or the session stops.
+    /// caller takes no message for `CALLER_TIMEOUT` or the backlog evicts it.
     pub(super) fn spawn_stream<T: Send + 'static>(
         &self,
         caller: &Caller,
@@ -48,18 +47,26 @@ impl Session {
         let (sender, mut receiver) = mpsc::channel(1);
         let (backlog, holds, caller) =
             (self.listen_backlog.clone(), self.holds.clone(), caller.clone());
-        let forward = async move {
-            let mut source = pin!(source);
-            while let Some(message) = source.try_next().await.map_err(translate_fenced)? {
-                tokio::select! {
-                    biased;
-                    _ = sender.send(message) => {}
-                    error = wait_for_interruption(&backlog, &holds, &caller, &kind) => return Err(error),
+        let (shutdown, interrupted_sources) =
+            (self.shutdown.clone(), self.interrupted_sources.clone());
+        let mut source = source.boxed();
+        let task = tokio::spawn(async move {
+            let forward = async {
+                while let Some(message) = source.try_next().await.map_err(translate_fenced)? {
+                    tokio::select! {
+                        biased;
+                        _ = sender.send(message) => {}
+                        error = wait_for_interruption(&backlog, &holds, &caller, &kind) => return Err(error),
+                    }
                 }
+                Ok(())
+            };
+            let result = shutdown.run_until_cancelled(forward).await;
+            if result.is_none() {
+                interrupted_sources.lock().push(Box::new(source));
             }
-            Ok(())
-        };
-        let task = tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(forward));
+            result
+        });
         let task = AbortOnDropHandle::new(task);
         let messages = async_stream::try_stream! {
             let _permit = permit;

@@ -8,6 +8,7 @@ use axum::body::Body;
 use axum::extract::Request;
 use axum::response::Response;
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -15,7 +16,7 @@ use hyper_util::server::conn::auto;
 use hyper_util::server::graceful::Watcher;
 use hyper_util::service::TowerToHyperService;
 use jovial_reconciler::metrics::GaugeShare;
-use socket2::SockRef;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use tokio_util::sync::CancellationToken;
 use tower::{BoxError, ServiceExt};
@@ -34,6 +35,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// that error.
 const REFUSAL_TIMEOUT: Duration = Duration::from_millis(500);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(20);
+const TCP_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Leaves room beside the most listens, since a client queues further calls until one ends.
 const MAX_CALLS_PER_CONNECTION: u32 = 2 * MAX_STREAMS as u32;
 /// Each call that can stop reading its request is charged for its window. So together they cannot
@@ -55,6 +57,13 @@ impl ConnectionServer {
     pub async fn serve_socket(&self, socket: TcpStream, watcher: Watcher) -> Result<(), BoxError> {
         // The kernel would otherwise queue megabytes for a slow caller, outside the backlog.
         let _ = SockRef::from(&socket).set_tcp_notsent_lowat(SEND_BUFFER_BYTES as u32);
+        // HTTP/1 has no pings, and a listen without progress sends nothing.
+        let keepalive =
+            TcpKeepalive::new().with_time(KEEP_ALIVE_INTERVAL).with_interval(TCP_PROBE_INTERVAL);
+        SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
+        // The libraries of callers check the session's certificate only in the handshake.
+        let validity = self.session.options.security.get_remaining_validity();
+        let expiry = OptionFuture::from(validity.map(tokio::time::sleep));
         let handshake = async {
             socket.peek(&mut [0]).await?;
             let (security, protocols) = (&self.session.options.security, ["h2", "http/1.1"]);
@@ -89,6 +98,7 @@ impl ConnectionServer {
             builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(service));
         tokio::select! {
             result = watcher.watch(connection) => result,
+            Some(()) = expiry => Err("the certificate that the session presented has expired".into()),
             () = eviction.cancelled() => Err("its responses were not read".into()),
             () = tokio::time::sleep(REFUSAL_TIMEOUT), if permit.is_err() => {
                 Err("its role or its tenant's share does not allow it".into())
