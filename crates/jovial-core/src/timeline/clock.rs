@@ -21,6 +21,9 @@ pub(super) struct Clock {
     median_origin: Option<Timestamp>,
     /// A reading of this clock, and when it was taken.
     anchor: (Timestamp, Monotonic),
+    /// How far the median's origin is below its highest value since `anchor`. It slows a monotonic
+    /// clock that is fast. A rise only undoes it, since a rise may be a sample with less delay.
+    correction: Duration,
     /// The reading before the latest correction.
     minimum: Timestamp,
     observed_at: Monotonic,
@@ -32,7 +35,7 @@ impl Clock {
         let (anchor, anchored_at) = self.anchor;
         let elapsed = now.saturating_sub(anchored_at);
         let median = self.median_origin.map_or(Timestamp::MIN, |origin| origin + now);
-        median.max(anchor + (elapsed - elapsed / 10)).max(self.minimum)
+        median.max(anchor + (elapsed - elapsed / 10) - self.correction).max(self.minimum)
     }
 
     /// Returns how far `timestamp` is ahead of the median wall clock, or zero if that is unknown.
@@ -63,7 +66,7 @@ impl Clock {
     pub fn advance_to(&mut self, now: Monotonic, timestamp: Timestamp) {
         self.observe_time(now);
         if timestamp > self.get_time(now) {
-            self.anchor = (timestamp, now);
+            (self.anchor, self.correction) = ((timestamp, now), Duration::ZERO);
         }
     }
 
@@ -76,9 +79,9 @@ impl Clock {
             self.minimum = self.get_time(now);
             let (gain, loss) = (median.duration_since(previous), previous.duration_since(median));
             if gain + loss < MAX_EXTRAPOLATION {
-                self.anchor.0 = self.anchor.0 + gain - loss;
+                self.correction = (self.correction + loss).saturating_sub(gain);
             } else {
-                self.anchor = (self.minimum, now);
+                (self.anchor, self.correction) = ((self.minimum, now), Duration::ZERO);
             }
         }
         self.median_origin = median.or(self.median_origin);
@@ -86,5 +89,52 @@ impl Clock {
 
     pub fn retain_replicas(&mut self, replicas: &[NodeId]) {
         self.origins.retain(|node, _| replicas.contains(node));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STEP: Duration = Duration::from_millis(10);
+
+    /// Returns the lead after 10 s in which a stamp of another node precedes each sample.
+    fn measure_lead(
+        initial_lead: Duration,
+        get_sample_delay: impl Fn(u32) -> Duration,
+    ) -> Duration {
+        let (mut clock, origin) = (Clock::default(), Timestamp::TIMELINE_START + 10_000 * STEP);
+        clock.advance_to(Duration::ZERO, origin + initial_lead);
+        for index in 1..=1000 {
+            let now = index * STEP;
+            clock.observe_time(now);
+            clock.advance_to(now, clock.get_time(now) + Duration::from_micros(1));
+            clock.add_sample(now, NodeId(1), origin + now - get_sample_delay(index), 1);
+        }
+        clock.get_time(1000 * STEP).duration_since(origin + 1000 * STEP)
+    }
+
+    #[test]
+    fn gain_no_lead_from_varying_delays_of_samples() {
+        let lead = measure_lead(Duration::ZERO, |index| index % 2 * 5 * STEP);
+        assert!(lead < STEP, "lead={lead:?}");
+    }
+
+    #[test]
+    fn gain_no_lead_from_backlog_of_samples() {
+        let lead = measure_lead(Duration::ZERO, |index| 10 * STEP * 80u32.saturating_sub(index));
+        assert!(lead < STEP, "lead={lead:?}");
+    }
+
+    #[test]
+    fn keep_advancing_while_ahead_despite_varying_delays() {
+        let (mut clock, origin) = (Clock::default(), Timestamp::TIMELINE_START + 10_000 * STEP);
+        let start = origin + Duration::from_secs(3600);
+        clock.advance_to(Duration::ZERO, start);
+        for index in 1..=1000 {
+            let now = index * STEP;
+            clock.add_sample(now, NodeId(1), origin + now - index % 2 * 5 * STEP, 1);
+        }
+        assert_eq!(clock.get_time(1000 * STEP), start + 900 * STEP);
     }
 }
