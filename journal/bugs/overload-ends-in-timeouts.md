@@ -31,8 +31,10 @@ Appends and hold changes, the first suspects, were under 5% of them.
 | A session's tasks waited up to 8 s for their turn, so its calls timed out with their answers unread | A probe task measures that delay. While it makes calls slow, a partition has at most 16 of them in flight. No write is sent whose answer would be read too late |
 | A waiting call whose task ran late was sent after all, since a timeout polls its future first | It checks the time itself |
 | The commit of a read-then-write, an append and a change of holds were sent again until their deadline | They stop at half of the timeout, like other commits |
+| A starved gateway answered "unknown", and every resend was then refused for load, which says nothing of the first send | `CancelAttempt` has no rows and another limit. It returns the earlier outcome, or logs a refusal as a forced vote does |
 
 **Tests.** `bound_queue_that_node_never_refuses`, `bound_queue_of_reads_that_node_never_refuses`,
 `refuse_no_read_of_source_that_falls_behind`, `admit_reads_of_tenant_that_waits_for_source_during_congestion`, `refuse_nothing_while_backlog_of_stall_drains`,
 `refuse_no_slow_call_that_is_far_from_its_timeout`, `send_no_waiting_call_in_second_half_of_timeout`, `send_no_waiting_call_whose_task_runs_late`,
-`refuse_calls_only_while_runtime_stays_slow`, and those in `crates/jovial/tests/client/overload.rs`.
+`refuse_calls_only_while_runtime_stays_slow`, `learn_outcome_of_unanswered_write_whose_resends_are_refused_for_load`,
+`refuse_cancelled_attempt_on_all_partitions_and_cancel_no_commit`, and those in `crates/jovial/tests/client/overload.rs`.

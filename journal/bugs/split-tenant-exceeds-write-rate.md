@@ -9,7 +9,6 @@
   own debt, so late or repeated messages cannot block the tenant. A lost message leaves its writes uncounted on one node.
 - **Rejected:** a fixed share for each leader, which takes the rate from a tenant that writes through one. Asking one node before each write,
   which adds a round trip and a dependency.
-- **Cost:** about 10 messages a second from a node to each other one, while it admits writes of a tenant with a rate. A transaction on several partitions
-  whose answer is lost waits for the rate before it learns its outcome, as one on a single partition always did.
+- **Cost:** about 10 messages a second from a node to each other one, while it admits writes of a tenant with a rate.
 - **Tests:** `enforce_one_write_rate_on_all_leaders_of_a_tenant`, `share_one_write_rate_among_steady_writers_on_two_leaders`,
   `share_one_write_rate_among_nodes` and `add_no_debt_for_old_charges_that_arrive_together`.

@@ -154,6 +154,10 @@ pub enum Mutation {
     },
     /// Like an `AcquireHolds` that is not exact, but a source's writer may skip the timestamps.
     AcquireSkippableHolds { hold: u64, sinces: CollectionTimes },
+    /// Refuses the lease's earlier commit or append `sequence` from now on, unless this partition has
+    /// accepted it. Returns `Cancelled`, or the outcome that it had, or else is refused. It carries no
+    /// rows, so it settles an unanswered attempt whose copies are refused for load.
+    CancelAttempt { sequence: u64 },
 }
 
 impl Mutation {
@@ -199,6 +203,8 @@ pub enum Outcome {
     /// The collections that the partition does not serve. Resolve them again and repeat for them.
     Missing(Vec<CollectionId>),
     MetadataVersion(u64),
+    /// The attempt has had no effect, and never will.
+    Cancelled,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,15 +1,20 @@
 //! Exactly-once requests under a lease.
 
+use std::time::Duration;
+
 use jovial_proto::data::{Attempt, DataRequest, DataResponse, Mutation, Outcome};
 use jovial_proto::{LeaseToken, Refusal, Request, Response, hops};
 use jovial_types::{Error, ErrorKind, GroupId, Result};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::{Lease, LeaseRecord};
 use crate::Collection;
 use crate::backoff::Backoff;
 use crate::retry::Effect;
-use crate::transport::{Call, Failure, extract_response};
+use crate::transport::{AttemptEvents, Call, Failure, extract_response};
+
+const CANCELLED_RETRY_AFTER: Duration = Duration::from_millis(20);
 
 /// A sequence number in use. Dropping it, also by cancellation, lets the watermark pass it.
 struct OpenAttempt<'a> {
@@ -71,13 +76,31 @@ impl Lease {
             }
             let attempt = OpenAttempt::begin(self.record());
             hops::trace_attempt(hops::SENT, self.id(), attempt.sequence);
-            let result =
-                router.call(call, &mut request, |request| attempt.stamp_request(request)).await;
+            let resend_overloaded = &Notify::new();
+            let events =
+                AttemptEvents { resend_overloaded: Some(resend_overloaded), not_ready: None };
+            let stamp_request = |request: &mut _| attempt.stamp_request(request);
+            let cancel = async {
+                resend_overloaded.notified().await;
+                Box::pin(self.cancel_attempt(call, lease_token, attempt.sequence)).await
+            };
+            let result = tokio::select! {
+                biased;
+                outcome = cancel, if is_write => Ok(Response::Data(DataResponse::Outcome(outcome))),
+                result = router.call_and_notify(call, &mut request, stamp_request, events) => result,
+            };
             if let Ok(Response::Data(DataResponse::Outcome(Outcome::Committed(time)))) = &result {
                 hops::trace_acknowledgement(self.id(), attempt.sequence, *time);
             }
             drop(attempt);
             match result {
+                Ok(Response::Data(DataResponse::Outcome(Outcome::Cancelled))) => {
+                    if backoff.elapsed() >= call.overload_budget {
+                        let message =
+                            "the store refused a resend for load, and cancelled the request";
+                        return Err(Error::overloaded(message, CANCELLED_RETRY_AFTER).into());
+                    }
+                }
                 Err(Failure::Refused(Refusal::StaleLeaseToken)) => {
                     self.wait_for_lease_token_after(&lease_token, call.deadline).await?;
                 }
@@ -97,6 +120,26 @@ impl Lease {
                     );
                 }
             }
+        }
+    }
+
+    /// Returns `Cancelled` or the outcome of the open attempt `sequence` of `call`, if it ever learns either.
+    async fn cancel_attempt(&self, call: Call, lease_token: LeaseToken, sequence: u64) -> Outcome {
+        let mut request = Request::Data(DataRequest::Mutate {
+            partition: call.group,
+            attempt: Attempt { lease_token, sequence: 0, watermark: 0 },
+            mutation: Mutation::CancelAttempt { sequence },
+        });
+        let (router, backoff) = (self.client.router(), Backoff::default());
+        loop {
+            let attempt = OpenAttempt::begin(self.record());
+            let call = Call::new(call.group, Effect::Sequenced, call.deadline);
+            let result = router.call(call, &mut request, |request| attempt.stamp_request(request));
+            if let Ok(Response::Data(DataResponse::Outcome(outcome))) = result.await {
+                return outcome;
+            }
+            drop(attempt);
+            backoff.wait().await;
         }
     }
 

@@ -16,7 +16,7 @@ use crate::backoff::Backoff;
 use crate::collection::group_by_partition;
 use crate::retry::Effect;
 use crate::throttle::{CallClass, FlowKey, OverloadPolicy, TimestampWait};
-use crate::transport::{Call, Failure, extract_response};
+use crate::transport::{AttemptEvents, Call, Failure, extract_response};
 use crate::{Client, Collection};
 
 /// How long the leader waits for a timestamp to become readable before the client asks again.
@@ -217,7 +217,8 @@ pub(super) async fn request_page(
     not_ready: Option<&Notify>,
 ) -> Result<Option<ReadPage>> {
     let request = &mut Request::Data(request);
-    match client.router().call_and_notify(call, request, |_| {}, not_ready).await {
+    let events = AttemptEvents { not_ready, ..AttemptEvents::default() };
+    match client.router().call_and_notify(call, request, |_| {}, events).await {
         Err(Failure::Refused(Refusal::Moved { .. })) => Ok(None),
         result => {
             extract_response!(result?, Response::Data(DataResponse::Page(page)) => Some(page))

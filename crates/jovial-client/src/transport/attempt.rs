@@ -27,6 +27,15 @@ use crate::retry::{AttemptState, Step};
 /// A gateway's service is checked each time that a reply is late by this much more.
 const SERVICE_CHECK_DELAY: Duration = Duration::from_millis(500);
 
+/// What a caller wants to be told while its attempt goes on.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct AttemptEvents<'a> {
+    /// Notified of each `Rejection::NotReady`.
+    pub not_ready: Option<&'a Notify>,
+    /// Notified when a send is refused for load while an earlier one may have taken effect.
+    pub resend_overloaded: Option<&'a Notify>,
+}
+
 struct Sends<'a> {
     router: &'a Arc<Router>,
     call: Call,
@@ -41,7 +50,7 @@ struct Sends<'a> {
     /// The gateway whose reply is awaited.
     awaited: Option<Arc<Link>>,
     is_redirected: bool,
-    not_ready: Option<&'a Notify>,
+    events: AttemptEvents<'a>,
 }
 
 impl Router {
@@ -53,16 +62,16 @@ impl Router {
         request: &mut Request,
         update_request: impl FnMut(&mut Request),
     ) -> Result<Response, Failure> {
-        self.call_and_notify(call, request, update_request, None).await
+        self.call_and_notify(call, request, update_request, AttemptEvents::default()).await
     }
 
-    /// Like `call`, and notifies `not_ready` of each `Rejection::NotReady`.
+    /// Like `call`, and notifies `events`.
     pub async fn call_and_notify(
         self: &Arc<Self>,
         call: Call,
         request: &mut Request,
         update_request: impl FnMut(&mut Request),
-        not_ready: Option<&Notify>,
+        events: AttemptEvents<'_>,
     ) -> Result<Response, Failure> {
         let destination = &Destination::new(call.group, request, check_request_size(request)?);
         let mut sends = Sends {
@@ -76,7 +85,7 @@ impl Router {
             permit: None,
             awaited: None,
             is_redirected: false,
-            not_ready,
+            events,
         };
         let result =
             tokio::time::timeout_at(call.deadline, sends.run(request, update_request)).await;
@@ -210,7 +219,7 @@ impl Sends<'_> {
         rejection: Rejection,
     ) -> Result<(), Failure> {
         tracing::trace!(%node, ?rejection, "a send was rejected");
-        if let (Rejection::NotReady { .. }, Some(not_ready)) = (&rejection, self.not_ready) {
+        if let (Rejection::NotReady { .. }, Some(not_ready)) = (&rejection, self.events.not_ready) {
             not_ready.notify_one();
         }
         // Several parts are `NotReady` while one has no leader. Otherwise that may concern one request.
@@ -220,6 +229,8 @@ impl Sends<'_> {
             _ => false,
         };
         let is_gateway_in_doubt = is_outage || matches!(rejection, Rejection::NotReady { .. });
+        let is_overloaded =
+            matches!(&rejection, Rejection::Failed(error) if error.kind == ErrorKind::Overloaded);
         let min_delay = match self.state.handle_rejection(rejection, self.backoff.elapsed()) {
             Step::Refused(refusal) => return Err(Failure::Refused(refusal)),
             Step::Fail(error) => return Err(Failure::Error(error)),
@@ -236,6 +247,9 @@ impl Sends<'_> {
                 Duration::ZERO
             }
         };
+        if is_overloaded && self.state.is_indeterminate() {
+            self.events.resend_overloaded.inspect(|event| event.notify_one());
+        }
         if is_gateway_in_doubt {
             if self.rejecters.contains(&node) {
                 self.rejecters.clear();

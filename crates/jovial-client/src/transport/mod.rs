@@ -18,6 +18,7 @@ mod response_check;
 mod router;
 mod selection;
 
+pub(crate) use attempt::AttemptEvents;
 pub(crate) use call::{Call, Failure, extract_response};
 pub use connector::Connector;
 pub(crate) use connector::TcpConnector;

@@ -147,7 +147,9 @@ fn validate_mutation(mutation: &Mutation) -> Result<()> {
                 "deletions cannot be deferred for so long: duration={duration:?}, limit={MAX_DELETION_DELAY:?}"
             )))
         }
-        Mutation::DeferDeletions { .. } | Mutation::DropStage { .. } => Ok(()),
+        Mutation::DeferDeletions { .. }
+        | Mutation::DropStage { .. }
+        | Mutation::CancelAttempt { .. } => Ok(()),
     }
 }
 

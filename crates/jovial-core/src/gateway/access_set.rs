@@ -140,6 +140,7 @@ impl<'a> AccessSet<'a> {
                 Mutation::DowngradeHolds { .. }
                 | Mutation::DowngradeHoldsUnlogged { .. }
                 | Mutation::ReleaseHolds { .. }
+                | Mutation::CancelAttempt { .. }
                 | Mutation::DropStage { .. } => Ok(()),
                 Mutation::DeferDeletions { .. } => Ok(()),
             },

@@ -10,10 +10,13 @@ use jovial_proto::{Refusal, Rejection};
 use jovial_types::{ErrorKind, LeaseId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{TransactionId, refuse};
+use super::{Partition, TransactionId, refuse};
 
 /// The unused capacity that a lease's outcomes keep after a backlog.
 const MIN_SPARE_OUTCOME_COUNT: usize = 64;
+
+/// The digest of a cancellation, which applies to every request with its sequence number.
+const ANY_DIGEST: u64 = u64::MAX;
 
 pub type AttemptResult = Result<Outcome, Rejection>;
 
@@ -72,7 +75,7 @@ impl LeaseAttempts {
             return Some(Err(Rejection::Forgotten));
         }
         match self.search(id.sequence) {
-            Ok(index) if self.outcomes[index].digest != id.digest => {
+            Ok(index) if ![id.digest, ANY_DIGEST].contains(&self.outcomes[index].digest) => {
                 Some(refuse_reused_sequence(id))
             }
             Ok(index) => Some(self.outcomes[index].result.clone()),
@@ -158,5 +161,38 @@ impl AttemptTable {
 
     pub fn iter_owners(&self) -> impl Iterator<Item = LeaseId> {
         self.leases.keys().copied()
+    }
+}
+
+impl Partition {
+    /// Applies the `CancelAttempt` `id`. For a transaction, a cancellation is a vote against it.
+    pub(super) fn cancel_attempt(
+        &mut self,
+        id: TransactionId,
+        sequence: u64,
+    ) -> Result<Outcome, Refusal> {
+        if sequence >= id.sequence {
+            let message = format!(
+                "only an earlier attempt can be cancelled: sequence={sequence}, own_sequence={}",
+                id.sequence
+            );
+            return Err(refuse(ErrorKind::Invalid, message));
+        }
+        let target = TransactionId { sequence, digest: ANY_DIGEST, ..id };
+        let is_undecided = self.undecided().range(target.get_sequence_range()).next().is_some();
+        let attempts = self.attempts.get_or_create(id.lease);
+        let recorded = attempts.search(sequence).ok().map(|index| &attempts.outcomes[index].result);
+        match recorded {
+            Some(Ok(outcome)) => Ok(outcome.clone()),
+            Some(Err(Rejection::Refused(_))) if !is_undecided => Ok(Outcome::Cancelled),
+            None if !is_undecided && sequence >= attempts.watermark => {
+                let _ = self.attempts.record_result(target, Err(Refusal::Aborted));
+                Ok(Outcome::Cancelled)
+            }
+            _ => {
+                let message = format!("the attempt is undecided or forgotten: sequence={sequence}");
+                Err(refuse(ErrorKind::Unavailable, message))
+            }
+        }
     }
 }

@@ -84,7 +84,7 @@ impl Partition {
 
     fn execute_mutation(
         &mut self,
-        TransactionId { lease, sequence, .. }: TransactionId,
+        id @ TransactionId { lease, sequence, .. }: TransactionId,
         stamp: Timestamp,
         mutation: &Mutation,
         effects: &mut Vec<Effect>,
@@ -92,6 +92,7 @@ impl Partition {
         let rules = self.rules;
         match mutation {
             Mutation::OpenWriters(sources) => return self.open_writers(lease, sequence, sources),
+            Mutation::CancelAttempt { sequence } => return self.cancel_attempt(id, *sequence),
             Mutation::AcquireHolds { hold, sinces, is_exact } => {
                 let protection =
                     if *is_exact { GapProtection::All } else { GapProtection::AboveZero };

@@ -72,6 +72,62 @@ async fn commit_once_when_acknowledgement_is_lost_and_leader_fails() {
     store.assert_keys(&tables[1..], &[1]).await;
 }
 
+/// The first write takes a day of the tenant's rate, so every later send is refused for load.
+#[tokio::test(flavor = "multi_thread")]
+async fn learn_outcome_of_unanswered_write_whose_resends_are_refused_for_load() {
+    let mut store = Store::start().await;
+    store.cluster.run(&["tenant", "set-quota", "t0", "--write-rate", "1"]);
+    let tables = store.create_tables("t", 1, Duration::ZERO).await;
+    let (client, target) = store.connect().await;
+    let lease = open_lease(&client, "writer").await;
+    // The first commit loses its answer, and the second its request.
+    for (key, direction, expected) in
+        [(1u64, Direction::Inbound, Ok(())), (2, Direction::Both, Err(ErrorKind::Overloaded))]
+    {
+        client.describe_collection(&tables[0]).await.unwrap();
+        let mut transaction = lease.begin_transaction();
+        transaction.write(&tables[0], &key.to_be_bytes(), &[0; 60_000], 1);
+        store.network.cut(0, vec![target], direction);
+        let heal = async {
+            let has_committed = async || {
+                read_keys(&store.client, &tables[0], ReadTime::Latest).await == Ok(vec![1])
+            };
+            wait_until("the first commit", has_committed).await;
+            store.network.close_connections(target);
+            store.heal();
+        };
+        let (result, ()) = tokio::join!(transaction.commit(), heal);
+        assert_eq!(result.map(drop).map_err(|error| error.kind), expected, "key={key}");
+    }
+    store.assert_keys(&tables, &[1]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_cancelled_attempt_on_all_partitions_and_cancel_no_commit() {
+    let store = Store::start().await;
+    let tables = store.create_table_pair("t").await;
+    for (key, written) in [(1, &tables[..]), (2, &tables[..1])] {
+        let lease_token = store.open_raw_lease(key.into()).await;
+        let build_attempt = |sequence| Attempt { lease_token, sequence, watermark: 0 };
+        let cancel = async |sequence, own_sequence| {
+            let (partition, attempt) = (tables[0].partition(), build_attempt(own_sequence));
+            let mutation = Mutation::CancelAttempt { sequence };
+            store.send_attempt(&DataRequest::Mutate { partition, attempt, mutation }).await
+        };
+        assert_eq!(cancel(1, 3).await, Ok(Outcome::Cancelled));
+        let delayed = store.send_attempt(&build_commit(build_attempt(1), written, 0)).await;
+        assert_eq!(delayed, Err(Rejection::Refused(jovial_proto::Refusal::Aborted)));
+
+        let outcome = store.send_attempt(&build_commit(build_attempt(2), written, key)).await;
+        assert!(matches!(outcome, Ok(Outcome::Committed(_))), "{outcome:?}");
+        // The read waits until the decision is logged.
+        read_keys(&store.client, &tables[0], ReadTime::Latest).await.unwrap();
+        assert_eq!(cancel(2, 4).await, outcome);
+    }
+    store.assert_keys(&tables[..1], &[1, 2]).await;
+    store.assert_keys(&tables[1..], &[1]).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn resume_uppers_when_coordinator_dies_at_each_sync_of_a_commit() {
     let mut store = Store::start().await;

@@ -267,6 +267,29 @@ fn forced_vote_refuses_a_late_prepare() {
 }
 
 #[test]
+fn cancel_only_attempt_that_is_known_to_have_no_yes_vote() {
+    let mut fixture = Fixture::new();
+    let cancel = |sequence| Mutation::CancelAttempt { sequence };
+    let cancelled = Applied::Outcome(Ok(Outcome::Cancelled));
+    assert_eq!(fixture.mutate(100, cancel(1)), cancelled);
+    let late = Transaction { digest: 1, ..create_write(1, "a") };
+    assert_eq!(fixture.apply(101, Command::Transaction(late)), refused_with(Refusal::Aborted));
+    assert_eq!(fixture.mutate(102, cancel(1)), cancelled);
+
+    fixture.apply(103, Command::Transaction(distribute(create_write(2, "a"))));
+    assert_error_kind(fixture.mutate(104, cancel(2)), ErrorKind::Unavailable);
+    fixture.decide(2, Decision::Commit(Timestamp(110)));
+    assert_eq!(fixture.mutate(111, cancel(2)), committed_at(110));
+
+    let attempt = Attempt { watermark: 3, ..create_attempt(112) };
+    let forgotten = fixture.apply(112, Command::Mutate(attempt, cancel(2)));
+    assert_error_kind(forgotten, ErrorKind::Unavailable);
+    assert_error_kind(fixture.mutate(113, cancel(113)), ErrorKind::Invalid);
+    fixture.release_lease();
+    assert_ne!(fixture.mutate(EXPIRY.0, cancel(2)), cancelled);
+}
+
+#[test]
 fn count_no_vote_or_decision_for_another_transaction_of_the_same_sequence() {
     let mut fixture = Fixture::new();
     let other = Transaction { digest: 1, ..distribute(create_write(1, "b")) };
