@@ -224,7 +224,10 @@ fn count_no_compaction_lag_for_a_frozen_copy() {
     let export = Export { move_id: 0, destination: GroupId(3) };
     origin.place(TABLE, false, PlacementRole::FormerOwner(export));
     for fixture in [&mut origin, &mut destination] {
-        fixture.apply(60 * SECOND, Command::AdvanceSinces);
+        // A longer step would be a jump of the timeline, which adds no lag.
+        for step in 1..=60 {
+            fixture.apply(step * SECOND, Command::AdvanceSinces);
+        }
         assert!(fixture.partition.get_compaction_lag() < Duration::from_secs(1));
     }
     destination.finish_move(0);
