@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use crate::backoff::{Backoff, is_transient, retry_transient};
 use crate::client::LONG_POLL_WAIT;
-use crate::collection::require_all;
+use crate::collection::{CacheVersion, require_all};
 use crate::retry::Effect;
 use crate::transport::{Call, extract_response};
 use crate::{Client, Collection};
@@ -122,10 +122,11 @@ impl Client {
 
     /// Returns the hidden collections of `tenant`, or of every tenant, in order of name.
     pub async fn list_hidden_collections(&self, tenant: Option<&str>) -> Result<Vec<Collection>> {
+        let cache_version = self.shared.names.get_version();
         let (_, mut entries) =
             self.fetch_pages(|after| CatalogRequest::ListHiddenCollections { after }).await?;
         entries.retain(|entry| tenant.is_none() || entry.name.split('/').next() == tenant);
-        Ok(entries.iter().map(|entry| self.shared.names.adopt(entry)).collect())
+        Ok(entries.iter().map(|entry| self.shared.names.adopt(entry, cache_version)).collect())
     }
 
     async fn create_in_batches(
@@ -158,7 +159,7 @@ impl Client {
             CatalogMutation::DropCollections(batch.iter().map(Collection::id).collect())
         };
         let result = self.change_collections(collections, build).await;
-        collections.iter().for_each(|collection| self.shared.names.evict(collection));
+        self.shared.names.record_drop(collections);
         result.map(drop).map_err(|error| self.shared.names.interpret_error(error, collections))
     }
 
@@ -190,10 +191,13 @@ impl Client {
     ) -> Result<Vec<Collection>> {
         let mut changed = Vec::with_capacity(items.len());
         for (batch_index, batch) in items.chunks(BATCH_SIZE).enumerate() {
+            let cache_version = self.shared.names.get_version();
             let result = self.complete_mutation(build_mutation(batch)).await;
             let entries = result
                 .map_err(|error| if batch_index == 0 { error } else { mark_partial(error) })?;
-            changed.extend(entries.iter().flatten().map(|entry| self.shared.names.adopt(entry)));
+            changed.extend(
+                entries.iter().flatten().map(|entry| self.shared.names.adopt(entry, cache_version)),
+            );
         }
         Ok(changed)
     }
@@ -339,11 +343,13 @@ impl Client {
             let batch: Vec<_> =
                 indexes.iter().map(|index| names[*index].as_ref().to_owned()).collect();
             batch.iter().try_for_each(|name| split_collection_name(name).map(drop))?;
+            let cache_version = self.shared.names.get_version();
             let entries = self
                 .query_entries(CatalogRequest::ResolveNames(batch), self.get_deadline())
                 .await?;
             for (index, entry) in indexes.iter().zip(entries) {
-                resolved[*index] = entry.map(|entry| self.shared.names.adopt(&entry));
+                resolved[*index] =
+                    entry.map(|entry| self.shared.names.adopt(&entry, cache_version));
             }
         }
         let require = |(collection, name): (Option<Collection>, &str)| {
@@ -385,8 +391,12 @@ impl Client {
 
     /// Looks up collections by id, including dropped ones that are still held.
     pub async fn find_collections(&self, ids: &[CollectionId]) -> Result<Vec<Option<Collection>>> {
+        let cache_version = self.shared.names.get_version();
         let entries = self.fetch_entries(ids, self.get_deadline()).await?;
-        Ok(entries.iter().map(|entry| Some(self.shared.names.adopt(entry.as_ref()?))).collect())
+        Ok(entries
+            .iter()
+            .map(|entry| Some(self.shared.names.adopt(entry.as_ref()?, cache_version)))
+            .collect())
     }
 
     pub(crate) async fn fetch_entries(
@@ -414,6 +424,7 @@ impl Client {
         if missing.len() < PRELOAD_BATCH_SIZE {
             return;
         }
+        let cache_version = self.shared.names.get_version();
         let Ok(ControlResponse::Collections { version, .. }) =
             self.query_catalog(CatalogRequest::ResolveIds(Vec::new()), deadline).await
         else {
@@ -436,7 +447,7 @@ impl Client {
                 return;
             };
             for entry in entries.iter().flatten().filter(|_| catalog_version >= version) {
-                self.shared.names.adopt(entry);
+                self.shared.names.adopt(entry, cache_version);
             }
         }
     }
@@ -452,8 +463,9 @@ impl Client {
 
     /// Returns the collections of `tenant`, or of every tenant, in order of name.
     pub async fn list_collections(&self, tenant: Option<&str>) -> Result<Vec<Collection>> {
+        let cache_version = self.shared.names.get_version();
         let entries = self.list_catalog_entries(tenant).await?;
-        Ok(entries.iter().map(|entry| self.shared.names.adopt(entry)).collect())
+        Ok(entries.iter().map(|entry| self.shared.names.adopt(entry, cache_version)).collect())
     }
 
     /// Like [`Self::list_collections`], with each collection's retention and placement.
@@ -609,6 +621,7 @@ impl CatalogWatch {
             let tenant = self.tenant.clone();
             let request =
                 CatalogRequest::WatchCollections { tenant, version, max_wait: LONG_POLL_WAIT };
+            let cache_version = self.client.shared.names.get_version();
             let response = self.client.poll_control(ControlRequest::Catalog(request)).await?;
             let client = &self.client;
             retry_transient(|| client.wait_for_revealed_drops(&response, client.get_deadline()))
@@ -618,7 +631,7 @@ impl CatalogWatch {
                 self.reconcile_with_listing().await?
             } else {
                 self.version = Some(changes.version);
-                self.apply_entries(&changes.collections)
+                self.apply_entries(&changes.collections, cache_version)
             };
             if !change.created.is_empty() || !change.dropped.is_empty() {
                 return Ok(change);
@@ -628,6 +641,7 @@ impl CatalogWatch {
     }
 
     async fn reconcile_with_listing(&mut self) -> Result<CatalogChange> {
+        let cache_version = self.client.shared.names.get_version();
         let (version, entries) =
             retry_transient(|| self.client.list_versioned_entries(self.tenant.as_deref())).await?;
         self.version = Some(version);
@@ -635,13 +649,17 @@ impl CatalogWatch {
         let unlisted = self.known.extract_if(.., |id, _| !listed.contains(id));
         let dropped: Vec<_> = unlisted.map(|(_, collection)| collection).collect();
         dropped.iter().for_each(|collection| self.client.shared.names.evict(collection));
-        Ok(CatalogChange { dropped, ..self.apply_entries(&entries) })
+        Ok(CatalogChange { dropped, ..self.apply_entries(&entries, cache_version) })
     }
 
-    fn apply_entries(&mut self, entries: &[CollectionEntry]) -> CatalogChange {
+    fn apply_entries(
+        &mut self,
+        entries: &[CollectionEntry],
+        cache_version: CacheVersion,
+    ) -> CatalogChange {
         let (mut created, mut dropped) = (BTreeSet::new(), Vec::new());
         for entry in entries {
-            let collection = self.client.shared.names.adopt(entry);
+            let collection = self.client.shared.names.adopt(entry, cache_version);
             if !entry.is_dropped {
                 if self.known.insert(entry.id, collection).is_none() {
                     created.insert(entry.id);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::ops::Range;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use jovial_proto::Refusal;
@@ -133,16 +133,37 @@ impl fmt::Debug for Collection {
 
 /// The collections that this client has resolved and does not know to be dropped.
 #[derive(Default)]
-pub(crate) struct NameCache(RwLock<HashMap<Arc<str>, Collection>>);
+pub(crate) struct NameCache {
+    names: RwLock<HashMap<Arc<str>, Collection>>,
+    /// The drops that this client has finished. It changes only under the write lock of `names`.
+    drop_count: AtomicU64,
+}
+
+/// The number of drops that the client had finished before it sent a request.
+#[derive(Clone, Copy)]
+pub(crate) struct CacheVersion(u64);
 
 impl NameCache {
     pub fn get(&self, name: &str) -> Option<Collection> {
-        self.0.read().get(name).cloned()
+        self.names.read().get(name).cloned()
     }
 
-    /// Updates the cache from `entry`, and returns its collection.
-    pub fn adopt(&self, entry: &CollectionEntry) -> Collection {
-        let mut names = self.0.write();
+    pub fn get_version(&self) -> CacheVersion {
+        CacheVersion(self.drop_count.load(Ordering::Relaxed))
+    }
+
+    /// Evicts `collections`, and keeps the answers to earlier requests from caching them again.
+    pub fn record_drop(&self, collections: &[Collection]) {
+        {
+            let _names = self.names.write();
+            self.drop_count.fetch_add(1, Ordering::Relaxed);
+        }
+        collections.iter().for_each(|collection| self.evict(collection));
+    }
+
+    /// Updates the cache from `entry`, whose request was sent at `version`, and returns its collection.
+    pub fn adopt(&self, entry: &CollectionEntry, version: CacheVersion) -> Collection {
+        let mut names = self.names.write();
         let cached = names.get(&entry.name);
         let is_newest = cached.is_none_or(|cached| cached.id() <= entry.id);
         let collection = match cached {
@@ -155,14 +176,17 @@ impl NameCache {
         }
         if is_newest && (entry.is_dropped || entry.is_hidden) {
             names.remove(&entry.name);
-        } else if is_newest {
+        } else if is_newest && version.0 == self.get_version().0 {
             names.insert(entry.name.clone(), collection.clone());
+        } else if is_newest && cached != Some(&collection) {
+            // The entry may be outdated, but it shows that the cached predecessor is.
+            names.remove(&entry.name);
         }
         collection
     }
 
     pub fn evict(&self, collection: &Collection) {
-        let mut names = self.0.write();
+        let mut names = self.names.write();
         if names.get(collection.name()) == Some(collection) {
             names.remove(collection.name());
         }

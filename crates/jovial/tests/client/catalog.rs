@@ -31,6 +31,24 @@ async fn create_and_list_more_than_one_batch() {
 }
 
 #[tokio::test]
+async fn cache_no_answer_from_before_own_drop() {
+    let fixture = Fixture::start().await;
+    let (client, table) = (&fixture.client, fixture.create_table("a/table").await);
+    let ids = [table.id()];
+    // The request is sent, and its answer is taken only after the drop.
+    let lookup = loop {
+        let mut lookup = Box::pin(client.find_collections(&ids));
+        if futures::poll!(&mut lookup).is_pending() {
+            break lookup;
+        }
+    };
+    client.get_catalog_entries(&ids).await.unwrap();
+    client.drop_collections(std::slice::from_ref(&table)).await.unwrap();
+    lookup.await.unwrap();
+    assert_error_kind(client.resolve_collection("a/table").await, ErrorKind::NotFound);
+}
+
+#[tokio::test]
 async fn resolve_successor_after_drop_by_another_client() {
     let fixture = Fixture::start().await;
     let old = fixture.create_table("a/table").await;
