@@ -32,8 +32,6 @@ pub struct OperatorDataflow {
     union_counts: OutputCounts,
     /// The first error of an insertion.
     insertion_result: Result<()>,
-    /// The memory of the latest output, which the caller may keep until the next call.
-    output_bytes: usize,
     /// Declared last, so that the budget is returned after the state is freed.
     memory: MemoryAccount,
 }
@@ -44,7 +42,8 @@ impl OperatorDataflow {
         Self::with_budget(operator, input_count, Arc::new(MemoryBudget::new(usize::MAX)))
     }
 
-    /// Like [`Self::new`], but takes its memory from `budget`.
+    /// Like [`Self::new`], but takes its memory from `budget`. Its methods then block while they need
+    /// memory that the pending input or the undropped output of another dataflow occupies.
     pub fn with_budget(operator: Operator, input_count: usize, budget: Arc<MemoryBudget>) -> Self {
         Self {
             operator,
@@ -53,21 +52,28 @@ impl OperatorDataflow {
             pending: BTreeMap::new(),
             union_counts: OutputCounts::default(),
             insertion_result: Ok(()),
-            output_bytes: 0,
             memory: MemoryAccount::new(budget),
         }
+    }
+
+    /// Counts `byte_count` as state, for memory that the caller keeps as long as the dataflow. Call
+    /// it before the first insertion. Fails like [`Self::check_insertions`].
+    pub fn reserve_overhead(&mut self, byte_count: usize) -> Result<()> {
+        self.memory.acquire_bytes(byte_count)?;
+        self.memory.complete_batch();
+        Ok(())
     }
 
     /// Adds updates to one input. `timestamp` must be at or above the last `upper` passed to
     /// [`Self::advance_to`]. If they exceed the budget, [`Self::check_insertions`] fails from then on.
     pub fn insert_rows(&mut self, input_index: usize, timestamp: Timestamp, rows: &Rows) {
-        self.memory.release_bytes(std::mem::take(&mut self.output_bytes));
         if self.insertion_result.is_ok() {
             self.insertion_result = self.add_pending_rows(input_index, timestamp, rows);
         }
     }
 
-    /// Fails with `invalid` if inserted rows have exceeded the budget.
+    /// Fails with `invalid` if inserted rows have exceeded the budget, and with `overloaded` if the
+    /// dataflow must be discarded so that others can continue.
     pub fn check_insertions(&self) -> Result<()> {
         self.insertion_result.clone()
     }
@@ -107,12 +113,11 @@ impl OperatorDataflow {
     /// Declares the inputs complete below `upper`. Returns the new output updates below `upper`,
     /// consolidated and in timestamp order. A timestamp with many updates has several batches.
     ///
-    /// Fails with `invalid` if a count or a sum overflows, a join's output is too large, or the
-    /// budget is exceeded. The dataflow must then be discarded.
+    /// Fails with `invalid` if a count or a sum overflows or a join's output is too large, and like
+    /// [`Self::check_insertions`]. The dataflow must then be discarded.
     pub fn advance_to(&mut self, upper: Timestamp) -> Result<Vec<(Timestamp, Rows)>> {
         self.check_insertions()?;
         let (InputState { rows, totals }, memory) = (&mut self.state, &self.memory);
-        memory.release_bytes(std::mem::take(&mut self.output_bytes));
         let mut output = Output::new(memory);
         for (timestamp, mut changes) in self.pending.extract_if(..upper, |_, _| true) {
             output.timestamp = timestamp;
@@ -136,9 +141,17 @@ impl OperatorDataflow {
             output.finish_batch()?;
             memory.release_bytes(TIMESTAMP_OVERHEAD_BYTES);
         }
-        memory.shrink_reservation();
-        let Output { batches, acquired_bytes, .. } = output;
-        (self.output_bytes, self.memory.is_running) = (acquired_bytes, true);
+        let batches = output.into_batches();
+        if self.pending.is_empty() {
+            self.memory.complete_batch();
+            self.memory.is_running = true;
+        }
         Ok(batches)
+    }
+}
+
+impl Drop for OperatorDataflow {
+    fn drop(&mut self) {
+        self.memory.mark_discarded();
     }
 }

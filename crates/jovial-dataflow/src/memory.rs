@@ -1,11 +1,18 @@
 //! Accounts for the memory of dataflows, so that one that does not fit fails alone.
+//!
+//! A dataflow's *state* lasts. Its pending input and its output are *temporary*. Whether it fits
+//! depends only on its own memory and on the others' state. For their temporary memory it waits.
+//!
+//! Two dataflows that each held a part of the memory that both need would deadlock. So only the
+//! first of a queue may take all free memory, until it has completed its batch. The others share
+//! 1/16 of the memory that no state occupies, and join the queue when that is not enough.
 
 use std::cell::Cell;
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 
-use jovial_types::{Error, Result};
+use jovial_types::{Error, ErrorKind, Result};
+use parking_lot::{Condvar, Mutex};
 
 /// An account takes from the shared budget in multiples of this.
 const RESERVATION_UNIT_BYTES: usize = 4 << 10;
@@ -15,73 +22,186 @@ pub(crate) fn estimate_entry_bytes(payload_bytes: usize) -> usize {
     224 + payload_bytes + payload_bytes / 4
 }
 
-/// The memory that several dataflows share.
+/// The memory that several dataflows share. Each needs its own thread, as it may wait for the others.
 pub struct MemoryBudget {
     limit_bytes: usize,
-    free_bytes: AtomicUsize,
+    ledger: Mutex<Ledger>,
+    /// Signals that memory was released, or that the queue has advanced.
+    released: Condvar,
+}
+
+#[derive(Default)]
+struct Ledger {
+    total: Usage,
+    /// Account ids.
+    queue: VecDeque<u64>,
+    last_account_id: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    reserved_bytes: usize,
+    /// The part of `reserved_bytes` that the latest complete batch has left.
+    state_bytes: usize,
+    /// The part of `reserved_bytes` that is temporary, unless the account is first in the queue.
+    shared_bytes: usize,
+}
+
+impl Ledger {
+    fn replace_usage(&mut self, usage: &Cell<Usage>, new: Usage) {
+        let (old, total) = (usage.replace(new), &mut self.total);
+        total.reserved_bytes = total.reserved_bytes - old.reserved_bytes + new.reserved_bytes;
+        total.state_bytes = total.state_bytes - old.state_bytes + new.state_bytes;
+        total.shared_bytes = total.shared_bytes - old.shared_bytes + new.shared_bytes;
+    }
 }
 
 impl MemoryBudget {
-    /// Creates a budget of `limit_bytes`, for the dataflows' state, pending input and latest output.
+    /// Creates a budget of `limit_bytes`, for the dataflows' state, pending input and output.
     pub fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, free_bytes: limit_bytes.into() }
+        Self { limit_bytes, ledger: Mutex::default(), released: Condvar::new() }
+    }
+}
+
+/// Temporary memory that no longer belongs to an account. Dropping it returns it to the budget.
+pub(crate) struct Reservation {
+    budget: Arc<MemoryBudget>,
+    byte_count: usize,
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.budget.ledger.lock().total.reserved_bytes -= self.byte_count;
+        self.budget.released.notify_all();
     }
 }
 
 /// One dataflow's share of a budget. Dropping it returns the share.
 ///
-/// It grows only if as much as it has stays free, or 1/16 of the budget. Before the first output
-/// it needs twice that. So a large dataflow fails before a small one, and a new one before a running one.
+/// It fits only if the others' state leaves as much again as it has, or 1/16 of the budget. Before
+/// the first output it needs twice that. So a large dataflow stops growing before a small one, and a
+/// new one before a running one.
 pub(crate) struct MemoryAccount {
     budget: Arc<MemoryBudget>,
+    id: u64,
+    /// At most the reserved bytes.
     used_bytes: Cell<usize>,
-    /// At least `used_bytes`.
-    reserved_bytes: Cell<usize>,
+    usage: Cell<Usage>,
     pub is_running: bool,
 }
 
 impl MemoryAccount {
     pub fn new(budget: Arc<MemoryBudget>) -> Self {
-        Self { budget, used_bytes: 0.into(), reserved_bytes: 0.into(), is_running: false }
+        let id = {
+            let mut ledger = budget.ledger.lock();
+            ledger.last_account_id += 1;
+            ledger.last_account_id
+        };
+        Self { budget, id, used_bytes: 0.into(), usage: Cell::default(), is_running: false }
     }
 
-    /// Fails with `invalid` if the budget cannot spare `byte_count`.
+    /// Blocks while the temporary memory of other dataflows leaves no room for `byte_count`.
+    ///
+    /// Fails with `invalid` if the dataflow does not fit. Fails with `overloaded` if it needs memory
+    /// of those that wait for it, which they took before the state of others grew.
     pub fn acquire_bytes(&self, byte_count: usize) -> Result<()> {
         let used_bytes = self.used_bytes.get() + byte_count;
-        if used_bytes > self.reserved_bytes.get() {
-            let reserved_bytes = used_bytes.next_multiple_of(RESERVATION_UNIT_BYTES);
-            let added_bytes = reserved_bytes - self.reserved_bytes.get();
-            let limit_bytes = self.budget.limit_bytes;
-            let headroom = used_bytes.min(limit_bytes / 16) * if self.is_running { 1 } else { 2 };
-            let reserve = |free: usize| free.checked_sub(added_bytes).filter(|it| *it >= headroom);
-            self.budget.free_bytes.fetch_update(Relaxed, Relaxed, reserve).map_err(
-                |free_bytes| {
-                    Error::invalid(format!(
-                        "the view does not fit in its worker's memory: view_bytes={used_bytes}, \
-                     free_bytes={free_bytes}, budget_bytes={limit_bytes}"
-                    ))
-                },
-            )?;
-            self.reserved_bytes.set(reserved_bytes);
+        if used_bytes > self.usage.get().reserved_bytes {
+            self.extend_reservation(used_bytes.next_multiple_of(RESERVATION_UNIT_BYTES))
+                .inspect_err(|_| self.mark_discarded())?;
         }
         self.used_bytes.set(used_bytes);
         Ok(())
     }
 
-    /// The bytes stay reserved until [`Self::shrink_reservation`].
+    fn extend_reservation(&self, reserved_bytes: usize) -> Result<()> {
+        let (limit_bytes, usage) = (self.budget.limit_bytes, self.usage.get());
+        let added_bytes = reserved_bytes - usage.reserved_bytes;
+        let temporary_bytes = reserved_bytes - usage.state_bytes;
+        let headroom = reserved_bytes.min(limit_bytes / 16) * if self.is_running { 1 } else { 2 };
+        let mut ledger = self.budget.ledger.lock();
+        loop {
+            let is_first = ledger.queue.front() == Some(&self.id);
+            if is_first && self.usage.get().shared_bytes > 0 {
+                ledger.replace_usage(&self.usage, Usage { shared_bytes: 0, ..usage });
+                self.budget.released.notify_all();
+            }
+            let total = ledger.total;
+            let available_bytes = limit_bytes - (total.state_bytes - usage.state_bytes);
+            let describe_failure = |kind, cause| {
+                let message = format!(
+                    "the view {cause} its worker's memory: view_bytes={reserved_bytes}, \
+                     available_bytes={available_bytes}, budget_bytes={limit_bytes}"
+                );
+                Err(Error::new(kind, message))
+            };
+            if reserved_bytes + headroom > available_bytes {
+                return describe_failure(ErrorKind::Invalid, "does not fit in");
+            }
+            if is_first && reserved_bytes + total.shared_bytes > available_bytes {
+                return describe_failure(ErrorKind::Overloaded, "restarts to free some of");
+            }
+            let free_bytes = limit_bytes - total.reserved_bytes;
+            let leaves_headroom = if is_first {
+                // Half, so that a small output whose append is stalled does not block the queue.
+                added_bytes + headroom / 2 <= free_bytes + total.shared_bytes
+            } else {
+                let shared_limit_bytes = (limit_bytes - total.state_bytes) / 16;
+                total.shared_bytes + added_bytes + temporary_bytes <= shared_limit_bytes
+            };
+            if leaves_headroom && added_bytes <= free_bytes {
+                let shared_bytes = if is_first { 0 } else { temporary_bytes };
+                ledger.replace_usage(&self.usage, Usage { reserved_bytes, shared_bytes, ..usage });
+                return Ok(());
+            }
+            if ledger.queue.contains(&self.id) {
+                self.budget.released.wait(&mut ledger);
+            } else {
+                ledger.queue.push_back(self.id);
+            }
+        }
+    }
+
+    /// The bytes stay reserved until [`Self::complete_batch`].
     pub fn release_bytes(&self, byte_count: usize) {
         self.used_bytes.set(self.used_bytes.get() - byte_count);
     }
 
-    pub fn shrink_reservation(&self) {
-        let kept_bytes = self.used_bytes.get().next_multiple_of(RESERVATION_UNIT_BYTES);
-        let returned_bytes = self.reserved_bytes.replace(kept_bytes) - kept_bytes;
-        self.budget.free_bytes.fetch_add(returned_bytes, Relaxed);
+    /// Takes `byte_count` of the acquired bytes out of the account, so that they can outlive it.
+    pub fn detach_bytes(&self, byte_count: usize) -> Reservation {
+        self.release_bytes(byte_count);
+        let old = self.usage.get();
+        let reserved_bytes = old.reserved_bytes - byte_count;
+        let state_bytes = old.state_bytes.min(reserved_bytes);
+        let shared_bytes = old.shared_bytes.min(reserved_bytes - state_bytes);
+        let mut ledger = self.budget.ledger.lock();
+        ledger.replace_usage(&self.usage, Usage { reserved_bytes, state_bytes, shared_bytes });
+        ledger.total.reserved_bytes += byte_count;
+        Reservation { budget: Arc::clone(&self.budget), byte_count }
+    }
+
+    /// Declares the acquired bytes to be state, and returns the rest of the reservation.
+    pub fn complete_batch(&self) {
+        let state_bytes = self.used_bytes.get();
+        self.leave_queue(Usage { reserved_bytes: state_bytes, state_bytes, shared_bytes: 0 });
+    }
+
+    /// Declares that the dataflow is about to be dropped, so that others wait for its state.
+    pub fn mark_discarded(&self) {
+        let reserved_bytes = self.usage.get().reserved_bytes;
+        self.leave_queue(Usage { reserved_bytes, ..Usage::default() });
+    }
+
+    fn leave_queue(&self, usage: Usage) {
+        let mut ledger = self.budget.ledger.lock();
+        ledger.replace_usage(&self.usage, usage);
+        ledger.queue.retain(|id| *id != self.id);
+        self.budget.released.notify_all();
     }
 }
 
 impl Drop for MemoryAccount {
     fn drop(&mut self) {
-        self.budget.free_bytes.fetch_add(self.reserved_bytes.get(), Relaxed);
+        self.leave_queue(Usage::default());
     }
 }

@@ -1,5 +1,7 @@
 //! Encodes the output of one advance.
 
+use std::sync::Arc;
+
 use jovial_types::{Error, Result, Rows, RowsBuilder, Timestamp};
 
 use crate::integer::CheckedInteger;
@@ -13,9 +15,9 @@ pub(crate) struct Output<'a> {
     /// The timestamp of the rows in `builder`.
     pub timestamp: Timestamp,
     builder: RowsBuilder,
-    pub batches: Vec<(Timestamp, Rows)>,
+    batches: Vec<(Timestamp, Rows)>,
     /// What `batches` have acquired from `memory`.
-    pub acquired_bytes: usize,
+    acquired_bytes: usize,
 }
 
 impl<'a> Output<'a> {
@@ -40,6 +42,13 @@ impl<'a> Output<'a> {
         self.acquired_bytes += capacity;
         self.batches.extend((!rows.is_empty()).then_some((self.timestamp, rows)));
         Ok(())
+    }
+
+    /// Returns the finished batches. Their memory stays reserved until all of them are dropped.
+    pub fn into_batches(self) -> Vec<(Timestamp, Rows)> {
+        let reservation = Arc::new(self.memory.detach_bytes(self.acquired_bytes));
+        let batches = self.batches.into_iter();
+        batches.map(|(time, rows)| (time, rows.attach_guard(Arc::clone(&reservation)))).collect()
     }
 
     pub fn describe_overflow(&self, key: &[u8]) -> Error {

@@ -306,3 +306,80 @@ fn release_memory_of_retracted_rows() {
         }
     }
 }
+
+/// Inserts a row of 1 KB for each of `keys`. A union needs 1.5 KB for each, and then 2 KB.
+fn insert_keys(dataflow: &mut OperatorDataflow, timestamp: u64, keys: std::ops::Range<u64>) {
+    for rows in keys.map(|key| create_rows(&format!("{key:01000}"), "text", 1)) {
+        dataflow.insert_rows(0, Timestamp(timestamp), &rows);
+    }
+}
+
+/// Asserts that a running dataflow waits for the memory of 1,500 keys until `release_memory`.
+fn assert_waits_for_memory(budget: &Arc<MemoryBudget>, release_memory: impl FnOnce()) {
+    let mut dataflow = OperatorDataflow::with_budget(Operator::Union, 1, Arc::clone(budget));
+    dataflow.advance_to(Timestamp(1)).unwrap();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        insert_keys(&mut dataflow, 1, 0..1500);
+        sender.send(dataflow.advance_to(Timestamp(2)).map(drop))
+    });
+    let early_result = receiver.recv_timeout(std::time::Duration::from_millis(500));
+    assert!(early_result.is_err(), "the dataflow did not wait: {early_result:?}");
+    release_memory();
+    receiver.recv().unwrap().unwrap();
+}
+
+#[test]
+fn wait_for_pending_input_of_dataflow_that_does_not_fit() {
+    let budget = Arc::new(MemoryBudget::new(BUDGET_BYTES));
+    let mut large = OperatorDataflow::with_budget(Operator::Union, 1, Arc::clone(&budget));
+    insert_keys(&mut large, 0, 0..4500);
+    large.check_insertions().unwrap();
+    assert_waits_for_memory(&budget, || {
+        insert_keys(&mut large, 0, 4500..9000);
+        assert!(large.check_insertions().unwrap_err().message.contains("does not fit"));
+        drop(large);
+    });
+}
+
+#[test]
+fn wait_until_output_of_other_dataflow_is_dropped() {
+    let budget = Arc::new(MemoryBudget::new(BUDGET_BYTES));
+    let mut other = OperatorDataflow::with_budget(Operator::Union, 1, Arc::clone(&budget));
+    insert_keys(&mut other, 0, 0..3000);
+    let output = other.advance_to(Timestamp(1)).unwrap();
+    assert_waits_for_memory(&budget, || drop(output));
+}
+
+#[test]
+fn complete_concurrent_batches_that_each_need_most_of_the_budget() {
+    let budget = Arc::new(MemoryBudget::new(BUDGET_BYTES));
+    std::thread::scope(|scope| {
+        for thread_index in 0..12 {
+            let mut dataflow = OperatorDataflow::with_budget(Operator::Union, 1, budget.clone());
+            scope.spawn(move || {
+                for timestamp in 0..20 {
+                    let key_count = [1, 30, 100, 1000, 3400][(thread_index + timestamp) % 5];
+                    insert_keys(&mut dataflow, timestamp as u64, 0..key_count);
+                    dataflow.advance_to(Timestamp(timestamp as u64 + 1)).unwrap();
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn fail_dataflow_without_waiting_for_small_output() {
+    let budget = Arc::new(MemoryBudget::new(BUDGET_BYTES));
+    let mut other = OperatorDataflow::with_budget(Operator::Union, 1, Arc::clone(&budget));
+    insert_keys(&mut other, 0, 0..100);
+    let _output = other.advance_to(Timestamp(1)).unwrap();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let mut large = OperatorDataflow::with_budget(Operator::Union, 1, budget);
+        insert_keys(&mut large, 0, 0..9000);
+        sender.send(large.check_insertions())
+    });
+    let result = receiver.recv_timeout(std::time::Duration::from_secs(60)).unwrap();
+    assert!(result.unwrap_err().message.contains("does not fit"));
+}

@@ -21,9 +21,17 @@ pub trait Workload: Send + Sync + 'static {
         1
     }
 
+    /// Returns the stack size of a dataflow's thread, or `None` for the standard library's default.
+    fn get_stack_bytes(&self) -> Option<usize> {
+        None
+    }
+
     /// Runs `task`, which builds and drives one dataflow. By default it gets a thread of its own.
     fn spawn_dataflow(&self, task: DataflowTask) -> io::Result<()> {
-        let thread = std::thread::Builder::new().name("dataflow".into());
+        let mut thread = std::thread::Builder::new().name("dataflow".into());
+        if let Some(stack_bytes) = self.get_stack_bytes() {
+            thread = thread.stack_size(stack_bytes);
+        }
         thread.spawn(move || futures::executor::block_on(task())).map(drop)
     }
 }
@@ -45,7 +53,8 @@ pub trait Dataflow {
 
     /// Called after each [`Self::advance_to`]. An error means that the output cannot be computed,
     /// as after an overflow. The worker then discards that output and the dataflow, and refuses
-    /// reads of the view until a new dataflow succeeds at a later timestamp.
+    /// reads of the view until a new dataflow succeeds at a later timestamp. After `overloaded`,
+    /// it instead resumes the view with a new dataflow, and loses no timestamp.
     fn check_output(&self) -> Result<()> {
         Ok(())
     }

@@ -12,6 +12,11 @@ pub use jovial_session::{SessionOptions, register_session_metrics, run_session};
 static MEMORY_BUDGET: LazyLock<Arc<MemoryBudget>> =
     LazyLock::new(|| Arc::new(MemoryBudget::new(memory_limit::read_budget_bytes())));
 
+/// No operator is recursive.
+const STACK_BYTES: usize = 256 << 10;
+/// What a view takes besides its dataflow: its thread's stack and heap, and its listen's buffers.
+const VIEW_OVERHEAD_BYTES: usize = 1 << 20;
+
 /// The workload whose plans are `count`, `sum`, `union` and `join`. All its dataflows in a process
 /// share one memory budget.
 pub struct OperatorWorkload;
@@ -30,8 +35,14 @@ impl Workload for OperatorWorkload {
     fn build_dataflow(&self, view: &ViewDefinition) -> Result<Box<dyn Dataflow>> {
         self.validate_plan(&view.plan, view.inputs.len())?;
         let budget = Arc::clone(&MEMORY_BUDGET);
-        let dataflow = OperatorDataflow::with_budget(view.plan.parse()?, view.inputs.len(), budget);
+        let mut dataflow =
+            OperatorDataflow::with_budget(view.plan.parse()?, view.inputs.len(), budget);
+        dataflow.reserve_overhead(VIEW_OVERHEAD_BYTES)?;
         Ok(Box::new(OperatorAdapter { dataflow, error: None }))
+    }
+
+    fn get_stack_bytes(&self) -> Option<usize> {
+        Some(STACK_BYTES)
     }
 }
 

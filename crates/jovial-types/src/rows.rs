@@ -67,6 +67,20 @@ impl Rows {
         result
     }
 
+    /// Makes the buffer own `guard`, which is dropped after the last clone of the batch.
+    pub fn attach_guard(self, guard: impl Send + 'static) -> Self {
+        struct GuardedBuffer<T> {
+            buffer: Bytes,
+            _guard: T,
+        }
+        impl<T> AsRef<[u8]> for GuardedBuffer<T> {
+            fn as_ref(&self) -> &[u8] {
+                &self.buffer
+            }
+        }
+        Self(Bytes::from_owner(GuardedBuffer { buffer: self.0, _guard: guard }))
+    }
+
     /// Returns whether the batch has no rows.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()

@@ -52,6 +52,18 @@ pub fn configure_for_store(limit_bytes: u64) -> io::Result<()> {
     std::thread::Builder::new().name("prefault".into()).spawn(keep_headroom).map(drop)
 }
 
+/// Configures the process for a worker, which has a thread for each view.
+///
+/// Starting a thread calls glibc's allocator, which reserves 64 MiB of address space for each.
+/// `ulimit -v` counts those.
+pub fn configure_for_worker() {
+    // SAFETY: it stores one integer, under the allocator's lock.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        nix::libc::mallopt(nix::libc::M_ARENA_MAX, 1)
+    };
+}
+
 /// Sets how long freed memory stays resident. -1 is forever. The environment overrides it.
 fn set_purge_delay_ms(delay_ms: c_long) {
     // SAFETY: it stores one integer, and no other thread has started.

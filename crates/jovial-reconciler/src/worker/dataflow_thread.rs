@@ -11,14 +11,10 @@ use crate::{ViewDefinition, Workload};
 
 pub(super) type Updates = Vec<(Timestamp, Rows)>;
 
-/// A dataflow counts its output as memory in use until its next advance. After an output above this
-/// size, the next batch advances it even if it has no update.
-const LARGE_OUTPUT_BYTES: usize = 64 << 10;
-
 /// Dropping it ends the thread after the current batch.
 pub(super) struct DataflowThread {
     batches: mpsc::Sender<(ListenBatch, oneshot::Sender<Result<Updates>>)>,
-    /// The highest timestamp of an input update whose output has not been returned, or was large.
+    /// The highest timestamp of an input update whose output has not been returned.
     pending_timestamp: Option<Timestamp>,
 }
 
@@ -42,7 +38,10 @@ impl DataflowThread {
                 let has_advanced = batch.upper > upper;
                 upper = batch.upper;
                 let updates = if has_advanced { dataflow.advance_to(upper) } else { vec![] };
-                let result = dataflow.check_output().map_err(|error| Error::invalid(error.message));
+                let result = dataflow.check_output().map_err(|error| match error.kind {
+                    ErrorKind::Overloaded => error,
+                    _ => Error::invalid(error.message),
+                });
                 let _ = reply.send(result.map(|()| updates));
             }
         };
@@ -62,11 +61,7 @@ impl DataflowThread {
         self.pending_timestamp = (timestamp >= upper).then_some(timestamp);
         let (reply, updates) = oneshot::channel();
         self.batches.send((batch, reply)).await.map_err(describe_failure)?;
-        let updates = updates.await.map_err(describe_failure)??;
-        if updates.iter().map(|(_, rows)| rows.byte_count()).sum::<usize>() > LARGE_OUTPUT_BYTES {
-            self.pending_timestamp = Some(timestamp);
-        }
-        Ok((updates, upper))
+        Ok((updates.await.map_err(describe_failure)??, upper))
     }
 }
 

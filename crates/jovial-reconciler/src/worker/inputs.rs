@@ -5,10 +5,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use jovial_client::{
-    Client, Collection, Error, ErrorKind, HoldMode, Lease, Listen, ListenBatch, ListenOptions,
-    ListenStart, ReadHold, ReadTarget, ReadTime, Result, Timestamp,
+    Client, Collection, CollectionKind, Error, ErrorKind, FrontierOptions, HoldMode, Lease, Listen,
+    ListenBatch, ListenOptions, ListenStart, ReadHold, ReadTarget, ReadTime, Result, Timestamp,
 };
 use tokio::time::Instant;
+
+use crate::retry_transient;
 
 /// How often the upper of a view advances while its inputs have no updates and no read waits.
 pub(super) const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
@@ -25,6 +27,10 @@ pub(super) struct ViewInputs {
     client: Client,
     snapshot_timestamp: Timestamp,
     listen: Listen,
+    /// The sources that may be behind another input.
+    sources: Vec<Collection>,
+    /// The uppers of `sources` are known to be above this.
+    passed_timestamp: Option<Timestamp>,
     /// The timestamps that reads of the output wait for.
     awaited_timestamps: BoxStream<'static, Result<Timestamp>>,
     /// The upper of the previous batch, unless that had only a part of the updates at its upper.
@@ -60,7 +66,11 @@ impl ViewInputs {
             stops_at_present: true,
             ..ListenOptions::default()
         };
+        let may_lag =
+            |it: &&Collection| collections.len() > 1 && it.kind() == CollectionKind::Source;
         Ok(Self {
+            sources: collections.iter().filter(may_lag).cloned().collect(),
+            passed_timestamp: None,
             listen: lease.listen_with(&targets, start, options).await?,
             client: lease.client().clone(),
             awaited_timestamps: follow_readers(lease.client().clone(), output.clone()),
@@ -91,10 +101,32 @@ impl ViewInputs {
                 Some(timestamp) = self.awaited_timestamps.next() => self.request_progress(timestamp?),
             }
         };
+        if let Some(chunk) = batch.updates.last().filter(|chunk| chunk.timestamp >= batch.upper) {
+            self.wait_for_sources(chunk.timestamp).await?;
+        }
         let is_complete = batch.upper > self.snapshot_timestamp
             && batch.updates.last().is_none_or(|chunk| chunk.timestamp < batch.upper);
         self.complete_upper = is_complete.then_some(batch.upper);
         Ok(batch)
+    }
+
+    /// Waits until every source has passed `timestamp`. With a part of that timestamp, the dataflow
+    /// would keep memory for which other views wait, and one of those may be the source.
+    async fn wait_for_sources(&mut self, timestamp: Timestamp) -> Result<()> {
+        if self.sources.is_empty() || self.passed_timestamp >= Some(timestamp) {
+            return Ok(());
+        }
+        let describe = || self.client.describe_collections(&self.sources);
+        let descriptions = retry_transient("describe the inputs", describe).await?;
+        if descriptions.iter().any(|it| it.upper <= timestamp) {
+            let client = self.client.with_timeout(Duration::MAX);
+            let frontiers = client.watch_frontiers(&self.sources, FrontierOptions::default());
+            for source in &self.sources {
+                frontiers.wait_for_upper(source, timestamp).await?;
+            }
+        }
+        self.passed_timestamp = Some(timestamp);
+        Ok(())
     }
 
     /// Going on to the present also serves the reads that have arrived since.

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use jovial_client::{Client, CollectionId, Epoch, Lease, OwnerKind, Result};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use crate::definition::{get_assignments_table_spec, validate_cluster_name};
 use crate::mirror::follow_table;
@@ -60,9 +60,13 @@ fn refuse_old_epochs(assignments: &mut Vec<Assignment>, highest_epoch: &mut Epoc
     }
 }
 
-/// The task of each view that is or was assigned to this worker, by output.
 #[derive(Default)]
-struct ViewTasks(BTreeMap<CollectionId, (watch::Sender<Assignment>, AbortOnDropHandle<()>)>);
+struct ViewTasks {
+    /// The task of each view that is or was assigned to this worker, by output.
+    tasks: BTreeMap<CollectionId, (watch::Sender<Assignment>, AbortOnDropHandle<()>)>,
+    /// Has a token for each new task that may still resume its view.
+    resumptions: TaskTracker,
+}
 
 impl ViewTasks {
     fn apply_assignments(
@@ -71,16 +75,17 @@ impl ViewTasks {
         lease: &Lease,
         workload: &Arc<dyn Workload>,
     ) {
-        let mut previous = std::mem::take(&mut self.0);
+        let mut previous = std::mem::take(&mut self.tasks);
         for assignment in assignments {
             let output = assignment.view.output.id;
             if let Some((sender, task)) = previous.remove(&output) {
                 sender.send_replace(assignment);
-                self.0.insert(output, (sender, task));
+                self.tasks.insert(output, (sender, task));
             } else if assignment.worker == lease.id() {
                 let (sender, receiver) = watch::channel(assignment);
-                let task = view::maintain_view(lease.clone(), Arc::clone(workload), receiver);
-                self.0.insert(output, (sender, AbortOnDropHandle::new(tokio::spawn(task))));
+                let (workload, token) = (Arc::clone(workload), self.resumptions.token());
+                let task = view::maintain_view(lease.clone(), workload, receiver, token);
+                self.tasks.insert(output, (sender, AbortOnDropHandle::new(tokio::spawn(task))));
             }
         }
     }

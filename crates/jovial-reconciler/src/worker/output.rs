@@ -4,8 +4,9 @@
 //! another worker has already appended are therefore skipped.
 
 use jovial_client::{
-    AppendBatch, AppendError, Collection, CollectionDescription, Error, ErrorKind, Lease,
-    QueryOptions, ReadTarget, ReadTime, Result, Rows, Timestamp, WriteHandle,
+    AppendBatch, AppendError, Collection, CollectionDescription, CollectionId, Error, ErrorKind,
+    Lease, LeaseOptions, OwnerKind, QueryOptions, ReadTarget, ReadTime, Result, Rows, Timestamp,
+    WriteHandle,
 };
 
 use super::dataflow_thread::Updates;
@@ -23,6 +24,39 @@ pub(super) struct ViewOutput {
 pub(super) fn has_contents(description: &CollectionDescription) -> bool {
     description.upper > Timestamp::MIN
         && description.gaps.iter().all(|(_, end)| *end != description.upper)
+}
+
+/// Returns whether `source` has contents, and another live worker of `cluster` has its write handle.
+/// A worker that stops a view which is assigned elsewhere calls [`release_writer`].
+pub(super) async fn is_maintained_by_other_worker(
+    lease: &Lease,
+    cluster: &str,
+    source: &Collection,
+) -> Result<bool> {
+    let description = lease.client().describe_collection(source).await?;
+    match description.writer {
+        Some((_, writer)) if writer != lease.id() && has_contents(&description) => {
+            let membership =
+                lease.client().watch_membership(Some(cluster)).next_membership().await?;
+            Ok(membership.members.iter().any(|it| it.lease == writer && !it.is_leaving))
+        }
+        _ => Ok(false),
+    }
+}
+
+/// If `lease` has the write handle of `output`, passes it to a new lease and closes that. The store
+/// has no other way to release a handle.
+pub(super) async fn release_writer(lease: &Lease, output: CollectionId) -> Result<()> {
+    let client = lease.client();
+    let source = client.resolve_collection_ids(&[output]).await?.remove(0);
+    let writer = client.describe_collection(&source).await?.writer;
+    let Some((generation, _)) = writer.filter(|(_, writer)| *writer == lease.id()) else {
+        return Ok(());
+    };
+    let options = LeaseOptions::new(OwnerKind::Client, "stopped-view");
+    let temporary_lease = client.open_lease(options).await?;
+    let result = temporary_lease.open_writer_if(&source, generation).await.map(drop);
+    result.and(temporary_lease.close().await)
 }
 
 impl ViewOutput {

@@ -9,6 +9,7 @@
 //! While the view cannot be computed at all, because of a limit, an input that is dropped or has
 //! offsets, or an upstream view in that state, the task *refuses reads*: it extends a gap to the
 //! present, and tries to recompute with a backoff. A gap is permanent, so no transient error leaves one.
+//! Nor does a limit of this worker, while the previous one still maintains the view.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -17,15 +18,17 @@ use std::time::Duration;
 use jovial_client::{Client, Error, ErrorKind, Lease, Result, Timestamp};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
+use tokio_util::task::TaskTracker;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 use tracing::Instrument;
 
 use super::dataflow_thread::DataflowThread;
 use super::inputs::{PROGRESS_INTERVAL, ViewInputs, find_gap_end};
-use super::output::{ViewOutput, has_contents};
+use super::output::{ViewOutput, has_contents, is_maintained_by_other_worker, release_writer};
 use super::split_points::SplitPoints;
 use crate::catalog::{check_inputs, select_live_ids};
 use crate::metrics::{GaugeShare, METRICS};
-use crate::{Assignment, ViewDefinition, Workload};
+use crate::{Assignment, ViewDefinition, Workload, retry_transient};
 
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(10);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(5);
@@ -43,6 +46,10 @@ struct ViewTask {
     /// Whether the latest run started at the latest timestamp, and has appended nothing yet.
     is_recomputing: bool,
     split_points: SplitPoints,
+    /// The worker's tasks whose first run is rebuilding the state of a view that has contents.
+    resumptions: TaskTracker,
+    /// Taken by the first run.
+    resumption_token: Option<TaskTrackerToken>,
 }
 
 /// Maintains the view whenever it is assigned to `lease`, and after that until it is superseded.
@@ -50,6 +57,7 @@ pub(super) async fn maintain_view(
     lease: Lease,
     workload: Arc<dyn Workload>,
     assignment: watch::Receiver<Assignment>,
+    resumption_token: TaskTrackerToken,
 ) {
     let span = tracing::info_span!("view", name = assignment.borrow().view.output.name);
     let task = ViewTask {
@@ -60,15 +68,16 @@ pub(super) async fn maintain_view(
         unresumable_upper: None,
         is_recomputing: false,
         split_points: SplitPoints::default(),
+        resumptions: resumption_token.task_tracker().clone(),
+        resumption_token: Some(resumption_token),
     };
     task.restart_while_assigned().instrument(span).await;
 }
 
 impl ViewTask {
     async fn restart_while_assigned(mut self) {
-        let worker = self.lease.id();
         let mut delay = MIN_RESTART_DELAY;
-        while self.assignment.wait_for(|assignment| assignment.worker == worker).await.is_ok() {
+        while self.wait_for_assignment().await {
             let started_at = Instant::now();
             let (client, view) =
                 (self.lease.client().clone(), self.assignment.borrow().view.clone());
@@ -97,7 +106,9 @@ impl ViewTask {
                 delay = MIN_RESTART_DELAY;
             }
             let restart_at = Instant::now() + delay;
-            if is_uncomputable && let Err(error) = self.refuse_reads_until(restart_at).await {
+            if is_uncomputable
+                && let Err(error) = self.refuse_reads_until(restart_at, error.kind).await
+            {
                 tracing::warn!(%error, "cannot mark the view as not computed");
             }
             tokio::time::sleep_until(restart_at).await;
@@ -105,9 +116,27 @@ impl ViewTask {
         }
     }
 
-    async fn refuse_reads_until(&self, deadline: Instant) -> Result<()> {
+    /// Returns `false` if the view has no assignment any more.
+    async fn wait_for_assignment(&mut self) -> bool {
+        let (worker, assignment) = (self.lease.id(), self.assignment.borrow().clone());
+        let release = || release_writer(&self.lease, assignment.view.output.id);
+        if assignment.worker != worker
+            && let Err(error) = retry_transient("release the write handle", release).await
+        {
+            tracing::warn!(%error, "cannot release the write handle");
+        }
+        self.assignment.wait_for(|assignment| assignment.worker == worker).await.is_ok()
+    }
+
+    async fn refuse_reads_until(&self, deadline: Instant, cause: ErrorKind) -> Result<()> {
         let (client, view) = (self.lease.client(), self.assignment.borrow().view.clone());
         let source = client.resolve_collection_ids(&[view.output.id]).await?.remove(0);
+        if cause == ErrorKind::Invalid
+            && is_maintained_by_other_worker(&self.lease, &view.cluster, &source).await?
+        {
+            tracing::info!("leaving the view to its previous worker");
+            return Ok(());
+        }
         let mut output = ViewOutput::open(&self.lease, &view.cluster, &source).await?;
         loop {
             let present = client.get_timestamp().await?;
@@ -127,12 +156,11 @@ impl ViewTask {
         view: &ViewDefinition,
         progress: &Notify,
     ) -> Result<Infallible> {
+        let mut resumption_token = self.resumption_token.take();
         let _running = GaugeShare::new(&METRICS.running_views, 1);
         let client = self.lease.client();
         let (source, collections) = view.resolve_collections(client).await?;
         check_inputs(client, &collections).await?;
-        let mut dataflow = DataflowThread::start(Arc::clone(&self.workload), view.clone()).await?;
-
         let description = client.describe_collection(&source).await?;
         let initial_upper = description.upper;
         self.initial_upper = Some(initial_upper);
@@ -146,6 +174,14 @@ impl ViewTask {
                 .unwrap_or(first_timestamp);
         self.is_recomputing = self.initial_upper == self.unresumable_upper
             || (initial_upper > Timestamp::MIN && !has_contents(&description));
+        if self.is_recomputing || first_timestamp >= initial_upper {
+            resumption_token = None;
+        }
+        if self.is_recomputing && !has_contents(&description) && !self.resumptions.is_empty() {
+            let message = "the view has a gap, and views without one get the worker's memory first";
+            return Err(Error::new(ErrorKind::Compacted, message));
+        }
+        let mut dataflow = DataflowThread::start(Arc::clone(&self.workload), view.clone()).await?;
         let timestamp = (!self.is_recomputing).then_some(first_timestamp);
         let mut inputs = ViewInputs::open(&self.lease, &collections, timestamp, &source).await?;
         let snapshot_timestamp = inputs.snapshot_timestamp();
@@ -155,6 +191,7 @@ impl ViewTask {
                 break (updates, upper);
             }
         };
+        drop(resumption_token);
 
         let mut output = ViewOutput::open(&self.lease, &view.cluster, &source).await?;
         if output.upper() <= snapshot_timestamp {

@@ -140,6 +140,7 @@ impl Command {
                 }))
             }
             Self::Worker { process, lease } => {
+                crate::allocator::configure_for_worker();
                 process.monitoring.start_server(
                     options,
                     get_unready_reason,

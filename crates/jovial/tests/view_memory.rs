@@ -1,0 +1,263 @@
+//! Views that compete for the memory of workers.
+
+mod common;
+
+use std::ops::Range;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use common::Running;
+use jovial_client::{
+    Collection, CollectionSpec, ErrorKind, GroupId, LeaseId, ReadTarget, ReadTime, Timestamp,
+};
+use jovial_proto::control::CatalogMutation;
+use jovial_services::{OperatorWorkload, ViewSpec, create_views, list_assignments};
+use jovial_services_bench::Fleet;
+
+const TIMEOUT: Duration = Duration::from_secs(180);
+/// It gives the views a budget of 96 MiB.
+const LIMIT_MIB: usize = 256;
+/// The pending input of this many rows takes 40% of that budget.
+const LARGE_ROW_COUNT: u32 = 170_000;
+
+struct Fixture {
+    fleet: Fleet,
+}
+
+async fn wait_until(mut condition: impl AsyncFnMut() -> bool) {
+    let wait = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, wait).await.expect("timed out");
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let mut fleet = Fleet::start(Path::new(common::EXECUTABLE), 3).await.unwrap();
+        fleet.client = fleet.client.with_timeout(TIMEOUT);
+        fleet.lease = fleet.lease.with_timeout(TIMEOUT);
+        fleet.spawn_controller("c1", &[]).unwrap();
+        Self { fleet }
+    }
+
+    fn spawn_worker(&self, limit_mib: usize) -> Running {
+        Running::spawn(self.build_worker_command("-d", limit_mib))
+    }
+
+    /// `limit_option` is an option of `ulimit`. The lease is long, so that load does not end it.
+    fn build_worker_command(&self, limit_option: &str, limit_mib: usize) -> Command {
+        let limit_kib = limit_mib << 10;
+        let script = format!(r#"ulimit -c 0 && ulimit {limit_option} {limit_kib} && exec "$@""#);
+        let mut command = Command::new("sh");
+        command.args(["-c", &script, "sh", common::EXECUTABLE]);
+        command.args(["worker", "--cluster", "c1", "--name", "worker", "--lease", "10s"]);
+        command.env("JOVIAL_STORE", self.fleet.cluster.addresses().join(","));
+        // The limit includes the stacks of threads.
+        command.env("TOKIO_WORKER_THREADS", "2");
+        command
+    }
+
+    async fn create_collection(&self, spec: CollectionSpec) -> Collection {
+        self.fleet.client.create_collections(&[spec]).await.unwrap().remove(0)
+    }
+
+    /// Creates the views `NAME_PREFIX0` and so on, which keep all their history.
+    async fn create_views(
+        &self,
+        name_prefix: &str,
+        view_count: usize,
+        plan: &str,
+        inputs: &[&Collection],
+    ) -> Vec<Collection> {
+        let specs = Vec::from_iter((0..view_count).map(|index| ViewSpec {
+            name: format!("{name_prefix}{index}"),
+            cluster: "c1".into(),
+            plan: plan.into(),
+            inputs: inputs.iter().map(|input| input.name().into()).collect(),
+        }));
+        create_views(&self.fleet.lease, &OperatorWorkload, &specs).await.unwrap();
+        let names = Vec::from_iter(specs.iter().map(|spec| spec.name.as_str()));
+        let views = self.fleet.client.resolve_collections(&names).await.unwrap();
+        for view in &views {
+            self.fleet.client.set_retention(view, Duration::from_secs(3600)).await.unwrap();
+        }
+        views
+    }
+
+    async fn commit_keys(&self, table: &Collection, keys: Range<u32>) -> Timestamp {
+        let mut transaction = self.fleet.lease.begin_transaction();
+        for key in keys {
+            transaction.write(table, &key.to_be_bytes(), b"1", 1);
+            transaction.stage().await.unwrap();
+        }
+        transaction.commit().await.unwrap()
+    }
+
+    /// Returns the count of key 0 in `view`.
+    async fn read_count(&self, view: &Collection, time: ReadTime) -> Result<i64, ErrorKind> {
+        let targets = [ReadTarget::key(view, &0u32.to_be_bytes()[..])];
+        let snapshot = self.fleet.client.read(&targets, time).await.map_err(|error| error.kind)?;
+        Ok(snapshot.rows(0).map(|row| row.diff).sum())
+    }
+
+    async fn assert_counts(&self, views: &[Collection], time: ReadTime, expected: i64) {
+        for view in views {
+            assert_eq!(self.read_count(view, time).await, Ok(expected), "{view}");
+        }
+    }
+
+    async fn get_writer(&self, view: &Collection) -> LeaseId {
+        self.fleet.client.describe_collection(view).await.unwrap().writer.unwrap().1
+    }
+}
+
+#[tokio::test]
+async fn lose_no_timestamp_when_views_need_the_same_memory_at_once() {
+    let fixture = Fixture::start().await;
+    let worker = fixture.spawn_worker(LIMIT_MIB);
+    let table = fixture.create_collection(CollectionSpec::table("t/table")).await;
+    let views = fixture.create_views("t/view", 4, "union", &[&table]).await;
+    fixture.assert_counts(&views, ReadTime::Latest, 0).await;
+    let timestamp = fixture.commit_keys(&table, 0..LARGE_ROW_COUNT).await;
+    fixture.assert_counts(&views, ReadTime::At(timestamp), 1).await;
+
+    drop(worker);
+    let timestamp = fixture.commit_keys(&table, 0..1).await;
+    let _replacement = fixture.spawn_worker(LIMIT_MIB);
+    fixture.assert_counts(&views, ReadTime::At(timestamp), 2).await;
+}
+
+#[tokio::test]
+async fn complete_large_commit_while_other_view_waits_for_its_source() {
+    let fixture = Fixture::start().await;
+    let (client, _worker) = (&fixture.fleet.client, fixture.spawn_worker(LIMIT_MIB));
+    let table = fixture.create_collection(CollectionSpec::table("t/table")).await;
+    let other_table = fixture.create_collection(CollectionSpec::table("t/other_table")).await;
+    let source = fixture.create_collection(CollectionSpec::source("t/source")).await;
+    // A listen delivers a part of a timestamp only if its targets are in different partitions.
+    let is_first = table.partition() == GroupId::FIRST_PARTITION;
+    let (partition, ids) =
+        (GroupId(GroupId::FIRST_PARTITION.0 + u32::from(is_first)), [source.id()]);
+    let mutation = CatalogMutation::MoveCollections { collections: ids.to_vec(), partition };
+    client.change_catalog(mutation).await.unwrap();
+    let resolve = async || client.resolve_collection_ids(&ids).await.unwrap();
+    wait_until(async || resolve().await[0].partition() == partition).await;
+    let writer = fixture.fleet.lease.open_writer(&source).await.unwrap();
+    let advance_source = async |upper| {
+        writer.compare_and_append(writer.upper(), upper, Vec::new()).await.unwrap();
+    };
+    advance_source(client.get_timestamp().await.unwrap()).await;
+    let stalled = fixture.create_views("t/stalled", 1, "union", &[&table, &source]).await;
+    let other = fixture.create_views("t/other", 1, "union", &[&other_table]).await;
+    let timestamp = client.get_timestamp().await.unwrap();
+    advance_source(timestamp.next()).await;
+    fixture.assert_counts(&stalled, ReadTime::At(timestamp), 0).await;
+
+    let timestamp = fixture.commit_keys(&table, 0..LARGE_ROW_COUNT).await;
+    advance_source(timestamp).await;
+    fixture.assert_counts(&stalled, ReadTime::At(timestamp.previous()), 0).await;
+    fixture.commit_keys(&other_table, 0..LARGE_ROW_COUNT).await;
+    fixture.assert_counts(&other, ReadTime::Latest, 1).await;
+    advance_source(timestamp.next()).await;
+    fixture.assert_counts(&stalled, ReadTime::At(timestamp), 1).await;
+}
+
+#[tokio::test]
+async fn keep_view_on_its_worker_while_joining_worker_cannot_load_it() {
+    let fixture = Fixture::start().await;
+    let (client, _worker) = (&fixture.fleet.client, fixture.spawn_worker(4 * LIMIT_MIB));
+    let table = fixture.create_collection(CollectionSpec::table("t/table")).await;
+    fixture.commit_keys(&table, 0..LARGE_ROW_COUNT).await;
+    let views = fixture.create_views("t/view", 2, "union", &[&table]).await;
+    fixture.assert_counts(&views, ReadTime::Latest, 1).await;
+    let first_lease = fixture.get_writer(&views[0]).await;
+
+    // Its budget is 30 MiB. A second failure shows that it has handled the first.
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let mut command = fixture.build_worker_command("-d", 160);
+    command.stderr(log.reopen().unwrap());
+    let _joining = Running::spawn(command);
+    let read_log = || std::fs::read_to_string(log.path()).unwrap();
+    wait_until(async || read_log().matches("does not fit").count() >= 2).await;
+    let timestamp = fixture.commit_keys(&table, 0..1).await;
+    fixture.assert_counts(&views, ReadTime::At(timestamp), 2).await;
+    let assignments = list_assignments(client, "c1").await.unwrap();
+    assert_eq!(assignments.iter().filter(|it| it.worker != first_lease).count(), 1);
+
+    // A view that its old worker stops too must refuse reads, and not make them wait.
+    let mut transaction = fixture.fleet.lease.begin_transaction();
+    transaction.write(&table, &0u32.to_be_bytes(), b"1", i64::MAX - 2);
+    let timestamp = transaction.commit().await.unwrap();
+    for view in &views {
+        let result = fixture.read_count(view, ReadTime::At(timestamp)).await;
+        assert_eq!(result, Err(ErrorKind::Compacted), "{view}");
+    }
+}
+
+#[tokio::test]
+async fn reserve_no_arena_for_each_view_thread() {
+    let fixture = Fixture::start().await;
+    let worker = Running::spawn(fixture.build_worker_command("-v", 4096));
+    let table = fixture.create_collection(CollectionSpec::table("t/table")).await;
+    let read_size_after_views = async |name_prefix, view_count| {
+        let views = fixture.create_views(name_prefix, view_count, "count", &[&table]).await;
+        fixture.assert_counts(&views, ReadTime::Latest, 0).await;
+        jovial_cluster::read_memory_field(worker.child.id(), "VmSize:").unwrap()
+    };
+    let initial_bytes = read_size_after_views("t/first", 1).await;
+    let added_bytes = read_size_after_views("t/second", 12).await.saturating_sub(initial_bytes);
+    // The heap grows in steps of 128 MiB, and an arena of glibc has 64 MiB.
+    assert!(added_bytes < 384 << 20, "added_bytes={added_bytes}");
+}
+
+#[tokio::test]
+async fn refuse_only_the_views_whose_threads_do_not_fit() {
+    let fixture = Fixture::start().await;
+    let mut worker = fixture.spawn_worker(LIMIT_MIB);
+    let table = fixture.create_collection(CollectionSpec::table("t/table")).await;
+    let views = fixture.create_views("t/view", 150, "count", &[&table]).await;
+    let read_views = async {
+        let mut running_count = 0;
+        for view in &views {
+            match fixture.read_count(view, ReadTime::Latest).await {
+                Ok(_) => running_count += 1,
+                Err(kind) => assert_eq!(kind, ErrorKind::Compacted, "{view}"),
+            }
+        }
+        running_count
+    };
+    tokio::select! {
+        running_count = read_views => assert!(running_count >= 80, "running_count={running_count}"),
+        () = wait_until(async || worker.child.try_wait().unwrap().is_some()) => panic!("the worker has exited"),
+    }
+}
+
+#[tokio::test]
+async fn resume_healthy_view_before_failed_views_take_its_memory() {
+    let fixture = Fixture::start().await;
+    let worker = fixture.spawn_worker(LIMIT_MIB);
+    let table = fixture.create_collection(CollectionSpec::table("t/table")).await;
+    let other_table = fixture.create_collection(CollectionSpec::table("t/other_table")).await;
+    let failed = fixture.create_views("t/failed", 4, "count", &[&other_table]).await;
+    let healthy = fixture.create_views("t/healthy", 1, "count", &[&table]).await;
+    // These rows begin the snapshot and take no memory, so the other views ask for it first.
+    for index in 0..40 {
+        let mut transaction = fixture.fleet.lease.begin_transaction();
+        transaction.write(&table, &0u32.to_be_bytes(), &vec![index; 1_000_000], 1);
+        transaction.commit().await.unwrap();
+    }
+    fixture.commit_keys(&table, 0..LARGE_ROW_COUNT * 3 / 2).await;
+    fixture.assert_counts(&healthy, ReadTime::Latest, 1).await;
+    fixture.commit_keys(&other_table, 0..LARGE_ROW_COUNT).await;
+    for view in &failed {
+        assert_eq!(fixture.read_count(view, ReadTime::Latest).await, Err(ErrorKind::Compacted));
+    }
+
+    drop(worker);
+    let timestamp = fixture.commit_keys(&table, 0..1).await;
+    let _replacement = fixture.spawn_worker(LIMIT_MIB);
+    fixture.assert_counts(&healthy, ReadTime::At(timestamp), 1).await;
+}
