@@ -32,6 +32,7 @@ const NON_NULL_FIELDS: &[&str] = &[
     "is_timestamp_inexact",
     "timestamp",
     "from_timestamp",
+    "updates_after",
     "retention_ms",
 ];
 

@@ -1,6 +1,9 @@
 """The client against a live cluster."""
 
+import contextlib
+import itertools
 import json
+import random
 import signal
 import subprocess
 import time
@@ -116,6 +119,77 @@ def test_serialize_concurrent_increments(client: jovial.Client, table: str) -> N
             lambda _: client.read_then_write([table], increment_counter), range(80)
         )
     assert sorted(values) == list(range(80))
+
+
+def test_repeat_plan_on_exact_rows_after_reading_only_updates(
+    client: jovial.Client, table: str
+) -> None:
+    other = f"{table}-other"
+    client.create_collections(other)
+    with client.transaction() as transaction:
+        write_large_rows(transaction, table)
+    targets = [jovial.Target(table), jovial.Target(other), jovial.Target(table, start="5")]
+    targets.append(jovial.Target(table, shard=(1, 2)))
+    generator, received_counts, read_pages = random.Random(1), [], client._read_pages
+    keys = [*[row.key for row in client.read(table).rows][::1000], b"", b"55x", b"z"]
+
+    def count_received_rows(request: api.ReadRequest) -> list[api.ReadResponse]:
+        pages = read_pages(request)
+        received_counts.append(sum(len(batch.keys) for page in pages for batch in page.batches))
+        return pages
+
+    def change_rows(snapshot: jovial.Snapshot, _: jovial.Transaction) -> None:
+        snapshots.append(jovial.Snapshot(snapshot.timestamp, snapshot.rows.copy()))
+        snapshot.rows.clear()
+        for _index in range(2 if len(snapshots) < 5 else 0):
+            with client.transaction() as transaction:
+                for name, key in itertools.product([table, other], keys):
+                    transaction.write(name, key, LARGE_VALUE, generator.choice([-1, 1]))
+
+    snapshots: list[jovial.Snapshot] = []
+    with client.hold(table, other):
+        with mock.patch.object(client, "_read_pages", count_received_rows):
+            client.read_then_write(targets, change_rows)
+        for snapshot in snapshots:
+            reads = [client.read(target, timestamp=snapshot.timestamp) for target in targets]
+            assert snapshot.rows == [row for read in reads for row in read.rows]
+    assert len(snapshots) == 5
+    assert max(received_counts[1:]) <= 2 * len(targets) * len(keys)
+
+
+def test_repeat_plan_on_contents_of_recreated_table(client: jovial.Client, table: str) -> None:
+    guarded, keys_by_call = f"{table}-guarded", []
+    client.create_collections(guarded)
+    commit_row(client, guarded, "old")
+
+    def recreate_table(snapshot: jovial.Snapshot, transaction: jovial.Transaction) -> None:
+        keys_by_call.append([row.key for row in snapshot.rows])
+        if len(keys_by_call) == 1:
+            client.drop_collections(guarded)
+            client.create_collections(guarded)
+            commit_row(client, guarded, "new")
+        transaction.write(table, "key", "")
+
+    client.read_then_write([guarded], recreate_table)
+    assert (keys_by_call[0], keys_by_call[-1]) == ([b"old"], [b"new"])
+
+
+@pytest.mark.parametrize("is_version_renewed", [False, True])
+def test_repeat_plan_with_stale_metadata_version_once(
+    client: jovial.Client, table: str, is_version_renewed: bool
+) -> None:
+    versions: list[int] = []
+    current_version = client.set_metadata(table, "schema", expected_version=0)
+
+    def require_version(_: jovial.Snapshot, transaction: jovial.Transaction) -> None:
+        assert len(versions) < 2
+        versions.append(current_version if versions and is_version_renewed else 0)
+        transaction.require_metadata_version(table, versions[-1])
+        transaction.write(table, "key", "")
+
+    with contextlib.nullcontext() if is_version_renewed else pytest.raises(jovial.ConflictError):
+        client.read_then_write([table], require_version)
+    assert read_keys(client, table) == ([b"key"] if is_version_renewed else [])
 
 
 @pytest.mark.parametrize(("retention_ms", "max_call_count"), [(None, 1), (0, 2)])

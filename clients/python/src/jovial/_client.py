@@ -14,6 +14,7 @@ from jovial._decoding import decode_rows, decode_updates
 from jovial._errors import CompactedError, ConflictError, InvalidError
 from jovial._hold import HOLD_DELAY_SECS, DeferredHolds, Hold
 from jovial._listen_hold import ListenHold
+from jovial._snapshot_cache import SnapshotCache
 from jovial._transaction import Transaction
 from jovial._types import (
     Batch,
@@ -90,41 +91,54 @@ class Client:
     ) -> T:
         """Reads `targets`, calls `plan`, and commits its writes only if `targets` are unchanged.
 
-        After a conflict it reserves `targets` and repeats, so `plan` may run several times. A slow
-        `plan` gets a hold on its snapshot. Returns what `plan` returned for the transaction that
-        committed.
+        After a conflict it reserves `targets`, fetches their updates and repeats, so `plan` may run
+        several times. A slow `plan` gets a hold on its snapshot. Returns what `plan` returned for
+        the transaction that committed. Raises `ConflictError` without a further repeat if `plan`
+        requires the same stale metadata version twice.
         """
         deadline = time.monotonic() + self._connection.timeout
         targets = list(targets)
         request = _create_read_request(targets, None, "latest")
         acquire_hold = functools.partial(self.hold, *{t.collection for t in request.targets})
+        cache = SnapshotCache(len(targets))
         is_held = False
-        while True:
-            with contextlib.ExitStack() as stack:
+        metadata_versions: list[tuple[str, int]] = []
+        # An attempt's hold also keeps the updates that the next one reads.
+        with contextlib.ExitStack() as previous_stack, contextlib.ExitStack() as stack:
+            while True:
                 if is_held:
                     stack.enter_context(acquire_hold())
-                pages = self._read_pages(request)
-                timestamp, read_at = pages[0].timestamp, time.monotonic()
+                started_at = time.monotonic()
+                pages = self._read_updates_or_contents(request)
+                timestamp = pages[0].timestamp
+                if request.reserve:
+                    # The wait for a turn does not age the snapshot.
+                    started_at = time.monotonic()
                 if not is_held:
                     hold_snapshot = functools.partial(acquire_hold, timestamp=timestamp)
                     stack.enter_context(self._deferred_holds.defer_hold(hold_snapshot))
-                transaction = Transaction(self._connection, None, pages[0].reservation)
-                stack.enter_context(transaction)
-                for target in targets:
-                    transaction.require_unchanged(target, timestamp)
-                result = plan(Snapshot(timestamp, list(decode_rows(pages))), transaction)
-                try:
-                    transaction.commit()
-                    return result
-                except (CompactedError, ConflictError) as error:
-                    # The deferred hold may have come after a short retention, which is a conflict
-                    # too. So only an attempt that was held from its start is final.
-                    now = time.monotonic()
-                    is_final = isinstance(error, CompactedError) or now > deadline
-                    if is_held and is_final:
-                        raise
-                    is_held = is_held or is_final or now - read_at >= HOLD_DELAY_SECS
-                    request.reserve = True
+                with Transaction(self._connection, None, pages[0].reservation) as transaction:
+                    for target in targets:
+                        transaction.require_unchanged(target, timestamp)
+                    result = plan(cache.apply_pages(pages), transaction)
+                    try:
+                        transaction.commit()
+                        return result
+                    except (CompactedError, ConflictError) as error:
+                        # The deferred hold may have come after a short retention, which is a
+                        # conflict too. So only an attempt that was held from its start is final.
+                        now = time.monotonic()
+                        is_final = isinstance(error, CompactedError) or now > deadline
+                        is_repeated = metadata_versions == transaction._metadata_versions
+                        metadata_versions = transaction._metadata_versions
+                        if (is_held and is_final) or (
+                            is_repeated and self._has_metadata_changed(metadata_versions)
+                        ):
+                            raise
+                        is_held = is_held or is_final or now - started_at >= HOLD_DELAY_SECS
+                request.reserve, request.updates_after = True, timestamp
+                previous_stack.close()
+                previous_stack.push(stack.pop_all())
 
     def read(
         self,
@@ -292,6 +306,19 @@ class Client:
         return [
             View(view.name, view.cluster, view.op, list(view.inputs)) for view in response.views
         ]
+
+    def _has_metadata_changed(self, versions: Iterable[tuple[str, int]]) -> bool:
+        return any(
+            self.describe_collection(name).metadata_version != version for name, version in versions
+        )
+
+    def _read_updates_or_contents(self, request: api.ReadRequest) -> list[api.ReadResponse]:
+        """Reads the contents if the updates above `request.updates_after` are compacted."""
+        if request.HasField("updates_after"):
+            with contextlib.suppress(CompactedError):
+                return self._read_pages(request)
+            request.ClearField("updates_after")
+        return self._read_pages(request)
 
     def _read_pages(self, request: api.ReadRequest) -> list[api.ReadResponse]:
         return self._connection.retry(

@@ -15,6 +15,12 @@ def decode_rows(pages: Iterable[api.ReadResponse]) -> Iterator[Row]:
     return chain.from_iterable(chain.from_iterable(map(_decode_page, pages)))
 
 
+def decode_target_rows(pages: Iterable[api.ReadResponse]) -> Iterator[tuple[int, Iterator[Row]]]:
+    """Yields the rows of each batch, with the index of its target."""
+    for page in pages:
+        yield from zip([b.target_index for b in page.batches], _decode_page(page), strict=True)
+
+
 def decode_updates(response: api.ListenResponse) -> Iterator[Update]:
     _check_batched(response.updates)
     return chain.from_iterable(

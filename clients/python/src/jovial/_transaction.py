@@ -98,6 +98,7 @@ class Transaction:
         # The keys, values and diffs of each table that are not in `_part` yet.
         self._columns: dict[str, _Columns] = {}
         self._part_bytes = 0
+        self._metadata_versions: list[tuple[str, int]] = []
         self._stream: _CommitStream | None = None
         self._is_finished = False
         self._has_failed_write = False
@@ -161,6 +162,7 @@ class Transaction:
         self._check_not_finished()
         require_arguments(version=version)
         self._part.metadata_versions.add(collection=collection, version=version)
+        self._metadata_versions.append((collection, version))
 
     def abort(self) -> None:
         """Discards the transaction, unless it has committed."""

@@ -18,11 +18,16 @@ pub struct Page {
 }
 
 impl Page {
-    pub fn into_read_response(self, timestamp: u64, reservation: u64) -> api::ReadResponse {
+    pub fn into_read_response(
+        self,
+        timestamp: u64,
+        reservation: u64,
+        updates_after: Option<u64>,
+    ) -> api::ReadResponse {
         let (batches, rows) = self.split(|api::Update { collection, key, value, diff, .. }| {
             api::Row { collection, key, value, count: diff }
         });
-        api::ReadResponse { timestamp, rows, reservation, batches }
+        api::ReadResponse { timestamp, rows, reservation, batches, updates_after }
     }
 
     pub fn into_listen_response(
@@ -40,7 +45,7 @@ impl Page {
             return (self.batches, Vec::new());
         }
         let mut rows = Vec::with_capacity(self.batches.iter().map(|batch| batch.keys.len()).sum());
-        for api::RowBatch { collection, timestamp, keys, values, diffs } in self.batches {
+        for api::RowBatch { collection, timestamp, keys, values, diffs, .. } in self.batches {
             rows.extend(keys.into_iter().zip(values).zip(diffs).map(|((key, value), diff)| {
                 convert(api::Update { collection: collection.clone(), key, value, timestamp, diff })
             }));
@@ -78,8 +83,9 @@ impl PageBuilder {
             let collection = self.targets[chunk.target_index as usize].collection.name().to_owned();
             let row_overhead = OVERHEAD_BYTES + if self.as_batches { 0 } else { collection.len() };
             self.byte_count += OVERHEAD_BYTES + collection.len();
-            let timestamp = chunk.timestamp.0;
-            let mut batch = api::RowBatch { collection, timestamp, ..Default::default() };
+            let (timestamp, target_index) = (chunk.timestamp.0, chunk.target_index);
+            let mut batch =
+                api::RowBatch { collection, timestamp, target_index, ..Default::default() };
             for row in rows.by_ref() {
                 batch.keys.push(buffer.slice_ref(row.key));
                 batch.values.push(buffer.slice_ref(row.value));

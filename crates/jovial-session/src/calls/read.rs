@@ -65,15 +65,21 @@ impl Session {
         let targets = to_read_targets(&request.targets, collections)?;
         let permit = self.take_target_memory(caller, &targets)?;
         let page_bytes = count_page_bytes(&targets);
-        let mut reservation = 0;
-        if request.reserve {
-            let handle = self.get_lease().await?.reserve(&targets).await?;
-            reservation = self.reservations.insert_handle(caller, handle)?;
-        }
+        let reservation = match request.reserve {
+            true => Some(self.get_lease().await?.reserve(&targets).await?),
+            false => None,
+        };
         let _first_page_permit = self.read_state.take_units(caller, page_bytes)?;
         let options =
             QueryOptions { history_version: request.history_version, ..QueryOptions::default() };
-        let mut scan = self.client.scan_with(&targets, time, options).await?;
+        let updates_after = request.updates_after;
+        let mut scan = match updates_after.map(Timestamp) {
+            None => self.client.scan_with(&targets, time, options).await?,
+            Some(after) => self.client.scan_updates_with(&targets, after, time, options).await?,
+        };
+        // After an earlier error, the turn ends at once.
+        let reservation =
+            reservation.map_or(Ok(0), |handle| self.reservations.insert_handle(caller, handle))?;
         let timestamp = scan.timestamp();
 
         let mut builder = PageBuilder::new(targets, request.as_batches);
@@ -88,7 +94,8 @@ impl Session {
             }
             yield (builder.take_page(), None);
         });
-        let to_response = move |page: Page| page.into_read_response(timestamp.0, reservation);
+        let to_response =
+            move |page: Page| page.into_read_response(timestamp.0, reservation, updates_after);
         let first: Result<_> = pages.next().await.expect("a read has at least one page");
         let (page, excess_bytes) = first?;
         let first = futures::stream::iter([Ok(to_response(page))]);

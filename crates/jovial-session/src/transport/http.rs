@@ -179,7 +179,7 @@ fn encode_pages(
 ) -> impl Stream<Item = Result<Vec<u8>>> {
     let mut separator = "";
     let parts = pages.enumerate().map(move |(index, page)| {
-        let api::ReadResponse { timestamp, rows, reservation, batches } = page?;
+        let api::ReadResponse { timestamp, rows, reservation, batches, .. } = page?;
         let mut part = match (index, reservation) {
             (0, 0) => format!(r#"{{"timestamp":{timestamp},"{field}":["#).into_bytes(),
             (0, _) => {
