@@ -11,3 +11,6 @@
   most of a run, and give about 11 commits a seed, so that test runs 48 seeds.
 - **Tests.** The planted bug `route-to-lost-node`, `commit_through_every_gateway_after_a_node_is_lost` and
   `refuse_history_that_forced_recovery_has_lost`.
+
+With offsets, one seed failed the check that a writer is told only of requested reads. A listen from offset 5 had asked for a time above
+a recovery's gap, so it did wait for the last offset, as the writer was told. The check now accepts that timestamp, after such a listen only.

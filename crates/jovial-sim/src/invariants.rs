@@ -101,9 +101,20 @@ impl Invariants {
 
     pub fn record_request(&mut self, request: &DataRequest) {
         match request {
-            DataRequest::Read(ReadRequest { time: ReadTime::At(timestamp), query, .. }) => self
-                .requested_reads
-                .extend(query.targets.iter().map(|it| (it.collection, *timestamp))),
+            DataRequest::Read(ReadRequest { time: ReadTime::At(timestamp), query, .. }) => {
+                // A listen stops before a gap. One that a recovery leaves in a source with offsets
+                // begins above its upper, so the listen waits for the last offset.
+                let last_offset = Timestamp::TIMELINE_START.previous();
+                let is_past_offsets = query.options.is_listen
+                    && query.updates_after.is_some_and(|after| after < last_offset)
+                    && *timestamp > last_offset;
+                for timestamp in
+                    [*timestamp].into_iter().chain(is_past_offsets.then_some(last_offset))
+                {
+                    self.requested_reads
+                        .extend(query.targets.iter().map(|it| (it.collection, timestamp)));
+                }
+            }
             DataRequest::Commit { attempt, .. } | DataRequest::Mutate { attempt, .. }
                 if self.ended_leases.contains(&attempt.lease_token.lease) =>
             {

@@ -27,6 +27,14 @@ impl TimelineMonitor {
         }
     }
 
+    /// Checks a latest read at `timestamp`. `published` had the value `floor` when it started.
+    pub fn check_latest_read(floor: Timestamp, timestamp: Timestamp) {
+        assert!(
+            timestamp >= floor,
+            "a latest read is below its floor: timestamp={timestamp}, floor={floor}"
+        );
+    }
+
     /// Checks a commit at `timestamp` that is acknowledged now. `published` had the value `floor`
     /// when it started.
     pub fn check_commit(&self, floor: Timestamp, timestamp: Timestamp) {

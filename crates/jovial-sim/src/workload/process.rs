@@ -19,6 +19,7 @@ use super::{COLLECTIONS, RETRY_INTERVAL};
 use crate::connection::{ConnectionFilter, SimulatedConnector};
 use crate::history::History;
 use crate::simulation::Simulation;
+use crate::timeline::TimelineMonitor;
 
 /// What the processes of one run share.
 pub struct Fleet {
@@ -250,6 +251,7 @@ impl Process {
         operation: impl Future<Output = Result<T>>,
         describe: impl FnOnce(&T) -> Reply,
     ) -> Result<T> {
+        let is_latest_read = matches!(call, Call::Read { timestamp: None, .. });
         let call_id = self.record_call(call);
         let floor = self.simulation.world().environment.invariants.timeline.published;
         let result = operation.await;
@@ -258,6 +260,8 @@ impl Process {
         if let Reply::Committed { timestamp } = reply {
             let timeline = &self.simulation.world().environment.invariants.timeline;
             timeline.check_commit(floor, Timestamp(timestamp));
+        } else if is_latest_read && let Reply::Read { timestamp, .. } = reply {
+            TimelineMonitor::check_latest_read(floor, Timestamp(timestamp));
         }
         self.record_reply(call_id, reply);
         result
