@@ -1,6 +1,7 @@
 # A forced recovery dropped a collection that had moved twice
 
-**Found by** a tester of recovery. A review found the other three cases.
+**Found by** a tester of recovery. A review found the other three cases, and a tester of the operator's tools showed
+the second and the third.
 
 **Symptoms.** With one node down, a table moved twice. Both destinations lost their other disks, and `recover quorum` dropped the table.
 

@@ -51,17 +51,22 @@ fn assert_serves(cluster: &TestCluster) {
     assert_eq!(cluster.read_keys("acme/orders"), ["a", "b"]);
 }
 
-#[test]
-fn vouch_for_rebooted_majority() {
-    let mut cluster = create_stopped_cluster();
+/// Starts the first two of three killed nodes without their sync markers.
+fn reboot_two_nodes(cluster: &mut TestCluster) {
     let argv = &cluster.nodes[0].spec.argv;
     let markers = PathBuf::from(
         argv.iter().skip_while(|argument| *argument != "--marker-dir").nth(1).unwrap(),
     );
     std::fs::remove_dir_all(&markers).and_then(|()| std::fs::create_dir(&markers)).unwrap();
     for index in 0..2 {
-        restart_node(&mut cluster, index);
+        restart_node(cluster, index);
     }
+}
+
+#[test]
+fn vouch_for_rebooted_majority() {
+    let mut cluster = create_stopped_cluster();
+    reboot_two_nodes(&mut cluster);
     cluster
         .run_with_input(&["read", "acme/orders", "--timeout", "3s"], "")
         .expect_error("unavailable");
@@ -74,6 +79,36 @@ fn vouch_for_rebooted_majority() {
         cluster.run(&["recover", "vouch", address, "--accept-risk"]);
     }
     assert_serves(&cluster);
+}
+
+#[test]
+fn keep_the_history_of_moving_tables_through_a_vouch() {
+    let mut cluster = TestCluster::start(3);
+    let names = Vec::from_iter((0..200).map(|index| format!("acme/t{index}")));
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    cluster.run(&[&["collection", "create", "--retention", "1h"], &names[..]].concat());
+    let start = cluster.commit_row(names[0], "a", "1").to_string();
+    (0..3).for_each(|index| wait_until_caught_up(&cluster, index, &[0, 1, 2]));
+    let replica_count = cluster.get_node_status(0).unwrap().replicas.len();
+    let start_move = |(partition, names): (u32, &[&str])| {
+        cluster.spawn(&[&["collection", "move", "--to", &partition.to_string()], names].concat())
+    };
+    let moves = Vec::from_iter((3..).zip(names.chunks(20)).map(start_move));
+    wait_until("a move to finish", || {
+        cluster.run(&["collection", "list"]).iter().any(|it| it["partition"] != 2)
+    });
+    cluster.nodes.iter_mut().for_each(|node| node.kill());
+    drop(moves);
+
+    reboot_two_nodes(&mut cluster);
+    wait_until("both nodes to have every replica", || {
+        (0..2).all(|index| cluster.get_node_status(index).unwrap().replicas.len() == replica_count)
+    });
+    for address in &cluster.addresses()[..2] {
+        cluster.run(&["recover", "vouch", address, "--accept-risk"]);
+    }
+    let end = cluster.commit_row(names[0], "b", "2").to_string();
+    cluster.run(&[&["listen", "--after", &start, "--until", &end], &names[..]].concat());
 }
 
 #[test]

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::CatalogState;
 use super::collections::format_names;
 use super::state::Change;
-use crate::control::{CollectionCopy, CopyState, StoredVersion};
+use crate::control::{CollectionCopy, CollectionReport, CopyState, StoredVersion};
 
 /// The tenant of a collection whose name neither the catalog nor its partition knows.
 const FALLBACK_TENANT: &str = "lost+found";
@@ -56,22 +56,32 @@ fn get_recency(copy: &CollectionCopy) -> impl Ord + use<> {
 }
 
 impl Reconciliation {
-    /// `copies` and `deleted` have the report of every partition.
+    /// `reports` has that of every partition.
     pub fn new(
         state: &CatalogState,
         recovery_version: u64,
-        copies: BTreeMap<GroupId, Vec<CollectionCopy>>,
-        deleted: &BTreeSet<CollectionId>,
+        reports: &BTreeMap<GroupId, CollectionReport>,
     ) -> Self {
         let view = &state.view;
-        let copies =
-            copies.into_iter().flat_map(|(id, all)| all.into_iter().map(move |it| (id, it)));
+        let deleted: BTreeSet<_> = reports.values().flat_map(|it| &it.deleted).copied().collect();
+        // An import whose move the catalog has finished is served as soon as its partition learns that.
+        let apply_arrival = |partition: GroupId, mut copy: CollectionCopy| {
+            let arrival = view.get_collection(copy.id).map(|it| (it.partition, it.arrival));
+            if copy.state == CopyState::Imported
+                && arrival == Some((partition, Some(copy.move_count)))
+            {
+                (copy.state, copy.move_count) =
+                    (CopyState::Served, copy.move_count.wrapping_add(1));
+            }
+            (partition, copy)
+        };
+        let copies = reports.iter().flat_map(|(id, report)| {
+            report.copies.iter().flatten().map(move |copy| apply_arrival(*id, copy.clone()))
+        });
         // The destination of a cancelled move may not have deleted its copy yet.
-        let is_cancelled = |partition: GroupId, copy: &CollectionCopy| {
+        let is_cancelled = |copy: &CollectionCopy| {
             view.get_collection(copy.id).is_some_and(|entry| {
-                copy.state == CopyState::Imported
-                    && copy.move_count < entry.move_count
-                    && (partition, Some(copy.move_count)) != (entry.partition, entry.arrival)
+                copy.state == CopyState::Imported && copy.move_count < entry.move_count
             })
         };
         // The copy's own partition has lost the drop.
@@ -80,7 +90,7 @@ impl Reconciliation {
                 || (id <= state.last_known_collection && view.get_collection(id).is_none())
         };
         let mut copies: Vec<_> =
-            copies.filter(|(id, copy)| !is_cancelled(*id, copy) && !is_deleted(copy.id)).collect();
+            copies.filter(|(_, copy)| !is_cancelled(copy) && !is_deleted(copy.id)).collect();
         copies.sort_by_key(|(_, copy)| get_recency(copy));
         let (mut latest, mut exported) = (BTreeMap::new(), BTreeMap::new());
         for (partition, copy) in copies {
@@ -97,10 +107,17 @@ impl Reconciliation {
             })
         };
         let last_deleted = deleted.last().copied().unwrap_or_default();
-        let adopted = latest.into_values().filter(differs).flat_map(|(partition, copy)| {
+        let lost_until = reports.values().filter_map(|report| report.lost_until).max();
+        let adopted = latest.into_values().filter(differs).flat_map(|(partition, mut copy)| {
             let kept = exported.remove(&copy.id).filter(|(_, kept)| {
                 copy.state == CopyState::Served && kept.move_count < copy.move_count
             });
+            // A destination that had served an exported copy would have a more recent one, unless a
+            // partition has lost history since the freeze.
+            let freeze_time = reports[&partition].freeze_times.get(&copy.id);
+            if freeze_time.is_some_and(|time| lost_until < Some(*time)) {
+                copy.state = CopyState::Served;
+            }
             kept.into_iter().chain([(partition, copy)])
         });
         Self { recovery_version, adopted: adopted.collect(), missing, last_deleted }

@@ -12,7 +12,7 @@ use super::recovery::Reconciliation;
 use super::state::{Action, Maintenance};
 use super::{CatalogState, CatalogView};
 use crate::Monotonic;
-use crate::control::{CollectionCopy, CollectionReport};
+use crate::control::CollectionReport;
 
 /// A move is abandoned when its origin or its destination has not reported for this long, or when
 /// it has waited this long for the release of a former owner.
@@ -32,10 +32,8 @@ pub(super) struct CollectionReports {
     replicated: BTreeSet<(CollectionId, u32)>,
     imported: BTreeSet<(CollectionId, u32)>,
     failed_moves: BTreeMap<CollectionId, (u32, String)>,
-    /// The copies of each partition, with the `recovery_version` that they were reported for.
-    copies: BTreeMap<GroupId, (u64, Vec<CollectionCopy>)>,
-    /// Every `CollectionReport::deleted` that came with them.
-    deleted: BTreeSet<CollectionId>,
+    /// Each partition's latest report that has `copies`.
+    recovery_reports: BTreeMap<GroupId, CollectionReport>,
     silent_since: BTreeMap<GroupId, Monotonic>,
     /// When each move, by its id, began to wait for the release of a former owner.
     waiting_since: BTreeMap<(CollectionId, u32), Monotonic>,
@@ -59,8 +57,7 @@ impl CollectionReports {
             self.record_version(view.version() + 1);
         }
         if self.is_recovering(view) {
-            self.copies.extend(report.copies.map(|it| (group, (report.catalog_version, it))));
-            self.deleted.extend(report.deleted);
+            self.recovery_reports.extend(report.copies.is_some().then_some((group, report)));
             return;
         }
         self.dropped.insert(group, report.dropped);
@@ -112,7 +109,8 @@ impl CollectionReports {
     /// Lists the partitions that a recovering catalog waits for.
     pub fn list_unreported(&self, view: &CatalogView) -> Vec<u32> {
         let is_unreported = |group: &GroupId| {
-            self.copies.get(group).is_none_or(|it| Some(it.0) != view.recovery_version())
+            let report = self.recovery_reports.get(group);
+            report.is_none_or(|it| Some(it.catalog_version) != view.recovery_version())
         };
         let groups = view.topology().partitions().iter().map(|placement| placement.group);
         groups.filter(is_unreported).map(|group| group.0).collect()
@@ -146,9 +144,8 @@ impl CollectionReports {
     ) -> Vec<Action> {
         let view = &state.view;
         if self.is_recovering(view) {
-            let (seen_version, copies) = (self.seen_version, take(&mut self.copies));
-            let deleted = take(&mut self.deleted);
-            *self = Self { seen_version, copies, deleted, ..Self::default() };
+            let recovery_reports = take(&mut self.recovery_reports);
+            *self = Self { seen_version: self.seen_version, recovery_reports, ..Self::default() };
             return Vec::from_iter(self.plan_recovery(state));
         }
         self.fail_waiting_moves(now, view);
@@ -180,13 +177,8 @@ impl CollectionReports {
             return Some(Action::RecoverAbove(self.seen_version));
         }
         let version = view.recovery_version().filter(|_| self.list_unreported(view).is_empty())?;
-        let copies = take(&mut self.copies).into_iter().map(|(group, (_, it))| (group, it));
-        Some(Action::Reconcile(Reconciliation::new(
-            state,
-            version,
-            copies.collect(),
-            &take(&mut self.deleted),
-        )))
+        let reports = take(&mut self.recovery_reports);
+        Some(Action::Reconcile(Reconciliation::new(state, version, &reports)))
     }
 
     fn fail_waiting_moves(&mut self, now: Monotonic, view: &CatalogView) {

@@ -85,10 +85,16 @@ impl TestCatalog {
         copies: BTreeMap<GroupId, Vec<CollectionCopy>>,
         deleted: &[CollectionId],
     ) {
-        let (version, deleted) =
-            (self.state.view.recovery_version().unwrap(), deleted.iter().copied().collect());
-        self.apply(Action::Reconcile(Reconciliation::new(&self.state, version, copies, &deleted)))
-            .unwrap();
+        let create_report = |(partition, copies)| {
+            let (copies, deleted) = (Some(copies), deleted.to_vec());
+            (partition, CollectionReport { copies, deleted, ..Default::default() })
+        };
+        self.reconcile_reports(&copies.into_iter().map(create_report).collect());
+    }
+
+    fn reconcile_reports(&mut self, reports: &BTreeMap<GroupId, CollectionReport>) {
+        let version = self.state.view.recovery_version().unwrap();
+        self.apply(Action::Reconcile(Reconciliation::new(&self.state, version, reports))).unwrap();
     }
 
     fn apply_at(&mut self, timestamp: Timestamp, action: Action) {
@@ -359,14 +365,7 @@ fn rebuild_lost_entries_from_the_most_recent_copies() {
     catalog.apply(Action::RecoverAbove(NOW.0)).unwrap();
     let version = catalog.state.view.recovery_version().unwrap();
     assert!(version > NOW.0);
-    catalog
-        .apply(Action::Reconcile(Reconciliation::new(
-            &catalog.state,
-            version,
-            copies,
-            &BTreeSet::new(),
-        )))
-        .unwrap();
+    catalog.reconcile(copies, &[]);
 
     let view = &catalog.state.view;
     let describe =
@@ -388,6 +387,45 @@ fn rebuild_lost_entries_from_the_most_recent_copies() {
     assert!([5, 6].iter().all(|id| view.get_collection(CollectionId(*id)).unwrap().is_dropped));
     assert_eq!(view.find_collection("u/new").unwrap().tenant, view.find_tenant("u").unwrap().id);
     assert_eq!(view.recovery_version(), None);
+}
+
+/// Recovers the catalog while a table is frozen at both ends of its move from partition 2 to 3, and
+/// returns its `partition`, `arrival` and `former_owner`. The origin froze it at timestamp 100.
+fn reconcile_frozen_move(
+    is_finished: bool,
+    lost_until: Option<Timestamp>,
+) -> (u32, Option<u32>, Option<GroupId>) {
+    let mut catalog = TestCatalog::with_zones(&[""]);
+    let entry = catalog.create(&["t/a"]).unwrap().remove(0);
+    let (collections, partition) = (vec![entry.id], GroupId(3));
+    catalog.mutate(CatalogMutation::MoveCollections { collections, partition }).unwrap();
+    let finished_moves = Vec::from_iter(is_finished.then_some((entry.id, 0)));
+    catalog.apply(Action::Maintain(Maintenance { finished_moves, ..Default::default() })).unwrap();
+    catalog.apply(Action::Recover).unwrap();
+    let create_report = |state| CollectionReport {
+        copies: Some(vec![CollectionCopy { state, ..(&entry).into() }]),
+        ..Default::default()
+    };
+    let freeze_times = [(entry.id, Timestamp(100))].into();
+    let origin = CollectionReport { freeze_times, ..create_report(CopyState::Exported) };
+    let destination = CollectionReport { lost_until, ..create_report(CopyState::Imported) };
+    catalog.reconcile_reports(&[(entry.partition, origin), (partition, destination)].into());
+    let entry = catalog.state.view.get_collection(entry.id).unwrap();
+    assert_eq!(entry.moving_to, None);
+    (entry.partition.0, entry.arrival, entry.former_owner)
+}
+
+/// The origin marks a gap if `arrival` is the move that froze its copy.
+#[test]
+fn undo_a_frozen_move_with_a_gap_only_after_a_later_loss() {
+    assert_eq!(reconcile_frozen_move(false, None), (2, None, None));
+    assert_eq!(reconcile_frozen_move(false, Some(Timestamp(99))), (2, None, None));
+    assert_eq!(reconcile_frozen_move(false, Some(Timestamp(101))), (2, Some(0), None));
+}
+
+#[test]
+fn keep_a_finished_move_that_its_partitions_have_not_applied() {
+    assert_eq!(reconcile_frozen_move(true, None), (3, Some(0), Some(GroupId(2))));
 }
 
 #[test]

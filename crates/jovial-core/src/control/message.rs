@@ -8,7 +8,7 @@ use jovial_proto::control::{
     AheadInterval, Bootstrap, ClusterSecret, GroupPlacement, TimelineJump, Topology,
 };
 use jovial_proto::{Rejection, Response};
-use jovial_types::{CollectionId, CollectionKind, GroupId, NodeId, TenantId};
+use jovial_types::{CollectionId, CollectionKind, GroupId, NodeId, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::authority::ReleaseUpdate;
@@ -135,6 +135,10 @@ pub struct CollectionReport {
     pub copies: Option<Vec<CollectionCopy>>,
     /// With `copies`: the dropped collections that it remembers having deleted.
     pub deleted: Vec<CollectionId>,
+    /// With `copies`: when each exported one was frozen.
+    pub freeze_times: BTreeMap<CollectionId, Timestamp>,
+    /// The end of the history that the partition's latest forced recovery may have lost.
+    pub lost_until: Option<Timestamp>,
 }
 
 /// A partition's complete copy of a collection. The catalog's log stores it.

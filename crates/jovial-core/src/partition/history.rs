@@ -68,6 +68,11 @@ impl Partition {
         self.is_term_forced(term, Rules::Version3)
     }
 
+    /// Returns the end of the history that the latest forced recovery may have lost.
+    pub fn get_lost_until(&self) -> Option<Timestamp> {
+        self.lost_until
+    }
+
     /// Stored version 1 has no term, so its first one may include the recoveries of that release.
     fn is_term_forced(&self, term: u64, rules: Rules) -> bool {
         match self.term {
@@ -106,8 +111,7 @@ impl Partition {
     pub(super) fn mark_undone_move(&mut self, id: CollectionId) {
         let (confirmed, end) = (self.closed, self.take_stamp());
         let state = &self.collections[&id];
-        let frozen_at = self.handovers.get(&id).map_or(state.last_write, |it| it.started_at);
-        let table_upper = self.get_table_upper(id, state, frozen_at);
+        let table_upper = self.get_table_upper(id, state, self.get_freeze_time(id));
         let state = self.collections.get_mut(&id).expect("the collection exists");
         state.mark_lost_history(self.rules, confirmed, table_upper, end);
     }

@@ -163,6 +163,17 @@ impl Partition {
         self.frozen.iter().copied().filter(|it| !self.imports.contains_key(it)).collect()
     }
 
+    /// Returns when each of the exported copies was frozen.
+    pub fn list_freeze_times(&self) -> BTreeMap<CollectionId, Timestamp> {
+        self.list_exported_copies().into_iter().map(|it| (it, self.get_freeze_time(it))).collect()
+    }
+
+    /// No other partition has served the frozen `collection` at or below the result.
+    pub(super) fn get_freeze_time(&self, collection: CollectionId) -> Timestamp {
+        let last_write = self.collections[&collection].last_write;
+        self.handovers.get(&collection).map_or(last_write, |it| it.started_at)
+    }
+
     /// A staged write cannot follow its collection, so the freeze waits while one is active.
     fn has_active_stage(&self, collection: CollectionId) -> bool {
         self.stages.has_stage_after(collection, self.closed - MAX_STAGE_IDLE_TIME)
