@@ -109,6 +109,21 @@ async fn repair_a_corrupt_leader_from_its_peers_without_serving_its_data() {
     assert_batches(&lease, &table, ReadTime::Latest, 11).await;
 }
 
+/// Waits until each node's manifest has the first batch of `table`. Until then, a restart would
+/// discard its file, and replay the log.
+fn wait_for_checkpoint(cluster: &TestCluster, table: &Collection) {
+    let get_modified_time = |path: &Path| path.metadata().and_then(|it| it.modified()).ok();
+    let has_checkpoint = |index| {
+        let manifest = format!("data/group-{}.manifest", table.partition());
+        let manifest_time = get_modified_time(&cluster.get_data_directory(index).join(manifest));
+        list_batch_files(cluster, index).iter().any(|(path, size)| {
+            *size >= BATCH_BYTES
+                && get_modified_time(path).is_some_and(|it| Some(it) <= manifest_time)
+        })
+    };
+    wait_until("the checkpoint", || (0..3).all(has_checkpoint));
+}
+
 /// Restarts the nodes, each with one flipped bit in the row of its element of `keys`.
 fn restart_with_damaged_rows(cluster: &mut TestCluster, keys: [u32; 3]) {
     cluster.nodes.iter_mut().for_each(|node| node.kill());
@@ -131,7 +146,7 @@ async fn report_and_avoid_a_partition_whose_replicas_all_lack_a_row() {
     let mut cluster = start_cluster(None);
     let (lease, table) = create_table(&cluster, "acme/orders").await;
     commit_batch(&lease, &table, 0, 1).await.unwrap();
-    wait_for_batch_bytes(&cluster, "the flush", |bytes| bytes >= BATCH_BYTES);
+    wait_for_checkpoint(&cluster, &table);
     restart_with_damaged_rows(&mut cluster, [500; 3]);
     let expected = format!(
         "partition {}: unavailable, because its data is corrupt on node 1, 2, 3",
