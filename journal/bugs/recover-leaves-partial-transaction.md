@@ -1,26 +1,41 @@
-# `recover quorum` can leave a transaction in part (open)
+# `recover quorum` left a transaction readable in part
 
 **Found by** a review of the documented caveats.
 
-**Symptoms.** A transaction wrote to two partitions, and only lost disks had one of its parts. Reads of that partition in the lost interval are refused,
-but later reads show the other part alone.
+**Symptoms.** A transaction wrote to two partitions, and only lost disks had one of its parts. Reads of that partition in the lost interval were refused,
+but later reads showed the other part alone. The command only named the tables.
 
 **Cause.** A part is acknowledged on two disks of three. When those two are lost, its rows exist nowhere.
 
-**What is done.** The affected tables are detected. Each table keeps its latest commit timestamp with each other partition, across moves, and each partition
-keeps the intervals that it lost. `recover quorum` compares them, and names every table with such a commit. It may name too many: a table whose transaction
-the survivor had without knowing it as committed, or that a client wrote again during the command. A repeat of the command misses a table that has had
-another commit with that partition since. It costs about 10 bytes of a checkpoint for each table and partition that have shared a commit.
+**Fix.** The surviving parts are refused, so the transaction is in no readable table. Each table keeps its latest commit timestamp with each other
+partition, across moves, and each partition keeps the intervals that it lost.
 
-**Why it stays open.** These were compared by reasoning, and none was built:
+1. A forced partition refuses all requests and moves, and reports no lost import, after which a former owner would serve.
+2. The command logs the intervals in every partition. A table with a shared commit in one is refused from the interval's end on. That is
+   computed from the two records, so it also covers a transaction that is decided later, and a table that arrives later.
+3. The forced partition resumes, and extends its tables' gaps to that moment. Until step 2 the others served their parts, and views computed from them.
+
+`jovial recover accept` ends the refusal of a table. An interrupted command leaves the forced partition refusing, until it is repeated.
+
+**Why the transaction cannot be made whole.** Take two histories that differ only in the rows that the transaction wrote to the lost partition. The
+remaining disks are the same in both, so no procedure can restore those rows. What is left is to remove the other part or to refuse it:
 
 | Option | Verdict |
 |---|---|
 | Acknowledge only on every voter | One stopped node would stop all transactions across partitions |
 | Log every part in every participant, and redo the lost one | The copies must stay until every voter has them, which is without bound while a node is down. And the redone part may retract a row whose insertion, on that partition alone, is lost |
 | Undo the surviving part | It needs the same unbounded history, deletes acknowledged rows from intact disks, and later transactions may have read or retracted them |
-| Put every partition back to the survivor's last entry | The only consistent state, but it is usually compacted. A restore of a backup gives such a state |
-| Refuse reads of the named tables | Only the application can repair them, and it must read them to do so. The refusal would end with a second `--accept-risk`, at a time when the clients are stopped anyway |
+| Put every partition back to the survivor's last entry | It is usually compacted. A restore of a backup gives such a state |
+| Refuse the forced partition's tables instead | Nobody knows which of them the transaction wrote, so all its tenants would stop |
 
-**Tests.** `name_the_table_that_has_part_of_a_lost_transaction`, `begin_a_lost_interval_at_the_lowest_undecided_vote` and
-`list_the_commits_that_a_table_shares_with_a_participant_or_its_origin`. `keep_a_transaction_whole_when_one_partition_is_rebuilt` is expected to fail.
+**Cost.** A rebuilt partition serves reads only at the end of the command, up to 30 s later. The command may refuse too many tables: one whose
+transaction the survivor had without knowing it as committed, or one that left the partition during the lost interval.
+
+**Not covered.** Commits from before the upgrade to 0.5.0 left no record. A transaction that survives whole may depend on one that is lost whole.
+
+**Holds.** No live hold is lost: the command [ends every lease](recover-loses-live-hold.md) before it forces a partition, and the partition grants no hold
+before its gaps are final.
+
+**Tests.** `refuse_the_rest_of_a_lost_transaction_until_it_is_accepted` replaces the expected failure, which demanded that both tables be readable and equal.
+Also `refuse_a_rebuilt_partition_until_an_interrupted_recovery_is_repeated`, `name_the_table_that_has_part_of_a_lost_transaction`, the last tests of
+`partition/tests/history.rs`, and the simulator's `recovery` profile, which compares the tables that stay readable.

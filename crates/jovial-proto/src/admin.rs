@@ -29,6 +29,9 @@ pub enum AdminRequest {
     ProbeAddress(String),
     /// Returns the `Losses` of each partition that the node leads, unless they may still change.
     ListLosses(Vec<LostInterval>),
+    /// Proposes the update in each partition that the node leads, and returns `LossesUpdated`.
+    /// Repeat it until every partition has applied it.
+    UpdateLosses(LossUpdate),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,6 +45,8 @@ pub enum AdminResponse {
     /// The id of the process at the address, or why no connection to it opens.
     Reachability(Result<u64, String>),
     Losses(Vec<PartitionLosses>),
+    /// The partitions that have applied the update, each with whether it waits for `LossUpdate::Resume`.
+    LossesUpdated(Vec<(GroupId, bool)>),
 }
 
 /// The commit timestamps `start..end` that a forced recovery of `partition` may have lost.
@@ -52,11 +57,24 @@ pub struct LostInterval {
     pub end: Timestamp,
 }
 
-/// The latest commit on `table` in which the partition of `interval` took part.
+/// A step of the operator's check for transactions that forced recoveries have lost in part.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LossUpdate {
+    /// Changes nothing.
+    None,
+    /// From here on, refuses reads of the tables that share a commit with one of these intervals.
+    Record(Vec<LostInterval>),
+    /// Every partition has recorded these intervals, so the ones that lost them may serve again.
+    Resume(Vec<LostInterval>),
+    /// Makes the tables of these names readable with the transactions that they have.
+    Accept(Vec<String>),
+}
+
+/// A commit on `table` in which the partition of `interval` took part.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SharedCommit {
     pub table: String,
-    /// At or above the start of `interval`.
+    /// Within `interval`.
     pub timestamp: Timestamp,
     pub interval: LostInterval,
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use jovial_core::catalog::create_initial_topology;
 use jovial_core::data::DataPlane;
 use jovial_core::replica::{GroupStatus, Trust};
+use jovial_proto::admin::{LossUpdate, LostInterval, PartitionLosses};
 use jovial_types::{GroupId, NodeId};
 use rand::Rng;
 
@@ -105,10 +106,41 @@ impl World {
         }
     }
 
+    /// Sends `update` to every node. Returns whether a partition is suspended, once all have applied it.
+    pub fn update_losses(&mut self, update: &LossUpdate) -> Option<bool> {
+        let planes = self.nodes.values_mut().filter_map(|node| node.get_data_plane::<DataPlane>());
+        let answers = Vec::from_iter(planes.flat_map(|plane| plane.update_losses(update)));
+        let mut partitions = self.environment.topology.partitions().iter();
+        partitions
+            .all(|placement| answers.iter().any(|it| it.0 == placement.group))
+            .then(|| answers.iter().any(|it| it.1))
+    }
+
+    /// Returns the answers to `ListLosses`, once every partition has one.
+    pub fn list_losses(&mut self, intervals: &[LostInterval]) -> Option<Vec<PartitionLosses>> {
+        let planes = self.nodes.values_mut().filter_map(|node| node.get_data_plane::<DataPlane>());
+        let answers = Vec::from_iter(planes.flat_map(|plane| plane.list_losses(intervals)));
+        let mut partitions = self.environment.topology.partitions().iter();
+        partitions
+            .all(|placement| answers.iter().any(|it| it.partition == placement.group))
+            .then_some(answers)
+    }
+
+    /// Takes the next step of what `recover quorum` does after it has forced the groups. Returns the
+    /// lost intervals once no partition is suspended.
+    pub fn resume_partitions(&mut self) -> Option<Vec<LostInterval>> {
+        let intervals =
+            Vec::from_iter(self.list_losses(&[])?.into_iter().flat_map(|it| it.intervals));
+        self.update_losses(&LossUpdate::Record(intervals.clone()))?;
+        let is_suspended = self.update_losses(&LossUpdate::Resume(intervals.clone()))?;
+        (!is_suspended).then_some(intervals)
+    }
+
     /// Acts as the operator where a partition cannot elect by itself: it has lost several disks, or
     /// an initial voter before its first election. Vouches for every disk if none is stale, or
     /// forces the partition onto the replica with the most complete log.
     pub fn recover_partitions(&mut self) {
+        self.resume_partitions();
         let statuses = self.collect_statuses();
         let is_vouching = self.environment.random.random_bool(0.3);
         let initial_topology = create_initial_topology(&self.environment.bootstrap);

@@ -60,6 +60,10 @@ pub async fn handle_admin_request(
             };
             Ok(AdminResponse::Groups(repair_replicas(node, force).await?))
         }
+        AdminRequest::UpdateLosses(update) => {
+            let update_losses = move |plane: &mut DataPlane| plane.update_losses(&update);
+            Ok(AdminResponse::LossesUpdated(get_member(node)?.planes.inspect(update_losses).await))
+        }
         AdminRequest::ListLosses(intervals) => {
             let list_losses = move |plane: &mut DataPlane| plane.list_losses(&intervals);
             Ok(AdminResponse::Losses(get_member(node)?.planes.inspect(list_losses).await))

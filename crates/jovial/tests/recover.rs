@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use common::{Finished, TestCluster, wait_until};
-use jovial_proto::admin::{AdminRequest, AdminResponse, ReplicaStatus};
+use jovial_proto::admin::{AdminRequest, AdminResponse, LossUpdate, ReplicaStatus};
 use jovial_types::{GroupId, NodeId};
 
 /// Waits until node `index` has applied all that the nodes `others` have now, in the groups of both.
@@ -197,20 +197,25 @@ fn fence_leases_when_only_partitions_are_rebuilt() {
     assert!(!holder.wait_for_exit().success());
 }
 
-/// Commits on `acme/orders` and `acme/items`, and wipes the disks that have the first one's part.
-fn lose_part_of_a_transaction() -> TestCluster {
-    let mut cluster = TestCluster::start(5);
-    cluster.run(&["collection", "create", "acme/orders"]);
-    wait_until_groups_have_started(&cluster);
-    let (_, voters) = find_partition(&cluster);
-    create_table_with_other_majority(&cluster, &voters);
-    (0..5).for_each(|index| wait_until_caught_up(&cluster, index, &[0, 1, 2, 3, 4]));
-    cluster.nodes[voters[0]].kill();
+fn commit_to_both_tables(cluster: &TestCluster, key: &str) {
     let writes = ["acme/orders", "acme/items"]
-        .map(|it| serde_json::json!({"table": it, "key": "a", "value": ""}));
+        .map(|it| serde_json::json!({"table": it, "key": key, "value": ""}));
     cluster
         .run_with_input(&["commit"], serde_json::json!({"writes": writes}).to_string())
         .expect_success();
+}
+
+/// Commits on `acme/orders` and `acme/items`, and wipes the disks that have the first one's part.
+/// Returns its partition too, and the index of that partition's survivor.
+fn lose_part_of_a_transaction() -> (TestCluster, GroupId, usize) {
+    let mut cluster = TestCluster::start(5);
+    cluster.run(&["collection", "create", "acme/orders", "--retention", "1h"]);
+    wait_until_groups_have_started(&cluster);
+    let (partition, voters) = find_partition(&cluster);
+    create_table_with_other_majority(&cluster, &voters);
+    (0..5).for_each(|index| wait_until_caught_up(&cluster, index, &[0, 1, 2, 3, 4]));
+    cluster.nodes[voters[0]].kill();
+    commit_to_both_tables(&cluster, "a");
     let running = Vec::from_iter((0..5).filter(|index| *index != voters[0]));
     running.iter().for_each(|index| wait_until_caught_up(&cluster, *index, &running));
     assert_eq!(cluster.read_keys("acme/items"), ["a"]);
@@ -218,12 +223,12 @@ fn lose_part_of_a_transaction() -> TestCluster {
     voters[1..].iter().for_each(|index| cluster.nodes[*index].kill());
     restart_node(&mut cluster, voters[0]);
     wipe_nodes(&mut cluster, &voters[1..]);
-    cluster
+    (cluster, partition, voters[0])
 }
 
 #[test]
 fn name_the_table_that_has_part_of_a_lost_transaction() {
-    let cluster = lose_part_of_a_transaction();
+    let (cluster, ..) = lose_part_of_a_transaction();
     for arguments in [&["recover", "quorum", "--accept-risk"][..], &["recover", "quorum"]] {
         let lines = cluster.run(arguments);
         assert_eq!(
@@ -233,14 +238,75 @@ fn name_the_table_that_has_part_of_a_lost_transaction() {
     }
 }
 
-/// An open bug: see `journal/bugs/recover-leaves-partial-transaction.md`.
+/// Asserts that a read with `arguments` is refused with `expected_text` in its message.
+#[track_caller]
+fn assert_read_is_unavailable(cluster: &TestCluster, arguments: &[&str], expected_text: &str) {
+    // A short timeout on a loaded machine may end before the leader's answer.
+    wait_until("the read to be refused by its partition", || {
+        let finished =
+            cluster.run_with_input(&[&["read", "--timeout", "2s"], arguments].concat(), "");
+        assert!(
+            !finished.0.status.success(),
+            "the transaction is partial: {:?}",
+            finished.get_lines()
+        );
+        finished.expect_error("unavailable").contains(expected_text)
+    });
+}
+
 #[test]
-#[should_panic(expected = "the transaction is partial")]
-fn keep_a_transaction_whole_when_one_partition_is_rebuilt() {
-    let cluster = lose_part_of_a_transaction();
+fn refuse_the_rest_of_a_lost_transaction_until_it_is_accepted() {
+    let (mut cluster, ..) = lose_part_of_a_transaction();
+    let lines = cluster.run(&["recover", "quorum", "--accept-risk"]);
+    assert_eq!(cluster.read_keys("acme/orders"), [""; 0]);
+    assert_read_is_unavailable(&cluster, &["acme/items"], "recover accept");
+    assert_read_is_unavailable(&cluster, &["acme/orders", "acme/items"], "recover accept");
+    // The other partitions served the table for a while after the lost interval.
+    let gap_end = lines.iter().find_map(|it| it["gap_end"].as_u64()).unwrap();
+    for timestamp in [gap_end - 1, gap_end] {
+        let arguments = ["read", "acme/orders", "--at", &timestamp.to_string()];
+        cluster.run_with_input(&arguments, "").expect_error("compacted");
+    }
+
+    // Neither a later commit with the same partition, nor a move, nor a restart ends the refusal.
+    commit_to_both_tables(&cluster, "b");
+    let partition = find_partition(&cluster).0.to_string();
+    let arguments = ["collection", "move", "acme/items", "--to", &partition];
+    let message = cluster.run_with_input(&arguments, "").expect_error("conflict");
+    assert!(message.contains("partial transaction"), "{message}");
+    cluster.nodes.iter_mut().for_each(|node| node.kill());
+    (0..5).for_each(|index| restart_node(&mut cluster, index));
+    cluster.wait_until_ready().unwrap();
+    cluster.run_with_input(&["recover", "accept", "acme/items"], "").expect_error("invalid");
+    assert_read_is_unavailable(&cluster, &["acme/items"], "recover accept");
+
+    cluster.run(&["recover", "accept", "acme/items", "--accept-risk"]);
+    assert_eq!(cluster.read_keys("acme/items"), ["a", "b"]);
+    assert!(cluster.run(&["recover", "quorum"]).iter().all(|it| it["table"].is_null()));
+}
+
+/// Makes the node `index` the only voter of `group`, as `recover quorum` does before its check.
+fn force_sole_voter(cluster: &TestCluster, index: usize, group: GroupId) {
+    wait_until("the survivor to be the partition's only voter", || {
+        let response = call_node(cluster, index, AdminRequest::ForceSoleVoter(vec![group]));
+        matches!(response, Some(AdminResponse::Groups(groups)) if !groups.is_empty())
+    });
+}
+
+fn call_node(cluster: &TestCluster, index: usize, request: AdminRequest) -> Option<AdminResponse> {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(cluster.admin().call(&cluster.addresses()[index], request)).ok()
+}
+
+#[test]
+fn refuse_a_rebuilt_partition_until_an_interrupted_recovery_is_repeated() {
+    let (cluster, partition, survivor) = lose_part_of_a_transaction();
+    force_sole_voter(&cluster, survivor, partition);
+    assert_read_is_unavailable(&cluster, &["acme/orders"], "repeat that command");
+    assert_eq!(cluster.read_keys("acme/items"), ["a"]);
     cluster.run(&["recover", "quorum", "--accept-risk"]);
-    let keys = ["acme/orders", "acme/items"].map(|table| cluster.read_keys(table));
-    assert_eq!(keys[0], keys[1], "the transaction is partial");
+    assert_eq!(cluster.read_keys("acme/orders"), [""; 0]);
+    assert_read_is_unavailable(&cluster, &["acme/items"], "recover accept");
 }
 
 #[test]
@@ -385,12 +451,15 @@ fn acknowledge_no_write_on_the_last_disk_alone() {
     create_table_with_other_majority(&cluster, &voters);
     wait_until_caught_up(&cluster, voters[0], &voters);
     voters[1..].iter().for_each(|index| cluster.nodes[*index].kill());
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    wait_until("the survivor to be the partition's only voter", || {
-        let (address, request) =
-            (&cluster.addresses()[voters[0]], AdminRequest::ForceSoleVoter(vec![group]));
-        let response = runtime.block_on(cluster.admin().call(address, request));
-        matches!(response, Ok(AdminResponse::Groups(groups)) if !groups.is_empty())
+    force_sole_voter(&cluster, voters[0], group);
+    wait_until("the partition to resume, as at the end of `recover quorum`", || {
+        let call = |request| call_node(&cluster, voters[0], request);
+        let Some(AdminResponse::Losses(losses)) = call(AdminRequest::ListLosses(Vec::new())) else {
+            return false;
+        };
+        let update = LossUpdate::Resume(losses.into_iter().flat_map(|it| it.intervals).collect());
+        let response = call(AdminRequest::UpdateLosses(update));
+        matches!(response, Some(AdminResponse::LossesUpdated(it)) if it.contains(&(group, false)))
     });
     assert_eq!(cluster.read_keys("acme/orders"), ["a"]);
     let line = r#"{"writes": [{"table": "acme/orders", "key": "refused", "value": ""}]}"#;

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use jovial_proto::admin::LossUpdate;
 use jovial_proto::data::{Attempt, Mutation, Outcome, TransactionPart};
 use jovial_proto::{CollectionTimes, Refusal, Rejection};
 use jovial_types::{CollectionId, Error, GroupId, LeaseId, Rows, Timestamp};
@@ -124,6 +125,12 @@ pub enum Command {
         expiry: Timestamp,
         error: Box<Error>,
     },
+    /// Like `BeginTerm`, but after a forced recovery it also suspends the partition.
+    BeginCheckedTerm {
+        term: u64,
+    },
+    /// A step of the check that follows a forced recovery.
+    UpdateLosses(LossUpdate),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -1,37 +1,81 @@
-//! Finds the tables that may have one part of a transaction whose other part a forced recovery lost.
+//! Refuses the tables that may have one part of a transaction whose other part a forced recovery lost.
 //!
 //! Each table remembers its latest commit with each other partition, and each partition the intervals
 //! that it has lost. A vote is logged at or below its commit timestamp, so a partition has its part of
 //! every commit below such an interval.
+//!
+//! 1. A forced partition is *suspended*: it refuses its clients, and neither imports nor exports.
+//! 2. The operator's command records its interval in every partition. A table with a shared commit in
+//!    it is *partial*: it cannot be read from the interval's end on, or moved, until it is accepted.
+//! 3. The forced partition resumes, with a gap over all the times at which the others served those tables.
 
-use jovial_proto::admin::{LostInterval, SharedCommit};
-use jovial_types::{CollectionKind, GroupId, Timestamp};
+use std::collections::BTreeSet;
+
+use jovial_proto::Refusal;
+use jovial_proto::admin::{LossUpdate, LostInterval, SharedCommit};
+use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, GroupId, Result, Timestamp};
+use serde::{Deserialize, Serialize};
 
 use super::undecided::iter_written;
-use super::{Collection, Partition, Rules, Transaction};
+use super::{Collection, Effect, Partition, Rules, Transaction, refuse};
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct LossCheck {
+    /// The end of this partition's earliest lost interval that the others may not have recorded.
+    suspended_at: Option<Timestamp>,
+    /// The lost intervals of all partitions.
+    recorded: BTreeSet<LostInterval>,
+}
 
 impl Collection {
-    pub(super) fn record_shared_commit(
-        &mut self,
-        rules: Rules,
-        other: GroupId,
-        timestamp: Timestamp,
-    ) {
-        if rules >= Rules::Version3 && self.kind == CollectionKind::Table {
-            let latest = self.shared_commits.entry(other).or_default();
-            *latest = timestamp.max(*latest);
+    fn find_shared_commit(&self, interval: &LostInterval) -> Option<Timestamp> {
+        let timestamp = self.shared_commits.get(&interval.partition).copied();
+        timestamp.filter(|it| (interval.start..interval.end).contains(it))
+    }
+}
+
+impl LossCheck {
+    fn find_interval(&self, partition: GroupId, timestamp: Timestamp) -> Option<LostInterval> {
+        let mut intervals = self.recorded.iter().copied();
+        intervals.find(|it| it.partition == partition && (it.start..it.end).contains(&timestamp))
+    }
+
+    /// Iterates over the intervals that make `state` partial.
+    fn iter_intervals(&self, state: &Collection) -> impl Iterator<Item = LostInterval> {
+        self.recorded
+            .iter()
+            .copied()
+            .filter(|interval| state.find_shared_commit(interval).is_some())
+    }
+
+    /// Keeps a commit in a lost interval instead of any other, and otherwise the latest.
+    fn record_shared_commit(&self, state: &mut Collection, other: GroupId, timestamp: Timestamp) {
+        if state.kind == CollectionKind::Table {
+            let kept = state.shared_commits.entry(other).or_insert(timestamp);
+            let get_rank = |it: &Timestamp| (self.find_interval(other, *it).is_some(), *it);
+            *kept = std::cmp::max_by_key(*kept, timestamp, get_rank);
         }
     }
 }
 
 impl Partition {
     pub(super) fn record_shared_commit(&mut self, transaction: &Transaction, timestamp: Timestamp) {
-        for table in iter_written(&transaction.part) {
+        for table in iter_written(&transaction.part).filter(|_| self.rules >= Rules::Version3) {
             let Some(state) = self.collections.get_mut(&table) else { continue };
             let participants = transaction.participants.iter();
             for other in participants.filter(|it| **it != transaction.part.partition) {
-                state.record_shared_commit(self.rules, *other, timestamp);
+                self.loss_check.record_shared_commit(state, *other, timestamp);
             }
+        }
+    }
+
+    /// Any commit of the imported `state` may have written the other tables of `origin` too. If the
+    /// origin still had it after losing an interval, both parts shared that loss.
+    pub(super) fn record_origin(&self, state: &mut Collection, origin: GroupId) {
+        if self.rules >= Rules::Version3 {
+            let interval = self.loss_check.find_interval(origin, state.last_write);
+            let timestamp = interval.map_or(state.last_write, |it| it.start.previous());
+            self.loss_check.record_shared_commit(state, origin, timestamp);
         }
     }
 
@@ -45,6 +89,123 @@ impl Partition {
         }
     }
 
+    pub(super) fn begin_checked_term(&mut self, term: u64, effects: &mut Vec<Effect>) {
+        let is_forced = self.has_unmarked_loss(term);
+        self.begin_term(term, effects);
+        if is_forced {
+            self.loss_check.suspended_at = self.loss_check.suspended_at.or(self.lost_until);
+        }
+    }
+
+    #[inline]
+    pub(super) fn check_suspension(&self) -> Result<(), Refusal> {
+        if self.loss_check.suspended_at.is_none() {
+            return Ok(());
+        }
+        let message = "the partition was rebuilt, and waits for the end of `jovial recover quorum --accept-risk`: repeat that command if it has ended";
+        Err(refuse(ErrorKind::Unavailable, message.to_owned()))
+    }
+
+    /// Returns whether the leader of `term` must refuse its clients.
+    pub fn is_suspended(&self, term: u64) -> bool {
+        self.loss_check.suspended_at.is_some() || self.has_unmarked_loss(term)
+    }
+
+    /// Returns `unavailable` if the table `id` may show a part of a transaction at `timestamp`.
+    pub fn check_atomicity(&self, id: CollectionId, timestamp: Timestamp) -> Result<()> {
+        if self.loss_check.recorded.is_empty() {
+            return Ok(());
+        }
+        let intervals = self.collections.get(&id).map(|it| self.loss_check.iter_intervals(it));
+        let Some(LostInterval { partition, start, end }) =
+            intervals.into_iter().flatten().find(|it| it.end <= timestamp)
+        else {
+            return Ok(());
+        };
+        let message = format!(
+            "collection {id} may have a part of a transaction that a recovery of partition {partition} lost, and is refused until `jovial recover accept`: gap_start={start}, gap_end={end}"
+        );
+        Err(Error::new(ErrorKind::Unavailable, message))
+    }
+
+    /// Returns why `id` must stay here. Its destination may not know of the loss.
+    pub fn find_export_obstacle(&self, id: CollectionId) -> Option<&'static str> {
+        if self.loss_check.suspended_at.is_some() {
+            return Some("its origin waits for the end of `jovial recover quorum`");
+        }
+        let is_partial = self.check_atomicity(id, Timestamp::MAX).is_err();
+        is_partial
+            .then_some("it may have a partial transaction, and waits for `jovial recover accept`")
+    }
+
+    fn iter_partial_tables(
+        &self,
+    ) -> impl Iterator<Item = (CollectionId, &Collection, LostInterval)> {
+        self.collections.iter().flat_map(|(id, state)| {
+            self.loss_check.iter_intervals(state).map(move |interval| (*id, state, interval))
+        })
+    }
+
+    /// Returns whether `update` would change this partition.
+    pub fn needs_loss_update(&self, update: &LossUpdate) -> bool {
+        match update {
+            LossUpdate::None => false,
+            LossUpdate::Record(intervals) => {
+                intervals.iter().any(|it| !self.loss_check.recorded.contains(it))
+            }
+            // An interval's end is a stamp of its partition, so a late update misses a later loss.
+            LossUpdate::Resume(intervals) => {
+                let latest = self.lost_intervals.last().copied();
+                self.loss_check.suspended_at.is_some()
+                    && intervals.iter().any(|it| Some((it.start, it.end)) == latest)
+            }
+            LossUpdate::Accept(names) => self
+                .iter_partial_tables()
+                .any(|(_, state, _)| names.iter().any(|name| *name == *state.name)),
+        }
+    }
+
+    /// Its entry is stamped above a floor whose read began after the operator sent `update`.
+    pub(super) fn update_losses(&mut self, update: &LossUpdate, effects: &mut Vec<Effect>) {
+        if !self.needs_loss_update(update) {
+            return;
+        }
+        match update {
+            LossUpdate::None => {}
+            LossUpdate::Record(intervals) => self.loss_check.recorded.extend(intervals),
+            LossUpdate::Resume(_) => self.resume_after_loss(effects),
+            LossUpdate::Accept(names) => self.accept_partial_tables(names),
+        }
+    }
+
+    fn resume_after_loss(&mut self, effects: &mut Vec<Effect>) {
+        let Some(start) = self.loss_check.suspended_at.take() else { return };
+        let end = self.take_stamp();
+        self.lost_until = Some(end);
+        for (_, state) in self.collections.iter_mut() {
+            match state.gaps.iter_mut().rfind(|(_, gap_end)| *gap_end == start) {
+                _ if state.kind != CollectionKind::Table => {}
+                Some((_, gap_end)) => *gap_end = end,
+                None => state.add_gap(start, end),
+            }
+        }
+        effects.extend(self.collections.keys().copied().map(Effect::PlacementChanged));
+        effects.push(Effect::ReportChanged);
+    }
+
+    /// The commits since the loss were not recorded, so each table counts as having had one now.
+    fn accept_partial_tables(&mut self, names: &[String]) {
+        let named = self
+            .iter_partial_tables()
+            .filter(|(_, state, _)| names.iter().any(|name| *name == *state.name));
+        let ends = self.loss_check.recorded.iter().map(|interval| interval.end);
+        let timestamp = ends.fold(self.closed, Ord::max);
+        for (id, interval) in Vec::from_iter(named.map(|(id, _, interval)| (id, interval))) {
+            let state = self.collections.get_mut(&id).expect("a partial table exists");
+            state.shared_commits.insert(interval.partition, timestamp);
+        }
+    }
+
     /// Lists the intervals that this `partition` has lost. Returns `None` until the leader of `term`
     /// has applied its first entry, which may add one.
     pub fn list_lost_intervals(&self, partition: GroupId, term: u64) -> Option<Vec<LostInterval>> {
@@ -54,8 +215,8 @@ impl Partition {
         })
     }
 
-    /// Lists the latest commits of the live tables with each partition of `intervals`, from its
-    /// interval's start on. Returns `None` while an undecided transaction may commit in an interval.
+    /// Lists the commits in `intervals` that the live tables share with those partitions. Returns
+    /// `None` while an undecided transaction may commit in an interval.
     pub fn list_shared_commits(&self, intervals: &[LostInterval]) -> Option<Vec<SharedCommit>> {
         let mut commits = Vec::new();
         for &interval in intervals {
@@ -67,12 +228,8 @@ impl Partition {
             }
             let live = self.collections.iter().filter(|(_, state)| !state.is_dropped());
             commits.extend(live.filter_map(|(_, state)| {
-                let timestamp = *state.shared_commits.get(&interval.partition)?;
-                (timestamp >= interval.start).then(|| SharedCommit {
-                    table: state.name.to_string(),
-                    timestamp,
-                    interval,
-                })
+                let timestamp = state.find_shared_commit(&interval)?;
+                Some(SharedCommit { table: state.name.to_string(), timestamp, interval })
             }));
         }
         Some(commits)

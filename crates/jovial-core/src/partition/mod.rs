@@ -48,6 +48,7 @@ pub use self::holds::HoldSetId;
 use self::holds::{Durability, HoldTable};
 use self::jumps::TimelineJumps;
 pub(crate) use self::key_records::KEY_TABLE_SUFFIX;
+use self::losses::LossCheck;
 use self::metadata_history::MetadataHistory;
 use self::moves::Handover;
 pub use self::moves::{Import, ImportPage, ImportProgress, MovedCollection};
@@ -112,6 +113,8 @@ pub struct Partition {
     /// Of the deleted sources, until the catalog has recorded them and removed their entries.
     #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
     deleted_ahead_intervals: BTreeMap<CollectionId, AheadInterval>,
+    #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
+    loss_check: LossCheck,
     #[serde(skip)]
     metadata_history: MetadataHistory,
     /// Those of the entry that is being applied.
@@ -178,6 +181,8 @@ impl Partition {
             Command::FailMove { collection, move_id, reason } => {
                 self.fail_move(*collection, *move_id, reason, effects)
             }
+            Command::BeginCheckedTerm { term } => self.begin_checked_term(*term, effects),
+            Command::UpdateLosses(update) => self.update_losses(update, effects),
             Command::Barrier => {}
         }
         Applied::Done
@@ -241,6 +246,7 @@ impl Partition {
 
     /// Returns the collection if the partition serves it.
     pub fn get_served(&self, collection: CollectionId) -> Result<&Collection, Refusal> {
+        self.check_suspension()?;
         let state =
             self.collections.get(&collection).filter(|_| !self.frozen.contains(&collection));
         state.ok_or(Refusal::Moved { collection })

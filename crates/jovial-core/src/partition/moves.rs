@@ -144,7 +144,8 @@ impl Partition {
 
     /// Under [`Rules::Version1`], a destination serves from the last page on.
     pub(super) fn is_served_since_version_1(&self, collection: CollectionId) -> bool {
-        self.get_served(collection).is_ok_and(|state| state.name.is_empty())
+        !self.is_frozen(collection)
+            && self.collections.get(&collection).is_some_and(|state| state.name.is_empty())
     }
 
     /// Returns the collection if it is leaving in the move `move_id`.
@@ -344,8 +345,7 @@ impl Partition {
         }
         let mut state =
             Collection { export: None, has_unconsolidated_updates: true, ..moved.state.clone() };
-        // Any of its commits may have written the origin's other tables too.
-        state.record_shared_commit(self.rules, self.imports[&collection].origin, state.last_write);
+        self.record_origin(&mut state, self.imports[&collection].origin);
         self.collections.insert(collection, state);
         self.index_dropped_table(collection);
         for set in &moved.holds {

@@ -5,11 +5,12 @@
 //!
 //! - Two answers for one collection and timestamp are equal, whether from a read or from a listen.
 //!   Only a listen with a later history version may get another answer for an offset.
+//! - Until the operator accepts a table, the readable tables have each transaction whole or not at all.
 //! - A precondition passes only if the range still has what was read.
 //! - A metadata version, a generation, an epoch or a lease id is never used for two things.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::slice::from_ref;
 use std::time::Duration;
@@ -20,14 +21,19 @@ use jovial_client::{
     Result, Timestamp,
 };
 use jovial_proto::Role;
+use jovial_proto::admin::LossUpdate;
 
 use super::process::Process;
 use super::reads::Contents;
 use super::writes::Writer;
 use super::{actor, commit_to_all_tables, listener, read_name, watchers};
 use crate::history::History;
+use crate::world::World;
 
 const LEASE_DURATION: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Only `commit_same_row` writes this key.
+const SAME_ROW_KEY: [u8; 8] = u64::MAX.to_be_bytes();
 const CAMPAIGN_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// What each number that must be unique was first used for.
@@ -168,6 +174,7 @@ pub async fn run_session(process: &Process, identifiers: &Identifiers) {
         identifiers.record_new(process, format!("lease {}", lease.id()));
         let writer = Writer::new(process, &lease);
         while lease.state() != LeaseState::Fenced {
+            let _ = Box::pin(commit_same_row(process, &lease)).await;
             let _ = Box::pin(run_operation(process, &lease, &writer, identifiers)).await;
             process.simulation.sleep_about(process.simulation.scenario.operation_interval).await;
         }
@@ -176,6 +183,7 @@ pub async fn run_session(process: &Process, identifiers: &Identifiers) {
 
 /// Starts the clients whose `history` must keep every promise after a forced recovery.
 pub async fn run_recovered_clients(operator: &Process, history: &History) {
+    check_atomicity(operator).await;
     // The interval that a partition has lost ends below its first commit.
     commit_to_all_tables(operator).await;
     let recovered_at = operator.get_present();
@@ -200,4 +208,56 @@ pub async fn run_recovered_clients(operator: &Process, history: &History) {
     for name in operator.list_names(None) {
         read_name(&operator, name).await;
     }
+}
+
+/// Now and then before the loss, adds one row to all tables in one transaction.
+async fn commit_same_row(process: &Process, lease: &Lease) -> Result<()> {
+    let is_lost =
+        process.simulation.world().environment.invariants.ledger.borrow().is_loss_accepted;
+    if is_lost || !process.simulation.draw_bool(0.15) {
+        return Ok(());
+    }
+    let names = process.list_names(Some(CollectionKind::Table));
+    let mut transaction = lease.begin_transaction();
+    for table in process.client.resolve_collections(&names).await? {
+        transaction.write(&table, &SAME_ROW_KEY, &[0; 8], 1);
+    }
+    transaction.commit().await.map(drop)
+}
+
+async fn poll_world<T>(process: &Process, poll: impl Fn(&mut World) -> Option<T>) -> T {
+    loop {
+        if let Some(result) = poll(&mut process.simulation.world()) {
+            return result;
+        }
+        process.simulation.sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Ends a forced recovery, compares the tables that it does not refuse, and then accepts the others.
+async fn check_atomicity(operator: &Process) {
+    let intervals = poll_world(operator, World::resume_partitions).await;
+    let losses = poll_world(operator, |world| world.list_losses(&intervals)).await;
+    let commits = losses.into_iter().flat_map(|it| it.shared_commits);
+    let partial = Vec::from_iter(commits.map(|it| it.table));
+    let mut names = operator.list_names(Some(CollectionKind::Table));
+    names.retain(|name| !partial.iter().any(|it| it == name));
+    let read_counts = async || {
+        let tables = operator.client.resolve_collections(&names).await?;
+        let range = KeyRange::single(SAME_ROW_KEY.to_vec());
+        let create_target = |table| ReadTarget { range: range.clone(), ..ReadTarget::all(table) };
+        let targets = Vec::from_iter(tables.iter().map(create_target));
+        let snapshot = operator.client.read(&targets, ReadTime::Latest).await?;
+        let sum_diffs = |index| snapshot.rows(index).map(|row| row.diff).sum::<i64>();
+        Ok(BTreeSet::from_iter((0..tables.len()).map(sum_diffs)))
+    };
+    if !names.is_empty() {
+        let counts = operator.retry_call(read_counts).await;
+        assert!(counts.len() == 1, "a transaction is partial: tables={names:?}, counts={counts:?}");
+    }
+    if !partial.is_empty() {
+        operator.simulation.record_coverage("recoveries with partial tables");
+    }
+    let update = LossUpdate::Accept(partial);
+    poll_world(operator, |world| world.update_losses(&update)).await;
 }

@@ -4,6 +4,7 @@ mod catalog_sync;
 mod closing;
 mod descriptions;
 mod export_backlog;
+mod losses;
 mod moves;
 mod proposals;
 mod reads;
@@ -184,7 +185,10 @@ impl Leader {
             self.proposals.require_stamp(context.current_timestamp);
             tick_at = context.now + tick_interval;
         }
-        let pull_at = self.imports.pull_pages(context, partition);
+        let pull_at = match partition.is_suspended(self.term) {
+            true => None,
+            false => self.imports.pull_pages(context, partition),
+        };
         let deadlines = [pull_at, self.reads.get_deadline(), description_deadline];
         deadlines.into_iter().flatten().fold(tick_at.min(self.next_maintenance_at), Monotonic::min)
     }
@@ -235,6 +239,10 @@ impl Leader {
         }
         self.has_finished_work = false;
         let mut collections = self.catalog_sync.build_report(self.id, partition, catalog);
+        // The catalog would let a former owner serve a table that this partition has lost.
+        if partition.is_suspended(self.term) {
+            (collections.removed, collections.copies) = (Vec::new(), None);
+        }
         collections.ahead_intervals =
             self.reads.ahead.list_intervals(partition, self.catalog_sync.published);
         PartitionReport { collections, ..self.last_report.clone() }

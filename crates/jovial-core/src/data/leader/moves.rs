@@ -142,6 +142,10 @@ impl Exports {
             return proposals.submit_command(command, Responder::Nobody);
         }
         let Some(state) = partition.get_exported(collection, move_id) else { return };
+        if let Some(reason) = partition.find_export_obstacle(collection) {
+            let command = Command::FailMove { collection, move_id, reason: reason.to_owned() };
+            return proposals.submit_command(command, Responder::Nobody);
+        }
         let destination = state.export.expect("the collection is exported").destination;
         let moved = partition.export_collection(collection);
         let upper = partition.get_upper(collection, state);

@@ -172,7 +172,7 @@ impl Proposals {
         let start_barrier = StartBarrier::new(closed);
         Self {
             queue: VecDeque::new(),
-            awaiting_floor: [(None, Command::BeginTerm { term }, Responder::Nobody)].into(),
+            awaiting_floor: [(None, Command::BeginCheckedTerm { term }, Responder::Nobody)].into(),
             is_begin_queued: false,
             has_begun: false,
             deferred: Vec::new(),

@@ -1,5 +1,7 @@
 //! Names that are used again, restores, forced recoveries, jumps of the timeline and moves.
 
+use jovial_proto::admin::{LossUpdate, LostInterval};
+
 use super::*;
 use crate::replica::{FORCED_TERM_INCREMENT, MIN_FORCED_TERM_INCREMENT};
 
@@ -330,7 +332,7 @@ fn begin_a_lost_interval_at_the_lowest_undecided_vote() {
 fn list_the_commits_that_a_table_shares_with_a_participant_or_its_origin() {
     let count_commits = |fixture: &Fixture, partition, start| {
         let (partition, start, end) = (GroupId(partition), Timestamp(start), Timestamp(500));
-        let interval = jovial_proto::admin::LostInterval { partition, start, end };
+        let interval = LostInterval { partition, start, end };
         fixture.partition.list_shared_commits(&[interval]).map(|commits| commits.len())
     };
     let (mut origin, mut destination) = (Fixture::new(), Fixture::default());
@@ -344,4 +346,56 @@ fn list_the_commits_that_a_table_shares_with_a_participant_or_its_origin() {
     {
         assert_eq!(count_commits(&destination, partition, start), Some(expected));
     }
+}
+
+const LOST_INTERVAL: LostInterval =
+    LostInterval { partition: GroupId(3), start: Timestamp(100), end: Timestamp(500) };
+
+#[test]
+fn refuse_a_table_whose_lost_commit_is_decided_after_a_later_one() {
+    let mut fixture = Fixture::new();
+    fixture.apply(100, Command::Transaction(distribute(create_write(1, "a"))));
+    fixture.apply(600, Command::UpdateLosses(LossUpdate::Record(vec![LOST_INTERVAL])));
+    fixture.apply(610, Command::Transaction(distribute(create_write(2, "b"))));
+    fixture.decide(2, Decision::Commit(Timestamp(610)));
+    let list_readable = |fixture: &Fixture| {
+        [499, 500].map(|it| fixture.partition.check_atomicity(TABLE, Timestamp(it)).is_ok())
+    };
+    assert_eq!(list_readable(&fixture), [true, true]);
+    fixture.decide(1, Decision::Commit(Timestamp(110)));
+    assert_eq!(list_readable(&fixture), [true, false]);
+    assert!(fixture.partition.check_atomicity(OTHER_TABLE, Timestamp::MAX).is_ok());
+    fixture.apply(700, Command::UpdateLosses(LossUpdate::Accept(vec!["tenant/1".into()])));
+    assert_eq!(list_readable(&fixture), [true, true]);
+}
+
+#[test]
+fn refuse_a_partial_table_that_arrives_after_its_interval_was_recorded() {
+    let (mut origin, mut destination) = (Fixture::new(), Fixture::default());
+    origin.apply(100, Command::Transaction(distribute(create_write(1, "a"))));
+    origin.decide(1, Decision::Commit(Timestamp(110)));
+    destination.apply(600, Command::UpdateLosses(LossUpdate::Record(vec![LOST_INTERVAL])));
+    origin.move_table(&mut destination, 0);
+    assert!(destination.partition.check_atomicity(TABLE, Timestamp(500)).is_err());
+}
+
+#[test]
+fn resume_only_after_the_latest_loss_and_with_a_gap_until_then() {
+    let (mut fixture, term) = (Fixture::new(), 1 + 2 * FORCED_TERM_INCREMENT);
+    fixture.apply(100, Command::BeginTerm { term: 1 });
+    fixture.apply(200, Command::BeginCheckedTerm { term: 1 + FORCED_TERM_INCREMENT });
+    fixture.apply(250, Command::Barrier);
+    fixture.apply(300, Command::BeginCheckedTerm { term });
+    let intervals = fixture.partition.list_lost_intervals(GroupId(2), term).unwrap();
+    fixture.apply(400, Command::UpdateLosses(LossUpdate::Resume(intervals[..1].to_vec())));
+    assert!(fixture.partition.is_suspended(term));
+    fixture.apply(500, Command::UpdateLosses(LossUpdate::Resume(intervals)));
+    assert!(!fixture.partition.is_suspended(term));
+    assert_eq!(fixture.partition.collections()[&TABLE].skip_gaps(Timestamp(101)), Timestamp(500));
+}
+
+#[test]
+fn open_a_checkpoint_of_version_3_that_ends_before_the_loss_check() {
+    let encoded = Fixture::new().partition.encode();
+    assert_eq!(Partition::decode(&encoded[..encoded.len() - 2]).encode(), encoded);
 }

@@ -5,10 +5,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use clap::Subcommand;
-use jovial_client::Client;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use jovial_client::{Client, Collection};
 use jovial_cluster::AdminClient;
 use jovial_proto::admin::{
-    AdminRequest, AdminResponse, LostInterval, NodeStatus, PartitionLosses, ReplicaStatus,
+    AdminRequest, AdminResponse, LossUpdate, LostInterval, NodeStatus, PartitionLosses,
+    ReplicaStatus, SharedCommit,
 };
 use jovial_proto::control::{ControlRequest, ControlResponse, LeaseState, Topology};
 use jovial_proto::{Request, Response};
@@ -46,6 +49,15 @@ pub enum Command {
         #[arg(long)]
         accept_risk: bool,
     },
+    /// Allow reads of tables that `recover quorum` has named as having a partial transaction
+    Accept {
+        /// Tables, each as TENANT/NAME
+        #[arg(value_name = "NAME", required = true)]
+        names: Vec<String>,
+        /// Act, instead of only describing the risk
+        #[arg(long)]
+        accept_risk: bool,
+    },
 }
 
 impl Command {
@@ -55,6 +67,9 @@ impl Command {
                 runtime::block_on(vouch_for_disk(&node, accept_risk, options))
             }
             Self::Quorum { accept_risk } => runtime::block_on(recover_quorum(accept_risk, options)),
+            Self::Accept { names, accept_risk } => {
+                runtime::block_on(accept_partial_tables(names, accept_risk, options))
+            }
         }
     }
 }
@@ -124,7 +139,6 @@ async fn rebuild_groups(
     is_changed: &mut bool,
 ) -> Result<()> {
     let admin = create_admin_client(options)?;
-    let mut rebuilt_groups = BTreeSet::new();
     for _ in 0..MAX_PLAN_COUNT {
         // A rebuilt catalog may know of other groups than the topology that was saved.
         let client = Client::connect(options.client_config()?).await?;
@@ -141,14 +155,13 @@ async fn rebuild_groups(
             let partitions = topology.partitions().iter().map(|placement| placement.group);
             let partitions =
                 Vec::from_iter(partitions.filter(|it| !plan.unrecoverable.contains(it)));
-            report_partial_transactions(
-                &pinned_admin,
-                &topology,
-                &partitions,
-                &rebuilt_groups,
-                options,
-            )
-            .await?;
+            let check = LossCheck { client: &pinned_admin, topology: &topology, partitions };
+            check.resume_partitions(is_risk_accepted, is_changed).await?;
+            check
+                .list_shared_commits()
+                .await?
+                .iter()
+                .try_for_each(|it| print_partial(it, options))?;
             return loss.map_or(Ok(()), |loss| bail!(Error::new(ErrorKind::Unavailable, loss)));
         }
         if !is_risk_accepted {
@@ -157,8 +170,8 @@ async fn rebuild_groups(
             });
             bail!(Error::invalid(format!(
                 "nothing was changed. The plan is to rebuild {}. {}Whatever only the lost disks had is \
-                 lost for good: acknowledged transactions can vanish, a transaction across partitions \
-                 can become partial, and recently created or moved collections can be lost. \
+                 lost for good: acknowledged transactions can vanish, tables with a part of a lost \
+                 transaction are refused until you accept them, and recently created or moved collections can be lost. \
                  Stop all clients first, and never start a lost disk again. To proceed, pass --accept-risk",
                 steps.collect::<Vec<_>>().join("; "),
                 loss.map_or(String::new(), |loss| format!(
@@ -177,7 +190,6 @@ async fn rebuild_groups(
             let groups =
                 request_repair(&pinned_admin, &address, AdminRequest::ForceSoleVoter(groups))
                     .await?;
-            rebuilt_groups.extend(&groups);
             if !groups.is_empty() {
                 let text = format!(
                     "Rebuilding groups {} from {address}. They accept writes once a second node has a copy.",
@@ -195,65 +207,145 @@ async fn rebuild_groups(
     ))
 }
 
-/// Waits for the answer of the leader of each of `partitions` to `ListLosses`.
-async fn list_losses(
-    client: &AdminClient,
-    topology: &Topology,
-    partitions: &[GroupId],
-    intervals: &[LostInterval],
-) -> Result<Vec<PartitionLosses>> {
-    let (deadline, mut losses) = (Instant::now() + RECOVERY_TIMEOUT, BTreeMap::new());
-    loop {
-        let requests = topology
-            .nodes
-            .iter()
-            .map(|entry| client.call(&entry.address, AdminRequest::ListLosses(intervals.to_vec())));
-        for response in futures::future::join_all(requests).await {
-            if let Ok(AdminResponse::Losses(answers)) = response {
-                losses.extend(answers.into_iter().map(|answer| (answer.partition, answer)));
-            }
-        }
-        let missing =
-            Vec::from_iter(partitions.iter().copied().filter(|it| !losses.contains_key(it)));
-        if missing.is_empty() {
-            return Ok(losses.into_values().collect());
-        }
-        if Instant::now() > deadline {
-            let message = format!(
-                "partitions {} cannot be checked for partial transactions yet: repeat this command later",
-                format_groups(&missing)
+/// Finds and refuses the tables that may have a transaction whose part in another partition was lost.
+struct LossCheck<'a> {
+    client: &'a AdminClient,
+    topology: &'a Topology,
+    partitions: Vec<GroupId>,
+}
+
+impl LossCheck<'_> {
+    /// Repeats `request` until `list_answers` has found an answer of each partition in the responses.
+    async fn collect_answers<T>(
+        &self,
+        request: AdminRequest,
+        list_answers: impl Fn(AdminResponse) -> Vec<(GroupId, T)>,
+    ) -> Result<BTreeMap<GroupId, T>> {
+        let (deadline, mut losses) = (Instant::now() + RECOVERY_TIMEOUT, BTreeMap::new());
+        loop {
+            let nodes = self.topology.nodes.iter();
+            let mut responses = FuturesUnordered::from_iter(
+                nodes.map(|entry| self.client.call(&entry.address, request.clone())),
             );
-            bail!(Error::new(ErrorKind::Unavailable, message));
+            while let Some(response) = responses.next().await {
+                losses.extend(response.into_iter().flat_map(&list_answers));
+                if self.partitions.iter().all(|partition| losses.contains_key(partition)) {
+                    return Ok(losses);
+                }
+            }
+            if Instant::now() > deadline {
+                let missing = self.partitions.iter().copied().filter(|it| !losses.contains_key(it));
+                let message = format!(
+                    "partitions {} cannot be checked for partial transactions yet: repeat this command later",
+                    format_groups(&Vec::from_iter(missing))
+                );
+                bail!(Error::new(ErrorKind::Unavailable, message));
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+
+    /// Waits until each partition has applied `update`, and returns those that are suspended.
+    async fn update_losses(&self, update: LossUpdate) -> Result<Vec<GroupId>> {
+        let list_answers = |response| match response {
+            AdminResponse::LossesUpdated(answers) => answers,
+            _ => Vec::new(),
+        };
+        let answers =
+            self.collect_answers(AdminRequest::UpdateLosses(update), list_answers).await?;
+        Ok(answers
+            .into_iter()
+            .filter_map(|(id, is_suspended)| is_suspended.then_some(id))
+            .collect())
+    }
+
+    async fn list_losses(&self, intervals: Vec<LostInterval>) -> Result<Vec<PartitionLosses>> {
+        let list_answers = |response| match response {
+            AdminResponse::Losses(answers) => {
+                answers.into_iter().map(|it| (it.partition, it)).collect()
+            }
+            _ => Vec::new(),
+        };
+        let answers =
+            self.collect_answers(AdminRequest::ListLosses(intervals), list_answers).await?;
+        Ok(answers.into_values().collect())
+    }
+
+    async fn list_intervals(&self) -> Result<Vec<LostInterval>> {
+        Ok(self.list_losses(Vec::new()).await?.into_iter().flat_map(|it| it.intervals).collect())
+    }
+
+    /// Tells every partition of the lost intervals, and only then lets the rebuilt ones serve.
+    async fn resume_partitions(&self, is_risk_accepted: bool, is_changed: &mut bool) -> Result<()> {
+        let suspended = self.update_losses(LossUpdate::None).await?;
+        if suspended.is_empty() {
+            return Ok(());
+        }
+        if !is_risk_accepted {
+            bail!(Error::invalid(format!(
+                "nothing was changed. Partitions {} were rebuilt, and serve only once the tables \
+                 with a part of a lost transaction are refused. To proceed, pass --accept-risk",
+                format_groups(&suspended)
+            )));
+        }
+        *is_changed = true;
+        let intervals = self.list_intervals().await?;
+        self.update_losses(LossUpdate::Record(intervals.clone())).await?;
+        let suspended = self.update_losses(LossUpdate::Resume(intervals)).await?;
+        if !suspended.is_empty() {
+            bail!(
+                "partitions {} were rebuilt again: repeat this command",
+                format_groups(&suspended)
+            );
+        }
+        Ok(())
+    }
+
+    async fn list_shared_commits(&self) -> Result<BTreeSet<SharedCommit>> {
+        let losses = self.list_losses(self.list_intervals().await?).await?;
+        Ok(losses.into_iter().flat_map(|it| it.shared_commits).collect())
     }
 }
 
-/// Prints each table that may have a transaction whose part in another partition was lost.
-async fn report_partial_transactions(
-    client: &AdminClient,
-    topology: &Topology,
-    partitions: &[GroupId],
-    rebuilt_groups: &BTreeSet<GroupId>,
+fn print_partial(commit: &SharedCommit, options: &GlobalOptions) -> Result<()> {
+    let SharedCommit { table, interval: LostInterval { partition, start, end }, .. } = commit;
+    let record =
+        json!({"table": table, "lost_partition": partition, "gap_start": start, "gap_end": end});
+    let text = format!(
+        "{} may have a partial transaction, whose part in partition {partition} was lost, and is \
+         refused until `jovial recover accept`: gap_start={start}, gap_end={end}",
+        escape_control_characters(table)
+    );
+    Ok(options.output().print(&record, text)?)
+}
+
+async fn accept_partial_tables(
+    names: Vec<String>,
+    is_risk_accepted: bool,
     options: &GlobalOptions,
 ) -> Result<()> {
-    let losses = list_losses(client, topology, partitions, &[]).await?;
-    let intervals = Vec::from_iter(losses.iter().flat_map(|it| &it.intervals).copied());
-    let rebuilt = losses.iter().filter(|it| rebuilt_groups.contains(&it.partition));
-    let new_intervals = BTreeSet::from_iter(rebuilt.filter_map(|it| it.intervals.last()));
-    let answers = list_losses(client, topology, partitions, &intervals).await?;
-    for commit in BTreeSet::from_iter(answers.into_iter().flat_map(|it| it.shared_commits)) {
-        let LostInterval { partition, start, end } = commit.interval;
-        // A client that was not stopped may have committed again since the recovery.
-        if commit.timestamp < end || new_intervals.contains(&commit.interval) {
-            let record = json!({"table": commit.table, "lost_partition": partition, "gap_start": start, "gap_end": end});
-            let text = format!(
-                "{} may have a partial transaction, whose part in partition {partition} was lost: \
-                 gap_start={start}, gap_end={end}",
-                escape_control_characters(&commit.table)
-            );
-            options.output().print(&record, text)?;
-        }
+    let client = Client::connect(options.client_config()?).await?;
+    let topology = client.get_topology().await?;
+    let ids = Vec::from_iter(client.resolve_collections(&names).await?.iter().map(Collection::id));
+    if !is_risk_accepted {
+        bail!(Error::invalid(
+            "nothing was changed. Reads of these tables would show their parts of transactions whose \
+             other parts were lost, until you repair them. Dropping or restoring a table needs no \
+             acceptance. To proceed, pass --accept-risk"
+        ));
+    }
+    let entries = client.get_catalog_entries(&ids).await?;
+    let partitions = entries.iter().flatten().map(|entry| entry.partition).collect();
+    let admin =
+        AdminClient { cluster_id: Some(topology.cluster_id), ..create_admin_client(options)? };
+    let check = LossCheck { client: &admin, topology: &topology, partitions };
+    if let Err(error) = check.update_losses(LossUpdate::Accept(names.clone())).await {
+        let message = format!("only some of the tables may have been accepted: {error:#}");
+        bail!(Error::new(ErrorKind::Indeterminate, message));
+    }
+    for name in names {
+        let text = format!("{} is readable.", escape_control_characters(&name));
+        options.output().print(&json!({"table": name}), text)?;
     }
     Ok(())
 }

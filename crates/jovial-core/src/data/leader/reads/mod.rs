@@ -200,6 +200,9 @@ impl WaitingRead {
         }
         window.check_reachable(partition, &self.query, timestamp)?;
         window.check_history(&self.query, timestamp)?;
+        for (id, _) in &window.targets {
+            partition.check_atomicity(*id, timestamp).map_err(Rejection::Failed)?;
+        }
         // A deposed leader cannot close the floor, so it serves no collection that has been dropped.
         if revealed_closed < self.floor && timestamp < window.source_upper {
             return Ok(Step::AwaitClosed(self.floor));

@@ -1,0 +1,22 @@
+//! Logs the steps of the check that `partition/losses.rs` describes.
+
+use jovial_proto::admin::LossUpdate;
+use jovial_types::GroupId;
+
+use crate::data::{DataPlane, PartitionReplica};
+use crate::partition::Command;
+
+impl DataPlane {
+    /// Answers `AdminRequest::UpdateLosses`. Call `poll` afterwards.
+    pub fn update_losses(&mut self, update: &LossUpdate) -> Vec<(GroupId, bool)> {
+        let update_partition = |(id, replica): (&GroupId, &mut PartitionReplica)| {
+            let (leader, state) = (replica.leader.as_mut()?, &replica.state);
+            if state.needs_loss_update(update) {
+                leader.proposals.submit_after_floor(Command::UpdateLosses(update.clone()));
+                return None;
+            }
+            Some((*id, state.is_suspended(leader.term)))
+        };
+        self.partitions.iter_mut().filter_map(update_partition).collect()
+    }
+}
