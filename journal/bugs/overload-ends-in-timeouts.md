@@ -33,6 +33,18 @@ Appends and hold changes, the first suspects, were under 5% of them.
 | The commit of a read-then-write, an append and a change of holds were sent again until their deadline | They stop at half of the timeout, like other commits |
 | A starved gateway answered "unknown", and every resend was then refused for load, which says nothing of the first send | `CancelAttempt` has no rows and another limit. It returns the earlier outcome, or logs a refusal as a forced vote does |
 
+| `indeterminate` calls, 3 nodes and all clients on 2 cores of a busy machine, 20 s, timeout 10 s, debug builds | Before | After |
+|---|---|---|
+| 30 clients, 100,000 table writes a second, two runs. About 5,000 a second commit in both | 5,833 and 8,036 | 454 and 2 |
+| 92 clients, 30,000 a second, one run. The nodes get under half a core together | 94,265 | 10,786 |
+
+The simulator failed 2 of 516 seeds with a cancellation that recorded nothing and ignored a commit.
+
+**Still open.** If the nodes themselves get almost no CPU, a partition finishes nothing for seconds, and clients go on sending to it.
+`refuse_calls_to_partition_whose_nodes_have_almost_no_cpu` is expected to fail. A limit on the calls to a silent partition was designed and
+not built: transactions that wait for another, failed partition would fill it, and keep out the commits of a healthy one.
+No lease ended in these runs, nor with 120 clients on one core. Nothing was changed for leases; see [overload](../overload.md).
+
 **Tests.** `bound_queue_that_node_never_refuses`, `bound_queue_of_reads_that_node_never_refuses`,
 `refuse_no_read_of_source_that_falls_behind`, `admit_reads_of_tenant_that_waits_for_source_during_congestion`, `refuse_nothing_while_backlog_of_stall_drains`,
 `refuse_no_slow_call_that_is_far_from_its_timeout`, `send_no_waiting_call_in_second_half_of_timeout`, `send_no_waiting_call_whose_task_runs_late`,

@@ -319,3 +319,27 @@ async fn refuse_calls_only_while_runtime_stays_slow() {
     sleep(LATENCY).await;
     assert_eq!(count_sent_calls(), 100);
 }
+
+/// A known issue: only successes show congestion, and a client cannot tell such nodes from an outage
+/// that is about to end.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "calls were sent to a partition that finishes none")]
+async fn refuse_calls_to_partition_whose_nodes_have_almost_no_cpu() {
+    let (throttle, start) = (&Throttle::new(Handle::current()), Instant::now());
+    let run_call = |index: u32| async move {
+        sleep(10 * LATENCY * index).await;
+        let (key, deadline) = (build_key("a/t"), Instant::now() + TIMEOUT);
+        let time_out = |()| Err::<(), _>(Error::new(ErrorKind::Indeterminate, "timed out").into());
+        let send = || sleep_until(deadline).map(time_out);
+        let result = throttle.run_call(key, OverloadPolicy::Fail, deadline, send).await;
+        // Earlier calls had timed out when this one began.
+        Error::from(result.unwrap_err()).kind == ErrorKind::Indeterminate
+            && deadline > start + 2 * TIMEOUT
+    };
+    let results = futures::future::join_all((0..600).map(run_call)).await;
+    let sent_count = results.into_iter().filter(|is_sent| *is_sent).count();
+    assert!(
+        sent_count <= 2 * MIN_IN_FLIGHT_COUNT,
+        "calls were sent to a partition that finishes none: sent_count={sent_count}"
+    );
+}
