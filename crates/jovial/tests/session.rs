@@ -459,6 +459,19 @@ async fn report_exact_timestamp_of_key_committed_just_before_all_sessions_end() 
     }
 }
 
+#[tokio::test]
+async fn keep_value_in_table_whose_name_only_ends_like_that_of_keys() {
+    let (mut fleet, _) = start_store().await;
+    let spec = CollectionSpec::table("t/payments/_idempotency");
+    let table = fleet.client.create_collections(&[spec]).await.unwrap().remove(0);
+    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    let (mut request, value) = (create_commit("key", 0), r#"{"order":{"committed_at":null}}"#);
+    (request.writes[0].table, request.writes[0].value) = (table.name().into(), value.into());
+    session.commit(request).await.unwrap();
+    let snapshot = fleet.client.read(&[ReadTarget::all(&table)], ReadTime::Latest).await.unwrap();
+    assert_eq!(String::from_utf8_lossy(snapshot.rows(0).next().unwrap().value), value);
+}
+
 async fn acquire_hold(session: &mut SessionStub) -> api::RenewHoldRequest {
     let request =
         api::AcquireHoldRequest { collections: vec!["t/table".into()], ..Default::default() };

@@ -29,3 +29,8 @@ pub(crate) use leader::CatalogLeader;
 pub use placement::create_initial_topology;
 pub(crate) use state::CatalogState;
 pub use view::{CatalogDelta, CatalogView};
+
+/// Returns a collection's `name` from its first slash on. The rest may have further slashes.
+pub(crate) fn strip_tenant(name: &str) -> &str {
+    name.find('/').map_or("", |index| &name[index..])
+}

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use super::access_set::{Touch, WrittenRows};
 use crate::Monotonic;
-use crate::catalog::CatalogView;
+use crate::catalog::{CatalogView, strip_tenant};
 use crate::partition::KEY_TABLE_SUFFIX;
 
 /// A tenant may write this far ahead of its rate.
@@ -111,7 +111,7 @@ impl Allowances {
     /// Returns what remains after `touch` of the collection `name`, or `None` if it is not allowed.
     fn subtract_rows(mut self, name: &str, touch: &Touch<'_>) -> Option<Self> {
         let byte_count = touch.row_bytes as u64;
-        if touch.rows.is_retraction() || RECORD_TABLE_SUFFIXES.iter().any(|it| name.ends_with(it)) {
+        if touch.rows.is_retraction() || RECORD_TABLE_SUFFIXES.contains(&strip_tenant(name)) {
             self.retraction_bytes = self.retraction_bytes.checked_sub(byte_count)?;
         } else if touch.rows.is_derived() {
             self.view_bytes = self.view_bytes.checked_sub(byte_count)?;
@@ -136,7 +136,7 @@ fn build_storage_error(tenant: &TenantEntry, limit: u64, is_derived: bool) -> Er
 
 fn is_key_maintenance(table_name: &str, touches: &[Touch<'_>]) -> bool {
     matches!(touches, [Touch { rows: WrittenRows::Table(rows), .. }]
-        if table_name.ends_with(KEY_TABLE_SUFFIX) && rows.iter().any(|row| row.diff < 0))
+        if strip_tenant(table_name) == KEY_TABLE_SUFFIX && rows.iter().any(|row| row.diff < 0))
 }
 
 /// Refuses a write if `paid_until` is not before `burst_end`.

@@ -4,7 +4,7 @@
 
 use jovial_types::{Row, Rows, RowsBuilder, Timestamp};
 
-/// The end of the name of the table with a tenant's idempotency keys.
+/// What follows the tenant in the name of the table with its idempotency keys.
 pub const KEY_TABLE_SUFFIX: &str = "/_idempotency";
 /// The end of a record that asks for the timestamp. No release before 0.5.0 writes it.
 const PLACEHOLDER: &[u8] = br#""committed_at":null}}"#;

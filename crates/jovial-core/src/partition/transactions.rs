@@ -14,6 +14,7 @@ use super::{
     Applied, Collection, Decision, Effect, Partition, RangeSet, Rules, Transaction, TransactionId,
     Vote, refuse,
 };
+use crate::catalog::strip_tenant;
 use crate::storage::StageId;
 
 /// A commit that some participant may not have logged. It is kept whatever the client does,
@@ -165,7 +166,7 @@ impl Partition {
                 && self
                     .collections
                     .get(table)
-                    .is_some_and(|it| it.name.ends_with(KEY_TABLE_SUFFIX));
+                    .is_some_and(|it| strip_tenant(&it.name) == KEY_TABLE_SUFFIX);
             let filled = has_key_records.then(|| fill_commit_timestamps(rows, timestamp));
             self.write_rows(*table, timestamp, filled.as_ref().unwrap_or(rows), effects);
         }
