@@ -10,5 +10,6 @@ round trip is not sampled, and the timeouts of groups and forwarded requests on 
 heartbeats with fragments was rejected: a heartbeat that overtakes an append makes the leader send that again.
 
 **Cost.** A replica that is stuck on a live node is replaced after 10 s instead of 0.5 s, while large messages keep its link busy.
+This fix also caused [a stall](low-bandwidth-node-stalls-commits.md).
 
 **Tests.** `keep_leader_while_its_large_message_blocks_the_links`.

@@ -3,5 +3,17 @@
 - **Found by:** a tester of the core
 - **Symptom:** With one node at 50 kB/s beside commits of 300 kB, small commits stalled for 16 to 51 s. Release 0.4.0 stalled for 1.2 s.
 - **Cause:** Timeouts are 20 times longer on a busy link, so that a large commit deposes no leader, and a saturated link is always busy.
-- **Open.** It has no test. Replacing the leader after a round trip of 1 s cut the stall to under 5 s, but caused many more elections
-  where every link is slow. Without the longer timeouts, one large commit on slow links deposes every leader.
+  So the node kept its leaderships, no detour was taken, and a gateway held forwarded requests for up to 40 s.
+- **Fix:** Nothing changes unless a better path has been measured.
+  - A follower whose pings to its leader take 1 s sends padding to the other voters. A quorum of followers whose links to each other
+    are four times as fast ends the term. The leader cannot decide that, since their reports wait on its links. Its successor tells
+    it of the new term through a detour.
+  - A pending ping counts toward a link's round trip, so small messages take a detour around a busy link. Large ones stay on it.
+  - Only a forwarded request that may itself be the large message gets the longer timeout.
+- **Rejected:** Replacing a leader after a round trip of 1 s, without a measurement, caused many more elections where every link is slow.
+  Comparing with any other link of the node would depose every leader where the links between zones are slower than those within one.
+- **Cost:** Small commits stall for 1.5 to 2.3 s. While a link has stalled, padding takes up to a fifth of the time of the other links
+  in its groups. A node that has caught up gets its leaderships back, so the stall can recur with each large commit.
+- **Test:** `commit_while_one_node_has_low_bandwidth`, with the simulator's fault `low-bandwidth`;
+  `replace_leader_with_stalled_links_only_if_a_quorum_has_faster_ones`, `find_faster_link_only_if_it_has_much_more_bandwidth` and
+  `route_only_small_messages_around_link_behind_large_message` in `jovial-core`.

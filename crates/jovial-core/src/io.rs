@@ -19,6 +19,9 @@ use crate::storage::{StorageCommand, StorageEvent};
 use crate::timeline::TimelineMessage;
 use crate::{Monotonic, Now};
 
+/// A message of this size is *large*. The driver reports its progress with `Input::PeerLinkBusy`.
+pub const LARGE_MESSAGE_BYTES: usize = 64 << 10;
+
 /// A deterministic state machine. The driver passes a batch of inputs, calls `poll`, executes the
 /// outputs in order, and sleeps until the next input or the returned deadline.
 pub trait Plane {
@@ -127,9 +130,10 @@ pub enum Input {
     PeerDisconnected {
         node: NodeId,
     },
-    /// A part of a large message has arrived from `node`, whose later messages wait behind it.
+    /// `byte_count` bytes of a large message have arrived from `node`, whose later messages wait behind it.
     PeerLinkBusy {
         node: NodeId,
+        byte_count: usize,
     },
     /// Messages to or from `node` may have been lost, because a connection was closed or a dial failed.
     PeerMessagesLost {

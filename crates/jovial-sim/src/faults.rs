@@ -93,6 +93,11 @@ pub enum Fault {
     /// The delay between the node and one other rises to as much as 2 s, in one direction or in both,
     /// and the link is never silent. It lasts 24 s, so only `--fault` selects it.
     SlowLink,
+    /// Like `SlowLink`, on the links to all other nodes.
+    SlowNetwork,
+    /// For 20 s the node's data plane has 50 kB/s, inbound, outbound or both, on one link or on all,
+    /// beside messages of 300 kB. Only `--fault` selects it.
+    LowBandwidth,
 }
 
 impl Fault {
@@ -343,7 +348,11 @@ impl Injector {
                 self.cut_links(until, |from, to| is_cut(from, to) || is_mutual && is_cut(to, from))
                     .await;
             }
-            Fault::SlowLink => self.delay_link(id).await,
+            Fault::SlowLink => self.delay_links(self.choose_links(id, false)).await,
+            Fault::SlowNetwork => self.delay_links(self.choose_links(id, true)).await,
+            Fault::LowBandwidth => {
+                self.throttle_links(self.choose_links(id, simulation.draw_bool(0.75))).await
+            }
             Fault::Partition if simulation.draw_bool(0.5) => {
                 self.cut_links(until, |_, _| simulation.draw_bool(0.3)).await
             }
@@ -484,12 +493,38 @@ impl Injector {
         self.simulation.choose(&others)
     }
 
-    /// Raises the delay of one link of `id` for 8 s, and keeps it for 16 s.
-    async fn delay_link(&self, id: NodeId) {
+    /// Returns the inbound or outbound directions, or both, of one link of `id` or of all.
+    fn choose_links(&self, id: NodeId, is_every_peer: bool) -> Vec<(NodeId, NodeId)> {
+        let chosen = self.choose_peer(id);
+        let mut peers = self.list_nodes();
+        peers.retain(|peer| *peer != id && (is_every_peer || Some(*peer) == chosen));
+        let directions = [0..1, 1..2, 0..2][self.simulation.draw(0..3)].clone();
+        peers
+            .into_iter()
+            .flat_map(|peer| [(id, peer), (peer, id)][directions.clone()].to_vec())
+            .collect()
+    }
+
+    /// Sends a large message on most of `links` every few seconds, and waits until all have arrived.
+    async fn throttle_links(&self, links: Vec<(NodeId, NodeId)>) {
+        let simulation = &self.simulation;
+        let until = simulation.now() + Duration::from_secs(20);
+        let queues = links.iter().map(|link| (*link, Duration::ZERO));
+        simulation.world().environment.network.throttled_links.extend(queues);
+        while simulation.now() < until {
+            for link in links.iter().filter(|_| simulation.draw_bool(0.8)) {
+                simulation.world().environment.queue_bytes(*link, 300_000);
+            }
+            simulation.sleep(simulation.choose_millis(&[3000, 6000, 10_000])).await;
+        }
+        let queues = std::mem::take(&mut simulation.world().environment.network.throttled_links);
+        simulation.sleep_until(queues.into_values().fold(simulation.now(), Duration::max)).await;
+    }
+
+    /// Raises the delay of `directions` for 8 s, and keeps it for 16 s.
+    async fn delay_links(&self, directions: Vec<(NodeId, NodeId)>) {
         const STEP_COUNT: u32 = 400;
-        let (simulation, peer) =
-            (&self.simulation, self.choose_peer(id).expect("a node has peers"));
-        let directions = &[(id, peer), (peer, id)][..simulation.draw(1..=2)];
+        let simulation = &self.simulation;
         let max_delay = simulation.choose_millis(&[400, 800, 2000]);
         let set_delay = |delay| {
             let delays = directions.iter().map(|direction| (*direction, delay));

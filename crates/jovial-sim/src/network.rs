@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use jovial_core::{ConnectionId, Input, PeerMessage, PlaneKind};
+use jovial_core::{ConnectionId, Input, LARGE_MESSAGE_BYTES, PeerMessage, PlaneKind};
 use jovial_types::NodeId;
 use rand::Rng;
 
@@ -13,6 +13,9 @@ use crate::world::{Environment, Event};
 pub const ZONE_COUNT: u32 = 3;
 /// The mean extra delay of a late message. It can outlast an election or a restart.
 const LATE_DELAY: Duration = Duration::from_millis(700);
+/// A throttled link carries a packet of `PACKET_BYTES` in this time, which is 50 kB/s.
+const PACKET_INTERVAL: Duration = Duration::from_millis(30);
+const PACKET_BYTES: u32 = 1500;
 
 /// A direction between two nodes that carries nothing for a while.
 #[derive(Clone, Copy)]
@@ -71,6 +74,8 @@ pub struct Network {
     pub cuts: BTreeMap<(NodeId, NodeId), Cut>,
     /// The extra delay of each slow direction between two nodes.
     pub link_delays: BTreeMap<(NodeId, NodeId), Duration>,
+    /// The directions whose data plane has low bandwidth, each with the time at which its queue is empty.
+    pub throttled_links: BTreeMap<(NodeId, NodeId), Duration>,
     pub message_stalls: Vec<MessageStall>,
     /// The probability of each of loss, duplication and lateness.
     pub fault_probability: f64,
@@ -108,16 +113,38 @@ impl Environment {
         (!self.draw_fault()).then(|| self.draw_latency(from.0, to.0))
     }
 
+    /// Queues a message of `byte_count` on `link`. Returns the time until it is sent, if `link` is throttled.
+    pub fn queue_bytes(&mut self, link: (NodeId, NodeId), byte_count: usize) -> Option<Duration> {
+        let idle_at = self.network.throttled_links.get_mut(&link)?;
+        let wait = idle_at.saturating_sub(self.now);
+        let duration = PACKET_INTERVAL * byte_count as u32 / PACKET_BYTES;
+        *idle_at = self.now + wait + duration;
+        if byte_count >= LARGE_MESSAGE_BYTES {
+            for index in 1..=byte_count as u32 / PACKET_BYTES {
+                let input = Input::PeerLinkBusy { node: link.0, byte_count: PACKET_BYTES as usize };
+                let event = Event::Peer { to: link.1, plane: PlaneKind::Data, input };
+                self.schedule(wait + PACKET_INTERVAL * index, event);
+            }
+        }
+        Some(wait + duration)
+    }
+
     pub fn send_peer_message(
         &mut self,
-        from: NodeId,
-        to: NodeId,
-        plane: PlaneKind,
+        (from, source): (NodeId, PlaneKind),
+        (to, plane): (NodeId, PlaneKind),
         message: PeerMessage,
     ) {
         let buffered = match self.network.cuts.get(&(from, to)) {
             Some(Cut { until, mode: CutMode::Buffer }) => until.saturating_sub(self.now),
             Some(_) => return,
+            None if [source, plane] == [PlaneKind::Data; 2]
+                && self.network.throttled_links.contains_key(&(from, to)) =>
+            {
+                let byte_count = postcard::experimental::serialized_size(&message);
+                self.queue_bytes((from, to), byte_count.expect("a message encodes"))
+                    .unwrap_or_default()
+            }
             None => self.network.link_delays.get(&(from, to)).copied().unwrap_or_default(),
         };
         let class = MessageClass::of(plane, &message);

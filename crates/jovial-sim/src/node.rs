@@ -408,7 +408,7 @@ impl Node {
             {
                 environment.fire_trigger(trigger, self.id);
             }
-            self.execute_output(environment, output);
+            self.execute_output(environment, kind, output);
         }
         if self.disk.topology.get_node(self.id).is_none() {
             self.is_retired = true;
@@ -454,14 +454,14 @@ impl Node {
         (process.publisher.subscriber_count() > 0).then_some(deadline)
     }
 
-    fn execute_output(&mut self, environment: &mut Environment, output: Output) {
+    fn execute_output(&mut self, environment: &mut Environment, source: PlaneKind, output: Output) {
         let process = self.process.as_mut().expect("the node is running");
         match output {
             Output::Send { to, plane, message } if to == self.id => {
                 self.push_input(environment, plane, Input::Peer { from: to, message })
             }
             Output::Send { to, plane, message } => {
-                environment.send_peer_message(self.id, to, plane, message)
+                environment.send_peer_message((self.id, source), (to, plane), message)
             }
             Output::Reply { caller, result } => {
                 process.requests.respond(environment, caller, result)

@@ -132,7 +132,7 @@ impl Scenario {
             Profile::SingleFault => (34, &[2000], &[300]),
             Profile::Replica => (20, &[100, 250, 600], &[10, 50, 400]),
         };
-        Self {
+        let scenario = Self {
             profile,
             node_count: choose(
                 random,
@@ -178,6 +178,13 @@ impl Scenario {
             ),
             operation_interval: choose_millis(random, operation_intervals),
             source_mode: choose(random, &[Present, Present, Offsets, FarAhead, Closed]),
+        };
+        if !matches!(scenario.faults[..], [Fault::SlowNetwork | Fault::LowBandwidth]) {
+            return scenario;
         }
+        // A leader with a round trip of 400 ms stays. Its commits exceed the shortest timeouts and
+        // the lowest limits, so these are as in production.
+        let (call_timeout, admission_limit) = (Duration::from_secs(10), 4096);
+        Self { call_timeout, admission_limit, log_memory_bytes: 128 << 20, ..scenario }
     }
 }

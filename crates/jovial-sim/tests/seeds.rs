@@ -87,11 +87,25 @@ fn release_holds_and_keep_healthy_leases_under_single_faults() {
     }
 }
 
-#[test]
-fn commit_across_partitions_while_one_link_is_slow() {
-    let summaries = run_seeds(Profile::SingleFault, Some(Fault::SlowLink), 8);
+fn assert_commits_are_prompt(fault: Fault) {
+    let summaries = run_seeds(Profile::SingleFault, Some(fault), 8);
     let waits = Vec::from_iter(summaries.iter().map(|summary| summary.longest_commit_wait));
     assert!(waits.iter().all(|wait| wait.as_secs() < 5), "longest_commit_waits={waits:?}");
+}
+
+#[test]
+fn commit_across_partitions_while_one_link_is_slow() {
+    assert_commits_are_prompt(Fault::SlowLink);
+}
+
+#[test]
+fn commit_while_all_links_of_one_node_are_slow() {
+    assert_commits_are_prompt(Fault::SlowNetwork);
+}
+
+#[test]
+fn commit_while_one_node_has_low_bandwidth() {
+    assert_commits_are_prompt(Fault::LowBandwidth);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use jovial_core::{Input, PeerMessage, PlaneKind};
+use jovial_core::{Input, LARGE_MESSAGE_BYTES, PeerMessage, PlaneKind};
 use jovial_link::WriteClass;
 use jovial_net::{Connection, FrameReader, FrameSender, Purpose};
 use jovial_types::{ErrorKind, NodeId};
@@ -37,8 +37,11 @@ const REDIAL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// The most messages that wait for a dial.
 const MAX_WAITING_MESSAGES: usize = 256;
-/// A reader lets the plane run after this many bytes, and reports the progress of a frame of this size.
+/// A reader lets the plane run after this many bytes.
 const READ_BATCH_BYTES: usize = 64 << 10;
+/// A link is busy once large frames have been arriving for this long without a break. On a fast link
+/// they delay nothing, and its timeouts and round trips stay in force.
+const MIN_BUSY_DURATION: Duration = Duration::from_millis(20);
 
 /// A message and the plane that it is for. `None` is a keepalive.
 type PeerFrame = Option<(PlaneKind, PeerMessage)>;
@@ -255,6 +258,31 @@ pub async fn serve_link(
     report(LinkChange::Closed { id });
 }
 
+/// The consecutive reads of a connection that have ended inside a large frame.
+#[derive(Default)]
+struct LargeFrames {
+    started_at: Option<Instant>,
+    unreported_bytes: usize,
+}
+
+impl LargeFrames {
+    /// Returns the bytes to report, if the link is busy.
+    fn record_read(
+        &mut self,
+        now: Instant,
+        byte_count: usize,
+        is_in_large_frame: bool,
+    ) -> Option<usize> {
+        if !is_in_large_frame {
+            *self = Self::default();
+            return None;
+        }
+        self.unreported_bytes += byte_count;
+        let is_busy = now >= *self.started_at.get_or_insert(now) + MIN_BUSY_DURATION;
+        is_busy.then(|| std::mem::take(&mut self.unreported_bytes))
+    }
+}
+
 async fn receive_messages(
     mut reader: FrameReader,
     sender: &FrameSender,
@@ -264,8 +292,9 @@ async fn receive_messages(
 ) -> std::io::Result<std::convert::Infallible> {
     let mut keepalive = tokio::time::interval(KEEPALIVE_INTERVAL);
     keepalive.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut silent_interval_count = 0;
+    let (mut silent_interval_count, mut large_frames) = (0, LargeFrames::default());
     loop {
+        let previous_bytes = reader.buffered_bytes();
         tokio::select! {
             biased;
             result = reader.fill_buffer() => {
@@ -273,14 +302,16 @@ async fn receive_messages(
                 if std::mem::take(&mut silent_interval_count) > SILENT_INTERVAL_COUNT {
                     report_silence(false);
                 }
+                let byte_count = reader.buffered_bytes() - previous_bytes;
                 let is_large_batch = reader.buffered_bytes() >= READ_BATCH_BYTES;
                 while let Some(frame) = reader.take_buffered::<PeerFrame>()? {
                     if let Some((plane, message)) = frame {
                         mailboxes.send_input(plane, Input::Peer { from, message });
                     }
                 }
-                if reader.next_frame_bytes().is_some_and(|it| it >= READ_BATCH_BYTES) {
-                    mailboxes.send_input(plane, Input::PeerLinkBusy { node: from });
+                let is_large = reader.next_frame_bytes().is_some_and(|it| it >= LARGE_MESSAGE_BYTES);
+                if let Some(byte_count) = large_frames.record_read(Instant::now(), byte_count, is_large) {
+                    mailboxes.send_input(plane, Input::PeerLinkBusy { node: from, byte_count });
                 }
                 if is_large_batch {
                     tokio::task::yield_now().await;
@@ -297,5 +328,29 @@ async fn receive_messages(
                 sender.send::<PeerFrame>(&None)?;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn report_only_large_frames_that_take_time() {
+        let (started_at, mut frames) = (Instant::now(), LargeFrames::default());
+        let reads = [
+            (0, true),
+            (1, true),
+            (2, false),
+            (100, true),
+            (110, true),
+            (120, true),
+            (121, true),
+            (122, false),
+        ];
+        let reports = reads.map(|(millis, is_in_large_frame)| {
+            frames.record_read(started_at + Duration::from_millis(millis), 1000, is_in_large_frame)
+        });
+        assert_eq!(reports, [None, None, None, None, None, Some(3000), Some(1000), None]);
     }
 }

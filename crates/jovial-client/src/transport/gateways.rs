@@ -22,6 +22,8 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// Other nodes are measured at doubling intervals, within these bounds.
 const MIN_EXPLORATION_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_EXPLORATION_INTERVAL: Duration = Duration::from_secs(60);
+/// A node is slow if the check of its service takes this many times as long as another's.
+const SLOW_SERVICE_RATIO: u32 = 4;
 
 /// A node that takes this client's requests.
 #[derive(Clone)]
@@ -90,7 +92,8 @@ impl GatewaySelector {
         }
         let describe =
             |(node, link): (NodeId, Arc<Link>)| Peer { node, status: link.get_status(), link };
-        let peers: Vec<_> = links.into_iter().map(describe).collect();
+        let mut peers: Vec<_> = links.into_iter().map(describe).collect();
+        mark_slow_peers(&mut peers);
         let has_healthy_peer = peers.iter().any(|peer| peer.status.is_healthy());
         if !has_healthy_peer {
             self.outage.get_or_insert_with(|| Backoff::new(MIN_OUTAGE_RETRY_INTERVAL));
@@ -212,6 +215,24 @@ impl GatewaySelector {
     }
 }
 
+/// Gives a fault to each node whose service is slow, once another has since shown that it is much
+/// faster. Asks the others to show so otherwise.
+fn mark_slow_peers(peers: &mut [Peer]) {
+    for index in 0..peers.len() {
+        let LinkStatus { fault: None, slow_since: Some(since), service_delay, .. } =
+            peers[index].status
+        else {
+            continue;
+        };
+        let is_faster = |peer: &Peer| {
+            peer.status.is_healthy()
+                && peer.link.confirm_service_since(since)
+                && peer.status.service_delay * SLOW_SERVICE_RATIO <= service_delay
+        };
+        peers[index].status.fault = peers.iter().any(is_faster).then_some((Fault::Slow, since));
+    }
+}
+
 /// Returns whether a node has a fault, and one of `gateways` has since shown that it lacks it. Asks
 /// them to show so otherwise. Load that slows every node thus repeats no request.
 fn has_proven_standby(status: &LinkStatus, gateways: &[Gateway]) -> bool {
@@ -220,6 +241,8 @@ fn has_proven_standby(status: &LinkStatus, gateways: &[Gateway]) -> bool {
     standbys.any(|gateway| match fault {
         Fault::Unreachable => gateway.link.confirm_response_since(since),
         Fault::Isolated => gateway.link.confirm_service_since(since),
+        // It still answers the calls that it has.
+        Fault::Slow => false,
     })
 }
 

@@ -32,6 +32,8 @@ const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(30);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node counts as cut off from the cluster once its checks have not succeeded for this long.
 const SERVICE_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// A check that takes this long, beyond the round trip to the node, is compared with those of other nodes.
+const SLOW_SERVICE_DELAY: Duration = Duration::from_millis(250);
 /// Checks of the service are at least this far apart, and a multiple of their own latency.
 const MIN_SERVICE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_SERVICE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -75,6 +77,8 @@ pub(crate) enum Fault {
     Unreachable,
     /// The node responds, but cannot reach the cluster.
     Isolated,
+    /// The node serves much more slowly than another. Only the choice of gateways finds this.
+    Slow,
 }
 
 pub(crate) struct LinkStatus {
@@ -82,6 +86,10 @@ pub(crate) struct LinkStatus {
     /// With the time at which it was found.
     pub fault: Option<(Fault, Instant)>,
     pub round_trip: Option<Duration>,
+    /// The time of the latest check of the service, beyond `round_trip`.
+    pub service_delay: Duration,
+    /// Since when that has been long.
+    pub slow_since: Option<Instant>,
     /// When the latest handshake began.
     pub attempted_at: Option<Instant>,
 }
@@ -94,6 +102,11 @@ impl LinkStatus {
     pub fn is_responsive(&self) -> bool {
         self.phase == Phase::Open && !matches!(self.fault, Some((Fault::Unreachable, _)))
     }
+}
+
+fn get_service_check_interval(latency: Duration) -> Duration {
+    (latency * SERVICE_CHECK_INTERVAL_PER_LATENCY)
+        .clamp(MIN_SERVICE_CHECK_INTERVAL, MAX_SERVICE_CHECK_INTERVAL)
 }
 
 pub(crate) struct Link {
@@ -134,6 +147,9 @@ struct State {
     isolated_at: Option<Instant>,
     /// When the latest such check succeeded.
     served_at: Option<Instant>,
+    /// As in `LinkStatus`.
+    service_delay: Duration,
+    slow_since: Option<Instant>,
     /// Set from the demand for a connection until the attempt ends.
     connecting_since: Option<Instant>,
     attempted_at: Option<Instant>,
@@ -259,6 +275,8 @@ impl Link {
             phase,
             fault,
             round_trip: state.round_trips.get_minimum(),
+            service_delay: state.service_delay,
+            slow_since: state.slow_since,
             attempted_at: state.attempted_at,
         }
     }
@@ -598,15 +616,16 @@ impl Shared {
         }
     }
 
-    /// Sends a query that needs other nodes, on demand, and repeatedly while it fails.
+    /// Sends a query that needs other nodes, on demand, and repeatedly while it fails or is slow.
     async fn check_service_on_demand(&self) -> std::convert::Infallible {
         loop {
-            if self.state.lock().isolated_at.is_none() {
+            let is_slow = self.state.lock().slow_since.is_some();
+            if !is_slow && self.state.lock().isolated_at.is_none() {
                 self.service_check_demand.notified().await;
             }
             let mut success = std::pin::pin!(self.repeat_service_check());
-            let interval = match tokio::time::timeout(SERVICE_CHECK_TIMEOUT, &mut success).await {
-                Ok(interval) => interval,
+            let latency = match tokio::time::timeout(SERVICE_CHECK_TIMEOUT, &mut success).await {
+                Ok(latency) => latency,
                 Err(_) => {
                     self.state.lock().isolated_at.get_or_insert_with(Instant::now);
                     self.dialer.link_changed.notify_one();
@@ -614,15 +633,19 @@ impl Shared {
                 }
             };
             {
-                let mut state = self.state.lock();
-                (state.served_at, state.isolated_at) = (Some(Instant::now()), None);
+                let (mut state, now) = (self.state.lock(), Instant::now());
+                (state.served_at, state.isolated_at) = (Some(now), None);
+                state.service_delay =
+                    latency.saturating_sub(state.round_trips.get_minimum().unwrap_or_default());
+                state.slow_since = (state.service_delay >= SLOW_SERVICE_DELAY)
+                    .then(|| state.slow_since.unwrap_or(now));
             }
             self.dialer.link_changed.notify_one();
-            tokio::time::sleep(interval).await;
+            tokio::time::sleep(get_service_check_interval(latency)).await;
         }
     }
 
-    /// Waits for a check that succeeds, and returns the least time until the next.
+    /// Waits for a check that succeeds, and returns its latency.
     async fn repeat_service_check(&self) -> Duration {
         let request = match self.dialer.purpose {
             Purpose::Heartbeat | Purpose::Renewal => {
@@ -639,15 +662,16 @@ impl Shared {
             let reply =
                 async { self.send_request(&request, Expectation::LongPoll).await?.await.ok() }
                     .await;
-            let interval = started_at.elapsed() * SERVICE_CHECK_INTERVAL_PER_LATENCY;
-            let interval = interval.clamp(MIN_SERVICE_CHECK_INTERVAL, MAX_SERVICE_CHECK_INTERVAL);
+            let latency = started_at.elapsed();
             match reply {
-                Some(Ok(_)) => return interval,
+                Some(Ok(_)) => return latency,
                 // A refusal for load or for the credential says nothing about the network.
                 Some(Err(Rejection::Failed(error))) if error.kind != ErrorKind::Unavailable => {
-                    return interval;
+                    return latency;
                 }
-                _ => tokio::time::sleep_until(started_at + interval).await,
+                _ => {
+                    tokio::time::sleep_until(started_at + get_service_check_interval(latency)).await
+                }
             }
         }
     }

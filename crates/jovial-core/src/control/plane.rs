@@ -265,7 +265,7 @@ impl Plane for ControlPlane {
                 self.route_request(now, (caller, principal), request, outputs)
             }
             Input::PeerDisconnected { node } => self.shared.host.handle_disconnect(node),
-            Input::PeerLinkBusy { node } => self.shared.host.handle_busy_link(node),
+            Input::PeerLinkBusy { node, .. } => self.shared.host.handle_busy_link(node),
             Input::PeerMessagesLost { .. } => unreachable!("the routes report losses"),
             Input::Log(event) => self.shared.host.handle_log_event(event),
             Input::Storage(event) => self.shared.host.handle_storage_event(event),
@@ -286,6 +286,7 @@ impl Plane for ControlPlane {
                 outputs,
             );
         }
+        self.routes.report_stalled_links(&mut self.shared.host);
         loop {
             let host_deadline = self.shared.host.poll(now.monotonic, outputs, &mut events);
             let context = &mut self.shared.create_context(now, outputs);

@@ -15,7 +15,7 @@ use super::outbox::Outgoing;
 use super::requests::needs_floor;
 use super::{DataMessage, DataPlane, Forward};
 use crate::partition::TransactionId;
-use crate::routing::REPLY_TIMEOUT;
+use crate::routing::{REPLY_TIMEOUT, is_large_message};
 use crate::{Caller, ConnectionId, Monotonic};
 
 /// After this long without a reply, a gateway with no replica of the partition looks for its leader.
@@ -31,6 +31,19 @@ struct Forwarded {
     sent_at: Monotonic,
     probe_at: Monotonic,
     deadline: Monotonic,
+    size: Size,
+}
+
+/// Only a request that may itself keep its link busy waits longer on a busy link. The client sends
+/// any other again, on a better path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Size {
+    Small,
+    /// A read, whose reply may be large. `has_detour` is as of when it was sent.
+    Unknown {
+        has_detour: bool,
+    },
+    Large,
 }
 
 #[derive(Debug)]
@@ -83,7 +96,15 @@ impl DataPlane {
         let deadline = now + max_wait.min(MAX_POLL_WAIT) + REPLY_TIMEOUT;
         let request_id = self.forwarded.last_request_id.wrapping_add(1);
         self.forwarded.last_request_id = request_id;
-        let forwarded = Forwarded { caller, partition, leader, sent_at: now, probe_at, deadline };
+        let size = match &request {
+            _ if is_large_message(&request) => Size::Large,
+            DataRequest::Commit { .. }
+            | DataRequest::Mutate { .. }
+            | DataRequest::Reserve { .. } => Size::Small,
+            _ => Size::Unknown { has_detour: self.routes.has_detour(leader) },
+        };
+        let forwarded =
+            Forwarded { caller, partition, leader, sent_at: now, probe_at, deadline, size };
         self.forwarded.pending.insert(request_id, forwarded);
         if let Some(id) = get_logged_attempt(&request) {
             self.watch_attempt(now, (partition, leader), id, request_id);
@@ -141,7 +162,11 @@ impl DataPlane {
 
     /// Answers the requests that were forwarded to `leader`, so that their clients send them again.
     pub(super) fn abandon_forwarded_requests(&mut self, leader: NodeId) {
-        for (_, request) in self.forwarded.pending.extract_if(|_, it| it.leader == leader) {
+        // The loss is then that of a detour, which large requests have not taken.
+        let is_busy =
+            self.replicas.get_timeout_factor(leader) > 1 && !self.routes.is_suspected(leader);
+        let is_lost = |it: &Forwarded| it.leader == leader && !(is_busy && it.size == Size::Large);
+        for (_, request) in self.forwarded.pending.extract_if(|_, it| is_lost(it)) {
             self.outbox.reject(request.caller, Rejection::Unknown);
         }
     }
@@ -157,7 +182,12 @@ impl DataPlane {
             // A leader that hands over still answers, and its answers are definite.
             let is_abandoned = leader != Some(request.leader)
                 && (now >= request.probe_at || !self.is_reachable(request.leader));
-            let extension = REPLY_TIMEOUT * (self.replicas.get_timeout_factor(request.leader) - 1);
+            let factor = match request.size {
+                Size::Small => 1,
+                Size::Unknown { has_detour: false } if self.routes.has_detour(request.leader) => 1,
+                _ => self.replicas.get_timeout_factor(request.leader),
+            };
+            let extension = REPLY_TIMEOUT * (factor - 1);
             if is_abandoned || now >= request.deadline + extension {
                 self.outbox.reject(caller, Rejection::Unknown);
                 return false;

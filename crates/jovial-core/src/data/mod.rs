@@ -398,7 +398,7 @@ impl Plane for DataPlane {
                 self.replicas.handle_disconnect(node);
                 (self.next_check_at, self.next_follow_at) = (now.monotonic, now.monotonic);
             }
-            Input::PeerLinkBusy { node } => self.replicas.handle_busy_link(node),
+            Input::PeerLinkBusy { node, .. } => self.replicas.handle_busy_link(node),
             Input::PeerMessagesLost { .. } => unreachable!("the routes report losses"),
             Input::ClientDisconnected { connection } => {
                 self.cancel_reservations((None, connection));
@@ -433,6 +433,7 @@ impl Plane for DataPlane {
         for node in self.routes.poll(now.monotonic, self.link.topology()) {
             self.abandon_forwarded_requests(node);
         }
+        self.routes.report_stalled_links(&mut self.replicas);
         self.admission.set_time(now.monotonic);
         let deferral_deadline = self.send_overdue_requests(now);
         let mut replica_deadline = self.poll_replicas(now, outputs);

@@ -10,7 +10,6 @@ use super::leader::Responder;
 use super::outbox::Outgoing;
 use super::{DataMessage, DataPlane, PartitionRequest, PartitionResponse, create_context};
 use crate::partition::{Command, Decision};
-use crate::replica::RowRefusal;
 use crate::transaction::CoordinatorAction;
 use crate::{Caller, Monotonic, Now, Output, PeerMessage, PlaneKind};
 
@@ -113,14 +112,12 @@ impl DataPlane {
                 self.exports.handle_pull(&mut context, from, id, partition, *pull, proposals);
             }
             PartitionRequest::Import(page) => {
-                let reason = match self.replicas.get_row_refusal(id) {
-                    _ if self.replicas.is_sole_survivor(id) => {
-                        "its destination was recovered from one disk, and has no second copy yet"
-                    }
-                    None => return leader.imports.accept_page(now.monotonic, page, proposals),
-                    Some(RowRefusal::DiskSpace) => "the disks of its destination are nearly full",
-                    // The page is pulled again.
-                    Some(RowRefusal::RepeatedSnapshots) => return,
+                let reason = if self.replicas.is_sole_survivor(id) {
+                    "its destination was recovered from one disk, and has no second copy yet"
+                } else if self.replicas.lacks_disk_space(id) {
+                    "the disks of its destination are nearly full"
+                } else {
+                    return leader.imports.accept_page(now.monotonic, page, proposals);
                 };
                 let (collection, move_id) = (page.collection, page.move_id);
                 let failure = Command::FailMove { collection, move_id, reason: reason.to_owned() };

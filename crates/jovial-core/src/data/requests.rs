@@ -16,7 +16,6 @@ use super::{
 };
 use crate::gateway::MAX_DEFERRAL;
 use crate::partition::{Command, Transaction, TransactionId};
-use crate::replica::RowRefusal;
 use crate::timeline::Batch;
 use crate::transaction::Reservation;
 use crate::{Caller, Monotonic, Now};
@@ -109,12 +108,11 @@ impl DataPlane {
 
     /// Refuses rows that the replicas of `id` cannot take.
     fn check_replicas(&self, id: GroupId, has_rows: bool) -> Result<(), Error> {
-        let problem = match self.replicas.get_row_refusal(id).filter(|_| has_rows) {
-            None => return Ok(()),
-            Some(RowRefusal::DiskSpace) => "the disk is nearly full on the replicas",
-            Some(RowRefusal::RepeatedSnapshots) => "writes wait for the snapshot of a replica",
-        };
-        Err(Error::overloaded(format!("{problem} of partition {id}"), REPLICA_RETRY_AFTER))
+        if has_rows && self.replicas.lacks_disk_space(id) {
+            let message = format!("the disk is nearly full on the replicas of partition {id}");
+            return Err(Error::overloaded(message, REPLICA_RETRY_AFTER));
+        }
+        Ok(())
     }
 
     fn is_leaving(&self) -> bool {

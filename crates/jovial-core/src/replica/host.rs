@@ -12,7 +12,7 @@ use super::durable::{
 };
 use super::group::Replica;
 use super::interface::{
-    GroupStatus, GroupTarget, NodeConfig, NotLeader, PayloadValidator, ReplicaEvent, RowRefusal,
+    GroupStatus, GroupTarget, NodeConfig, NotLeader, PayloadValidator, ReplicaEvent,
 };
 use super::message::{Body, GroupMessage, Origin, ReplicaMessage};
 use super::node_state::NodeState;
@@ -74,6 +74,8 @@ pub struct ReplicaHost {
     destroying: BTreeSet<GroupId>,
     sync_queue: SyncQueue,
     outgoing: BTreeMap<NodeId, Vec<GroupMessage>>,
+    /// The messages that may take a detour.
+    relayable: BTreeMap<NodeId, Vec<GroupMessage>>,
     /// Commands for groups that have no replica.
     storage_commands: Vec<(GroupId, StorageCommand)>,
     next_tick: Monotonic,
@@ -111,6 +113,7 @@ impl ReplicaHost {
             destroying: BTreeSet::new(),
             sync_queue: SyncQueue::default(),
             outgoing: BTreeMap::new(),
+            relayable: BTreeMap::new(),
             storage_commands: Vec::new(),
             next_tick: now + TICK,
             next_campaign: Duration::MAX,
@@ -220,7 +223,9 @@ impl ReplicaHost {
         if from == self.node_state.node || from == NodeId::default() {
             return;
         }
-        self.node_state.record_message(from, &message);
+        if !message.is_relayable {
+            self.node_state.record_message(from, &message);
+        }
         for message in message.messages {
             if !self.is_valid(&message) {
                 tracing::warn!(group = %message.group, %from, "ignored a malformed replica message");
@@ -312,6 +317,18 @@ impl ReplicaHost {
         self.node_state.record_busy_link(node);
     }
 
+    /// Is called repeatedly while the messages to or from `node` are delayed for too long. `is_faster` tells
+    /// whether the link to another node has much more bandwidth.
+    pub fn handle_stalled_link(&mut self, node: NodeId, mut is_faster: impl FnMut(NodeId) -> bool) {
+        for replica in self.replicas.activate_all() {
+            if replica.raft.get_leader() == Some(node) {
+                replica.report_slow_leader(&mut is_faster, &self.node_state);
+            } else if let Some(notice) = replica.raft.build_term_notice(node) {
+                queue_message(&mut self.relayable, node, notice);
+            }
+        }
+    }
+
     /// Returns the factor by which the timeouts for the messages of `node` are longer than usual.
     pub fn get_timeout_factor(&self, node: NodeId) -> u32 {
         self.node_state.get_timeout_factor(node)
@@ -339,11 +356,12 @@ impl ReplicaHost {
         self.node_state.disk_level = level;
     }
 
-    /// Returns why the replicas of `group`, which this node leads, cannot take new rows.
-    pub fn get_row_refusal(&self, group: GroupId) -> Option<RowRefusal> {
-        let leader = self.replicas.by_group.get(&group)?.raft.as_leader()?;
-        let is_nearly_full = self.node_state.disk_level != DiskLevel::Normal;
-        is_nearly_full.then_some(RowRefusal::DiskSpace).or(leader.row_refusal)
+    /// Returns whether the replicas of `group`, which this node leads, have no space for new rows.
+    pub fn lacks_disk_space(&self, group: GroupId) -> bool {
+        let leader = self.replicas.by_group.get(&group).and_then(|it| it.raft.as_leader());
+        leader.is_some_and(|it| {
+            it.lacks_disk_space || self.node_state.disk_level != DiskLevel::Normal
+        })
     }
 
     /// Transfers the leadership of `group` as soon as another voter can take it.
@@ -559,6 +577,17 @@ impl ReplicaHost {
     }
 
     fn send_outgoing(&mut self, outputs: &mut Vec<Output>) {
+        while let Some((to, messages)) = self.relayable.pop_first() {
+            let message = ReplicaMessage {
+                is_relayable: true,
+                ..self.node_state.create_message(to, messages)
+            };
+            outputs.push(Output::Send {
+                to,
+                plane: self.plane,
+                message: PeerMessage::Replica(message),
+            });
+        }
         while let Some((to, mut messages)) = self.outgoing.pop_first() {
             let mut payload_bytes = 0;
             let last_offset = messages.iter().position(|message| {

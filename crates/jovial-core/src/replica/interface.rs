@@ -33,15 +33,6 @@ pub struct PayloadValidator {
     pub adds_rows: fn(&Bytes) -> bool,
 }
 
-/// Why a group's followers cannot take new rows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RowRefusal {
-    /// Too few of them have disk space.
-    DiskSpace,
-    /// One of them has been overtaken by the writes during each of its snapshots.
-    RepeatedSnapshots,
-}
-
 /// The desired placement of a group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupTarget {

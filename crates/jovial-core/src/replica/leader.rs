@@ -8,7 +8,7 @@ use jovial_types::NodeId;
 
 use super::catch_up::CatchUpBudget;
 use super::durable::{Entry, EntryKind, Position, Trust};
-use super::interface::{ReplicaEvent, RowRefusal};
+use super::interface::ReplicaEvent;
 use super::log::count_memory;
 use super::message::{
     Append, AppendResponse, Body, Heartbeat, HeartbeatResponse, Identity, Notice,
@@ -39,8 +39,8 @@ pub struct Leader {
     has_aborted_transfer: bool,
     /// The plane wants another voter to lead.
     pub is_yielding: bool,
-    /// As of the latest tick.
-    pub row_refusal: Option<RowRefusal>,
+    /// As of the latest tick, too few followers have space for new rows.
+    pub lacks_disk_space: bool,
     /// How long commits have depended on a voter whose disk is full.
     full_voter_ticks: u32,
     age_ticks: u32,
@@ -378,7 +378,10 @@ impl Leader {
         }
         self.renew_catch_up(core, recent_commit, node_state);
         self.review_disk_space(core, node_state);
-        self.age_ticks < MAX_TIMEOUT_TICKS
+        // The first answers take a round trip. Later ones follow each other at the heartbeat interval.
+        let voters = core.membership.voters.iter().filter(|node| node_state.is_reachable(**node));
+        let round_trip = voters.filter_map(|node| node_state.get_round_trip(*node)).max();
+        TICK * self.age_ticks < MAX_TIMEOUT + round_trip.unwrap_or_default()
             || self.has_quorum(core, |_, progress| progress.is_active())
                 && !self.has_faster_quorum(core)
     }
@@ -415,8 +418,7 @@ impl Leader {
         let voters = &core.membership.voters;
         let lacks_space =
             has_nearly_full_voter && voters.iter().filter(has_space).count() <= voters.len() / 2;
-        self.row_refusal = (lacks_space || self.full_voter_ticks > MAX_TIMEOUT_TICKS)
-            .then_some(RowRefusal::DiskSpace);
+        self.lacks_disk_space = lacks_space || self.full_voter_ticks > MAX_TIMEOUT_TICKS;
     }
 
     /// A follower lags if it lacks entry `recent_commit`.

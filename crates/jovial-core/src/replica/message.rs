@@ -21,7 +21,15 @@ pub struct ReplicaMessage {
     pub(super) sent_micros: u64,
     /// The recipient's latest `sent_micros`, plus the time since the sender received it.
     pub(super) echo_micros: Option<u64>,
+    /// It may take a detour, so it says nothing about the link.
+    pub(super) is_relayable: bool,
     pub(super) messages: Vec<GroupMessage>,
+}
+
+impl ReplicaMessage {
+    pub fn is_relayable(&self) -> bool {
+        self.is_relayable
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -146,6 +154,9 @@ pub enum Body {
     },
     /// The sender is preparing or sending the requested snapshot.
     SnapshotPending,
+    /// The link of the sender, a trusted follower, to the leader has stalled, and its link to the
+    /// recipient is much faster.
+    SlowLeader,
 }
 
 impl GroupMessage {
@@ -165,7 +176,11 @@ impl GroupMessage {
             Body::Heartbeat(heartbeat) => heartbeat
                 .rejoin_index
                 .is_none_or(|index| is_past(Position { term: self.term, index })),
-            Body::Notice(_) | Body::HeartbeatResponse(_) | Body::TimeoutNow | Body::Resign => true,
+            Body::Notice(_)
+            | Body::HeartbeatResponse(_)
+            | Body::TimeoutNow
+            | Body::Resign
+            | Body::SlowLeader => true,
         };
         is_body_valid && self.term <= MAX_TERM_OR_INDEX
     }

@@ -75,6 +75,5 @@ pub(crate) use group::{FORCED_TERM_INCREMENT, MIN_FORCED_TERM_INCREMENT};
 pub use host::ReplicaHost;
 pub use interface::{
     GroupStatus, GroupTarget, MemberStatus, NodeConfig, NotLeader, PayloadValidator, ReplicaEvent,
-    RowRefusal,
 };
 pub use message::ReplicaMessage;

@@ -297,6 +297,7 @@ impl NodeState {
             hears_recipient: true,
             sent_micros,
             echo_micros: None,
+            is_relayable: false,
             messages,
         };
         if let Some(peer) = self.peers.get_mut(&to) {

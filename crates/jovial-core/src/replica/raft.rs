@@ -12,7 +12,8 @@ use super::follower::Follower;
 use super::leader::Leader;
 use super::membership::Membership;
 use super::message::{
-    Append, AppendResponse, Body, Heartbeat, Notice, Origin, VoteKind, VoteRequest, VoteResponse,
+    Append, AppendResponse, Body, GroupMessage, Heartbeat, Notice, Origin, VoteKind, VoteRequest,
+    VoteResponse,
 };
 use super::node_state::NodeState;
 use super::placement::reconcile_placement;
@@ -195,6 +196,55 @@ impl Raft {
         }
     }
 
+    /// Is called while the link to the leader has stalled. Tells the voters whose links are much faster.
+    pub fn report_slow_leader(
+        &mut self,
+        mut is_faster: impl FnMut(NodeId) -> bool,
+        node_state: &NodeState,
+    ) {
+        let core = &self.core;
+        if !core.is_voter() || !core.is_trusted() || !self.is_fit_to_lead(node_state) {
+            return;
+        }
+        let mut voters = core.membership.voters.clone();
+        voters.retain(|node| {
+            *node != core.node && Some(*node) != self.get_leader() && is_faster(*node)
+        });
+        if !voters.is_empty() {
+            voters.into_iter().for_each(|node| self.core.send(node, Body::SlowLeader));
+            self.record_slow_leader(self.core.node, node_state);
+        }
+    }
+
+    /// Ends the term once this follower and others, which are a quorum, have better links to each
+    /// other than to the leader. The leader cannot decide that, since their messages wait on those links.
+    pub fn record_slow_leader(&mut self, reporter: NodeId, node_state: &NodeState) {
+        let Role::Follower(Follower { leader: Some(leader), slow_leader_reports: reports, .. }) =
+            &mut self.role
+        else {
+            return;
+        };
+        let now = node_state.clock.running_time();
+        reports.insert(reporter, now);
+        reports.retain(|_, reported_at| now < *reported_at + MAX_TIMEOUT);
+        let supporters = reports.keys().map(|node| (*node, Trust::Trusted));
+        if reports.contains_key(&self.core.node) && self.core.get_quorum().is_reached(supporters) {
+            tracing::info!(group = %self.core.group, %leader, "replacing a leader whose links have stalled");
+            self.become_follower(self.core.term + 1);
+            self.timer = ElectionTimer::new(Duration::ZERO);
+        }
+    }
+
+    /// Returns a message that makes `node` step down, if it has not answered this leader and so may
+    /// still lead an earlier term.
+    pub fn build_term_notice(&self, node: NodeId) -> Option<GroupMessage> {
+        let progress = self.as_leader()?.get_progress(node)?;
+        let RaftCore { group, term, identity, .. } = self.core;
+        let body =
+            Body::AppendResponse(AppendResponse { sender: identity, index: 0, conflict: None });
+        progress.identity.is_none().then_some(GroupMessage { group, term, body })
+    }
+
     fn is_fit_to_lead(&self, node_state: &NodeState) -> bool {
         node_state.is_healthy() && !self.core.is_corrupt()
     }
@@ -325,6 +375,8 @@ impl Raft {
             (_, VoteKind::Vote) => !self.core.membership.voters.contains(&origin.node),
             (Role::Follower(follower), VoteKind::PreVote) => {
                 follower.deferred_pre_vote = Some((origin, request));
+                // A voter that does not hear the leader cannot report it as slow.
+                self.record_slow_leader(origin.node, node_state);
                 true
             }
             (Role::Leader(leader), VoteKind::PreVote) => {

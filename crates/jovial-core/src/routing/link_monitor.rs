@@ -6,6 +6,8 @@ use std::time::Duration;
 use jovial_link::FailureDetector;
 use jovial_types::NodeId;
 
+use super::bandwidth::{Backlog, BandwidthProbe, STALL_DELAY};
+
 /// The shortest interval between the pings of a link.
 pub const PING_INTERVAL: Duration = Duration::from_millis(100);
 /// The bounds on the wait for a pong. A ping and its pong may each be deferred by 50 ms.
@@ -34,16 +36,24 @@ pub struct LinkMonitor {
     pinged_at: Option<Duration>,
     /// When the peer was last told that its large message is arriving.
     notified_at: Option<Duration>,
+    /// The bytes of that message that have arrived since.
+    unreported_bytes: usize,
     ping_count: usize,
     /// Since when a ping is outstanding and no pong has arrived.
     waiting_since: Option<Duration>,
     is_suspected: bool,
     /// When the latest direct pong arrived.
     answered_at: Option<Duration>,
-    /// Of the direct link.
+    /// When the oldest direct ping without a pong was sent.
+    unanswered_since: Option<Duration>,
+    /// Of the latest direct ping with a pong.
     round_trip: Duration,
+    /// The same without the delays behind large messages.
+    idle_round_trip: Duration,
     /// When a large message last occupied the direct link.
     busy_at: Option<Duration>,
+    backlog: Option<Backlog>,
+    pub probe: Option<BandwidthProbe>,
     /// Set only while the link is suspected or slower than the detour.
     detour: Option<Detour>,
 }
@@ -55,12 +65,17 @@ impl LinkMonitor {
             detector: FailureDetector::new(MIN_TIMEOUT, MAX_TIMEOUT, now),
             pinged_at: None,
             notified_at: None,
+            unreported_bytes: 0,
             ping_count: 0,
             waiting_since: None,
             is_suspected: false,
             answered_at: None,
+            unanswered_since: None,
             round_trip: Duration::ZERO,
+            idle_round_trip: Duration::ZERO,
             busy_at: None,
+            backlog: None,
+            probe: None,
             detour: None,
         }
     }
@@ -77,12 +92,51 @@ impl LinkMonitor {
         self.detour.map(|detour| detour.via)
     }
 
+    /// Returns whether only the wait behind large messages makes the detour better. Another large
+    /// message then takes the direct link, since it would delay the detour as much.
+    pub fn is_detour_for_small_messages(&self) -> bool {
+        let round_trip = self.detour.and_then(|detour| detour.round_trip).unwrap_or_default();
+        !self.is_suspected && self.idle_round_trip < round_trip + MIN_DETOUR_GAIN / 2
+    }
+
+    /// Returns the round trip of the direct link, or what a pending ping has taken if that is longer.
+    fn get_delay(&self, now: Duration) -> Duration {
+        self.round_trip.max(now.saturating_sub(self.unanswered_since.unwrap_or(now)))
+    }
+
+    fn is_busy(&self, now: Duration) -> bool {
+        self.busy_at.is_some_and(|busy_at| now < busy_at + self.detector.get_timeout())
+    }
+
+    /// Returns the bytes per second of large messages that the direct link carries, if it has stalled.
+    /// A link without any has stalled too, since a leader may need it beside a busy one.
+    pub fn get_stalled_bandwidth(&self, now: Duration) -> Option<f64> {
+        let backlog = self.backlog.filter(|_| self.is_busy(now));
+        let has_stalled =
+            self.get_delay(now) >= STALL_DELAY && (backlog.is_some() || !self.is_suspected);
+        has_stalled.then(|| backlog.map_or(0.0, |backlog| backlog.get_bytes_per_sec(now)))
+    }
+
+    /// Returns whether the direct link answers promptly, and its probe has shown that it is much
+    /// faster than one that carries `bytes_per_sec`.
+    pub fn is_faster_than(&self, now: Duration, bytes_per_sec: f64) -> bool {
+        self.is_prompt(now) && self.probe.is_some_and(|probe| probe.is_faster_than(bytes_per_sec))
+    }
+
+    pub fn is_probe_due(&self, now: Duration) -> bool {
+        self.is_prompt(now) && self.probe.is_none_or(|probe| probe.has_expired(now))
+    }
+
+    fn is_prompt(&self, now: Duration) -> bool {
+        !self.is_suspected && self.get_delay(now) < MIN_DETOUR_GAIN
+    }
+
     /// Returns whether a detour with `round_trip` would replace the path in use.
-    pub fn is_slower_than(&self, round_trip: Duration) -> bool {
+    pub fn is_slower_than(&self, now: Duration, round_trip: Duration) -> bool {
         let current_round_trip = match self.detour {
             Some(detour) => detour.round_trip.unwrap_or_default(),
             None if self.is_suspected => Duration::MAX,
-            None => self.round_trip,
+            None => self.get_delay(now),
         };
         round_trip + MIN_DETOUR_GAIN <= current_round_trip
     }
@@ -95,6 +149,7 @@ impl LinkMonitor {
     pub fn begin_ping(&mut self, now: Duration) {
         (self.pinged_at, self.is_used) = (Some(now), false);
         self.waiting_since.get_or_insert(now);
+        self.unanswered_since.get_or_insert(now);
         self.ping_count += 1;
     }
 
@@ -107,31 +162,42 @@ impl LinkMonitor {
         let is_latest = self.pinged_at.is_some_and(|it| it.as_millis() == sent_at.as_millis());
         self.waiting_since = (!is_latest).then_some(now);
         (self.is_suspected, self.answered_at) = (false, Some(now));
-        // A large message would delay the pings of a detour as well.
-        let (sample, was_busy) = (now.saturating_sub(sent_at), self.busy_at >= Some(sent_at));
-        self.round_trip = if was_busy { sample.min(self.round_trip) } else { sample };
+        self.unanswered_since = (!is_latest).then_some(sent_at + PING_INTERVAL);
+        self.round_trip = now.saturating_sub(sent_at);
+        if self.busy_at < Some(sent_at) || self.round_trip < self.idle_round_trip {
+            self.idle_round_trip = self.round_trip;
+        }
+        self.backlog.take_if(|_| self.round_trip < MIN_DETOUR_GAIN);
+        if let Some(probe) = &mut self.probe {
+            probe.record_pong(now, sent_at);
+        }
         let is_faster = |round_trip| round_trip + MIN_DETOUR_GAIN / 2 <= self.round_trip;
         self.detour = self.detour.filter(|detour| detour.round_trip.is_some_and(is_faster));
     }
 
-    /// Is called while a large message delays the pings or their pongs.
-    pub fn restart_wait(&mut self, now: Duration) {
+    /// Records that `byte_count` bytes of a large message, which delays the pings or their pongs, have
+    /// crossed the link.
+    pub fn record_busy_link(&mut self, now: Duration, byte_count: usize) {
         self.waiting_since = self.waiting_since.and(Some(now));
         self.busy_at = Some(now);
+        let backlog = self.backlog.get_or_insert(Backlog { started_at: now, byte_count: 0 });
+        backlog.byte_count = backlog.byte_count.saturating_add(byte_count);
     }
 
-    /// Returns whether to tell the peer now that its large message is arriving.
-    pub fn begin_busy_notice(&mut self, now: Duration) -> bool {
+    /// Records that `byte_count` bytes of the peer's large message have arrived. Returns those to
+    /// report to the peer, if that is due.
+    pub fn begin_busy_notice(&mut self, now: Duration, byte_count: usize) -> Option<usize> {
+        self.unreported_bytes += byte_count;
         self.notified_at.take_if(|notified_at| now >= *notified_at + PING_INTERVAL);
         let is_due = self.notified_at.is_none();
         self.notified_at.get_or_insert(now);
-        is_due
+        is_due.then(|| std::mem::take(&mut self.unreported_bytes))
     }
 
     /// Records the answer through `via` to the ping of `sent_at`. Returns whether `via` is a new detour.
     pub fn record_detour(&mut self, now: Duration, via: NodeId, sent_at: Duration) -> bool {
         let (previous, round_trip) = (self.get_detour(), now.saturating_sub(sent_at));
-        if previous == Some(via) || self.is_slower_than(round_trip) {
+        if previous == Some(via) || self.is_slower_than(now, round_trip) {
             self.detour = Some(Detour { via, heard_at: now, round_trip: Some(round_trip) });
         }
         self.get_detour() != previous
@@ -142,7 +208,9 @@ impl LinkMonitor {
     /// keep each other on the detour.
     pub fn record_peer_detour(&mut self, now: Duration, via: NodeId) {
         if self.answered_at.is_none_or(|answered_at| now >= answered_at + 2 * PING_INTERVAL) {
-            self.suspect(now);
+            if !self.is_busy(now) {
+                self.suspect(now);
+            }
             self.detour.get_or_insert(Detour { via, heard_at: now, round_trip: None });
         }
         if let Some(detour) = self.detour.as_mut().filter(|detour| detour.via == via) {

@@ -4,8 +4,12 @@
 //! another node, messages for the node at its end take that path, a *detour*. Raft's messages take none:
 //! a follower that is cut off from its leader only falls behind.
 //!
+//! A link that has stalled behind large messages is compared with the others, so that the replicas can
+//! replace a leader with low bandwidth.
+//!
 //! A message is never duplicated, and passes at most one other node.
 
+mod bandwidth;
 mod link_monitor;
 #[cfg(test)]
 mod tests;
@@ -13,13 +17,16 @@ mod tests;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use jovial_link::RunningClock;
 use jovial_proto::control::Topology;
 use jovial_types::NodeId;
 use serde::{Deserialize, Serialize};
 
+use self::bandwidth::BandwidthProbe;
 use self::link_monitor::{LinkMonitor, PING_INTERVAL};
-use crate::{Input, Monotonic, Output, PeerMessage, PlaneKind};
+use crate::replica::ReplicaHost;
+use crate::{Input, LARGE_MESSAGE_BYTES, Monotonic, Output, PeerMessage, PlaneKind};
 
 /// After this long, beyond the wait of a long poll, a forwarded request or its reply counts as lost.
 pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -32,8 +39,14 @@ pub enum RoutingMessage {
     /// Has the sender's running time in milliseconds, which its `Pong` returns by the same path.
     Ping(u64),
     Pong(u64),
-    /// The sender is receiving a large message from the recipient.
-    LinkBusy,
+    /// The sender is receiving a large message from the recipient. Has the bytes since the last notice.
+    LinkBusy(usize),
+    /// Delays the next `Ping`, which thereby measures the link's bandwidth.
+    Padding(Bytes),
+}
+
+pub(crate) fn is_large_message(message: &impl Serialize) -> bool {
+    postcard::experimental::serialized_size(message).is_ok_and(|it| it >= LARGE_MESSAGE_BYTES)
 }
 
 /// A message that passes through planes other than its sender and its recipient.
@@ -62,6 +75,8 @@ pub(crate) struct Routes {
     outgoing: Vec<Output>,
     /// The nodes that this plane may have lost messages to or from.
     losses: Vec<NodeId>,
+    /// The links that had stalled at their latest ping, each with the bytes per second that it carried.
+    stalls: Vec<(NodeId, f64)>,
 }
 
 impl Routes {
@@ -73,6 +88,7 @@ impl Routes {
             clock: RunningClock::new(PING_INTERVAL, now),
             outgoing: Vec::new(),
             losses: Vec::new(),
+            stalls: Vec::new(),
         }
     }
 
@@ -110,11 +126,11 @@ impl Routes {
                 }
                 Some(input)
             }
-            Input::PeerLinkBusy { node } => {
+            Input::PeerLinkBusy { node, byte_count } => {
                 let now = self.clock.running_time();
-                self.get_link(node).restart_wait(now);
-                if self.get_link(node).begin_busy_notice(now) {
-                    self.send_through(node, node, RoutingMessage::LinkBusy);
+                self.get_link(node).record_busy_link(now, byte_count);
+                if let Some(byte_count) = self.get_link(node).begin_busy_notice(now, byte_count) {
+                    self.send_through(node, node, RoutingMessage::LinkBusy(byte_count));
                 }
                 Some(input)
             }
@@ -134,10 +150,11 @@ impl Routes {
             RoutingMessage::Ping(sent_millis) => {
                 self.send_through(via, from, RoutingMessage::Pong(sent_millis))
             }
-            RoutingMessage::LinkBusy => {
-                self.get_link(from).restart_wait(now);
-                return Some(Input::PeerLinkBusy { node: from });
+            RoutingMessage::LinkBusy(byte_count) => {
+                self.get_link(from).record_busy_link(now, byte_count);
+                return Some(Input::PeerLinkBusy { node: from, byte_count });
             }
+            RoutingMessage::Padding(_) => {}
             RoutingMessage::Pong(sent_millis) if via == from => {
                 self.get_link(from).record_pong(now, Duration::from_millis(sent_millis))
             }
@@ -193,20 +210,49 @@ impl Routes {
             if link.is_ping_due(now) && (link.is_used || topology.get_node(*node).is_some()) {
                 link.begin_ping(now);
                 pings.push(*node);
+                self.stalls.extend(link.get_stalled_bandwidth(now).map(|it| (*node, it)));
             }
         }
         for peer in pings {
-            for via in self.list_ping_paths(peer, topology) {
+            for via in self.list_ping_paths(now, peer, topology) {
                 self.send_through(via, peer, RoutingMessage::Ping(now.as_millis() as u64));
             }
         }
         std::mem::take(&mut self.losses)
     }
 
+    /// Tells `host` of the links that have stalled, and of the faster ones. Call it after [`Self::poll`].
+    pub fn report_stalled_links(&mut self, host: &mut ReplicaHost) {
+        for (node, bytes_per_sec) in std::mem::take(&mut self.stalls) {
+            host.handle_stalled_link(node, |other| self.compare_link(other, bytes_per_sec));
+        }
+    }
+
+    /// Returns whether the link to `node` is known to be much faster than one that carries
+    /// `bytes_per_sec`. Probes it if that is due.
+    fn compare_link(&mut self, node: NodeId, bytes_per_sec: f64) -> bool {
+        let (now, plane) = (self.clock.running_time(), self.plane);
+        let link = self.get_link(node);
+        if !link.is_probe_due(now) {
+            return link.is_faster_than(now, bytes_per_sec);
+        }
+        link.begin_ping(now);
+        let probe = link.probe.insert(BandwidthProbe::new(now, bytes_per_sec));
+        let build_output = |padding| {
+            let message = PeerMessage::Routing(RoutingMessage::Padding(padding));
+            Output::Send { to: node, plane, message }
+        };
+        // This poll may have queued a ping already.
+        let padding = probe.list_padding().map(build_output);
+        self.outgoing.splice(..0, padding);
+        self.send_through(node, node, RoutingMessage::Ping(now.as_millis() as u64));
+        false
+    }
+
     /// Returns the first hop of each path on which `peer` is pinged.
-    fn list_ping_paths(&mut self, peer: NodeId, topology: &Topology) -> Vec<NodeId> {
+    fn list_ping_paths(&mut self, now: Duration, peer: NodeId, topology: &Topology) -> Vec<NodeId> {
         let mut paths = Vec::from_iter([peer].into_iter().chain(self.links[&peer].get_detour()));
-        if self.links[&peer].is_slower_than(Duration::ZERO) {
+        if self.links[&peer].is_slower_than(now, Duration::ZERO) {
             let nodes = topology.nodes.iter().map(|entry| entry.id);
             let candidates = Vec::from_iter(nodes.filter(|node| {
                 *node != self.node && !paths.contains(node) && !self.is_suspected(*node)
@@ -241,7 +287,11 @@ impl Routes {
         }
         let link = self.get_link(destination);
         link.is_used = true;
-        match link.get_detour().filter(|_| !matches!(message, PeerMessage::Replica(_))) {
+        let takes_detour = |_: &NodeId| match &message {
+            PeerMessage::Replica(message) => message.is_relayable(),
+            _ => !link.is_detour_for_small_messages() || !is_large_message(&message),
+        };
+        match link.get_detour().filter(takes_detour) {
             Some(via) => (via, self.plane, Envelope { origin, destination, plane, message }.into()),
             None => (destination, plane, message),
         }
@@ -254,7 +304,7 @@ impl Routes {
             if let Output::Send { to, plane, message } = output
                 && *to != self.node
             {
-                let placeholder = PeerMessage::Routing(RoutingMessage::LinkBusy);
+                let placeholder = PeerMessage::Routing(RoutingMessage::Ping(0));
                 let original = std::mem::replace(message, placeholder);
                 (*to, *plane, *message) = self.route_message(*to, *plane, original);
             }

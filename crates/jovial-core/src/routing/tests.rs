@@ -1,6 +1,6 @@
 //! Routes on a network whose links can be cut or delayed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use jovial_proto::Rejection;
@@ -10,12 +10,15 @@ use jovial_proto::control::{
 use jovial_proto::data::DataRequest;
 use jovial_types::{GroupId, NodeId, Timestamp};
 
-use super::Routes;
+use super::{Routes, RoutingMessage};
 use crate::catalog::create_initial_topology;
 use crate::control::ControlPlane;
 use crate::data::{DataMessage, DataPlane, PartitionResponse};
 use crate::replica::{NodeConfig, RestoredState};
-use crate::{Caller, ConnectionId, Input, Monotonic, Now, Output, PeerMessage, Plane, PlaneKind};
+use crate::{
+    Caller, ConnectionId, Input, LARGE_MESSAGE_BYTES, Monotonic, Now, Output, PeerMessage, Plane,
+    PlaneKind,
+};
 
 const STEP: Duration = Duration::from_millis(10);
 
@@ -33,12 +36,17 @@ struct Network {
     routes: Vec<Routes>,
     is_cut: fn(u32, u32) -> bool,
     get_delay_millis: fn(u32, u32) -> u64,
+    get_bytes_per_sec: fn(u32, u32) -> u64,
+    /// When the queue of each direction is empty.
+    idle_at: BTreeMap<(NodeId, NodeId), Monotonic>,
     /// Each message with its earliest arrival.
     in_flight: Vec<(Monotonic, NodeId, NodeId, PeerMessage)>,
     /// The origin and the destination of each delivered message.
     deliveries: Vec<(NodeId, NodeId)>,
     /// Each node with one that it may have lost messages to or from.
     losses: BTreeSet<(NodeId, NodeId)>,
+    /// The nodes that have found their link to node 3 faster than a stalled one.
+    finders: BTreeSet<NodeId>,
 }
 
 impl Network {
@@ -51,9 +59,12 @@ impl Network {
             routes: (1..=node_count).map(create_routes).collect(),
             is_cut: |_, _| false,
             get_delay_millis: |_, _| 0,
+            get_bytes_per_sec: |_, _| u64::MAX,
+            idle_at: BTreeMap::new(),
             in_flight: Vec::new(),
             deliveries: Vec::new(),
             losses: BTreeSet::new(),
+            finders: BTreeSet::new(),
         };
         (0..50).for_each(|_| drop(network.exchange_messages()));
         network
@@ -79,6 +90,9 @@ impl Network {
         for (routes, node) in self.routes.iter_mut().zip((1..).map(NodeId)) {
             let losses = routes.poll(self.now, &self.topology);
             self.losses.extend(losses.into_iter().map(|other| (node, other)));
+            for (_, bytes_per_sec) in std::mem::take(&mut routes.stalls) {
+                self.finders.extend(routes.compare_link(NodeId(3), bytes_per_sec).then_some(node));
+            }
             let message = PeerMessage::Data(DataMessage::ClientDisconnected(ConnectionId(1)));
             let build_output = |&(_, to): &(NodeId, NodeId)| Output::Send {
                 to,
@@ -90,7 +104,11 @@ impl Network {
             for output in outputs {
                 let Output::Send { to, message, .. } = output else { unreachable!() };
                 let delay = Duration::from_millis((self.get_delay_millis)(node.0, to.0));
-                self.in_flight.push((self.now + delay, node, to, message));
+                let byte_count = postcard::to_stdvec(&message).unwrap().len() as u64;
+                let micros = byte_count * 1_000_000 / (self.get_bytes_per_sec)(node.0, to.0);
+                let idle_at = self.idle_at.entry((node, to)).or_insert(self.now);
+                *idle_at = self.now.max(*idle_at) + Duration::from_micros(micros);
+                self.in_flight.push((*idle_at + delay, node, to, message));
             }
         }
     }
@@ -125,6 +143,22 @@ impl Network {
             Some([from.0, to.0, self.routes[from.0 as usize - 1].links[&to].get_detour()?.0])
         };
         pairs.into_iter().filter_map(get_detour).collect()
+    }
+
+    /// Sends a message that takes 3 s from node 1 to node 2. Returns whether, during that time, node 2
+    /// and node 1 have each found their link to node 3 faster.
+    fn send_large_message(&mut self) -> [bool; 2] {
+        let byte_count = (self.get_bytes_per_sec)(1, 2) as usize / 100;
+        let (pairs, mut is_faster) = (self.list_pairs(), [false; 2]);
+        self.idle_at.insert((NodeId(1), NodeId(2)), self.now + 301 * STEP);
+        for _ in 0..300 {
+            self.routes[1].filter_input(Input::PeerLinkBusy { node: NodeId(1), byte_count });
+            self.step(&pairs);
+        }
+        for node in std::mem::take(&mut self.finders) {
+            is_faster[2 - node.0 as usize] = true;
+        }
+        is_faster
     }
 
     fn assert_losses_reported(&self, pairs: impl Iterator<Item = (NodeId, NodeId)>) {
@@ -164,6 +198,35 @@ fn route_around_slow_link_until_it_recovers() {
         assert_eq!(network.losses, BTreeSet::new());
         assert!(network.delay_links(|_, _| 0).is_empty());
     }
+}
+
+#[test]
+fn find_faster_link_only_if_it_has_much_more_bandwidth() {
+    let cases: [(fn(u32, u32) -> u64, _); 4] = [
+        (|_, _| 50_000, [false, false]),
+        (|from, to| if from + to == 3 { 3_000_000 } else { 6_000_000 }, [false, false]),
+        (|from, to| if from.min(to) == 1 { 50_000 } else { 1_000_000 }, [true, false]),
+        (|from, to| if from + to == 3 { 3_000_000 } else { 100_000_000 }, [true, true]),
+    ];
+    for (index, (get_bytes_per_sec, expected)) in cases.into_iter().enumerate() {
+        let mut network = Network { get_bytes_per_sec, ..Network::new(3, 3) };
+        assert_eq!(network.send_large_message(), expected, "index={index}");
+    }
+}
+
+#[test]
+fn route_only_small_messages_around_link_behind_large_message() {
+    let get_bytes_per_sec = |from, to| if from + to == 3 { 50_000 } else { u64::MAX };
+    let mut network = Network { get_bytes_per_sec, ..Network::new(3, 3) };
+    network.send_large_message();
+    for (from, to) in [(1, 2), (2, 1)] {
+        let next_hops = [100, LARGE_MESSAGE_BYTES].map(|byte_count| {
+            let message = PeerMessage::Routing(RoutingMessage::Padding(vec![0; byte_count].into()));
+            network.routes[from - 1].route_message(NodeId(to), PlaneKind::Data, message).0
+        });
+        assert_eq!(next_hops, [NodeId(3), NodeId(to)], "from={from}");
+    }
+    assert_eq!(network.losses, BTreeSet::new());
 }
 
 #[test]

@@ -278,7 +278,10 @@ pub async fn run_workload(simulation: &Simulation, history: &History) -> Duratio
         let healthy = start_session("healthy").await;
         measurements.push(healthy.spawn(async |it| run_healthy_session(it, None).await));
         // A slow link affects only some combinations of a gateway and two leaders.
-        if scenario.faults == [Fault::SlowLink] {
+        if matches!(
+            scenario.faults[..],
+            [Fault::SlowLink | Fault::SlowNetwork | Fault::LowBandwidth]
+        ) {
             for process in join_all(["probe"; 3].map(start_session)).await {
                 for names in [["t0/a", "t1/a"], ["t1/a", "t2/a"], ["t2/a", "t0/a"]] {
                     measurements.push(

@@ -1,8 +1,8 @@
 //! Links and nodes that fail while every group keeps a connected majority.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use jovial_bench::workload::{Direction, Role};
+use jovial_bench::workload::{Direction, NetworkModel, Role};
 use jovial_bench::{Network, Slot, Target};
 use jovial_client::{AddressMap, CollectionSpec, FrontierOptions, ReadTarget, ReadTime};
 
@@ -113,4 +113,38 @@ async fn commit_through_every_gateway_after_leader_is_killed() {
             commit_key(&lease, std::slice::from_ref(table), 0).await.unwrap();
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leave_gateway_whose_links_to_its_peers_are_slow() {
+    // It is below the timeout of a client's check of its gateway.
+    const ROUND_TRIP: Duration = Duration::from_millis(700);
+    let model = NetworkModel { round_trip_ms: ROUND_TRIP.as_millis() as f64, zone_count: 3 };
+    let (mut cluster, mut network) = (TestCluster::prepare(3, |_| {}), Network::new(model));
+    let (addresses, mut arguments) = (cluster.addresses().to_vec(), Vec::new());
+    for index in 0..3 {
+        let links = network
+            .open_links(Target::Store(index), &addresses, &AddressMap::default())
+            .await
+            .unwrap();
+        let slow_links = links.iter().filter(|(node, _)| index == 0 || *node == addresses[0]);
+        arguments.push(Vec::from_iter(
+            slow_links.map(|(node, proxy)| format!("--address-map={node}={proxy}")),
+        ));
+    }
+    cluster.start_nodes(|index| arguments[index].clone()).unwrap();
+    let client = connect_client(&addresses, Vec::new()).await;
+    let specs = Vec::from_iter((0..12).map(|index| CollectionSpec::table(format!("t{index}/a"))));
+    let tables = client.create_collections(&specs).await.unwrap();
+    let lease = open_lease(&client, "writer").await;
+    wait_until("commits that avoid the slow links", async || {
+        let mut longest = Duration::ZERO;
+        for table in &tables {
+            let started_at = Instant::now();
+            commit_key(&lease, std::slice::from_ref(table), 0).await.unwrap();
+            longest = longest.max(started_at.elapsed());
+        }
+        longest < ROUND_TRIP
+    })
+    .await;
 }

@@ -1,15 +1,14 @@
 use jovial_types::NodeId;
 
 use super::cluster::{Cluster, GROUP};
-use crate::replica::RowRefusal;
 use crate::storage::{DiskLevel, StorageEvent};
 
 fn set_disk_levels(cluster: &mut Cluster, ids: &[u32], level: DiskLevel) {
     ids.iter().for_each(|id| cluster.get_node(*id).host.set_disk_level(level));
 }
 
-fn get_row_refusal(cluster: &Cluster) -> Option<RowRefusal> {
-    cluster.nodes[&cluster.find_leader().unwrap()].host.get_row_refusal(GROUP)
+fn refuses_rows(cluster: &Cluster) -> bool {
+    cluster.nodes[&cluster.find_leader().unwrap()].host.lacks_disk_space(GROUP)
 }
 
 #[test]
@@ -17,15 +16,15 @@ fn refuse_rows_without_a_quorum_that_has_space() {
     let mut cluster = Cluster::start(&[1, 2, 3]);
     set_disk_levels(&mut cluster, &[2], DiskLevel::NearlyFull);
     cluster.run_for(200);
-    assert_eq!(get_row_refusal(&cluster), None);
+    assert!(!refuses_rows(&cluster));
     cluster.run_without(1000, 3);
-    assert_eq!(get_row_refusal(&cluster), Some(RowRefusal::DiskSpace));
+    assert!(refuses_rows(&cluster));
     set_disk_levels(&mut cluster, &[3], DiskLevel::NearlyFull);
     cluster.run_for(1000);
-    assert_eq!(get_row_refusal(&cluster), Some(RowRefusal::DiskSpace));
+    assert!(refuses_rows(&cluster));
     set_disk_levels(&mut cluster, &[2], DiskLevel::Normal);
     cluster.run_for(200);
-    assert_eq!(get_row_refusal(&cluster), None);
+    assert!(!refuses_rows(&cluster));
 }
 
 #[test]
@@ -36,14 +35,11 @@ fn withhold_rows_from_a_full_follower_until_it_is_needed() {
     ["hold", "rows", "drop"].into_iter().for_each(|data| cluster.propose(data));
     cluster.run_for(2000);
     assert_eq!(cluster.nodes[&2].commands, ["hold"]);
-    assert_eq!(get_row_refusal(&cluster), None);
+    assert!(!refuses_rows(&cluster));
 
     cluster.run_without(2000, 3);
     assert_eq!(cluster.nodes[&2].commands, ["hold", "rows", "drop"]);
-    assert_eq!(
-        (cluster.find_leader(), get_row_refusal(&cluster)),
-        (Some(1), Some(RowRefusal::DiskSpace))
-    );
+    assert_eq!((cluster.find_leader(), refuses_rows(&cluster)), (Some(1), true));
 }
 
 #[test]
@@ -111,7 +107,7 @@ fn accept_rows_until_a_follower_that_snapshots_overtake_has_caught_up() {
         cluster.poll_node(2);
         cluster.get_node(2).is_install_stalled = true;
         cluster.run_for(100);
-        assert_eq!(get_row_refusal(&cluster), None);
+        assert!(!refuses_rows(&cluster));
     }
     assert_eq!(cluster.nodes[&2].install_count, 2);
     assert_eq!(cluster.nodes[&2].commands, ["rows"; 6]);
@@ -125,6 +121,6 @@ fn accept_rows_beside_a_full_follower_while_the_other_is_briefly_delayed() {
     for _ in 0..30 {
         cluster.propose("hold");
         cluster.run_without(10, 3);
-        assert_eq!(get_row_refusal(&cluster), None);
+        assert!(!refuses_rows(&cluster));
     }
 }

@@ -63,6 +63,22 @@ fn keep_leader_when_all_links_become_slow() {
 }
 
 #[test]
+fn elect_leader_whose_quorum_needs_a_slow_voter() {
+    for delay_millis in [350, 800] {
+        let mut cluster = Cluster::start(&[1, 2, 3]);
+        let mut slow = SlowNode::start(&mut cluster, 3, delay_millis);
+        slow.run_for(&mut cluster, 3000);
+        cluster.paused.push(1);
+        cluster.get_node(1).is_ready = false;
+        slow.run_for(&mut cluster, 15_000);
+        assert!(cluster.find_leader().is_some(), "delay_millis={delay_millis}");
+        let term = cluster.get_status(2).term;
+        slow.run_for(&mut cluster, 5000);
+        assert_eq!(cluster.get_status(2).term, term, "delay_millis={delay_millis}");
+    }
+}
+
+#[test]
 fn promote_distant_learner_under_steady_writes() {
     let mut cluster = Cluster::start(&[1, 2, 3]);
     let mut slow = SlowNode::start(&mut cluster, 4, 160);
@@ -87,6 +103,43 @@ fn keep_leader_while_its_large_message_blocks_the_links() {
     }
     cluster.run_for(100);
     assert_eq!((cluster.find_leader(), cluster.get_status(2).term), (Some(1), term));
+}
+
+/// Blocks the links to node 1 for 1 s, except for messages that take a detour. The followers in
+/// `reporters` find their other links faster.
+fn stall_links_to_first_node(cluster: &mut Cluster, reporters: &[u32]) {
+    for _ in 0..10 {
+        for peer in 2..=cluster.nodes.len() as u32 {
+            cluster.get_node(1).host.handle_busy_link(NodeId(peer));
+            let host = &mut cluster.get_node(peer).host;
+            host.handle_busy_link(NodeId(1));
+            host.handle_stalled_link(NodeId(1), |_| reporters.contains(&peer));
+        }
+        cluster.run_filtered(100, |_, to, message| to != 1 || message.is_relayable());
+    }
+}
+
+#[test]
+fn replace_leader_with_stalled_links_only_if_a_quorum_has_faster_ones() {
+    for (voters, reporters, is_replaced) in [
+        (&[1, 2, 3][..], &[][..], false),
+        (&[1, 2, 3], &[2], false),
+        (&[1, 2, 3], &[2, 3], true),
+        (&[1, 2, 3, 4, 5], &[2, 3], false),
+        (&[1, 2, 3, 4, 5], &[2, 3, 5], true),
+    ] {
+        let mut cluster = Cluster::start(voters);
+        let term = cluster.get_status(1).term;
+        stall_links_to_first_node(&mut cluster, reporters);
+        // The first node has stepped down if another is found.
+        let leader = cluster.find_leader().unwrap();
+        let changes = (leader != 1, cluster.get_status(leader).term != term);
+        assert_eq!(
+            changes,
+            (is_replaced, is_replaced),
+            "voters={voters:?}, reporters={reporters:?}"
+        );
+    }
 }
 
 #[test]
