@@ -183,8 +183,15 @@ impl Scenario {
             return scenario;
         }
         // A leader with a round trip of 400 ms stays. Its commits exceed the shortest timeouts and
-        // the lowest limits, so these are as in production.
+        // the lowest limits, so these are as in production. A move refuses staged writes for up to
+        // 5 s even without a fault.
         let (call_timeout, admission_limit) = (Duration::from_secs(10), 4096);
-        Self { call_timeout, admission_limit, log_memory_bytes: 128 << 20, ..scenario }
+        Self {
+            call_timeout,
+            admission_limit,
+            log_memory_bytes: 128 << 20,
+            has_moves: false,
+            ..scenario
+        }
     }
 }

@@ -21,6 +21,8 @@ use crate::{Client, Collection};
 
 /// How long the leader waits for a timestamp to become readable before the client asks again.
 const MAX_UPPER_WAIT: Duration = Duration::from_millis(500);
+/// The longest that a leader lets any read wait.
+const MAX_FLOOR_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub(super) struct Pager {
@@ -218,7 +220,17 @@ pub(super) async fn request_page(
 ) -> Result<Option<ReadPage>> {
     let request = &mut Request::Data(request);
     let events = AttemptEvents { not_ready, ..AttemptEvents::default() };
-    match client.router().call_and_notify(call, request, |_| {}, events).await {
+    // Each send gets a new floor, so the wait must grow until it covers the lag of the upper.
+    let mut is_resend = false;
+    let extend_wait = |request: &mut Request| {
+        if let Request::Data(DataRequest::Read(read)) = request
+            && std::mem::replace(&mut is_resend, true)
+            && read.needs_floor()
+        {
+            read.max_wait = read.max_wait.saturating_mul(2).min(MAX_FLOOR_WAIT).max(read.max_wait);
+        }
+    };
+    match client.router().call_and_notify(call, request, extend_wait, events).await {
         Err(Failure::Refused(Refusal::Moved { .. })) => Ok(None),
         result => {
             extract_response!(result?, Response::Data(DataResponse::Page(page)) => Some(page))

@@ -90,6 +90,8 @@ impl Router {
         let result =
             tokio::time::timeout_at(call.deadline, sends.run(request, update_request)).await;
         result.unwrap_or_else(|_| {
+            // The timeout may be shorter than `SERVICE_CHECK_DELAY`.
+            sends.awaited.as_ref().inspect(|link| link.check_service());
             let mut error = sends.state.get_timeout_error(&sends.describe_wait());
             if error.kind == ErrorKind::Unavailable && self.is_at_connection_limit() {
                 error.kind = ErrorKind::Overloaded;

@@ -98,10 +98,10 @@ impl DataPlane {
         self.forwarded.last_request_id = request_id;
         let size = match &request {
             _ if is_large_message(&request) => Size::Large,
-            DataRequest::Commit { .. }
-            | DataRequest::Mutate { .. }
-            | DataRequest::Reserve { .. } => Size::Small,
-            _ => Size::Unknown { has_detour: self.routes.has_detour(leader) },
+            DataRequest::Read(_) | DataRequest::ListHolds { .. } | DataRequest::Describe { .. } => {
+                Size::Unknown { has_detour: self.routes.has_detour(leader) }
+            }
+            _ => Size::Small,
         };
         let forwarded =
             Forwarded { caller, partition, leader, sent_at: now, probe_at, deadline, size };

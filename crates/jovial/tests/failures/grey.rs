@@ -135,3 +135,14 @@ async fn keep_leases_and_progress_while_no_client_reaches_leader() {
     }
     load.finish().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_latest_while_every_entry_takes_over_half_a_second() {
+    let store = Store::start().await;
+    let tables = store.create_table_pair("slow").await;
+    commit_key(&open_lease(&store.client, "writer").await, &tables, 1).await.unwrap();
+    store.set_fault_on_all(Fault::SyncDelayMs, 280);
+    for _ in 0..2 {
+        store.assert_keys(&tables[..1], &[1]).await;
+    }
+}
