@@ -30,6 +30,13 @@ impl Backlog {
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct Stall {
+    pub started_at: Duration,
+    /// Of the large messages that the link carries.
+    pub bytes_per_sec: f64,
+}
+
 /// The latest measurement of a link's bandwidth.
 #[derive(Clone, Copy, Debug)]
 pub struct BandwidthProbe {
@@ -60,9 +67,11 @@ impl BandwidthProbe {
         }
     }
 
-    pub fn has_expired(&self, now: Duration) -> bool {
+    /// A probe from before `stall` says nothing: this link may have been the slow one then.
+    pub fn has_expired(&self, now: Duration, stall: Stall) -> bool {
         self.duration.is_some_and(|duration| {
-            now >= self.sent_at + STALL_DELAY.max(duration * PROBE_INTERVAL_FACTOR)
+            self.sent_at < stall.started_at
+                || now >= self.sent_at + STALL_DELAY.max(duration * PROBE_INTERVAL_FACTOR)
         })
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use jovial_link::FailureDetector;
 use jovial_types::NodeId;
 
-use super::bandwidth::{Backlog, BandwidthProbe, STALL_DELAY};
+use super::bandwidth::{Backlog, BandwidthProbe, STALL_DELAY, Stall};
 
 /// The shortest interval between the pings of a link.
 pub const PING_INTERVAL: Duration = Duration::from_millis(100);
@@ -53,6 +53,7 @@ pub struct LinkMonitor {
     /// When a large message last occupied the direct link.
     busy_at: Option<Duration>,
     backlog: Option<Backlog>,
+    stalled_at: Option<Duration>,
     pub probe: Option<BandwidthProbe>,
     /// Set only while the link is suspected or slower than the detour.
     detour: Option<Detour>,
@@ -75,6 +76,7 @@ impl LinkMonitor {
             idle_round_trip: Duration::ZERO,
             busy_at: None,
             backlog: None,
+            stalled_at: None,
             probe: None,
             detour: None,
         }
@@ -108,13 +110,15 @@ impl LinkMonitor {
         self.busy_at.is_some_and(|busy_at| now < busy_at + self.detector.get_timeout())
     }
 
-    /// Returns the bytes per second of large messages that the direct link carries, if it has stalled.
-    /// A link without any has stalled too, since a leader may need it beside a busy one.
-    pub fn get_stalled_bandwidth(&self, now: Duration) -> Option<f64> {
+    /// Returns the stall of the direct link, if it has one. A link without large messages can have one
+    /// too, since a leader may need it beside a busy one.
+    pub fn detect_stall(&mut self, now: Duration) -> Option<Stall> {
         let backlog = self.backlog.filter(|_| self.is_busy(now));
         let has_stalled =
             self.get_delay(now) >= STALL_DELAY && (backlog.is_some() || !self.is_suspected);
-        has_stalled.then(|| backlog.map_or(0.0, |backlog| backlog.get_bytes_per_sec(now)))
+        self.stalled_at = has_stalled.then(|| self.stalled_at.unwrap_or(now));
+        let bytes_per_sec = backlog.map_or(0.0, |backlog| backlog.get_bytes_per_sec(now));
+        Some(Stall { started_at: self.stalled_at?, bytes_per_sec })
     }
 
     /// Returns whether the direct link answers promptly, and its probe has shown that it is much
@@ -123,8 +127,8 @@ impl LinkMonitor {
         self.is_prompt(now) && self.probe.is_some_and(|probe| probe.is_faster_than(bytes_per_sec))
     }
 
-    pub fn is_probe_due(&self, now: Duration) -> bool {
-        self.is_prompt(now) && self.probe.is_none_or(|probe| probe.has_expired(now))
+    pub fn is_probe_due(&self, now: Duration, stall: Stall) -> bool {
+        self.is_prompt(now) && self.probe.is_none_or(|probe| probe.has_expired(now, stall))
     }
 
     fn is_prompt(&self, now: Duration) -> bool {

@@ -23,7 +23,7 @@ use jovial_proto::control::Topology;
 use jovial_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use self::bandwidth::BandwidthProbe;
+use self::bandwidth::{BandwidthProbe, Stall};
 use self::link_monitor::{LinkMonitor, PING_INTERVAL};
 use crate::replica::ReplicaHost;
 use crate::{Input, LARGE_MESSAGE_BYTES, Monotonic, Output, PeerMessage, PlaneKind};
@@ -75,8 +75,8 @@ pub(crate) struct Routes {
     outgoing: Vec<Output>,
     /// The nodes that this plane may have lost messages to or from.
     losses: Vec<NodeId>,
-    /// The links that had stalled at their latest ping, each with the bytes per second that it carried.
-    stalls: Vec<(NodeId, f64)>,
+    /// The links that had stalled at their latest ping.
+    stalls: Vec<(NodeId, Stall)>,
 }
 
 impl Routes {
@@ -210,7 +210,7 @@ impl Routes {
             if link.is_ping_due(now) && (link.is_used || topology.get_node(*node).is_some()) {
                 link.begin_ping(now);
                 pings.push(*node);
-                self.stalls.extend(link.get_stalled_bandwidth(now).map(|it| (*node, it)));
+                self.stalls.extend(link.detect_stall(now).map(|it| (*node, it)));
             }
         }
         for peer in pings {
@@ -223,21 +223,21 @@ impl Routes {
 
     /// Tells `host` of the links that have stalled, and of the faster ones. Call it after [`Self::poll`].
     pub fn report_stalled_links(&mut self, host: &mut ReplicaHost) {
-        for (node, bytes_per_sec) in std::mem::take(&mut self.stalls) {
-            host.handle_stalled_link(node, |other| self.compare_link(other, bytes_per_sec));
+        for (node, stall) in std::mem::take(&mut self.stalls) {
+            host.handle_stalled_link(node, |other| self.compare_link(other, stall));
         }
     }
 
-    /// Returns whether the link to `node` is known to be much faster than one that carries
-    /// `bytes_per_sec`. Probes it if that is due.
-    fn compare_link(&mut self, node: NodeId, bytes_per_sec: f64) -> bool {
+    /// Returns whether the link to `node` is known to be much faster than the one that has
+    /// `stall`. Probes it if that is due.
+    fn compare_link(&mut self, node: NodeId, stall: Stall) -> bool {
         let (now, plane) = (self.clock.running_time(), self.plane);
         let link = self.get_link(node);
-        if !link.is_probe_due(now) {
-            return link.is_faster_than(now, bytes_per_sec);
+        if !link.is_probe_due(now, stall) {
+            return link.is_faster_than(now, stall.bytes_per_sec);
         }
         link.begin_ping(now);
-        let probe = link.probe.insert(BandwidthProbe::new(now, bytes_per_sec));
+        let probe = link.probe.insert(BandwidthProbe::new(now, stall.bytes_per_sec));
         let build_output = |padding| {
             let message = PeerMessage::Routing(RoutingMessage::Padding(padding));
             Output::Send { to: node, plane, message }

@@ -90,8 +90,8 @@ impl Network {
         for (routes, node) in self.routes.iter_mut().zip((1..).map(NodeId)) {
             let losses = routes.poll(self.now, &self.topology);
             self.losses.extend(losses.into_iter().map(|other| (node, other)));
-            for (_, bytes_per_sec) in std::mem::take(&mut routes.stalls) {
-                self.finders.extend(routes.compare_link(NodeId(3), bytes_per_sec).then_some(node));
+            for (_, stall) in std::mem::take(&mut routes.stalls) {
+                self.finders.extend(routes.compare_link(NodeId(3), stall).then_some(node));
             }
             let message = PeerMessage::Data(DataMessage::ClientDisconnected(ConnectionId(1)));
             let build_output = |&(_, to): &(NodeId, NodeId)| Output::Send {
@@ -202,7 +202,8 @@ fn route_around_slow_link_until_it_recovers() {
 
 #[test]
 fn find_faster_link_only_if_it_has_much_more_bandwidth() {
-    let cases: [(fn(u32, u32) -> u64, _); 4] = [
+    type GetBandwidth = fn(u32, u32) -> u64;
+    let cases: [(GetBandwidth, _); 4] = [
         (|_, _| 50_000, [false, false]),
         (|from, to| if from + to == 3 { 3_000_000 } else { 6_000_000 }, [false, false]),
         (|from, to| if from.min(to) == 1 { 50_000 } else { 1_000_000 }, [true, false]),
@@ -212,6 +213,16 @@ fn find_faster_link_only_if_it_has_much_more_bandwidth() {
         let mut network = Network { get_bytes_per_sec, ..Network::new(3, 3) };
         assert_eq!(network.send_large_message(), expected, "index={index}");
     }
+}
+
+#[test]
+fn probe_again_in_next_stall() {
+    let get_bytes_per_sec = |from, to| if from + to == 3 { 50_000 } else { 25_000 };
+    let mut network = Network { get_bytes_per_sec, ..Network::new(3, 3) };
+    assert_eq!(network.send_large_message(), [false, false]);
+    network.get_bytes_per_sec = |from, to| if from + to == 3 { 50_000 } else { u64::MAX };
+    (0..150).for_each(|_| network.step(&[]));
+    assert_eq!(network.send_large_message(), [true, true]);
 }
 
 #[test]
