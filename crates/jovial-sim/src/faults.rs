@@ -518,7 +518,11 @@ impl Injector {
             simulation.sleep(simulation.choose_millis(&[3000, 6000, 10_000])).await;
         }
         let queues = std::mem::take(&mut simulation.world().environment.network.throttled_links);
-        simulation.sleep_until(queues.into_values().fold(simulation.now(), Duration::max)).await;
+        // The queue of an overloaded link can outlast the run. No other fault may overlap it.
+        let idle_at = queues.into_values().fold(simulation.now(), Duration::max);
+        while simulation.now() < idle_at && simulation.is_fault_phase() {
+            simulation.sleep(Duration::from_millis(100)).await;
+        }
     }
 
     /// Raises the delay of `directions` for 8 s, and keeps it for 16 s.
