@@ -2,7 +2,7 @@
 
 ## Problem
 
-This round changed client and peer messages, and added kinds of log entries. Several types of
+Release 0.2.0 changed client and peer messages, and added kinds of log entries. Several types of
 `jovial-proto` are also stored, so a wire change can break a disk without any test noticing. The
 archive in the `compatibility` test has one node, no view and no undecided transaction.
 

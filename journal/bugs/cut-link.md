@@ -14,4 +14,4 @@ Moving the leaders to a node that reaches both ends was rejected: one node would
 
 **Cost.** One more hop for those messages during a cut. Finding the detour takes 0.3 to 1.2 s.
 
-**Tests.** `serve_both_sides_of_cut_on_three_nodes` and `_on_six_nodes`, `route_around_cut_between_two_zones`, and the simulator's fault `cut-link`.
+**Tests.** `serve_both_sides_of_cut_on_three_nodes` and `serve_both_sides_of_cut_on_six_nodes`, `route_around_cut_between_two_zones`, and the simulator's fault `cut-link`.

@@ -6,5 +6,5 @@
 - **Cause:** Only the rows in a commit request were exempt.
 - **Fix:** Retractions pass in every kind of write. So does the output of a view, which a writer declares with
   `mark_derived`. All draw on the existing allowance, so a false declaration gains nothing. Cost: views may add that
-  allowance to a tenant that is over its quota.
+  allowance to a tenant that is over its quota. They later got [their own](view-exhausts-retraction-allowance.md).
 - **Test:** `free_space_over_a_storage_quota` in `tests/client/quotas.rs`.

@@ -13,8 +13,7 @@ gets a gap up to the restore. `export` and `checksum` take `--history-version`. 
 
 **Cost.** After `init --from-backup`, reads at the backup's offsets need the version too.
 
-**What remains.** A backup of an unrelated cluster, restored under a name that this one has used, answers at its last readable time. The catalog cannot
-tell that from the repeat of an interrupted restore, whose sources must stay readable.
+A backup of an unrelated cluster under a used name was [fixed later](restore-from-other-cluster-rewrites-past.md).
 
 **Tests.** `require_the_history_version_for_an_offset_that_is_restored_under_a_used_name` and
 `refuse_the_past_times_of_a_source_that_is_restored_under_the_name_of_another`.
