@@ -12,4 +12,4 @@ partitions without a healthy voter, and places no collection there, for a new te
 
 **Cost.** A tenant that creates a collection meanwhile continues in another partition, so its transactions may span two.
 
-**Tests.** `report_and_avoid_a_partition_whose_replicas_all_lack_a_row` and `count_survivable_failures`.
+**Tests.** `report_and_avoid_a_partition_whose_replicas_all_lack_a_row_until_its_table_is_dropped` and `count_survivable_failures`.

@@ -1,15 +1,30 @@
-# A group stays down when every replica has a damaged block (open)
+# A group stayed down when every replica had a damaged block
 
-**Found by** a tester of disks.
+**Found by** a tester of disks. A tester of the operator's tools found that dropping the damaged table did not help.
 
-**Symptoms.** One bit flipped on each of three replicas, in different rows. Every table of the partition is refused, although each row has two
-intact copies. Nothing wrong is served, and no file is deleted.
+**Symptoms.** One bit flipped on each of three replicas, in different rows. Every table of the partition was refused, although each row had two
+intact copies. Nothing wrong was served, and no file was deleted.
 
-**Cause.** A replica is repaired only from a whole intact one, and a damaged replica stops applying writes.
+**Cause.** A replica was repaired only from a whole intact one, and its engine ignored all commands, a drop too.
 
-**Why it is open.** Replicas flush and merge by themselves, so their files differ and a block cannot be copied by its address. A repair needs
-damaged replicas that go on applying and serving, and a copy of key ranges at a common timestamp. That is a new protocol and a new manifest, and was
-designed but not built. Correcting a bit by the CRC was rejected: one in 65,000 wider errors of an 8 KiB block would pass for one, and be served.
-Damage that is only a failed read [now heals](transient-read-error.md).
+**Fix.** Replicas flush and merge by themselves, so a block cannot be copied by its address. But at one checkpoint they have the same updates.
 
-**Test.** `repair_replicas_that_are_all_damaged_in_different_blocks`, which is expected to fail.
+1. A corrupt replica that has asked all peers in vain asks for a damaged copy of its own checkpoint.
+2. The replica with the earlier checkpoint replays its log to the later one. Writes and flushes read no stored block.
+3. The copy travels as an unverified snapshot, which is never installed. The engine reads each collection in key order, changes to another copy
+   at each failed checksum, and offers the result to the ordinary repair.
+
+The same merge runs without any copy, which repairs damage outside the live rows. If it fails on a collection that has been dropped since, the
+replica replays past the drop. No stored format changes.
+
+Correcting a bit by the CRC was rejected: one in 65,000 wider errors of an 8 KiB block would pass for one, and be served.
+
+**Cost.** Each replica receives up to two copies and rewrites its data, twice if a collection exceeds a memtable.
+
+**Not covered.** A damaged block hides the key range between its neighbours, to the end of the collection if it is the last of its run. If those ranges
+overlap on all replicas, the collection must be dropped, even if each row has an intact copy. A replica that started with a damaged manifest or
+file directory has no copy to give.
+
+**Tests.** `repair_replicas_that_each_have_another_damaged_row`, `report_and_avoid_a_partition_whose_replicas_all_lack_a_row_until_its_table_is_dropped`,
+`repair_replicas_that_are_all_damaged_in_different_blocks`, `replay_to_the_later_checkpoint_of_a_damaged_leader_or_follower`, the engine's
+`tests/salvage.rs`, and the simulator's fault `corrupt-data`, which now also damages every replica of a group.

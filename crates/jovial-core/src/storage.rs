@@ -81,6 +81,14 @@ pub enum StorageCommand {
         is_optional: bool,
         header: Bytes,
     },
+    /// Like `SendSnapshot`, for a corrupt group, with its damaged blocks. The engine of `to` merges
+    /// the copy with its own, and offers an intact result as a snapshot from its own node.
+    SendDamagedCopy {
+        to: NodeId,
+    },
+    /// Puts a corrupt group back to its durable checkpoint, and makes it take commands again, up to and
+    /// including the next `Checkpoint`. It stays corrupt. Is answered with `ReplayStarted`.
+    StartReplay,
     /// Replaces the group's data and checkpoint with the snapshot, atomically and durably.
     InstallSnapshot {
         snapshot: SnapshotId,
@@ -131,6 +139,21 @@ pub enum StorageEvent {
         group: GroupId,
         snapshot: SnapshotId,
     },
+    /// The engine keeps the copy of `from`, whose checkpoint has the `index` of the group's own.
+    DamagedCopyReceived {
+        group: GroupId,
+        from: NodeId,
+        index: u64,
+    },
+    /// A corrupt group cannot be rebuilt from its checkpoint, because of data that was dropped since.
+    ReplayDue {
+        group: GroupId,
+    },
+    /// With the checkpoint that the commands must continue, or `None` if the engine has no data.
+    ReplayStarted {
+        group: GroupId,
+        checkpoint: Option<Checkpoint>,
+    },
     GroupDestroyed {
         group: GroupId,
     },
@@ -156,6 +179,9 @@ impl StorageEvent {
         | Self::SnapshotSent { group, .. }
         | Self::SnapshotReceived { group, .. }
         | Self::SnapshotInstalled { group, .. }
+        | Self::DamagedCopyReceived { group, .. }
+        | Self::ReplayDue { group }
+        | Self::ReplayStarted { group, .. }
         | Self::GroupDestroyed { group }
         | Self::ArchiveLoaded { group, .. }
         | Self::ArchiveLost { group }

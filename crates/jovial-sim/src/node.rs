@@ -490,7 +490,15 @@ impl Node {
                 self.start_log_sync(environment);
             }
             Output::Storage { group, command: StorageCommand::SendSnapshot { to, .. } } => {
-                self.send_snapshot(environment, group, to)
+                self.send_snapshot(environment, group, to, false)
+            }
+            Output::Storage { group, command: StorageCommand::SendDamagedCopy { to } } => {
+                self.send_snapshot(environment, group, to, true)
+            }
+            Output::Storage { group, command: StorageCommand::StartReplay } => {
+                let event = process.engine.start_replay(group, self.disk.snapshots.get(&group));
+                environment.invariants.record_coverage("replays of corrupt replicas");
+                self.push_storage_event(environment, group, event);
             }
             Output::Storage { group, command: StorageCommand::LoadArchive { first_index } } => {
                 let event = process.engine.load_archive(group, first_index);
@@ -597,19 +605,24 @@ impl Node {
         self.start_storage_sync(environment);
     }
 
-    fn send_snapshot(&mut self, environment: &mut Environment, group: GroupId, to: NodeId) {
+    fn send_snapshot(
+        &mut self,
+        environment: &mut Environment,
+        group: GroupId,
+        to: NodeId,
+        is_damaged: bool,
+    ) {
         let from = self.get_process_id().expect("the node is running");
         let is_corrupt = self
             .get_engine()
             .and_then(|engine| engine.groups.get(&group))
             .is_some_and(|it| it.is_corrupt);
-        let snapshot = self
-            .disk
-            .snapshots
-            .get(&group)
-            .expect("a truncated log has a durable checkpoint")
-            .clone();
-        match environment.draw_transit(self.id, to).filter(|_| !is_corrupt) {
+        let snapshot = match (self.disk.snapshots.get(&group).cloned(), is_damaged) {
+            (Some(snapshot), true) => snapshot.with_damage(),
+            (None, true) => return self.report_snapshot(environment, group, to, false),
+            (snapshot, false) => snapshot.expect("a truncated log has a durable checkpoint"),
+        };
+        match environment.draw_transit(self.id, to).filter(|_| is_corrupt == is_damaged) {
             Some(transit) => {
                 let delay = transit + environment.draw_delay(SNAPSHOT_TRANSFER_TIME);
                 environment.schedule(
@@ -635,6 +648,34 @@ impl Node {
         );
     }
 
+    pub fn has_checkpoint(&self, group: GroupId) -> bool {
+        self.disk.snapshots.contains_key(&group)
+    }
+
+    /// Offers the own checkpoint as the result of a merge, if `copy` has the same one.
+    fn receive_damaged_copy(
+        &mut self,
+        environment: &mut Environment,
+        from: NodeId,
+        group: GroupId,
+        copy: &Snapshot,
+    ) -> bool {
+        let is_corrupt = self.get_engine().is_some_and(|engine| {
+            engine.groups.get(&group).is_some_and(|it| it.is_corrupt)
+                && engine.unsynced.iter().all(|(unsynced_group, ..)| *unsynced_group != group)
+        });
+        let own = self
+            .disk
+            .snapshots
+            .get(&group)
+            .filter(|it| is_corrupt && it.check_same_checkpoint(copy));
+        let Some(own) = own.cloned() else { return false };
+        environment.invariants.record_coverage("merges of damaged copies");
+        let event = StorageEvent::DamagedCopyReceived { group, from, index: own.checkpoint.index };
+        self.push_storage_event(environment, group, event);
+        self.receive_snapshot(environment, self.id, group, own)
+    }
+
     /// Returns whether the node is running, and so has taken the snapshot.
     pub fn receive_snapshot(
         &mut self,
@@ -643,6 +684,9 @@ impl Node {
         group: GroupId,
         received: Snapshot,
     ) -> bool {
+        if received.is_damaged() {
+            return self.receive_damaged_copy(environment, from, group, &received);
+        }
         let checkpoint = received.checkpoint.clone();
         let Some(snapshot) = self.get_engine().map(|engine| engine.receive_snapshot(received))
         else {

@@ -20,6 +20,7 @@ pub struct GroupData {
     sinces: BTreeMap<CollectionId, Timestamp>,
     stages: BTreeMap<StageId, Vec<(Timestamp, Rows)>>,
     pub is_corrupt: bool,
+    is_replaying: bool,
 }
 
 /// A checkpoint with its data.
@@ -27,6 +28,32 @@ pub struct GroupData {
 pub struct Snapshot {
     pub checkpoint: Checkpoint,
     data: GroupData,
+}
+
+impl Snapshot {
+    /// Returns it as a corrupt replica has it. The model's damage is never in the same block twice.
+    pub fn with_damage(mut self) -> Self {
+        self.data.is_corrupt = true;
+        self
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.data.is_corrupt
+    }
+
+    /// Returns whether the two can be merged, and asserts that they then have the same updates.
+    pub fn check_same_checkpoint(&self, other: &Self) -> bool {
+        let get_position = |it: &Self| (it.checkpoint.index, it.checkpoint.metadata.clone());
+        let is_same = get_position(self) == get_position(other);
+        assert!(
+            !is_same
+                || (&self.data.writes, &self.data.stages)
+                    == (&other.data.writes, &other.data.stages),
+            "two copies of a checkpoint differ: index={}",
+            self.checkpoint.index
+        );
+        is_same
+    }
 }
 
 /// The engine's memory, which a crash loses.
@@ -54,6 +81,16 @@ impl Engine {
         SnapshotId(self.received_count)
     }
 
+    /// Answers `StartReplay`. `durable` is the group's latest durable checkpoint.
+    pub fn start_replay(&mut self, group: GroupId, durable: Option<&Snapshot>) -> StorageEvent {
+        if let Some(Snapshot { data, .. }) = durable {
+            self.groups
+                .insert(group, GroupData { is_corrupt: true, is_replaying: true, ..data.clone() });
+            self.archives.remove(&group);
+        }
+        StorageEvent::ReplayStarted { group, checkpoint: durable.map(|it| it.checkpoint.clone()) }
+    }
+
     /// Returns a few archived entries, and now and then loses the archive instead.
     pub fn load_archive(&mut self, group: GroupId, first_index: u64) -> StorageEvent {
         self.archive_load_count += 1;
@@ -73,7 +110,7 @@ impl Engine {
         }
     }
 
-    /// Executes any command but `SendSnapshot` and `LoadArchive`. Passes each new update to `observe_write`.
+    /// Executes any command that the node does not answer. Passes each new update to `observe_write`.
     pub fn execute(
         &mut self,
         group: GroupId,
@@ -108,12 +145,16 @@ impl Engine {
                 data.writes.remove(&collection);
                 data.sinces.remove(&collection);
             }
-            StorageCommand::Checkpoint(_) if data.is_corrupt => {}
+            StorageCommand::Checkpoint(_) if data.is_corrupt && !data.is_replaying => {}
             StorageCommand::Checkpoint(checkpoint) => {
                 let event = StorageEvent::CheckpointDurable { group, index: checkpoint.index };
+                data.is_replaying = false;
                 self.unsynced.push_back((
                     group,
-                    Some(Snapshot { checkpoint, data: data.clone() }),
+                    Some(Snapshot {
+                        checkpoint,
+                        data: GroupData { is_corrupt: false, ..data.clone() },
+                    }),
                     event,
                 ));
             }
@@ -140,7 +181,10 @@ impl Engine {
                 self.archives.entry(group).or_default().extend(entries)
             }
             StorageCommand::DiscardArchive => drop(self.archives.remove(&group)),
-            StorageCommand::SendSnapshot { .. } | StorageCommand::LoadArchive { .. } => {
+            StorageCommand::SendSnapshot { .. }
+            | StorageCommand::SendDamagedCopy { .. }
+            | StorageCommand::StartReplay
+            | StorageCommand::LoadArchive { .. } => {
                 unreachable!("the node answers this command")
             }
         }

@@ -18,6 +18,7 @@ use crate::file_store::{FileName, FileStore};
 use crate::flush::flush_group;
 use crate::maintenance::{COMPACTION_THREAD_COUNT, Scheduler};
 use crate::manifest::ignore_not_found;
+use crate::salvage::salvage_group;
 use crate::scrub::{recheck_unreadable_files, scrub_group};
 
 const FLUSH_THREAD_COUNT: usize = 2;
@@ -30,7 +31,8 @@ const TRUNCATION_PAUSE: Duration = Duration::from_millis(10);
 /// The scrubber verifies 4 MiB a second, and pauses after each pass over all files.
 const SCRUB_STEP_PAUSE: Duration = Duration::from_micros(62_500);
 const SCRUB_PASS_PAUSE: Duration = Duration::from_secs(30);
-/// Files that could not be read are tried again at this interval, at 64 MiB a second.
+/// Files that could not be read are tried again at this interval, at 64 MiB a second. Damaged copies
+/// are merged at the same interval.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
 const RECHECK_STEP_PAUSE: Duration = Duration::from_millis(4);
 
@@ -216,6 +218,9 @@ fn run_rechecker(shared: &Arc<Shared>, stop: &StopSignal) {
                 recheck_unreadable_files(shared, &group, || stop.sleep(RECHECK_STEP_PAUSE))
             {
                 tracing::debug!(group = group.id.0, %error, "a file is still unreadable");
+            }
+            if let Err(error) = salvage_group(shared, &group, || stop.sleep(RECHECK_STEP_PAUSE)) {
+                tracing::error!(group = group.id.0, %error, "cannot rebuild the replica from damaged copies");
             }
         }
     }

@@ -7,11 +7,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::ThreadId;
 use std::time::Duration;
 
+use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
-use jovial_core::storage::{Checkpoint, DiskLevel, StorageCommand, StorageEvent};
+use jovial_core::storage::{Checkpoint, DiskLevel, SnapshotId, StorageCommand, StorageEvent};
 use jovial_proto::read::Query;
 use jovial_types::{CollectionId, GroupId, Timestamp};
-use parking_lot::RwLock;
+use parking_lot::{MutexGuard, RwLock};
 
 use crate::archive::{ArchiveQueue, ArchiveTask};
 use crate::background::BackgroundThreads;
@@ -106,6 +107,27 @@ impl Shared {
         }
     }
 
+    /// Offers `version` to the corrupt `group`, whose locked state is `state`, as a snapshot from this node.
+    pub fn offer_own_snapshot(
+        &self,
+        group: GroupId,
+        mut state: MutexGuard<'_, GroupState>,
+        version: Version,
+    ) {
+        let checkpoint = version.checkpoint.clone().expect("the version has a checkpoint");
+        let snapshot = SnapshotId(self.metrics.snapshot_count.fetch_add(1, Relaxed));
+        state.received_snapshots.push((snapshot, version));
+        drop(state);
+        let (from, header) = (self.store.tuning.node, Bytes::new());
+        (self.on_event)(StorageEvent::SnapshotReceived {
+            group,
+            from,
+            header,
+            snapshot,
+            checkpoint,
+        });
+    }
+
     /// Emits `Corrupt` if `error` shows that the data that `group` had in `generation` is damaged.
     pub fn report_corruption(&self, group: &Group, generation: u64, error: &StorageError) {
         if group.state.lock().detect_corruption(generation, error) {
@@ -177,7 +199,7 @@ impl Engine {
                 queue_archive_task(ArchiveTask::Load { first_index })
             }
             StorageCommand::DiscardArchive => queue_archive_task(ArchiveTask::Discard),
-            StorageCommand::SendSnapshot { to, .. } => {
+            StorageCommand::SendSnapshot { to, .. } | StorageCommand::SendDamagedCopy { to } => {
                 let event = StorageEvent::SnapshotSent { group: group_id, to, is_delivered: false };
                 (self.shared.on_event)(event);
             }
@@ -198,7 +220,16 @@ impl Engine {
                 state.replacement_events.push(StorageEvent::GroupDestroyed { group: group_id });
                 self.shared.schedule_flush(&group, &mut state);
             }
-            _ if state.is_corrupt => {}
+            StorageCommand::StartReplay => {
+                let checkpoint = state.start_replay();
+                if checkpoint.is_some() {
+                    queue_archive_task(ArchiveTask::Discard);
+                }
+                (self.shared.on_event)(StorageEvent::ReplayStarted { group: group_id, checkpoint });
+            }
+            command if state.is_corrupt && !state.is_replaying => {
+                state.damaged_copies.record_ignored_command(&command)
+            }
             StorageCommand::Write { collection, timestamp, rows } => {
                 state.write(Owner::Collection(collection), timestamp, &rows);
             }
@@ -226,7 +257,12 @@ impl Engine {
     /// Returns the latest durable checkpoint with its data, without waiting for the disk.
     /// Returns `None` if there is none or the group is corrupt.
     pub fn open_snapshot(&self, group: GroupId) -> Option<SnapshotSource> {
-        SnapshotSource::open(self.shared.clone(), self.shared.get_group(group))
+        SnapshotSource::open(self.shared.clone(), self.shared.get_group(group), false)
+    }
+
+    /// Like [`Engine::open_snapshot`], for `SendDamagedCopy`. Returns `None` unless the group is corrupt.
+    pub fn open_damaged_copy(&self, group: GroupId) -> Option<SnapshotSource> {
+        SnapshotSource::open(self.shared.clone(), self.shared.get_group(group), true)
     }
 
     /// Starts or resumes a transfer, and fails any earlier sink of the same group. Blocks on I/O.

@@ -12,6 +12,7 @@ use crate::edits::Owner;
 use crate::error::StorageError;
 use crate::manifest::ManifestFile;
 use crate::memtable::Memtable;
+use crate::salvage::DamagedCopies;
 use crate::snapshot::IncomingSnapshot;
 use crate::version::{Sinces, Version};
 
@@ -57,6 +58,10 @@ pub(crate) struct GroupState {
     pub generation: u64,
     /// While true, reads fail and commands other than a replacement are ignored.
     pub is_corrupt: bool,
+    /// The group is corrupt, but takes commands until its next checkpoint.
+    pub is_replaying: bool,
+    /// They have the checkpoint of `version`.
+    pub damaged_copies: DamagedCopies,
     /// True while the group is in the flush queue or being flushed.
     pub is_flush_scheduled: bool,
     pub checkpoint_count: u64,
@@ -77,6 +82,8 @@ impl Group {
             received_snapshots: Vec::new(),
             generation: 0,
             is_corrupt: false,
+            is_replaying: false,
+            damaged_copies: DamagedCopies::default(),
             is_flush_scheduled: false,
             checkpoint_count: 0,
             ingested_bytes: 0,
@@ -110,6 +117,7 @@ impl GroupState {
             self.frozen.push(Arc::new(self.active.take()));
         }
         self.checkpoint_count += 1;
+        self.is_replaying = false;
         let (sequence, sinces) = (self.checkpoint_count, self.sinces.clone());
         self.pending_checkpoint = Some(PendingCheckpoint { sequence, checkpoint, sinces });
     }
@@ -134,8 +142,17 @@ impl GroupState {
         self.replacement_events.push(StorageEvent::Corrupt { group });
     }
 
+    /// Executes `StorageCommand::StartReplay`, and returns the checkpoint to continue.
+    pub fn start_replay(&mut self) -> Option<Checkpoint> {
+        let checkpoint = self.version.checkpoint.clone().filter(|_| self.is_corrupt)?;
+        self.start_generation();
+        (self.sinces, self.is_replaying) = (self.version.sinces.clone(), true);
+        Some(checkpoint)
+    }
+
     fn start_generation(&mut self) {
         self.generation += 1;
+        (self.is_replaying, self.damaged_copies) = (false, DamagedCopies::default());
         self.active.take();
         self.frozen.clear();
         self.pending_checkpoint = None;
@@ -149,7 +166,10 @@ impl GroupState {
         let is_detected =
             matches!(error, StorageError::Corrupt { .. }) && generation == self.generation;
         if is_detected {
+            let mut later_edits = std::mem::take(&mut self.damaged_copies.later_edits);
+            self.list_memtables().for_each(|memtable| later_edits.extend(&memtable.edits));
             self.start_generation();
+            self.damaged_copies.later_edits = later_edits;
             self.is_corrupt = true;
         }
         is_detected

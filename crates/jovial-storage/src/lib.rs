@@ -5,7 +5,7 @@
 //! - Commands of one group take effect in order, and never wait for the disk.
 //! - After a crash, a group has its latest durable checkpoint and exactly the preceding commands.
 //! - A read returns the data as it was when the read was pinned, or fails.
-//! - Damaged or misplaced bytes are never served, compacted or sent to a peer.
+//! - Damaged or misplaced bytes are never served, compacted or installed on a peer.
 //! - Sums of diffs are exact. One beyond 64 bits is stored as several equal updates.
 //!
 //! # Structure
@@ -56,6 +56,7 @@ mod options;
 mod policy;
 mod read;
 mod recovery;
+mod salvage;
 mod scrub;
 mod segment;
 mod snapshot;

@@ -3,9 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use bytes::Bytes;
-use jovial_core::storage::{SnapshotId, StorageEvent};
-
 use crate::engine::Shared;
 use crate::error::{Result, StorageError};
 use crate::group::Group;
@@ -64,9 +61,9 @@ pub(crate) fn recheck_unreadable_files(
     drop(state);
     let batches = version.batches.iter().map(|batch| &batch.file);
     let unreadable = Vec::from_iter(batches.filter(|it| it.file.has_failed_read.load(Relaxed)));
-    let Some(checkpoint) = version.checkpoint.clone().filter(|_| !unreadable.is_empty()) else {
+    if unreadable.is_empty() {
         return Ok(());
-    };
+    }
     for batch in &unreadable {
         batch.file.evict_from_page_cache(0..0)?;
         let mut offset = 0;
@@ -77,17 +74,13 @@ pub(crate) fn recheck_unreadable_files(
             }
         }
     }
-    let snapshot = SnapshotId(shared.metrics.snapshot_count.fetch_add(1, Relaxed));
-    let mut state = group.state.lock();
+    let state = group.state.lock();
     if state.generation != generation {
         return Ok(());
     }
     unreadable.iter().for_each(|batch| batch.file.has_failed_read.store(false, Relaxed));
-    state.received_snapshots.push((snapshot, Version::clone(&version)));
-    drop(state);
     tracing::warn!(group = group.id.0, "the replica's files are readable again");
-    let (group, from, header) = (group.id, shared.store.tuning.node, Bytes::new());
-    (shared.on_event)(StorageEvent::SnapshotReceived { group, from, header, snapshot, checkpoint });
+    shared.offer_own_snapshot(group.id, state, Version::clone(&version));
     Ok(())
 }
 

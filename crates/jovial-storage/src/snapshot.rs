@@ -5,7 +5,8 @@
 //!    of an interrupted transfer is valid in any later offer that lists the same file.
 //! 3. The sender sends the missing [`SnapshotChunk`]s of each file, and then of the manifest.
 //!
-//! Both ends verify every frame, so damage on the sender's disk is reported there.
+//! Both ends verify every frame, so damage on the sender's disk is reported there. A *damaged
+//! copy* is sent unverified instead, and is never installed: `salvage.rs` reads its intact blocks.
 
 use std::mem::take;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use jovial_types::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::ArchiveTask;
+use crate::batch::BatchFile;
 use crate::engine::Shared;
 use crate::error::{Result, StorageError};
 use crate::file_store::{FileId, FileWriter};
@@ -26,6 +28,7 @@ use crate::frame::Salt;
 use crate::group::Group;
 use crate::manifest::{DecodedManifest, encode_manifest};
 use crate::policy;
+use crate::salvage::keep_damaged_copy;
 use crate::version::Version;
 
 /// How long the files of an interrupted transfer are kept.
@@ -35,6 +38,9 @@ const MAX_OFFERED_FILE_COUNT: usize = 1024;
 /// A snapshot frees space if it is smaller than the replica by one part in this many.
 const MIN_SAVING_DIVISOR: u64 = 20;
 
+/// The unit in which a damaged copy replaces unreadable bytes with zeros.
+const PAGE_BYTES: usize = 4096;
+
 /// The files of a snapshot. It is the sender's first message.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SnapshotOffer {
@@ -42,6 +48,8 @@ pub struct SnapshotOffer {
     pub group: GroupId,
     /// As in `StorageCommand::SendSnapshot`.
     pub is_optional: bool,
+    /// It answers `StorageCommand::SendDamagedCopy`.
+    pub(crate) is_damaged: bool,
     /// The identifier, the salt and the size of each batch file.
     pub(crate) files: Vec<(FileId, Salt, u64)>,
 }
@@ -75,6 +83,7 @@ pub struct SnapshotSource {
     group: Arc<Group>,
     generation: u64,
     version: Arc<Version>,
+    is_damaged: bool,
     /// For each batch file: the bytes sent, and the end of the last verified frame.
     offsets: Vec<(u64, u64)>,
     /// The bytes of the manifest that were sent, and the rest. It is encoded on first use.
@@ -82,22 +91,23 @@ pub struct SnapshotSource {
 }
 
 impl SnapshotSource {
-    pub(crate) fn open(shared: Arc<Shared>, group: Arc<Group>) -> Option<Self> {
+    pub(crate) fn open(shared: Arc<Shared>, group: Arc<Group>, is_damaged: bool) -> Option<Self> {
         let state = group.state.lock();
         let (generation, version) = (state.generation, state.version.clone());
-        if state.is_corrupt || version.checkpoint.is_none() {
+        if state.is_corrupt != is_damaged || version.checkpoint.is_none() {
             return None;
         }
         drop(state);
         let offsets = vec![(0, 0); version.batches.len()];
-        Some(Self { shared, group, generation, version, offsets, manifest: None })
+        Some(Self { shared, group, generation, version, is_damaged, offsets, manifest: None })
     }
 
     /// Returns the message for [`crate::Engine::receive_snapshot`].
     pub fn offer(&self) -> SnapshotOffer {
         let files = self.version.batches.iter().map(|batch| &batch.file);
         let files = files.map(|batch| (batch.file.id, batch.file.salt, batch.size()));
-        SnapshotOffer { group: self.group.id, is_optional: false, files: files.collect() }
+        let (group, is_damaged) = (self.group.id, self.is_damaged);
+        SnapshotOffer { group, is_optional: false, is_damaged, files: files.collect() }
     }
 
     /// Skips what the receiver has. Call it before the first `read_chunk`.
@@ -122,12 +132,16 @@ impl SnapshotSource {
         };
         let (file, size, offset) = (&batch.file.file, batch.file.size(), *sent_bytes);
         let end = size.min(offset + self.shared.store.tuning.snapshot_chunk_bytes);
-        *verified_bytes = file.verify_through(*verified_bytes, end, size).or_else(|_| {
-            // The receiver gave the offset, which may not be that of a frame.
-            file.verify_through(0, end, size)
-        })?;
         let mut data = vec![0; (end - offset) as usize];
-        file.read_at(&mut data, offset)?;
+        if self.is_damaged {
+            read_damaged_bytes(&batch.file, &mut data, offset)?;
+        } else {
+            *verified_bytes = file.verify_through(*verified_bytes, end, size).or_else(|_| {
+                // The receiver gave the offset, which may not be that of a frame.
+                file.verify_through(0, end, size)
+            })?;
+            file.read_at(&mut data, offset)?;
+        }
         *sent_bytes = end;
         Ok(Some(SnapshotChunk { file_index, offset, data: data.into() }))
     }
@@ -144,6 +158,23 @@ impl SnapshotSource {
     }
 }
 
+/// Fills `data` with the bytes of `batch` at `offset`, and with zeros where those are lost. The header
+/// and the directory come from memory, since no block can be found without them.
+fn read_damaged_bytes(batch: &BatchFile, data: &mut [u8], offset: u64) -> Result<()> {
+    for (page, page_offset) in data.chunks_mut(PAGE_BYTES).zip((offset..).step_by(PAGE_BYTES)) {
+        match batch.file.read_at(page, page_offset) {
+            Err(StorageError::Corrupt { .. }) => page.fill(0),
+            result => result?,
+        }
+    }
+    for (frame_offset, frame) in batch.encode_metadata_frames() {
+        let target = data.iter_mut().skip(frame_offset.saturating_sub(offset) as usize);
+        let source = frame.iter().skip(offset.saturating_sub(frame_offset) as usize);
+        target.zip(source).for_each(|(target, source)| *target = *source);
+    }
+    Ok(())
+}
+
 /// A batch file that is being received. It has a new identifier on this node.
 struct IncomingFile {
     sender_id: FileId,
@@ -158,9 +189,9 @@ impl IncomingFile {
         (self.sender_id, self.writer.file.salt, self.size)
     }
 
-    fn append(&mut self, data: &[u8]) -> Result<()> {
+    fn append(&mut self, data: &[u8], is_damaged: bool) -> Result<()> {
         self.writer.append_bytes(data)?;
-        while self.verified_bytes < self.writer.size() {
+        while !is_damaged && self.verified_bytes < self.writer.size() {
             let file = &self.writer.file;
             match file.verify_frame(self.verified_bytes, self.writer.size(), self.size)? {
                 Some(end) => self.verified_bytes = end,
@@ -174,6 +205,7 @@ impl IncomingFile {
 /// The state of a group's transfer, which outlives its sink so that the next sink can resume it.
 pub(crate) struct IncomingSnapshot {
     id: SnapshotId,
+    is_damaged: bool,
     files: Vec<IncomingFile>,
     manifest: Vec<u8>,
     last_activity: Instant,
@@ -201,7 +233,7 @@ impl IncomingSnapshot {
         self.last_activity = Instant::now();
         let is_manifest = file_index == self.files.len();
         match self.files.get_mut(file_index) {
-            Some(file) if offset == file.writer.size() => file.append(data),
+            Some(file) if offset == file.writer.size() => file.append(data, self.is_damaged),
             None if is_manifest && offset == self.manifest.len() as u64 => {
                 self.manifest.extend_from_slice(data);
                 Ok(())
@@ -270,7 +302,9 @@ impl SnapshotSink {
         }
         let group = shared.get_group(offer.group);
         let mut incoming = group.incoming_snapshot.lock();
-        let mut kept_files = incoming.take().map_or_else(Vec::new, |mut it| take(&mut it.files));
+        let is_damaged = offer.is_damaged;
+        let previous = incoming.take().filter(|it| it.is_damaged == is_damaged);
+        let mut kept_files = previous.map_or_else(Vec::new, |mut it| take(&mut it.files));
         kept_files.retain(|file| offer.files.contains(&file.describe()));
         let kept_bytes = kept_files.iter().map(|file| file.writer.size()).sum();
         make_room(&shared, &group, &offer, offer.count_bytes().saturating_sub(kept_bytes))?;
@@ -290,6 +324,7 @@ impl SnapshotSink {
         let (last_activity, received_bytes) = (Instant::now(), group.incoming_bytes.clone());
         *incoming = Some(IncomingSnapshot {
             id,
+            is_damaged,
             files,
             manifest: Vec::new(),
             last_activity,
@@ -321,15 +356,16 @@ impl SnapshotSink {
         Ok(())
     }
 
-    /// Syncs the files, and emits `SnapshotReceived` with `from` and `header`. Blocks on I/O.
+    /// Syncs the files, and emits `SnapshotReceived` or `DamagedCopyReceived`. Blocks on I/O.
     pub fn finish(self, from: NodeId, header: Bytes) -> Result<()> {
         let mut incoming = self.take_state(&mut self.group.incoming_snapshot.lock())?;
         let (group, snapshot) = (self.group.id, self.id);
         let mut files = Vec::new();
         for IncomingFile { sender_id, size, writer, verified_bytes } in take(&mut incoming.files) {
-            if verified_bytes != size {
+            let received_bytes = if incoming.is_damaged { writer.size() } else { verified_bytes };
+            if received_bytes != size {
                 return Err(StorageError::Aborted(format!(
-                    "snapshot file is incomplete: received_bytes={verified_bytes}, size={size}"
+                    "snapshot file is incomplete: received_bytes={received_bytes}, size={size}"
                 )));
             }
             files.push((sender_id, writer.finish()?));
@@ -342,6 +378,12 @@ impl SnapshotSink {
         let manifest = DecodedManifest::decode(store, group, from, &incoming.manifest)?;
         let version = manifest.load_version(store, find_file)?;
         let checkpoint = version.checkpoint.clone().expect("a manifest has a checkpoint");
+        if incoming.is_damaged {
+            keep_damaged_copy(&mut self.group.state.lock(), version)?;
+            let index = checkpoint.index;
+            (self.shared.on_event)(StorageEvent::DamagedCopyReceived { group, from, index });
+            return Ok(());
+        }
         self.group.state.lock().received_snapshots.push((snapshot, version));
         let event = StorageEvent::SnapshotReceived { group, from, header, snapshot, checkpoint };
         (self.shared.on_event)(event);

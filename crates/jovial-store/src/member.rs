@@ -145,12 +145,7 @@ impl Member {
         });
         let gate = RequestFilter::new(config.get_memory_share(16));
         identity.secret.inspect(|secret| gate.set_secret(secret));
-        let snapshots = SnapshotSender::new(
-            engine.clone(),
-            dialer.clone(),
-            planes.clone(),
-            config.snapshot_rate.0,
-        );
+        let snapshots = SnapshotSender::new(dialer.clone(), planes.clone(), config.snapshot_rate.0);
         Ok(Self {
             clock: node.clock,
             dialer,

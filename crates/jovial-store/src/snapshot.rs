@@ -34,7 +34,6 @@ const MAX_QUEUED_BYTES: usize = 1 << 20;
 type OfferAnswer = Result<SnapshotProgress, String>;
 
 pub struct SnapshotSender {
-    engine: Arc<Engine>,
     dialer: Arc<Dialer>,
     mailboxes: PlaneMailboxes,
     runtime: Handle,
@@ -46,15 +45,10 @@ pub struct SnapshotSender {
 
 impl SnapshotSender {
     /// Transfers run on the current runtime.
-    pub fn new(
-        engine: Arc<Engine>,
-        dialer: Arc<Dialer>,
-        mailboxes: PlaneMailboxes,
-        bytes_per_sec: u64,
-    ) -> Self {
+    pub fn new(dialer: Arc<Dialer>, mailboxes: PlaneMailboxes, bytes_per_sec: u64) -> Self {
         let (runtime, next_chunk_at) = (Handle::current(), Mutex::new(Instant::now()));
         let permits = Mutex::default();
-        Self { engine, dialer, mailboxes, runtime, bytes_per_sec, next_chunk_at, permits }
+        Self { dialer, mailboxes, runtime, bytes_per_sec, next_chunk_at, permits }
     }
 
     /// Starts a transfer, which ends with `StorageEvent::SnapshotSent`.
@@ -64,8 +58,9 @@ impl SnapshotSender {
         to: NodeId,
         is_optional: bool,
         header: Bytes,
+        source: Option<SnapshotSource>,
     ) {
-        let (sender, source) = (self.clone(), self.engine.open_snapshot(group));
+        let sender = self.clone();
         self.runtime.spawn(async move {
             let result = match source.context("the group has no checkpoint") {
                 Ok(source) => sender.send_snapshot(group, to, is_optional, header, source).await,

@@ -41,7 +41,12 @@ impl StorageTask {
     fn run(self, member: &Member) -> Option<Arc<ClientHandle>> {
         match self {
             Self::Command(group, StorageCommand::SendSnapshot { to, is_optional, header }) => {
-                member.snapshots.start_transfer(group, to, is_optional, header)
+                let source = member.engine.open_snapshot(group);
+                member.snapshots.start_transfer(group, to, is_optional, header, source)
+            }
+            Self::Command(group, StorageCommand::SendDamagedCopy { to }) => {
+                let source = member.engine.open_damaged_copy(group);
+                member.snapshots.start_transfer(group, to, false, Default::default(), source)
             }
             Self::Command(group, command) => member.engine.execute(group, command),
             Self::Read(read) => return read.start(member),

@@ -111,17 +111,23 @@ async fn repair_a_corrupt_leader_from_its_peers_without_serving_its_data() {
 
 /// Waits until each node's manifest has the first batch of `table`. Until then, a restart would
 /// discard its file, and replay the log.
-fn wait_for_checkpoint(cluster: &TestCluster, table: &Collection) {
+fn wait_for_checkpoint(
+    cluster: &TestCluster,
+    table: &Collection,
+    indexes: &[usize],
+    batch_count: u64,
+) {
     let get_modified_time = |path: &Path| path.metadata().and_then(|it| it.modified()).ok();
     let has_checkpoint = |index| {
         let manifest = format!("data/group-{}.manifest", table.partition());
         let manifest_time = get_modified_time(&cluster.get_data_directory(index).join(manifest));
-        list_batch_files(cluster, index).iter().any(|(path, size)| {
-            *size >= BATCH_BYTES
-                && get_modified_time(path).is_some_and(|it| Some(it) <= manifest_time)
-        })
+        let mut files = list_batch_files(cluster, index);
+        files.retain(|(path, _)| {
+            get_modified_time(path).is_some_and(|it| Some(it) <= manifest_time)
+        });
+        files.iter().map(|(_, size)| size).sum::<u64>() >= batch_count * BATCH_BYTES
     };
-    wait_until("the checkpoint", || (0..3).all(has_checkpoint));
+    wait_until("the checkpoint", || indexes.iter().copied().all(has_checkpoint));
 }
 
 /// Restarts the nodes, each with one flipped bit in the row of its element of `keys`.
@@ -142,11 +148,13 @@ fn restart_with_damaged_rows(cluster: &mut TestCluster, keys: [u32; 3]) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn report_and_avoid_a_partition_whose_replicas_all_lack_a_row() {
+async fn report_and_avoid_a_partition_whose_replicas_all_lack_a_row_until_its_table_is_dropped() {
     let mut cluster = start_cluster(None);
     let (lease, table) = create_table(&cluster, "acme/orders").await;
+    cluster.run(&["collection", "create", "acme/other"]);
+    cluster.commit_row("acme/other", "a", "1");
     commit_batch(&lease, &table, 0, 1).await.unwrap();
-    wait_for_checkpoint(&cluster, &table);
+    wait_for_checkpoint(&cluster, &table, &[0, 1, 2], 1);
     restart_with_damaged_rows(&mut cluster, [500; 3]);
     let expected = format!(
         "partition {}: unavailable, because its data is corrupt on node 1, 2, 3",
@@ -165,6 +173,32 @@ async fn report_and_avoid_a_partition_whose_replicas_all_lack_a_row() {
     };
     wait_until("the catalog to learn of it", || is_placed_elsewhere(&names.next().unwrap()));
     assert!((0..36).all(|index| is_placed_elsewhere(&format!("tenant-{index}/table"))));
+
+    cluster.run(&["collection", "drop", "acme/orders"]);
+    assert_eq!(cluster.read_keys("acme/other"), ["a"]);
+    wait_for_batch_bytes(&cluster, "the repair of every replica", |bytes| bytes < BATCH_BYTES);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repair_replicas_that_each_have_another_damaged_row() {
+    let mut cluster = start_cluster(None);
+    let (lease, table) = create_table(&cluster, "acme/orders").await;
+    for batch in 0..10 {
+        commit_batch(&lease, &table, batch, 1).await.unwrap();
+    }
+    wait_for_checkpoint(&cluster, &table, &[0, 1, 2], 10);
+    // The first node keeps an earlier checkpoint than the others.
+    cluster.nodes[0].kill();
+    commit_batch(&lease, &table, 10, 1).await.unwrap();
+    wait_for_checkpoint(&cluster, &table, &[1, 2], 11);
+    restart_with_damaged_rows(&mut cluster, [2500, 5500, 8500]);
+    assert_batches(&lease, &table, ReadTime::Latest, 11).await;
+    wait_until("every replica to be repaired", || {
+        (0..3).all(|index| {
+            let status = cluster.get_node_status(index).unwrap();
+            status.corruption_count > 0 && status.replicas.iter().all(|it| !it.is_corrupt)
+        })
+    });
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,5 +1,6 @@
 //! One replica: it connects its `Raft` to the storage engine, the state machine and the operator.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,7 +16,7 @@ use super::message::{Append, AppendResponse, Body, Incarnation, Origin};
 use super::node_state::NodeState;
 use super::raft::{Raft, Role};
 use super::raft_core::{Corruption, RaftCore};
-use super::repair::{Repair, get_required_index, handle_snapshot_request};
+use super::repair::{Repair, Replay, get_required_index, handle_snapshot_request};
 use super::timing::STABLE_TICKS;
 use crate::storage::{Checkpoint, SnapshotId, StorageCommand, StorageEvent};
 
@@ -110,7 +111,9 @@ impl Replica {
 
     /// Returns whether the replica takes part in the protocol now.
     fn is_running(&self) -> bool {
-        self.destruction.is_none() && !self.raft.core.checkpoints.is_installing()
+        self.destruction.is_none()
+            && !self.raft.core.checkpoints.is_installing()
+            && !matches!(self.repair.replay, Replay::Starting { .. })
     }
 
     fn get_ready_leader(&mut self) -> Result<(&mut Leader, &mut RaftCore), NotLeader> {
@@ -192,7 +195,64 @@ impl Replica {
                 handle_snapshot_request(&mut raft.core, origin.node, truncated, is_optional)
             }
             Body::SnapshotPending => self.repair.record_acceptance(origin.node),
+            Body::RequestDamagedCopy { checkpoint } => {
+                self.handle_damaged_copy_request(origin.node, checkpoint)
+            }
         }
+    }
+
+    fn handle_damaged_copy_request(&mut self, from: NodeId, requested: Position) {
+        let core = &mut self.raft.core;
+        let Some(own) =
+            core.get_damaged_checkpoint().filter(|_| self.repair.replay == Replay::None)
+        else {
+            return;
+        };
+        match own.index.cmp(&requested.index) {
+            // The same request makes the sender replay.
+            Ordering::Greater => core.send(from, Body::RequestDamagedCopy { checkpoint: own }),
+            Ordering::Equal if own == requested => {
+                if core.snapshot_recipients.insert(from) {
+                    tracing::warn!(group = %core.group, to = %from, index = own.index, "sending a damaged copy");
+                    core.storage_commands.push(StorageCommand::SendDamagedCopy { to: from });
+                }
+                core.send(from, Body::SnapshotPending);
+            }
+            Ordering::Equal => {}
+            Ordering::Less => self.start_replay(requested),
+        }
+    }
+
+    /// Brings the damaged data to the committed entry `target`, and takes a checkpoint there.
+    fn start_replay(&mut self, target: Position) {
+        let is_idle = self.is_running() && self.repair.replay == Replay::None;
+        let core = &mut self.raft.core;
+        // The checkpoint of an earlier replay may not be durable yet.
+        let is_due =
+            |own: Position| (self.repair.replayed_index..target.index).contains(&own.index);
+        if is_idle && core.log.contains(target) && core.get_damaged_checkpoint().is_some_and(is_due)
+        {
+            core.log.commit_if_present(target);
+            core.storage_commands.push(StorageCommand::StartReplay);
+            self.repair.replay = Replay::Starting { index: target.index };
+            // It must not lead while it replays its log.
+            self.raft.resign();
+        }
+    }
+
+    fn handle_replay_started(&mut self, checkpoint: Option<Checkpoint>) {
+        let Replay::Starting { index } = self.repair.replay else { return };
+        let base = checkpoint.and_then(|it| Some((CheckpointMetadata::decode(&it)?, it)));
+        let Some((metadata, checkpoint)) = base.filter(|(_, it)| it.index <= index) else {
+            self.repair.replay = Replay::Impossible;
+            return;
+        };
+        tracing::warn!(group = %self.raft.core.group, from_index = checkpoint.index, index, "replaying the log up to the checkpoint of a corrupt peer");
+        self.load_checkpoint(checkpoint.index, metadata, Some(checkpoint.state));
+        self.raft.become_follower(self.raft.core.term);
+        (self.raft.core.corruption, self.repair.replay) =
+            (Corruption::Data, Replay::Applying { index });
+        self.repair.replayed_index = index;
     }
 
     fn handle_check_membership(&mut self, node: NodeId, sender: Incarnation) {
@@ -240,10 +300,15 @@ impl Replica {
         let raft = &mut self.raft;
         if raft.core.is_corrupt()
             && raft.as_leader().is_none()
-            && let Some(source) =
-                self.repair.tick(raft.get_leader(), &raft.core.list_peers(raft.last_leader))
+            && let peers = raft.core.list_peers(raft.last_leader)
+            && let Some(source) = self.repair.tick(raft.get_leader(), &peers)
         {
             raft.core.send(source, Body::RequestSnapshot { truncated: raft.core.log.truncated() });
+            if self.repair.needs_damaged_copy(source, peers.len())
+                && let Some(checkpoint) = raft.core.get_damaged_checkpoint()
+            {
+                raft.core.send(source, Body::RequestDamagedCopy { checkpoint });
+            }
         }
         raft.tick(node_state);
     }
@@ -267,6 +332,15 @@ impl Replica {
             }
             StorageEvent::SnapshotInstalled { snapshot, .. } => {
                 self.handle_snapshot_installed(snapshot)
+            }
+            StorageEvent::DamagedCopyReceived { from, index, .. } => {
+                if index >= self.repair.replayed_index {
+                    self.repair.record_damaged_copy(from);
+                }
+            }
+            StorageEvent::ReplayDue { .. } => self.start_replay(self.raft.core.log.applied()),
+            StorageEvent::ReplayStarted { checkpoint, .. } => {
+                self.handle_replay_started(checkpoint)
             }
             StorageEvent::GroupDestroyed { .. } => {}
             StorageEvent::ArchiveLoaded { entries, .. } => core.archive.handle_loaded(entries),
@@ -402,6 +476,10 @@ impl Replica {
             leader.send_messages(core, node_state);
         }
         let index = core.log.applied().index;
+        if can_apply && self.repair.replay == (Replay::Applying { index }) {
+            self.repair.replay = Replay::None;
+            events.push(ReplicaEvent::CheckpointDue { group, index });
+        }
         // A checkpoint of the first entry could be durable before the replica itself, which would then look wiped.
         if can_apply
             && !core.is_corrupt()
@@ -415,7 +493,9 @@ impl Replica {
 
     fn apply_committed(&mut self, events: &mut Vec<ReplicaEvent>) {
         self.raft.advance_commit();
-        while let Some(entry) = self.raft.core.log.take_committed() {
+        while self.repair.replay != (Replay::Applying { index: self.raft.core.log.applied().index })
+            && let Some(entry) = self.raft.core.log.take_committed()
+        {
             if self.announced_term.is_some_and(|term| term < entry.term) {
                 self.announce_leader_lost(events);
             }

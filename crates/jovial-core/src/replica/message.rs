@@ -157,6 +157,10 @@ pub enum Body {
     /// The link of the sender, a trusted follower, to the leader has stalled, and its link to the
     /// recipient is much faster.
     SlowLeader,
+    /// A corrupt replica that has found no intact peer asks for a damaged copy of its own `checkpoint`.
+    RequestDamagedCopy {
+        checkpoint: Position,
+    },
 }
 
 impl GroupMessage {
@@ -167,6 +171,7 @@ impl GroupMessage {
             // A replica that has heard of no term yet may send these.
             Body::CheckMembership { .. } | Body::SnapshotPending => true,
             Body::RequestSnapshot { truncated } => is_past(*truncated),
+            Body::RequestDamagedCopy { checkpoint } => is_past(*checkpoint),
             _ if self.term == 0 => false,
             Body::Append(append) => append.is_well_formed(self.term),
             Body::AppendResponse(response) => response.conflict.is_none_or(is_past),

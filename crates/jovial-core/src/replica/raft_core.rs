@@ -154,6 +154,12 @@ impl RaftCore {
         }
     }
 
+    /// Returns the position of the durable checkpoint, if this replica has one with damaged data.
+    pub fn get_damaged_checkpoint(&self) -> Option<Position> {
+        let position = self.log.get_position(self.checkpoints.durable_index);
+        position.filter(|_| self.corruption == Corruption::Data)
+    }
+
     /// Returns the other nodes that may have a replica, including `contact`.
     pub fn list_peers(&self, contact: Option<NodeId>) -> BTreeSet<NodeId> {
         let known = self.membership.nodes().chain(self.target.voters.iter().copied());

@@ -3,6 +3,11 @@
 //! The replica keeps its log, its vote and its data until the snapshot is installed, and then
 //! replays its log from the snapshot on. A snapshot holds committed state, so any intact replica
 //! can supply it, with or without a leader.
+//!
+//! If no peer is intact, the storage engine merges the damaged copies. They must have the same
+//! checkpoint, so a replica with an earlier one first replays its log up to the other's, which reads
+//! no stored rows. A corrupt replica takes no other checkpoint, so all end up at the latest of theirs.
+//! It also replays past the drop of a collection that no copy has intact.
 
 use std::collections::BTreeSet;
 
@@ -23,6 +28,26 @@ pub struct Repair {
     remaining_request_count: u32,
     is_accepted: bool,
     wait_ticks: u32,
+    /// How many sources have been chosen in turn.
+    source_count: usize,
+    /// The peers whose damaged copy of the durable checkpoint the storage engine has received.
+    copy_sources: BTreeSet<NodeId>,
+    pub replay: Replay,
+    /// The index at which the latest replay ends.
+    pub replayed_index: u64,
+}
+
+/// The replay that brings a corrupt replica's data to the checkpoint of a corrupt peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Replay {
+    #[default]
+    None,
+    /// The replica waits for `StorageEvent::ReplayStarted`, and meanwhile ignores all messages.
+    Starting { index: u64 },
+    /// It applies the entries up to `index`, and takes a checkpoint there.
+    Applying { index: u64 },
+    /// The storage engine has no data to replay onto.
+    Impossible,
 }
 
 /// The consecutive unanswered requests after which a source that had accepted is given up.
@@ -37,6 +62,20 @@ impl Repair {
         if self.source == Some(node) {
             (self.is_accepted, self.remaining_request_count) = (true, MAX_UNANSWERED_REQUEST_COUNT);
         }
+    }
+
+    pub fn record_damaged_copy(&mut self, node: NodeId) {
+        self.copy_sources.insert(node);
+        if self.source == Some(node) {
+            (self.is_accepted, self.remaining_request_count) = (false, 0);
+        }
+    }
+
+    /// Returns whether to ask `source` for a damaged copy too, since all peers have been asked in vain.
+    pub fn needs_damaged_copy(&self, source: NodeId, peer_count: usize) -> bool {
+        self.source_count > peer_count
+            && self.replay == Replay::None
+            && !self.copy_sources.contains(&source)
     }
 
     /// Returns the node to send a request to now. A new leader goes first, since it may be sending a snapshot anyway.
@@ -54,6 +93,7 @@ impl Repair {
         } else {
             let next = peers.iter().find(|node| Some(**node) > self.source);
             (self.source, self.is_accepted) = (next.or(peers.first()).copied(), false);
+            self.source_count = self.source_count.saturating_add(1);
         }
         self.source
     }

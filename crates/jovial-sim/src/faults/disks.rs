@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use jovial_core::replica::Trust;
 use jovial_core::storage::StorageEvent;
-use jovial_types::NodeId;
+use jovial_types::{GroupId, NodeId};
 
 use super::{Fault, Injector};
 use crate::network::{Cut, CutMode};
@@ -118,8 +118,20 @@ impl Injector {
         let Some(group) = self.simulation.choose(&statuses).map(|status| status.group) else {
             return;
         };
+        // Damage is in stored blocks, so only replicas with a checkpoint can all have some.
+        let list_others = || self.list_nodes().into_iter().filter(|other| *other != id);
+        let has_checkpoint = |id| self.with_node(id, |node, _| node.has_checkpoint(group));
+        if has_checkpoint(id) && self.simulation.draw_bool(0.5) {
+            list_others()
+                .filter(|it| has_checkpoint(*it))
+                .for_each(|it| self.corrupt_replica(it, group));
+        }
+        self.corrupt_replica(id, group);
+    }
+
+    fn corrupt_replica(&self, id: NodeId, group: GroupId) {
         self.with_node(id, |node, environment| {
-            let engine = node.get_engine().expect("a node with replicas is running");
+            let Some(engine) = node.get_engine() else { return };
             // The engine reports no damage of data that it is replacing.
             if engine.unsynced.iter().all(|(unsynced_group, ..)| *unsynced_group != group) {
                 engine.groups.entry(group).or_default().is_corrupt = true;

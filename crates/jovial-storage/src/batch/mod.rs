@@ -98,6 +98,18 @@ impl BatchFile {
         Arc::new(Self { file, runs: runs.into(), max_timestamp, directory })
     }
 
+    /// Returns the offset and the bytes of the header and of the directory, encoded from memory.
+    pub fn encode_metadata_frames(&self) -> [(u64, Vec<u8>); 2] {
+        let directory = postcard::to_stdvec(&self.runs).expect("runs are serializable");
+        [(0, frame::encode_header(&MAGIC)), (self.directory.offset, directory)].map(
+            |(offset, payload)| {
+                let mut bytes = Vec::new();
+                frame::append_frame(&mut bytes, self.file.salt, offset, &payload);
+                (offset, bytes)
+            },
+        )
+    }
+
     pub fn location(&self) -> BatchLocation {
         BatchLocation { id: self.file.id, directory: self.directory }
     }

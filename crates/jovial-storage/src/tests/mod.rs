@@ -13,6 +13,8 @@ mod model;
 mod pages;
 #[cfg(test)]
 mod random_commands;
+#[cfg(test)]
+mod salvage;
 mod simulated_disk;
 #[cfg(test)]
 mod space;

@@ -28,6 +28,8 @@ pub struct Node {
     pub pending_install: Option<SnapshotId>,
     pub install_count: usize,
     pub destruction_count: usize,
+    /// Which block a `Corrupt` event is about. Copies with different ones can be merged.
+    pub damaged_block: u32,
     /// The entries of a required archive. Any other is lost.
     archive: Vec<Entry>,
     pending_sync: Option<LogEvent>,
@@ -107,6 +109,7 @@ impl Cluster {
             pending_install: None,
             install_count: 0,
             destruction_count: 0,
+            damaged_block: 0,
             archive: Vec::new(),
             pending_sync: None,
         };
@@ -237,6 +240,12 @@ impl Cluster {
                     self.transfers.push((id, to.0, SnapshotId(self.snapshots.len() as u64)));
                     self.snapshots.push(node.checkpoint.clone().unwrap());
                 }
+                StorageCommand::SendDamagedCopy { to } => self.deliver_damaged_copy(id, to.0),
+                StorageCommand::StartReplay => {
+                    let checkpoint = node.checkpoint.clone();
+                    let event = StorageEvent::ReplayStarted { group: GROUP, checkpoint };
+                    node.host.handle_storage_event(event);
+                }
                 StorageCommand::InstallSnapshot { snapshot } => {
                     node.pending_install = Some(snapshot)
                 }
@@ -263,6 +272,26 @@ impl Cluster {
                 _ => {}
             },
             _ => {}
+        }
+    }
+
+    fn deliver_damaged_copy(&mut self, from: u32, to: u32) {
+        let (sender, receiver, group) = (&self.nodes[&from], &self.nodes[&to], GROUP);
+        let checkpoint = receiver.checkpoint.clone().unwrap();
+        assert_eq!(sender.checkpoint.as_ref(), Some(&checkpoint));
+        let (index, is_mergeable) =
+            (checkpoint.index, sender.damaged_block != receiver.damaged_block);
+        self.send_storage_event(
+            from,
+            StorageEvent::SnapshotSent { group, to: NodeId(to), is_delivered: true },
+        );
+        self.send_storage_event(
+            to,
+            StorageEvent::DamagedCopyReceived { group, from: NodeId(from), index },
+        );
+        if is_mergeable {
+            self.transfers.push((to, to, SnapshotId(self.snapshots.len() as u64)));
+            self.snapshots.push(checkpoint);
         }
     }
 

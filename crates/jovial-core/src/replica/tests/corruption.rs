@@ -25,14 +25,38 @@ fn repair_leader_in_place_while_another_voter_is_down() {
     assert_eq!(node.commands, ["first", "second"]);
 }
 
-/// An open bug: see `journal/bugs/every-replica-damaged.md`.
+fn damage_different_blocks(cluster: &mut Cluster) {
+    for id in 1..=3 {
+        cluster.get_node(id).damaged_block = id;
+        cluster.send_storage_event(id, CORRUPT);
+    }
+}
+
 #[test]
-#[should_panic(expected = "no replica was repaired")]
 fn repair_replicas_that_are_all_damaged_in_different_blocks() {
     let mut cluster = start_with_checkpoints();
-    (1..=3).for_each(|id| cluster.send_storage_event(id, CORRUPT));
+    damage_different_blocks(&mut cluster);
     cluster.run_for(5000);
-    assert!((1..=3).any(|id| !cluster.get_status(id).is_corrupt), "no replica was repaired");
+    assert!((1..=3).all(|id| !cluster.get_status(id).is_corrupt), "a replica was not repaired");
+}
+
+#[test]
+fn replay_to_the_later_checkpoint_of_a_damaged_leader_or_follower() {
+    for later_id in [1, 2] {
+        let mut cluster = start_with_checkpoints();
+        cluster.propose("second");
+        cluster.run_for(500);
+        cluster.send_storage_event(later_id, StorageEvent::CheckpointDue { group: GROUP });
+        cluster.run_for(500);
+        cluster.propose("third");
+        cluster.run_for(500);
+        damage_different_blocks(&mut cluster);
+        cluster.run_without(10_000, 3);
+        for id in 1..=2 {
+            assert!(!cluster.get_status(id).is_corrupt, "later_id={later_id}, id={id}");
+            assert_eq!(cluster.nodes[&id].commands, ["first", "second", "third"]);
+        }
+    }
 }
 
 #[test]
