@@ -1,6 +1,8 @@
 //! Changes the catalog: creates, moves, drops and re-creates collections, changes their retention,
 //! and adds, drains and removes nodes.
 
+mod source_names;
+
 use std::slice::from_ref;
 use std::time::Duration;
 
@@ -140,8 +142,18 @@ impl Process {
     }
 }
 
-/// Finishes the re-creation that it has begun, so that every name exists afterwards.
+/// Re-creates collections, and meanwhile reads the sources by name.
 pub async fn run_drops(process: &Process) {
+    let (simulation, reader) =
+        (&process.simulation, Box::pin(source_names::run_source_reader(process)));
+    futures::join!(
+        run_recreations(process),
+        simulation.run_until(simulation.scenario.fault_phase, reader)
+    );
+}
+
+/// Finishes the re-creation that it has begun, so that every name exists afterwards.
+async fn run_recreations(process: &Process) {
     let (simulation, lease) =
         (&process.simulation, process.open_lease(DEFAULT_LEASE_DURATION).await);
     loop {

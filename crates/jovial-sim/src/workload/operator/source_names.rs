@@ -1,0 +1,54 @@
+//! Reads sources by name, and repeats the reads after the name has passed to a new source. Without a
+//! history version, a read of a name at a timestamp must never contradict an earlier answer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use jovial_client::{CollectionId, CollectionKind, ReadTarget, ReadTime, Result, Timestamp};
+
+use crate::workload::process::Process;
+use crate::workload::reads::Contents;
+
+const READ_INTERVAL: Duration = Duration::from_millis(60);
+const READ_TIMEOUT: Duration = Duration::from_millis(150);
+
+/// The first answer for each name and timestamp, with the source that gave it.
+type Answers = BTreeMap<(&'static str, Timestamp), (CollectionId, Contents)>;
+
+async fn read_or_repeat(process: &Process, answers: &mut Answers) -> Result<()> {
+    let (client, simulation) = (process.client.with_timeout(READ_TIMEOUT), &process.simulation);
+    let repeated = simulation.choose(&Vec::from_iter(answers.keys().copied()));
+    let (name, time) = match repeated.filter(|_| simulation.draw_bool(0.6)) {
+        Some((name, timestamp)) => (name, ReadTime::At(timestamp)),
+        None => {
+            let names = process.list_names(Some(CollectionKind::Source));
+            (simulation.choose(&names).expect("the fleet has sources"), ReadTime::Freshest)
+        }
+    };
+    let source = client.resolve_collection(name).await?;
+    let time = match time {
+        ReadTime::Freshest if simulation.draw_bool(0.7) => {
+            ReadTime::At(client.describe_collection(&source).await?.upper.previous())
+        }
+        time => time,
+    };
+    let snapshot = client.read(&[ReadTarget::all(&source)], time).await?;
+    let (timestamp, contents) = (snapshot.timestamp(), Contents::from_rows(snapshot.rows(0)));
+    let (first_id, first) =
+        answers.entry((name, timestamp)).or_insert_with(|| (source.id(), contents.clone()));
+    // A `Freshest` read asks for the current source, at whichever timestamp that has reached.
+    assert!(
+        *first == contents || time == ReadTime::Freshest && *first_id != source.id(),
+        "a source's name gave two answers: name={name}, timestamp={timestamp}, first_collection={first_id}, first={first:?}, second_collection={}, second={contents:?}",
+        source.id()
+    );
+    Ok(())
+}
+
+pub async fn run_source_reader(process: &Process) {
+    let mut answers = Answers::new();
+    loop {
+        let _ = read_or_repeat(process, &mut answers).await;
+        process.simulation.sleep_about(READ_INTERVAL).await;
+    }
+}
