@@ -109,7 +109,13 @@ impl DataPlane {
     /// Refuses rows that the replicas of `id` cannot take.
     fn check_replicas(&self, id: GroupId, has_rows: bool) -> Result<(), Error> {
         if has_rows && self.replicas.lacks_disk_space(id) {
-            let message = format!("the disk is nearly full on the replicas of partition {id}");
+            let message = if self.replicas.has_space_on_majority(id) {
+                format!(
+                    "partition {id} needs a replica whose disk is nearly full, because another is silent or behind"
+                )
+            } else {
+                format!("the disk is nearly full on the replicas of partition {id}")
+            };
             return Err(Error::overloaded(message, REPLICA_RETRY_AFTER));
         }
         Ok(())

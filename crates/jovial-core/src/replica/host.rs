@@ -364,6 +364,17 @@ impl ReplicaHost {
         })
     }
 
+    /// Returns whether this node and a majority of the voters of `group` have disk space, counting
+    /// voters that are silent or behind.
+    pub fn has_space_on_majority(&self, group: GroupId) -> bool {
+        let Some(replica) = self.replicas.by_group.get(&group) else { return false };
+        let (core, state) = (&replica.raft.core, &self.node_state);
+        let voters = &core.membership.voters;
+        let has_space = |node: &&NodeId| state.get_peer_disk_level(**node) == DiskLevel::Normal;
+        state.disk_level == DiskLevel::Normal
+            && voters.iter().filter(has_space).count() > voters.len() / 2
+    }
+
     /// Transfers the leadership of `group` as soon as another voter can take it.
     pub fn yield_leadership(&mut self, group: GroupId) {
         if let Some(replica) = self.replicas.by_group.get_mut(&group) {

@@ -22,11 +22,19 @@ async fn give_up_leaderships_while_one_disk_is_full() {
         status["health"] == "degraded" && status.to_string().contains("its disk is nearly full")
     })
     .await;
-    commit_key(&lease, &tables, 0).await.unwrap();
+    // On a busy machine, one of the other two nodes can stall, and rows are refused meanwhile.
+    let commit_beside_full_disk = async |lease: &_, key| {
+        let is_committed = async || match commit_key(lease, &tables, key).await {
+            Err(error) if error.message.contains("another is silent or behind") => false,
+            result => result.map(|_| true).unwrap(),
+        };
+        wait_until("a commit beside the full disk", is_committed).await;
+    };
+    commit_beside_full_disk(&lease, 0).await;
     // Each client chooses its own gateway, so some send through the full node.
     for key in 1..10 {
         let client = connect_client(&store.cluster.addresses()[index..=index], Vec::new()).await;
-        commit_key(&open_lease(&client, "writer").await, &tables, key).await.unwrap();
+        commit_beside_full_disk(&open_lease(&client, "writer").await, key).await;
     }
 
     store.set_fault(index, Fault::IsDiskFull, 0);

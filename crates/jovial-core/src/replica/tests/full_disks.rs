@@ -19,9 +19,11 @@ fn refuse_rows_without_a_quorum_that_has_space() {
     assert!(!refuses_rows(&cluster));
     cluster.run_without(1000, 3);
     assert!(refuses_rows(&cluster));
+    assert!(cluster.nodes[&1].host.has_space_on_majority(GROUP));
     set_disk_levels(&mut cluster, &[3], DiskLevel::NearlyFull);
     cluster.run_for(1000);
     assert!(refuses_rows(&cluster));
+    assert!(!cluster.nodes[&1].host.has_space_on_majority(GROUP));
     set_disk_levels(&mut cluster, &[2], DiskLevel::Normal);
     cluster.run_for(200);
     assert!(!refuses_rows(&cluster));
