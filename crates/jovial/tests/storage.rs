@@ -191,14 +191,15 @@ async fn repair_replicas_that_each_have_another_damaged_row() {
     cluster.nodes[0].kill();
     commit_batch(&lease, &table, 10, 1).await.unwrap();
     wait_for_checkpoint(&cluster, &table, &[1, 2], 11);
+    let files = Vec::from_iter((0..3).flat_map(|index| list_batch_files(&cluster, index)));
     restart_with_damaged_rows(&mut cluster, [2500, 5500, 8500]);
     assert_batches(&lease, &table, ReadTime::Latest, 11).await;
     wait_until("every replica to be repaired", || {
-        (0..3).all(|index| {
-            let status = cluster.get_node_status(index).unwrap();
-            status.corruption_count > 0 && status.replicas.iter().all(|it| !it.is_corrupt)
-        })
+        let list_replicas = |index| cluster.get_node_status(index).unwrap().replicas;
+        files.iter().all(|(path, _)| !path.exists())
+            && (0..3).flat_map(list_replicas).all(|replica| !replica.is_corrupt)
     });
+    assert_batches(&lease, &table, ReadTime::Latest, 11).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
