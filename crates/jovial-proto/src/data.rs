@@ -34,10 +34,12 @@ pub enum DataRequest {
     /// Returns `Holds`: a page of those on `collections`, or on every collection if it is empty.
     /// `after` is the `next` of the previous page.
     ListHolds { partition: GroupId, collections: Vec<CollectionId>, after: Option<(LeaseId, u64)> },
-    /// Returns `Reserved` when it is this caller's turn on `ranges`. Until the caller commits with
-    /// the same `reservation`, or for at most 250 ms, other writes to the ranges wait or conflict.
-    /// Reservations affect liveness only. Take them in increasing order of partition.
-    /// With no `ranges`, it begins the 250 ms of an active turn anew, and returns at once.
+    /// Returns `Reserved` when it is this caller's turn on `ranges`. Until a commit with the same
+    /// `reservation` has a final result, or for 250 ms, other writes to the ranges wait or conflict.
+    /// Reservations affect liveness only. Take them in increasing order of partition. The lower
+    /// `reservation` goes first, so its high bits are the time of the transaction's first request.
+    /// With no `ranges`, it begins the 250 ms of an active turn anew, and returns at once. With only
+    /// empty `ranges`, it ends the reservation, and returns at once.
     Reserve {
         partition: GroupId,
         lease_token: LeaseToken,
@@ -89,7 +91,7 @@ pub struct TransactionPart {
     pub preconditions: Vec<Precondition>,
     /// The metadata version that each of these collections must have.
     pub metadata_versions: Vec<(CollectionId, u64)>,
-    /// The reservation that this commit uses and ends.
+    /// The reservation that this commit uses and ends. It is also its priority where it has no turn.
     pub reservation: Option<u64>,
     /// The client's estimate of when it first sent a transaction of several parts. All leaders let the
     /// older of two contending transactions go first. It affects liveness only.

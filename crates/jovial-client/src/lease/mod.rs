@@ -24,6 +24,7 @@ pub use self::election::{Election, Leadership};
 use self::heartbeat::{Heartbeat, HeartbeatThread};
 use crate::backoff::Backoff;
 use crate::retry::{Effect, Sequencer};
+use crate::transaction::SavedPriorities;
 use crate::transport::extract_response;
 use crate::{Client, Collection};
 
@@ -106,6 +107,7 @@ struct LeaseRecord {
     attempt_ended: Notify,
     /// The last id given to a hold set, a stage, a reservation or a campaign.
     last_handle_id: AtomicU64,
+    saved_priorities: SavedPriorities,
     /// See [`Lease::ignore_end_until_refused`].
     is_end_ignored: AtomicBool,
 }
@@ -134,6 +136,7 @@ impl LeaseRecord {
             sequencer: Mutex::default(),
             attempt_ended: Notify::new(),
             last_handle_id: AtomicU64::new(0),
+            saved_priorities: SavedPriorities::default(),
             is_end_ignored: AtomicBool::new(false),
         })
     }
@@ -371,6 +374,10 @@ impl Lease {
 
     fn record(&self) -> &LeaseRecord {
         &self.owner.record
+    }
+
+    pub(crate) fn get_saved_priorities(&self) -> &SavedPriorities {
+        &self.record().saved_priorities
     }
 
     pub(crate) fn allocate_handle_id(&self) -> u64 {

@@ -2,10 +2,9 @@
 
 mod read_then_write;
 mod recent_commits;
+mod reservation;
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
-use std::time::Duration;
 
 use jovial_proto::Refusal;
 use jovial_proto::data::{DataRequest, Outcome, Precondition, TransactionPart};
@@ -18,8 +17,9 @@ use jovial_types::{CollectionKind, Error, ErrorKind, GroupId, KeyRange, Result, 
 use tokio::time::Instant;
 
 pub(crate) use self::recent_commits::RecentCommits;
-use crate::backoff::{Backoff, is_transient};
-use crate::collection::group_by_partition;
+pub use self::reservation::Reservation;
+pub(crate) use self::reservation::SavedPriorities;
+use crate::backoff::Backoff;
 use crate::retry::Effect;
 use crate::staging::{RowBuffer, Write};
 use crate::throttle::{CallClass, FlowKey, OverloadPolicy};
@@ -40,16 +40,6 @@ pub struct Transaction {
     written_source: Option<Collection>,
 }
 
-/// How often a caller that waits for a turn renews those that it has. Each lasts 250 ms.
-const TURN_RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
-
-/// A turn on some key ranges. See [`Lease::reserve`].
-#[derive(Debug)]
-pub struct Reservation {
-    id: u64,
-    partitions: Vec<GroupId>,
-}
-
 impl Lease {
     /// Starts a transaction. Nothing is sent until it stages or commits.
     pub fn begin_transaction(&self) -> Transaction {
@@ -61,60 +51,6 @@ impl Lease {
             has_idempotency_key: false,
             written_source: None,
         }
-    }
-
-    /// Waits for a turn on the ranges of `targets`. Other writes to them then wait or conflict,
-    /// until a transaction that uses the reservation commits, or until 250 ms after this returns.
-    ///
-    /// It only makes a conflict unlikely: the transaction still needs its preconditions.
-    pub async fn reserve(&self, targets: &[ReadTarget]) -> Result<Reservation> {
-        targets.iter().try_for_each(ReadTarget::validate)?;
-        let (id, deadline) = (self.allocate_handle_id(), self.client().get_deadline());
-        let mut partitions = Vec::new();
-        // The order of partitions rules out a deadlock.
-        for (partition, local_targets) in
-            group_by_partition(targets, |target| target.collection.partition())
-        {
-            let ranges = local_targets
-                .iter()
-                .map(|target| (target.collection.id(), target.range.clone()))
-                .collect();
-            let lease_token = self.get_lease_token()?;
-            let request = DataRequest::Reserve { partition, lease_token, reservation: id, ranges };
-            let call = Call::new(partition, Effect::Query, deadline);
-            let result = tokio::select! {
-                biased;
-                result = self.client().call_data(call, request) => result,
-                never = self.renew_turns(id, &partitions) => match never {},
-            };
-            match result {
-                Ok(_) => partitions.push(partition),
-                Err(Failure::Error(error)) if !is_transient(&error) => {
-                    let collections = targets.iter().map(|target| &target.collection);
-                    return Err(self.client().shared.names.interpret_error(error, collections));
-                }
-                Err(_) => {}
-            }
-        }
-        Ok(Reservation { id, partitions })
-    }
-
-    /// Keeps the turns of `reservation` on `partitions` for as long as it is polled.
-    async fn renew_turns(&self, reservation: u64, partitions: &[GroupId]) -> Infallible {
-        let mut renewal_at = Instant::now() + TURN_RENEWAL_INTERVAL;
-        while let Ok(lease_token) = self.get_lease_token()
-            && !partitions.is_empty()
-        {
-            tokio::time::sleep_until(renewal_at).await;
-            renewal_at = Instant::now() + TURN_RENEWAL_INTERVAL;
-            let renewals = partitions.iter().map(|&partition| {
-                let ranges = Vec::new();
-                let request = DataRequest::Reserve { partition, lease_token, reservation, ranges };
-                self.client().call_data(Call::new(partition, Effect::Query, renewal_at), request)
-            });
-            futures::future::join_all(renewals).await;
-        }
-        std::future::pending().await
     }
 }
 
@@ -214,6 +150,19 @@ impl Transaction {
     }
 
     async fn commit_with_policy(mut self, policy: OverloadPolicy) -> Result<Timestamp> {
+        // A caller that cannot use a turn in time must not precede the others again and again.
+        let is_in_time = self.reservation.as_ref().is_some_and(|it| !it.has_expired());
+        let result = self.send_commit(policy).await;
+        if let (Err(error), Some(reservation)) = (&result, &self.reservation)
+            && error.kind == ErrorKind::Conflict
+            && is_in_time
+        {
+            reservation.save_priority();
+        }
+        result
+    }
+
+    async fn send_commit(&mut self, policy: OverloadPolicy) -> Result<Timestamp> {
         self.check_kinds().await?;
         let writes = Box::pin(self.rows.finish()).await?;
         let client = self.rows.lease().client().clone();
@@ -245,7 +194,7 @@ impl Transaction {
     ) -> Result<Timestamp> {
         let (lease, backoff) = (self.rows.lease().clone(), Backoff::default());
         let mut history_check_count = 0;
-        let mut started_at = None;
+        let mut started_at = self.reservation.as_ref().map(Reservation::started_at);
         loop {
             let placement: BTreeMap<_, _> = self
                 .list_collections(writes)
@@ -262,6 +211,9 @@ impl Transaction {
                 let clock = &lease.client().shared.clock;
                 let started_at = *started_at.get_or_insert_with(|| clock.estimate_present());
                 parts.iter_mut().for_each(|part| part.started_at = started_at);
+            }
+            if let Some(reservation) = &self.reservation {
+                reservation.attach_to_parts(&mut parts);
             }
             let Some(partition) = parts.first().map(|part| part.partition) else {
                 return Err(Error::invalid("the transaction has no write and no precondition"));
@@ -299,7 +251,11 @@ impl Transaction {
                     Box::pin(self.advance_preconditions(deadline)).await?;
                 }
                 result => {
-                    return extract_response!(result?, Outcome::Committed(timestamp) => timestamp);
+                    let outcome = result?;
+                    if let Some(reservation) = &self.reservation {
+                        reservation.mark_committed(&parts);
+                    }
+                    return extract_response!(outcome, Outcome::Committed(timestamp) => timestamp);
                 }
             }
         }
@@ -338,12 +294,6 @@ impl Transaction {
             get_or_add_part(&mut parts, get_partition(collection))
                 .metadata_versions
                 .push((collection.id(), *version));
-        }
-        for part in &mut parts {
-            let reservation = self.reservation.as_ref();
-            part.reservation = reservation
-                .filter(|reservation| reservation.partitions.contains(&part.partition))
-                .map(|reservation| reservation.id);
         }
         Ok(parts)
     }

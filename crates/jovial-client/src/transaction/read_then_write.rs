@@ -7,13 +7,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use jovial_types::{ErrorKind, Result, Timestamp};
+use jovial_types::{Error, ErrorKind, Result, Timestamp};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Transaction;
-use crate::backoff::Backoff;
+use crate::backoff::{Backoff, is_transient};
 use crate::read::list_collections;
 use crate::throttle::{CallClass, FlowKey, OverloadPolicy};
 use crate::{Collection, HoldMode, Lease, ReadHold, ReadTarget, Snapshot};
@@ -48,16 +48,30 @@ impl Lease {
         }
         let mut deadline = self.client().get_deadline();
         let (mut conflict_count, backoff, mut previous) = (0, Backoff::default(), None);
-        let (mut hold, mut is_first_read) = (None, true);
+        let (mut hold, mut is_first_read, mut priority) = (None, true, None);
         loop {
             let limit_to_deadline =
                 move || self.with_timeout(deadline.saturating_duration_since(Instant::now()));
+            let describe_timeout = move |activity: &str, mut error: Error| {
+                if conflict_count > 0 && Instant::now() >= deadline && is_transient(&error) {
+                    let cause = error.message.trim_start_matches("timed out: ");
+                    error.message = format!(
+                        "timed out {activity} after conflicts: conflict_count={conflict_count}: {cause}"
+                    );
+                }
+                error
+            };
             let mut transaction = self.begin_transaction();
             if conflict_count >= CONFLICTS_BEFORE_RESERVING {
                 let lease = limit_to_deadline();
-                let turn =
-                    lease.client().refresh_until(targets, &mut previous, lease.reserve(targets));
-                transaction.use_reservation(Box::pin(turn).await?);
+                let turn = lease.reserve_with_priority(targets, priority.take());
+                let turn = Box::pin(lease.client().refresh_until(targets, &mut previous, turn));
+                let describe_wait = |error| describe_timeout("waiting for a turn", error);
+                let mut reservation = turn.await.map_err(describe_wait)?;
+                if let Some(error) = reservation.failure.take_if(|_| Instant::now() >= deadline) {
+                    return Err(describe_wait(error));
+                }
+                transaction.use_reservation(reservation);
             }
             // Started before the read, so that the task is on a timer by the time `plan` blocks.
             let monitor = PlanMonitor::start(self, targets);
@@ -71,7 +85,9 @@ impl Lease {
                 Some(snapshot) => snapshot,
                 None => {
                     let has_turn = transaction.reservation.is_some();
-                    limit_to_deadline().client().read_latest(targets, previous, has_turn).await?
+                    let reader = limit_to_deadline();
+                    let result = reader.client().read_latest(targets, previous, has_turn).await;
+                    result.map_err(|error| describe_timeout("reading again", error))?
                 }
             };
             let timestamp = snapshot.timestamp();
@@ -98,6 +114,9 @@ impl Lease {
                 Err(error) if error.kind == ErrorKind::Conflict => error,
                 result => return Ok((result?, value)),
             };
+            if conflict_count >= CONFLICTS_BEFORE_RESERVING {
+                priority = self.take_priority(targets);
+            }
             if is_slow && hold.is_none() {
                 let acquired = Box::pin(self.hold_history(list_collections(targets), timestamp));
                 let sinces = hold.insert(acquired.await?).list_sinces();

@@ -50,6 +50,7 @@ struct Sends<'a> {
     /// The gateway whose reply is awaited.
     awaited: Option<Arc<Link>>,
     is_redirected: bool,
+    has_sent: bool,
     events: AttemptEvents<'a>,
 }
 
@@ -85,6 +86,7 @@ impl Router {
             permit: None,
             awaited: None,
             is_redirected: false,
+            has_sent: false,
             events,
         };
         let result =
@@ -127,6 +129,7 @@ impl Sends<'_> {
                     };
                     tracing::trace!(%node, destination = ?self.destination, "sent a request");
                     self.state.record_send();
+                    self.has_sent = true;
                     receiver
                 }
             };
@@ -284,6 +287,7 @@ impl Sends<'_> {
                 None => format!("{subject} has not answered through {}", link.address()),
             },
             None if self.router.list_gateways().is_empty() => self.router.describe_outage(),
+            None if !self.has_sent => format!("no request to {subject} could be sent in time"),
             None => format!("{subject} has no reachable leader"),
         }
     }

@@ -36,6 +36,14 @@ impl RangeSet {
         &remaining[..remaining.partition_point(|(other, _)| *other == table)]
     }
 
+    pub fn selects_no_key(&self) -> bool {
+        self.0.iter().all(|(_, range)| range.end.as_ref() == Some(&range.start))
+    }
+
+    pub fn iter_tables(&self) -> impl Iterator<Item = CollectionId> {
+        self.0.chunk_by(|left, right| left.0 == right.0).map(|ranges| ranges[0].0)
+    }
+
     pub fn has_table(&self, table: CollectionId) -> bool {
         !self.get_ranges(table).is_empty()
     }

@@ -10,7 +10,7 @@ use jovial_proto::data::{Mutation, TransactionPart};
 use jovial_proto::{Refusal, Rejection};
 use jovial_types::{CollectionId, LeaseId, Timestamp};
 
-use super::reservations::TURN_TIMEOUT;
+use super::reservations::{ReservationId, TURN_TIMEOUT};
 use crate::Monotonic;
 use crate::partition::{Applied, Command, Decision, RangeSet, Transaction, TransactionId, Vote};
 
@@ -20,11 +20,18 @@ enum Write {
     Metadata(CollectionId),
 }
 
-/// The lower one goes first. It is the same for all parts and attempts of a transaction.
-type Priority = (Timestamp, LeaseId, u64);
+/// The lower one goes first. It is the same for all parts and attempts of a transaction. Those with
+/// a reservation precede the others and are in the order of their turns, since a turn refuses writes too.
+type Priority = (u64, Timestamp, LeaseId, u64);
 
 fn get_priority(transaction: &Transaction) -> Priority {
-    (transaction.part.started_at, transaction.id().lease, transaction.digest)
+    let part = &transaction.part;
+    (
+        part.reservation.unwrap_or(u64::MAX),
+        part.started_at,
+        transaction.id().lease,
+        transaction.digest,
+    )
 }
 
 #[derive(Debug)]
@@ -39,6 +46,11 @@ struct BlockedWriter {
 }
 
 impl BlockedWriter {
+    fn get_reservation_id(&self) -> Option<ReservationId> {
+        let Write::Rows(part) = &self.write else { return None };
+        part.reservation.map(|number| (self.id.lease, number))
+    }
+
     /// Returns whether `transaction` is this writer. A retry has another sequence number.
     fn matches(&self, transaction: &Transaction) -> bool {
         (self.id.lease, self.id.digest) == (transaction.id().lease, transaction.digest)
@@ -98,8 +110,19 @@ impl BlockedWriters {
         }
     }
 
-    /// Returns whether a yes on `transaction` would guard what an earlier writer waits for.
-    pub fn is_obstructed_by(&self, now: Monotonic, transaction: &Transaction) -> bool {
+    /// Removes the writer with the reservation `id`, which will not be sent again.
+    pub fn remove_reserved(&mut self, id: ReservationId) {
+        self.0.retain(|writer| writer.get_reservation_id() != Some(id));
+    }
+
+    /// Returns whether a yes on `transaction` would guard what an earlier writer waits for. If it
+    /// has a turn, only writers with a reservation count.
+    pub fn is_obstructed_by(
+        &self,
+        now: Monotonic,
+        transaction: &Transaction,
+        has_turn: bool,
+    ) -> bool {
         if self.0.is_empty() || transaction.participants.is_empty() {
             return false;
         }
@@ -107,6 +130,7 @@ impl BlockedWriters {
             (RangeSet::from_preconditions(&transaction.part), &transaction.part.metadata_versions);
         let priority = Some(get_priority(transaction));
         let writers = self.0.iter().filter(|it| now < it.expires_at && it.priority < priority);
+        let writers = writers.filter(|it| !has_turn || it.get_reservation_id().is_some());
         writers.filter(|writer| !writer.matches(transaction)).any(|writer| match &writer.write {
             Write::Rows(part) => ranges.find_written_table(part).is_some(),
             Write::Metadata(collection) => versions.iter().any(|(id, _)| id == collection),
@@ -159,10 +183,10 @@ mod tests {
         );
         writers.record_result(START, &Command::Transaction(build_share(1, "a", "a")), &aborted);
         let (guard, retry) = (build_share(2, "a", "z"), build_share(3, "a", "a"));
-        assert!(writers.is_obstructed_by(START, &guard));
-        assert!(!writers.is_obstructed_by(START + TURN_TIMEOUT, &guard));
-        assert!(!writers.is_obstructed_by(START, &build_share(4, "b", "z")));
-        assert!(!writers.is_obstructed_by(START, &retry));
+        assert!(writers.is_obstructed_by(START, &guard, false));
+        assert!(!writers.is_obstructed_by(START + TURN_TIMEOUT, &guard, false));
+        assert!(!writers.is_obstructed_by(START, &build_share(4, "b", "z"), false));
+        assert!(!writers.is_obstructed_by(START, &retry, false));
 
         let decide = Command::Decide { id: retry.id(), decision: Decision::Commit(Timestamp(1)) };
         writers.record_result(
@@ -170,9 +194,9 @@ mod tests {
             &Command::Transaction(retry),
             &Applied::Vote(Vote::Yes { proposal: Timestamp(1) }),
         );
-        assert!(writers.is_obstructed_by(START, &guard));
+        assert!(writers.is_obstructed_by(START, &guard, false));
         writers.record_result(START, &decide, &Applied::Done);
-        assert!(!writers.is_obstructed_by(START, &guard));
+        assert!(!writers.is_obstructed_by(START, &guard, false));
     }
 
     #[test]
@@ -184,9 +208,21 @@ mod tests {
             for share in arrivals {
                 writers.record_result(START, &Command::Transaction(share.clone()), &aborted);
             }
-            assert!(!writers.is_obstructed_by(START, &older));
-            assert!(writers.is_obstructed_by(START, &younger));
+            assert!(!writers.is_obstructed_by(START, &older, false));
+            assert!(writers.is_obstructed_by(START, &younger, false));
         }
+    }
+
+    #[test]
+    fn prefer_reserved_writer_to_older_guard_until_it_is_released() {
+        let aborted = Applied::Vote(Vote::No(Rejection::Refused(Refusal::Aborted)));
+        let (older, mut reserved) = (build_share(2, "b", "a"), build_share(1, "a", "b"));
+        reserved.part.reservation = Some(7);
+        let mut writers = BlockedWriters::default();
+        writers.record_result(START, &Command::Transaction(reserved), &aborted);
+        assert!(writers.is_obstructed_by(START, &older, false));
+        writers.remove_reserved((LeaseId(1), 7));
+        assert!(!writers.is_obstructed_by(START, &older, false));
     }
 
     #[test]
@@ -199,8 +235,8 @@ mod tests {
         };
         let command = Command::Mutate(Attempt { sequence: 2, ..guard.attempt }, mutation);
         writers.record_result(START, &command, &Applied::Blocked);
-        assert!(writers.is_obstructed_by(START + 100 * TURN_TIMEOUT, &guard));
+        assert!(writers.is_obstructed_by(START + 100 * TURN_TIMEOUT, &guard, false));
         writers.record_result(START, &command, &Applied::Outcome(Ok(Outcome::MetadataVersion(1))));
-        assert!(!writers.is_obstructed_by(START, &guard));
+        assert!(!writers.is_obstructed_by(START, &guard, false));
     }
 }

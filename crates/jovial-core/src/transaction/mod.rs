@@ -12,5 +12,5 @@ pub use blocked_writers::BlockedWriters;
 pub use coordinator::{Coordinator, CoordinatorAction};
 pub use recent_writes::RecentWrites;
 pub use recovery::RecoveryTimer;
-pub use reservations::{Reservation, ReservationQueue};
+pub use reservations::{Reservation, ReservationId, ReservationQueue};
 pub use votes::VoteTable;

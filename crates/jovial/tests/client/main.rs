@@ -3,6 +3,7 @@
 mod catalog;
 #[path = "../common/mod.rs"]
 mod common;
+mod contention;
 mod drops;
 mod examples;
 mod faults;

@@ -15,9 +15,12 @@ use crate::data::PartitionResponse;
 use crate::data::outbox::{Outbox, Outgoing};
 use crate::partition::{
     Applied, Command, Decision, Entry, HoldSetId, Partition, RangeSet, Transaction, TransactionId,
+    Vote,
 };
 use crate::timeline::{FloorTicket, TimelineClient};
-use crate::transaction::{BlockedWriters, RecentWrites, Reservation, ReservationQueue};
+use crate::transaction::{
+    BlockedWriters, RecentWrites, Reservation, ReservationId, ReservationQueue,
+};
 use crate::{Caller, ConnectionId, Monotonic};
 
 const MAX_ENTRY_BYTES: usize = 512 << 10;
@@ -129,6 +132,20 @@ fn estimate_bytes(command: &Command) -> usize {
         }
 }
 
+/// Returns whether a transaction with this result will not be proposed again.
+fn is_final_result(applied: &Applied) -> bool {
+    match applied {
+        Applied::Outcome(Err(rejection)) | Applied::Vote(Vote::No(rejection)) => !matches!(
+            rejection,
+            Rejection::Refused(
+                Refusal::Aborted | Refusal::HistoryUnavailable | Refusal::StaleLeaseToken
+            )
+        ),
+        Applied::Blocked | Applied::Vote(Vote::Yes { .. }) => false,
+        _ => true,
+    }
+}
+
 #[derive(Debug)]
 pub struct Proposals {
     queue: VecDeque<Proposal>,
@@ -148,6 +165,8 @@ pub struct Proposals {
     awaiting_decision: Vec<Proposal>,
     in_flight: VecDeque<InFlight>,
     reservations: ReservationQueue<Responder>,
+    /// The reservations that no commit will use, with the callers that said so.
+    released_turns: Vec<(ReservationId, Caller)>,
     blocked_writers: BlockedWriters,
     pub recent_writes: RecentWrites,
     pub descriptions: WaitingDescriptions,
@@ -182,6 +201,7 @@ impl Proposals {
             awaiting_decision: Vec::new(),
             in_flight: VecDeque::new(),
             reservations: ReservationQueue::default(),
+            released_turns: Vec::new(),
             blocked_writers: BlockedWriters::default(),
             recent_writes: RecentWrites::new(closed),
             descriptions: WaitingDescriptions::default(),
@@ -272,12 +292,27 @@ impl Proposals {
         self.is_compaction_due
     }
 
+    /// Queues `reservation`, or ends the one with its id if it selects no key.
     pub fn request_turn(&mut self, reservation: Reservation, caller: Caller) {
-        self.reservations.request_turn(reservation, caller);
+        if reservation.ranges.selects_no_key() {
+            self.released_turns.push((reservation.id, caller));
+        } else {
+            self.reservations.request_turn(reservation, caller);
+        }
     }
 
-    pub fn renew_turn(&mut self, now: Monotonic, id: (jovial_types::LeaseId, u64)) {
+    pub fn renew_turn(&mut self, now: Monotonic, id: ReservationId) {
         self.reservations.renew_turn(now, id);
+    }
+
+    fn release_turns(&mut self, context: &mut Context<'_>) {
+        for (id, caller) in self.released_turns.drain(..) {
+            self.blocked_writers.remove_reserved(id);
+            for waiter in self.reservations.release_turn(context.now, id) {
+                context.outbox.reject(waiter, Rejection::Unknown);
+            }
+            context.outbox.send(Outgoing::Reply(caller, Ok(DataResponse::Reserved)));
+        }
     }
 
     /// Ends the turns of a closed connection, so that others do not wait for their timeouts.
@@ -360,13 +395,43 @@ impl Proposals {
         }
     }
 
+    /// Returns whether `transaction` gets its final result in the entry that `batch` begins, so
+    /// that the next turn can start in the same entry.
+    fn is_decided_by_entry(
+        &self,
+        transaction: &Transaction,
+        partition: &Partition,
+        batch: &[Command],
+    ) -> bool {
+        let proposed = self.iter_proposed(batch).filter_map(|command| match command {
+            Command::Transaction(other) if !other.participants.is_empty() => Some(other),
+            _ => None,
+        });
+        let undecided = partition.undecided().values().map(|undecided| &undecided.transaction);
+        let mut guards = undecided.chain(proposed).map(|it| RangeSet::from_preconditions(&it.part));
+        transaction.participants.is_empty()
+            && transaction.conflict.is_none()
+            && guards.all(|guard| guard.find_written_table(&transaction.part).is_none())
+    }
+
     /// Returns the next proposal that need not wait for a turn to end.
-    fn take_proposal(&mut self, now: Monotonic) -> Option<Proposal> {
+    fn take_proposal(
+        &mut self,
+        context: &mut Context<'_>,
+        partition: &Partition,
+    ) -> Option<Proposal> {
+        let now = context.now;
         loop {
             if self.queue.is_empty() {
                 self.release_writes(now);
             }
             if self.queue.is_empty() {
+                let is_served = |collection| partition.get_served(collection).is_ok();
+                for (caller, collection) in self.reservations.take_moved(is_served) {
+                    context
+                        .outbox
+                        .reject(caller, Rejection::Refused(Refusal::Moved { collection }));
+                }
                 // A turn starts after the writes that precede it, so the owner's read sees them.
                 for caller in self.reservations.grant_turns(now) {
                     self.submit_command(Command::Barrier, Responder::Reserved(caller));
@@ -392,27 +457,37 @@ impl Proposals {
     /// Takes queued commands for one entry, with their responders and their size.
     fn take_batch(
         &mut self,
-        now: Monotonic,
+        context: &mut Context<'_>,
         partition: &Partition,
     ) -> (Vec<Command>, Vec<Responder>, usize) {
+        let now = context.now;
         let (mut commands, mut responders, mut byte_count) = (Vec::new(), Vec::new(), 0);
 
         while byte_count < MAX_ENTRY_BYTES {
-            let Some(mut proposal) = self.take_proposal(now) else { break };
+            let Some(mut proposal) = self.take_proposal(context, partition) else { break };
             if let Command::Transaction(transaction) = &mut proposal.command {
                 if transaction.is_conditional {
                     transaction.conflict =
                         self.find_conflict(transaction, partition, &commands).err().map(Box::new);
                 }
+                let has_turn = self.reservations.has_turn(transaction);
                 let must_abort = transaction.conflict.is_none()
                     && !proposal.ignores_reservations
-                    && !self.reservations.has_turn(transaction)
-                    && self.blocked_writers.is_obstructed_by(now, transaction);
-                self.reservations.finish_turn(now, transaction);
+                    && self.blocked_writers.is_obstructed_by(now, transaction, has_turn);
+                if has_turn && self.is_decided_by_entry(transaction, partition, &commands) {
+                    self.reservations.finish_turn(now, transaction);
+                } else {
+                    self.reservations.extend_turn(now, transaction);
+                }
                 if must_abort {
                     let (id, expiry) = (transaction.id(), transaction.attempt.lease_token.expiry);
                     proposal.command = Command::ForceVote { id, expiry };
                 }
+            }
+            if let Command::Decide { id, decision: Decision::Commit(_) } = &proposal.command
+                && let Some(undecided) = partition.undecided().get(id)
+            {
+                self.reservations.finish_turn(now, &undecided.transaction);
             }
             byte_count += estimate_bytes(&proposal.command);
             commands.push(proposal.command);
@@ -430,6 +505,7 @@ impl Proposals {
         partition: &Partition,
         mut propose: impl FnMut(Bytes) -> Option<u64>,
     ) -> (Option<Timestamp>, Timestamp) {
+        self.release_turns(context);
         self.release_writes(context.now);
         if self.follow_up_at.take_if(|follow_up_at| context.now >= *follow_up_at).is_some() {
             self.require_stamp(context.current_timestamp);
@@ -453,8 +529,7 @@ impl Proposals {
             && self.in_flight.len() < MAX_IN_FLIGHT_ENTRIES
             && self.in_flight_bytes < MAX_IN_FLIGHT_BYTES
         {
-            let (mut commands, mut responders, byte_count) =
-                self.take_batch(context.now, partition);
+            let (mut commands, mut responders, byte_count) = self.take_batch(context, partition);
             if commands.is_empty() && self.required_stamp <= self.proposed_stamp {
                 break;
             }
@@ -525,6 +600,11 @@ impl Proposals {
             entry.commands.into_iter().zip(responders).zip(results)
         {
             self.blocked_writers.record_result(context.now, &command, &applied);
+            if let Command::Transaction(transaction) = &command
+                && is_final_result(&applied)
+            {
+                self.reservations.finish_turn(context.now, transaction);
+            }
             if applied == Applied::Blocked {
                 self.awaiting_decision.push(Proposal {
                     command,
@@ -542,6 +622,7 @@ impl Proposals {
     pub fn abandon(self, partition: GroupId, leader: Option<NodeId>, outbox: &mut Outbox) {
         let waiting = self.queue.into_iter().chain(self.deferred).chain(self.awaiting_decision);
         let (callers, writers) = self.reservations.into_waiters();
+        let callers = callers.chain(self.released_turns.into_iter().map(|(_, caller)| caller));
         let turns = writers.chain(callers.map(Responder::Reserved));
         let queries = self.descriptions.into_callers().map(Responder::Outcome);
         let barriers =

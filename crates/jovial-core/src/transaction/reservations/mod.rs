@@ -1,4 +1,4 @@
-//! Turns on contended key ranges, first come first served. They affect liveness only: a commit is
+//! Turns on contended key ranges, oldest transaction first. They affect liveness only: a commit is
 //! checked in the same way with or without one.
 //!
 //! A write waits while a range that it writes has another's turn, and no new turn starts on the keys
@@ -7,12 +7,15 @@
 //! A transaction with several participants does not wait, because its other votes would hold back
 //! their tables and the reads of other turns. It is aborted, and its client tries again. The ranges
 //! then have no turn for as long as that turn took, so that the retries can succeed.
+//!
+//! A turn lasts until its commit has a final result, so it covers the retries after an abort. The
+//! commit of a reservation gives way only to older ones, on all partitions, so the oldest succeeds.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use jovial_proto::data::TransactionPart;
-use jovial_types::{LeaseId, NodeId};
+use jovial_types::{CollectionId, LeaseId, NodeId};
 
 use crate::partition::{Command, RangeSet, Transaction};
 use crate::{Caller, ConnectionId, Monotonic};
@@ -20,16 +23,29 @@ use crate::{Caller, ConnectionId, Monotonic};
 /// How long a stuck owner can delay other writers of its ranges.
 pub(super) const TURN_TIMEOUT: Duration = Duration::from_millis(250);
 
-/// An owner that waits for a turn on another partition may renew its turn up to this duration.
+/// An owner that waits for a turn on another partition, or sends its commit, renews its turn up to
+/// this duration.
 const MAX_TURN_DURATION: Duration = Duration::from_secs(5);
 
 /// After a turn ran out while blind writes waited, its ranges have none for this long. Owners that
 /// are too slow to finish a turn can then stop those writes for at most a quarter of the time.
 const COOLDOWN: Duration = Duration::from_millis(750);
 
+/// The lease and its number for the reservation.
+pub type ReservationId = (LeaseId, u64);
+
+/// The lower one goes first. A client's numbers begin with the time of the transaction's first request.
+fn get_priority((lease, number): ReservationId) -> (u64, LeaseId) {
+    (number, lease)
+}
+
+pub(super) fn get_reservation_id(transaction: &Transaction) -> Option<ReservationId> {
+    transaction.part.reservation.map(|number| (transaction.id().lease, number))
+}
+
 #[derive(Debug)]
 pub struct Reservation {
-    pub id: (LeaseId, u64),
+    pub id: ReservationId,
     /// The gateway, unless it is this node, and the connection that requested it.
     pub owner: (Option<NodeId>, ConnectionId),
     pub ranges: RangeSet,
@@ -37,7 +53,11 @@ pub struct Reservation {
 
 impl Reservation {
     fn is_used_by(&self, transaction: &Transaction) -> bool {
-        transaction.part.reservation.map(|id| (transaction.id().lease, id)) == Some(self.id)
+        get_reservation_id(transaction) == Some(self.id)
+    }
+
+    fn precedes(&self, other: ReservationId) -> bool {
+        get_priority(self.id) < get_priority(other)
     }
 
     fn is_written_by(&self, part: &TransactionPart) -> bool {
@@ -54,14 +74,12 @@ struct Turn {
     reservation: Reservation,
     started_at: Monotonic,
     ends_at: Monotonic,
-    /// The owner's commit waits for another turn.
-    is_owner_waiting: bool,
     has_refused_write: bool,
 }
 
 impl Turn {
     fn blocks(&self, transaction: &Transaction) -> bool {
-        !self.reservation.is_used_by(transaction)
+        get_reservation_id(transaction).is_none_or(|id| self.reservation.precedes(id))
             && self.reservation.is_written_by(&transaction.part)
     }
 }
@@ -78,6 +96,7 @@ struct TurnRequest {
 struct WaitingWrite<R> {
     transaction: Transaction,
     responder: R,
+    started_at: Monotonic,
     deadline: Monotonic,
 }
 
@@ -88,10 +107,11 @@ pub struct ReservationQueue<R> {
     active: Vec<Turn>,
     /// Past turns that delayed writes, with the time until which they keep others from starting.
     pauses: Vec<(Reservation, Monotonic)>,
+    /// In order of priority.
     requests: VecDeque<TurnRequest>,
     /// The callers whose requests were removed because their lease let a turn run out.
     cancelled: Vec<Caller>,
-    /// In order of deadline.
+    /// In order of arrival.
     writes: Vec<WaitingWrite<R>>,
     /// When `writes` must be checked again.
     check_writes_at: Option<Monotonic>,
@@ -115,12 +135,13 @@ impl<R> Default for ReservationQueue<R> {
 
 impl<R> ReservationQueue<R> {
     pub fn request_turn(&mut self, reservation: Reservation, caller: Caller) {
-        self.requests.push_back(TurnRequest { reservation, caller, yields_until: None });
+        let index = self.requests.partition_point(|it| !reservation.precedes(it.reservation.id));
+        self.requests.insert(index, TurnRequest { reservation, caller, yields_until: None });
         self.may_grant = true;
     }
 
     /// Begins the timeout of the turn `id` anew, if it is active.
-    pub fn renew_turn(&mut self, now: Monotonic, id: (LeaseId, u64)) {
+    pub fn renew_turn(&mut self, now: Monotonic, id: ReservationId) {
         let ends_at = now + TURN_TIMEOUT;
         let is_renewable = |turn: &Turn| {
             turn.reservation.id == id && ends_at <= turn.started_at + MAX_TURN_DURATION
@@ -153,12 +174,44 @@ impl<R> ReservationQueue<R> {
         removed.into_iter().map(|request| request.caller).collect()
     }
 
+    /// Ends the turn `id`, or removes its requests and returns their callers.
+    pub fn release_turn(&mut self, now: Monotonic, id: ReservationId) -> Vec<Caller> {
+        self.end_turn(now, id);
+        self.remove_requests(|reservation| reservation.id == id)
+    }
+
     /// Ends the turn that `transaction` uses, if it has one.
     pub fn finish_turn(&mut self, now: Monotonic, transaction: &Transaction) {
-        if let Some(index) = self.find_own_turn(transaction) {
+        if let Some(id) = get_reservation_id(transaction) {
+            self.end_turn(now, id);
+        }
+    }
+
+    /// A request that was sent again has several turns.
+    fn end_turn(&mut self, now: Monotonic, id: ReservationId) {
+        while let Some(index) = self.active.iter().position(|turn| turn.reservation.id == id) {
             let turn = self.remove_turn(index);
             if turn.has_refused_write {
                 self.pauses.push((turn.reservation, now + (now - turn.started_at)));
+            }
+        }
+    }
+
+    /// Keeps the turn of `transaction`, which may have to be proposed again. An older request ends
+    /// it instead, because that one's turn on another partition may be what aborts `transaction`.
+    pub fn extend_turn(&mut self, now: Monotonic, transaction: &Transaction) {
+        let Some(index) = self.find_own_turn(transaction) else { return };
+        let own = &self.active[index].reservation;
+        let (id, requests) = (own.id, self.requests.iter().map(|request| &request.reservation));
+        if requests.take_while(|other| other.precedes(id)).any(|other| other.overlaps(own)) {
+            return self.end_turn(now, id);
+        }
+        self.renew_turn(now, id);
+        let turn = &self.active[self.find_own_turn(transaction).expect("it is still active")];
+        // Later turns do not prolong a write's wait, so it is bounded.
+        for write in self.writes.iter_mut().filter(|it| it.started_at >= turn.started_at) {
+            if turn.blocks(&write.transaction) {
+                write.deadline = write.deadline.max(turn.ends_at);
             }
         }
     }
@@ -187,6 +240,24 @@ impl<R> ReservationQueue<R> {
         }
     }
 
+    /// Removes the requests for a collection that is not served here, and returns their callers,
+    /// each with such a collection. It must precede `grant_turns`.
+    pub fn take_moved(
+        &mut self,
+        is_served: impl Fn(CollectionId) -> bool,
+    ) -> Vec<(Caller, CollectionId)> {
+        let mut moved = Vec::new();
+        if self.may_grant {
+            self.requests.retain(|request| {
+                let collection =
+                    request.reservation.ranges.iter_tables().find(|it| !is_served(*it));
+                moved.extend(collection.map(|collection| (request.caller, collection)));
+                collection.is_none()
+            });
+        }
+        moved
+    }
+
     /// Starts each turn that overlaps no active or earlier one and no waiting write, and returns
     /// the callers.
     pub fn grant_turns(&mut self, now: Monotonic) -> Vec<Caller> {
@@ -205,7 +276,6 @@ impl<R> ReservationQueue<R> {
                         reservation: request.reservation,
                         started_at: now,
                         ends_at: now + TURN_TIMEOUT,
-                        is_owner_waiting: false,
                         has_refused_write: false,
                     });
                     granted.push(request.caller);
@@ -241,9 +311,8 @@ impl<R> ReservationQueue<R> {
     pub fn must_yield(&self, transaction: &Transaction) -> bool {
         let mut blockers = self.active.iter().filter(|turn| turn.blocks(transaction));
         if self.find_own_turn(transaction).is_some() {
-            // No owner waits for one that waits, so there is no deadlock.
-            return transaction.participants.is_empty()
-                && blockers.any(|turn| !turn.is_owner_waiting);
+            // Only older turns block it, so there is no deadlock.
+            return blockers.next().is_some();
         }
         // The owner is about to change what such a transaction has read.
         let is_read = |turn: &Turn| {
@@ -260,18 +329,16 @@ impl<R> ReservationQueue<R> {
         transaction: Transaction,
         responder: R,
     ) -> Option<(Command, R)> {
+        self.extend_turn(now, &transaction);
         if !transaction.participants.is_empty() {
             let blockers = self.active.iter_mut().filter(|turn| turn.blocks(&transaction));
             blockers.for_each(|turn| turn.has_refused_write = true);
             let (id, expiry) = (transaction.id(), transaction.attempt.lease_token.expiry);
             return Some((Command::ForceVote { id, expiry }, responder));
         }
-        if let Some(index) = self.find_own_turn(&transaction) {
-            self.active[index].is_owner_waiting = true;
-        }
         let deadline = now + TURN_TIMEOUT;
-        self.check_writes_at.get_or_insert(deadline);
-        self.writes.push(WaitingWrite { transaction, responder, deadline });
+        self.check_writes_at = Some(self.check_writes_at.map_or(deadline, |it| it.min(deadline)));
+        self.writes.push(WaitingWrite { transaction, responder, started_at: now, deadline });
         None
     }
 
@@ -289,7 +356,7 @@ impl<R> ReservationQueue<R> {
                 }
             }
             self.may_grant |= !released.is_empty();
-            self.check_writes_at = self.writes.first().map(|write| write.deadline);
+            self.check_writes_at = self.writes.iter().map(|write| write.deadline).min();
         }
         released
     }

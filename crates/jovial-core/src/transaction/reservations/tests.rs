@@ -81,14 +81,40 @@ fn alternate_turns_and_writes_that_span_them() {
 }
 
 #[test]
-fn let_owner_wait_for_another_without_deadlock() {
+fn let_owner_wait_for_an_older_one_without_deadlock() {
     let mut queue = start_turns(&["a", "b"]);
-    let [first, second] = [1, 2].map(|owner| build_write(owner, &["a", "b"]));
-    assert!(queue.must_yield(&first));
-    queue.yield_write(START, first, "first");
-    assert!(!queue.must_yield(&second) && !queue.is_out_of_turn(&second));
-    end_turn(&mut queue, 2);
-    assert_eq!(release_writes(&mut queue, START), ["first"]);
+    let [older, younger] = [1, 2].map(|owner| build_write(owner, &["a", "b"]));
+    assert!(queue.must_yield(&younger));
+    queue.yield_write(START, younger, "younger");
+    assert!(!queue.must_yield(&older) && !queue.is_out_of_turn(&older));
+    end_turn(&mut queue, 1);
+    assert_eq!(release_writes(&mut queue, START), ["younger"]);
+}
+
+#[test]
+fn grant_turn_to_the_oldest_request() {
+    let mut queue = start_turns(&["a"]);
+    [4, 2, 3].into_iter().for_each(|owner| request_turn(&mut queue, owner, "a"));
+    assert_eq!(queue.release_turn(START, (LeaseId(3), 1)).len(), 1);
+    for (owner, successor) in [(1, 2), (2, 4)] {
+        assert!(queue.release_turn(START, (LeaseId(owner), 1)).is_empty());
+        assert_eq!(grant_turns(&mut queue, START), [successor]);
+    }
+}
+
+#[test]
+fn keep_turn_of_aborted_commit_until_an_older_request_waits() {
+    let mut queue = Queue::default();
+    [2, 3].into_iter().for_each(|owner| request_turn(&mut queue, owner, "a"));
+    assert_eq!(grant_turns(&mut queue, START), [2]);
+    queue.yield_write(START, build_write(9, &["a"]), "write");
+    queue.extend_turn(START + TURN_TIMEOUT / 2, &build_write(2, &["a"]));
+    let now = START + TURN_TIMEOUT;
+    assert!(release_writes(&mut queue, now).is_empty() && grant_turns(&mut queue, now).is_empty());
+    request_turn(&mut queue, 1, "a");
+    queue.extend_turn(now, &build_write(2, &["a"]));
+    assert_eq!(release_writes(&mut queue, now), ["write"]);
+    assert_eq!(grant_turns(&mut queue, now), [1]);
 }
 
 #[test]
