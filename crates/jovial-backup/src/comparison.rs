@@ -38,7 +38,8 @@ async fn consume_rows<T>(
         }
         CollectionKind::Source => (None, record.upper.previous()),
     };
-    let can_read_gaps = record.is_in_gap || !record.later_gaps.is_empty();
+    // A restore can add a gap that `record` lacks.
+    let can_read_gaps = collection.kind() == CollectionKind::Source;
     Ok(consume_scan(scan_stored_rows(lease.client(), collection, time, can_read_gaps).await?)
         .await?)
 }

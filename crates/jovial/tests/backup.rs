@@ -886,6 +886,51 @@ async fn keep_the_past_times_of_a_source_whose_interrupted_restore_is_repeated()
     assert_eq!(get_contents(&cluster.run(&["checksum", "acme/events", "--at", &time])).0, 1);
 }
 
+/// Erases the only node of `cluster`, and initializes it from `backup`.
+fn replace_cluster(mut cluster: TestCluster, backup: &str) -> TestCluster {
+    cluster.nodes[0].kill();
+    std::fs::remove_dir_all(cluster.get_data_directory(0)).unwrap();
+    cluster.nodes[0].restart().unwrap();
+    cluster.run(&["init", "--from-backup", backup]);
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_a_lagging_source_after_init_from_backup_and_repeat_its_restore() {
+    let (old, files) = (TestCluster::start(1), Files::new());
+    let lease = open_lease(old.addresses()).await;
+    let timestamp = lease.client().get_timestamp().await.unwrap();
+    create_source(&lease, "acme/events", timestamp, "key").await;
+    let (backup, time) = (files.get_path("backup"), timestamp.to_string());
+    old.run(&["backup", &backup]);
+    let new = replace_cluster(old, &backup);
+    for _ in 0..2 {
+        new.run(&["restore", &backup]);
+        assert_eq!(get_contents(&new.run(&["checksum", "acme/events", "--at", &time])).0, 1);
+        let lines = new.run(&["read", "acme/events", "--freshest"]);
+        assert_eq!(lines[0]["rows"][0]["key"], "key");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeat_the_restore_of_a_source_whose_past_times_are_refused() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let lease = open_lease(cluster.addresses()).await;
+    let timestamp = lease.client().get_timestamp().await.unwrap();
+    for tenant in ["acme", "staging"] {
+        create_source(&lease, &format!("{tenant}/events"), timestamp, tenant).await;
+    }
+    let (backup, time) = (files.get_path("backup"), timestamp.to_string());
+    cluster.run(&["backup", &backup]);
+    cluster.run(&["collection", "drop", "acme/events"]);
+    for _ in 0..2 {
+        cluster.run(&["restore", &backup, "--tenant", "staging", "--as", "acme"]);
+    }
+    cluster.run_with_input(&["read", "acme/events", "--at", &time], "").expect_error("compacted");
+    let message = cluster.run_with_input(&["restore", &backup], "").expect_error("already_exists");
+    assert!(message.contains("its rows"), "{message}");
+}
+
 /// Closes the source `name` with the row `key` at its upper, and creates it if it is missing.
 async fn close_source(lease: &Lease, name: &str, key: &str) -> jovial_client::Collection {
     let specs = [CollectionSpec::source(name).with_retention(10 * TIMEOUT)];

@@ -142,10 +142,12 @@ impl CatalogState {
         creation: Creation,
     ) -> Predecessor {
         // Every id up to `last_collection` has an entry or a tombstone, unless version 1 removed it
-        // or it was skipped as possibly lost.
+        // or it was skipped as possibly lost or as an earlier cluster's.
         let recorded_count =
             self.view.iter_collections().len() as u64 + self.tombstones.insertion_count();
         let has_unrecorded = recorded_count < u64::from(self.last_collection.0);
+        let has_unrecorded_own = recorded_count + u64::from(self.earlier_cluster_id_count)
+            < u64::from(self.last_collection.0);
         let is_used = match self.view.find_hidden_collection(name) {
             // It has reserved the name since its creation, and has never answered for it.
             Some(hidden) => version < StoredVersion::V3 || hidden.predecessor.is_recent(),
@@ -157,7 +159,7 @@ impl CatalogState {
         // A restore takes `Unrecorded` to mean that only an earlier cluster has used the name.
         let is_recent = version == StoredVersion::V1
             || is_used
-            || (has_unrecorded && creation == Creation::Restored);
+            || (has_unrecorded_own && creation == Creation::Restored);
         let is_unrecorded = self.restores.earlier_cluster_end.is_some() || has_unrecorded;
         if let Some(interval) = self.ahead_intervals.get_interval(name)
             && (is_recent || is_unrecorded)

@@ -120,6 +120,9 @@ pub(crate) struct CatalogState {
     /// They serve no reads, so they get no new collections.
     #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
     pub(super) damaged_partitions: BTreeSet<GroupId>,
+    /// The number of collection ids that the initialization left to an earlier cluster.
+    #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
+    pub(super) earlier_cluster_id_count: u32,
     /// Replaces [`MAX_OUTCOMES`].
     #[serde(skip)]
     pub(crate) max_outcomes: Option<usize>,
@@ -257,6 +260,9 @@ impl CatalogState {
         self.commit_topology(timestamp, topology, message);
         if version > StoredVersion::V1 && bootstrap.floors.timestamp > Timestamp::MIN {
             self.skip_issued_values(timestamp.max(bootstrap.floors.timestamp));
+            if version >= StoredVersion::V3 {
+                self.earlier_cluster_id_count = self.last_collection.0;
+            }
             let message = "skipped the ids and versions of the earlier cluster".to_owned();
             self.commit_topology(timestamp, self.view.topology().clone(), message);
         }

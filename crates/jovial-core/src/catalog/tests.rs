@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use jovial_proto::control::{
     Bootstrap, CatalogMutation, CollectionEntry, ControlResponse, DEFAULT_RETENTION, Floors,
-    NewCollection, NodeAddress, Predecessor, Quota, create_catalog_token,
+    NewCollection, NodeAddress, Predecessor, Quota, RestoreStep, create_catalog_token,
 };
 use jovial_types::{CollectionId, CollectionKind, ErrorKind, GroupId, NodeId, Result, Timestamp};
 
@@ -571,6 +571,29 @@ fn skip_the_values_of_an_earlier_cluster() {
     let entry = catalog.create(&["t/a"]).unwrap().remove(0);
     assert!(entry.predecessor == Predecessor::Unrecorded && entry.id.0 > 100_000_000, "{entry:?}");
     assert!(catalog.state.view.version() > NOW.0);
+}
+
+#[test]
+fn mark_restored_names_as_recent_only_if_this_cluster_may_have_used_them() {
+    let mut catalog = TestCatalog { state: CatalogState::default(), last_token: 0 };
+    let floors = Floors { timestamp: NOW, ..Floors::default() };
+    let nodes = vec![NodeAddress::default()];
+    catalog.apply(Action::Initialize(Bootstrap { nodes, floors, ..Default::default() })).unwrap();
+    let used_id = catalog.create(&["t/used"]).unwrap()[0].id;
+    catalog.drop_and_remove(used_id);
+    catalog.state = CatalogState::decode(&catalog.state.encode()).1;
+    let restore_name = |catalog: &mut TestCatalog, name: &str| {
+        let (name, kind) = (name.to_owned(), CollectionKind::Source);
+        let step =
+            RestoreStep::Create(vec![NewCollection { name, kind, retention: Duration::ZERO }]);
+        let response = catalog.mutate(CatalogMutation::Restore { epoch: <_>::default(), step });
+        get_entries(response.unwrap())[0].predecessor
+    };
+    assert_eq!(restore_name(&mut catalog, "t/unused"), Predecessor::Unrecorded);
+    assert_eq!(restore_name(&mut catalog, "t/used"), Predecessor::Recent);
+    // The lost entries may have created and dropped any name.
+    catalog.apply(Action::Recover).unwrap();
+    assert_eq!(restore_name(&mut catalog, "t/lost"), Predecessor::Recent);
 }
 
 #[test]
