@@ -318,22 +318,33 @@ impl Engine {
     }
 
     /// Returns the stored bytes of each collection of `group`, in memory and on disk, in order of
-    /// collection. A drop or a commit of flushed rows is reflected after the next checkpoint.
+    /// collection. Staged rows count from their commit.
     pub fn measure_collections(&self, group: GroupId) -> Vec<(CollectionId, u64)> {
         let group = self.shared.get_group(group);
         let state = group.state.lock();
-        let in_memory: Vec<_> =
-            state.list_memtables().flat_map(|memtable| memtable.list_owners()).collect();
+        let memtables: Vec<(_, Vec<_>)> = state
+            .list_memtables()
+            .map(|it| (it.edits.clone(), it.list_owners().collect()))
+            .collect();
         let version = state.version.clone();
         drop(state);
         let runs = version.batches.iter().flat_map(|batch| batch.list_live_runs());
-        let on_disk = runs.map(|(owner, _, run)| (owner, run.byte_count()));
-        let mut sizes = BTreeMap::new();
-        for (owner, byte_count) in on_disk.chain(in_memory) {
-            if let Owner::Collection(collection) = owner {
-                *sizes.entry(collection).or_default() += byte_count;
+        let mut sizes = BTreeMap::<Owner, u64>::new();
+        runs.for_each(|(owner, _, run)| *sizes.entry(owner).or_default() += run.byte_count());
+        for (edits, owners) in memtables.into_iter().rev() {
+            let committed = edits.list_commits().filter_map(|(collection, stage, _)| {
+                Some((Owner::Collection(collection), *sizes.get(&Owner::Stage(stage))?))
+            });
+            let added: Vec<_> = committed.chain(owners).collect();
+            if !edits.is_empty() {
+                sizes.retain(|owner, _| !edits.is_cleared(*owner));
             }
+            added.into_iter().for_each(|(owner, count)| *sizes.entry(owner).or_default() += count);
         }
-        sizes.into_iter().collect()
+        let select_collection = |(owner, byte_count)| match owner {
+            Owner::Collection(collection) => Some((collection, byte_count)),
+            Owner::Stage(_) => None,
+        };
+        sizes.into_iter().filter_map(select_collection).collect()
     }
 }

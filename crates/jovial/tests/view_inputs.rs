@@ -575,3 +575,38 @@ async fn free_space_beside_join_that_was_created_over_storage_quota() {
     let read_view = async || fixture.read_values(&view, ReadTime::Latest).await;
     wait_until(async || read_view().await.is_ok_and(|values| values.len() == 1)).await;
 }
+
+#[tokio::test]
+async fn refuse_reads_and_release_inputs_of_view_without_allowance_for_its_retraction() {
+    let mut fixture = Fixture::start().await;
+    fixture.start_cluster();
+    let source = fixture.load_source("t/source", "v", Timestamp::MAX).await.source().clone();
+    fixture.commit_rows(&build_rows(&"v".repeat(900_000), 1)).await;
+    let view = fixture.create_view("t/view", "union", &["t/source", "t/table"]).await;
+    let client = &fixture.fleet.client;
+    client.set_retention(&fixture.table, Duration::from_secs(1)).await.unwrap();
+    assert_eq!(fixture.read_values(&view, ReadTime::Latest).await.unwrap().len(), 2);
+    let mut command = common::create_command(&["tenant", "set-quota", "t", "--storage", "1"]);
+    command.env("JOVIAL_STORE", fixture.fleet.cluster.addresses().join(","));
+    common::run_command(command, "").expect_success();
+
+    // Retractions of absent rows use up the allowance.
+    let specs = [CollectionSpec::table("t/other")];
+    let other = client.create_collections(&specs).await.unwrap().remove(0);
+    assert_eq!(other.partition(), view.partition());
+    let mut row_count = 0u32;
+    let mut is_refused = async |value: &[u8], diff| {
+        row_count += 1;
+        let mut transaction = fixture.fleet.lease.begin_transaction();
+        transaction.write(&other, &row_count.to_be_bytes(), value, diff);
+        transaction.commit().await.is_err_and(|error| error.to_string().contains("storage quota"))
+    };
+    wait_until(async || is_refused(b"", 1).await).await;
+    wait_until(async || is_refused(&[0; 200_000], -1).await).await;
+
+    fixture.drop_collection(&source).await;
+    let dropped_at = fixture.get_timestamp().await;
+    fixture.assert_refused(&view).await;
+    let get_since = async || client.describe_collection(&fixture.table).await.unwrap().since;
+    wait_until(async || get_since().await > dropped_at).await;
+}

@@ -201,6 +201,12 @@ impl DataPlane {
 
     /// Sets the stored bytes of the tenants with a storage quota, for the reports to the catalog.
     pub fn set_tenant_bytes(&mut self, tenant_bytes: BTreeMap<GroupId, Vec<(TenantId, u64)>>) {
+        let catalog = self.link.catalog();
+        let led = tenant_bytes.keys().filter_map(|partition| self.partitions.get(partition));
+        let staged_bytes = led
+            .flat_map(|replica| replica.state.iter_stage_sizes())
+            .filter_map(|(id, byte_count)| Some((catalog.get_collection(id)?.tenant, byte_count)));
+        self.admission.quotas.apply_measurement(&tenant_bytes, staged_bytes);
         self.admission.tenant_bytes = tenant_bytes;
     }
 

@@ -3,11 +3,13 @@
 //! A write is charged to the write rate once, by its leader or its coordinator. That node tells all
 //! others, which add the charge to their own account of the tenant. So no node reserves a share of
 //! the rate, and what several nodes admit before they hear of each other delays the next writes.
+//! A write that is admitted ahead of refused ones lets smaller ones follow, so they do not starve.
 //!
 //! A tenant over its storage quota may still retract rows, settle idempotency keys and maintain its
 //! views. A retraction of an absent row is a new row, and any writer may claim to maintain a view, so
 //! these draw on allowances that follow what the tenant stores. Views have their own, since they can
 //! add any amount. A view that waited for it would keep its inputs from being compacted, so it fails.
+//! Each measurement corrects the allowance for retractions, by what they and other writes have stored.
 //!
 //! Sessions rewrite and expire idempotency keys in large batches, which must not stop the tenant's
 //! writes. Any writer may claim to do that too, so it has a rate of its own.
@@ -33,6 +35,10 @@ const CHARGE_DELAY: Duration = Duration::from_millis(100);
 const SPACE_RETRY_AFTER: Duration = Duration::from_secs(5);
 /// Each allowance is this plus twice the bytes that the tenant had on this node's leaders.
 const MIN_ALLOWANCE_BYTES: u64 = 1 << 20;
+/// What storage may add to each write, and to the size of its rows. Growth within these bounds is
+/// attributed to retractions, so that those of absent rows cannot raise their own allowance.
+const WRITE_OVERHEAD_BYTES: u64 = 32;
+const ROW_OVERHEAD_FACTOR: u64 = 2;
 /// The tables with a tenant's idempotency keys and the progress of its imports, which a retraction
 /// may have to write.
 const RECORD_TABLE_SUFFIXES: [&str; 2] = [KEY_TABLE_SUFFIX, "/_imports"];
@@ -85,42 +91,88 @@ struct Usage {
     paid_until: Monotonic,
     /// The same for the maintenance of its idempotency keys.
     maintenance_paid_until: Monotonic,
+    /// Whether this node has refused a write since it last admitted one within the rate.
+    has_refused_write: bool,
+    /// The cost that small writes may still add while the tenant is over its rate.
+    small_write_budget: Duration,
     /// Set from their first use until the tenant is under its storage quota again.
     allowances: Option<Allowances>,
+}
+
+impl Usage {
+    /// Admits a request of `cost` and adds it to `paid_until`, or returns the rate's refusal.
+    fn admit_write(&mut self, now: Monotonic, tenant: &TenantEntry, cost: Duration) -> Result<()> {
+        match check_rate(tenant, self.paid_until, now + BURST) {
+            Ok(()) if std::mem::take(&mut self.has_refused_write) => {
+                self.small_write_budget = self.small_write_budget.max(cost.min(BURST));
+            }
+            Ok(()) => {}
+            // Half of the budget always remains for smaller writes.
+            Err(_) if !cost.is_zero() && cost <= self.small_write_budget / 2 => {
+                self.small_write_budget -= cost;
+            }
+            Err(error) => return Err(error),
+        }
+        self.paid_until = now.max(self.paid_until) + cost;
+        Ok(())
+    }
 }
 
 /// What a tenant over its storage quota may still write.
 #[derive(Clone, Copy)]
 struct Allowances {
-    /// For retractions, and the records that they may have to write.
-    retraction_bytes: u64,
-    /// For the other output of views.
+    /// The most that the tenant has had on this node's leaders, apart from its retractions.
+    base_bytes: u64,
+    /// The space that retractions, and the records that they may have to write, have taken.
+    retracted_bytes: u64,
+    /// The part of that which was admitted since the latest measurement.
+    unmeasured_bytes: u64,
+    /// What remains for the other output of views.
     view_bytes: u64,
+}
+
+fn sum_tenant_bytes(tenant: TenantId, tenant_bytes: &TenantBytes) -> u64 {
+    tenant_bytes.values().flatten().filter(|(id, _)| *id == tenant).map(|(_, count)| count).sum()
+}
+
+fn compute_allowance(base_bytes: u64) -> u64 {
+    base_bytes.saturating_mul(2).saturating_add(MIN_ALLOWANCE_BYTES)
 }
 
 impl Allowances {
     /// For a transaction, which writes no view.
-    const UNLIMITED: Self = Self { retraction_bytes: u64::MAX, view_bytes: 0 };
+    const UNLIMITED: Self =
+        Self { base_bytes: u64::MAX, retracted_bytes: 0, unmeasured_bytes: 0, view_bytes: 0 };
 
-    fn new(tenant: TenantId, tenant_bytes: &TenantBytes) -> Self {
-        let own = tenant_bytes.values().flatten().filter(|(id, _)| *id == tenant);
-        let byte_count = MIN_ALLOWANCE_BYTES + 2 * own.map(|(_, count)| count).sum::<u64>();
-        Self { retraction_bytes: byte_count, view_bytes: byte_count }
+    fn new(base_bytes: u64) -> Self {
+        Self { base_bytes, view_bytes: compute_allowance(base_bytes), ..Self::UNLIMITED }
     }
 
     /// Returns what remains after `touch` of the collection `name`, or `None` if it is not allowed.
     fn subtract_rows(mut self, name: &str, touch: &Touch<'_>) -> Option<Self> {
-        let byte_count = touch.row_bytes as u64;
+        let byte_count = touch.row_bytes as u64 + WRITE_OVERHEAD_BYTES;
         if touch.rows.is_retraction() || RECORD_TABLE_SUFFIXES.contains(&strip_tenant(name)) {
-            self.retraction_bytes = self.retraction_bytes.checked_sub(byte_count)?;
+            self.retracted_bytes += byte_count;
+            self.unmeasured_bytes += byte_count;
+            (self.retracted_bytes <= compute_allowance(self.base_bytes)).then_some(self)
         } else if touch.rows.is_derived() {
             self.view_bytes = self.view_bytes.checked_sub(byte_count)?;
-            // The view may have to retract these rows.
-            self.retraction_bytes += byte_count;
+            // The view may have to retract these rows before they are measured.
+            self.base_bytes += byte_count;
+            Some(self)
         } else {
-            return None;
+            None
         }
-        Some(self)
+    }
+
+    /// Adds to the base what retractions cannot have stored, and returns to their allowance what
+    /// takes no space: the rows of failed attempts, and those that were compacted.
+    fn apply_measurement(&mut self, stored_bytes: u64, staged_bytes: u64) {
+        let other_bytes = stored_bytes.saturating_sub(ROW_OVERHEAD_FACTOR * self.retracted_bytes);
+        self.base_bytes = self.base_bytes.max(other_bytes);
+        let growth_bytes = (stored_bytes + staged_bytes).saturating_sub(self.base_bytes);
+        let unmeasured_bytes = std::mem::take(&mut self.unmeasured_bytes);
+        self.retracted_bytes = self.retracted_bytes.min(growth_bytes + unmeasured_bytes);
     }
 }
 
@@ -167,6 +219,22 @@ impl Quotas {
         !self.usage.is_empty()
     }
 
+    /// Corrects the allowances after a measurement. `staged_bytes` has the size of each open stage.
+    pub fn apply_measurement(
+        &mut self,
+        tenant_bytes: &TenantBytes,
+        staged_bytes: impl Iterator<Item = (TenantId, u64)>,
+    ) {
+        let mut staged_sums = FxHashMap::<TenantId, u64>::default();
+        staged_bytes.for_each(|(tenant, count)| *staged_sums.entry(tenant).or_default() += count);
+        for (tenant, usage) in &mut self.usage {
+            if let Some(allowances) = &mut usage.allowances {
+                let staged_sum = staged_sums.get(tenant).copied().unwrap_or(0);
+                allowances.apply_measurement(sum_tenant_bytes(*tenant, tenant_bytes), staged_sum);
+            }
+        }
+    }
+
     /// Charges the rows of one request to their tenants, or refuses it and charges nothing.
     pub fn charge_rows(
         &mut self,
@@ -176,7 +244,7 @@ impl Quotas {
         touches: &[Touch<'_>],
         role: WriteRole,
     ) -> Result<()> {
-        let mut charged = BTreeMap::new();
+        let (mut charged, mut costs) = (BTreeMap::new(), BTreeMap::new());
         for touch in touches {
             let Some(collection) = catalog.get_collection(touch.collection) else { continue };
             let (Some(tenant), Some(previous)) =
@@ -190,9 +258,9 @@ impl Quotas {
                 let allowances = match role {
                     // The leaders of the parts keep the accounts.
                     WriteRole::Coordinator => Allowances::UNLIMITED,
-                    _ => {
-                        usage.allowances.unwrap_or_else(|| Allowances::new(tenant.id, tenant_bytes))
-                    }
+                    _ => usage.allowances.unwrap_or_else(|| {
+                        Allowances::new(sum_tenant_bytes(tenant.id, tenant_bytes))
+                    }),
                 };
                 let remaining = allowances.subtract_rows(&collection.name, touch);
                 if remaining.is_none() {
@@ -214,8 +282,13 @@ impl Quotas {
                     now.max(usage.maintenance_paid_until) + cost / KEY_MAINTENANCE_RATE_FACTOR;
                 continue;
             }
-            check_rate(tenant, previous.paid_until, now + BURST)?;
-            usage.paid_until = now.max(usage.paid_until) + cost;
+            costs.entry(tenant.id).or_insert((tenant, Duration::ZERO)).1 += cost;
+        }
+        for (id, (tenant, cost)) in costs {
+            let usage = charged.get_mut(&id).expect("a tenant with a cost has been charged");
+            usage.admit_write(now, tenant, cost).inspect_err(|_| {
+                self.usage.entry(id).and_modify(|usage| usage.has_refused_write = true);
+            })?;
         }
         for (tenant, usage) in charged {
             let paid_until = usage.paid_until;

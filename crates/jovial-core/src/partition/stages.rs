@@ -199,6 +199,13 @@ impl Partition {
         self.stages.contains(stage)
     }
 
+    /// Iterates over the collection and the size of each unclaimed stage. It omits those that
+    /// `restore_stage` has returned, whose size is unknown.
+    pub fn iter_stage_sizes(&self) -> impl Iterator<Item = (CollectionId, u64)> {
+        let stages = self.stages.stages.values().filter(|it| it.byte_count != MAX_STAGED_BYTES);
+        stages.map(|stage| (stage.collection, stage.byte_count))
+    }
+
     /// Iterates over the collection of each unclaimed stage of `lease`.
     pub fn iter_staged_collections(&self, lease: LeaseId) -> impl Iterator<Item = CollectionId> {
         self.stages.iter_collections(lease)

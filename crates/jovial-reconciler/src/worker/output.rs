@@ -18,6 +18,8 @@ pub(super) struct ViewOutput {
     lease: Lease,
     writer: WriteHandle,
     upper: Timestamp,
+    /// Whether `skip_through` has failed to retract the contents.
+    is_retraction_refused: bool,
 }
 
 /// Returns whether the output has a readable timestamp just below its upper.
@@ -74,7 +76,12 @@ impl ViewOutput {
             return Err(Error::new(ErrorKind::Fenced, "the view is assigned to another worker"));
         }
         let writer = lease.open_writer_if(source, generation).await?.mark_derived();
-        Ok(Self { lease: lease.clone(), upper: writer.upper(), writer })
+        Ok(Self {
+            lease: lease.clone(),
+            upper: writer.upper(),
+            writer,
+            is_retraction_refused: false,
+        })
     }
 
     pub fn upper(&self) -> Timestamp {
@@ -131,15 +138,36 @@ impl ViewOutput {
         Ok(())
     }
 
-    /// Marks the timestamps from the upper through `timestamp` as never computed.
+    /// Marks the timestamps from the upper through `timestamp` as never computed, and empties the
+    /// output. If a storage quota refuses that, the rows stay inside the gap, where nobody reads
+    /// them, for a later `ViewOutput` to retract: the gap must not wait, as it releases the inputs.
     pub async fn skip_through(&mut self, timestamp: Timestamp) -> Result<()> {
-        if self.upper <= timestamp {
-            let mut batch = self.retract_contents(timestamp).await?;
-            batch.set_readable_from(timestamp.next());
-            batch.compare_and_append(self.upper, timestamp.next()).await?;
-            self.upper = timestamp.next();
+        if self.upper > timestamp {
+            return Ok(());
         }
+        if !self.is_retraction_refused {
+            match async {
+                self.append_gap(self.retract_contents(timestamp).await?, timestamp).await
+            }
+            .await
+            {
+                Err(error) if error.kind == ErrorKind::Invalid => {
+                    tracing::warn!(%error, "cannot retract the rows of the view");
+                    self.is_retraction_refused = true;
+                }
+                result => result?,
+            }
+        }
+        if self.is_retraction_refused {
+            self.append_gap(self.writer.begin_append(), timestamp).await?;
+        }
+        self.upper = timestamp.next();
         Ok(())
+    }
+
+    async fn append_gap(&self, mut batch: AppendBatch<'_>, timestamp: Timestamp) -> Result<()> {
+        batch.set_readable_from(timestamp.next());
+        Ok(batch.compare_and_append(self.upper, timestamp.next()).await?)
     }
 
     /// Begins an append that empties the output at `timestamp`.

@@ -360,3 +360,32 @@ fn refuse_a_table_whose_files_were_deleted_before_the_checkpoint_of_its_drop() {
     node.write_keys(0..10, 30, 1);
     assert_eq!(node.count_rows(30), 10);
 }
+
+#[test]
+fn measure_flushed_and_frozen_rows_of_a_stage_from_its_commit() {
+    let node = TestEngine::new();
+    let stage = StageId { lease: LeaseId(1), stage: 1 };
+    let stage_row = || {
+        let rows = [Row { key: b"key", value: &[0; 100_000], diff: 1 }].into_iter().collect();
+        node.execute(StorageCommand::Stage { stage, timestamp: Timestamp::MIN, rows });
+    };
+    let count_measured_rows = || {
+        let sizes = node.engine.measure_collections(GROUP);
+        Vec::from_iter(sizes.into_iter().map(|(id, byte_count)| (id, byte_count / 100_000)))
+    };
+    stage_row();
+    node.write_checkpoint(1);
+    stage_row();
+    node.execute(StorageCommand::Checkpoint(create_checkpoint(2)));
+    assert_eq!(count_measured_rows(), []);
+
+    let timestamp = Some(Timestamp(7));
+    node.execute(StorageCommand::CommitStage { stage, collection: TABLE, timestamp });
+    assert_eq!(count_measured_rows(), [(TABLE, 2)]);
+    node.execute(StorageCommand::Checkpoint(create_checkpoint(3)));
+    assert_eq!(count_measured_rows(), [(TABLE, 2)]);
+    node.run_flushes();
+    assert_eq!(count_measured_rows(), [(TABLE, 2)]);
+    node.execute(StorageCommand::DropCollection { collection: TABLE });
+    assert_eq!(count_measured_rows(), []);
+}

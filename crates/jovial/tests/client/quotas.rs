@@ -154,3 +154,71 @@ async fn keep_allowance_for_retractions_when_views_have_used_theirs() {
         append_row(-1).await.unwrap();
     }
 }
+
+/// Stages `row_count` rows of 100 kB in the first table. The last 2 MiB may stay in flight, so
+/// rows for the second table, of another tenant, follow them.
+async fn stage_rows(
+    lease: &Lease,
+    [table, padding]: &[Collection; 2],
+    row_count: u8,
+    diff: i64,
+) -> Result<jovial_client::Transaction> {
+    let mut transaction = lease.begin_transaction();
+    for (table, row_count) in [(table, row_count), (padding, 40)] {
+        (0..row_count).for_each(|key| transaction.write(table, &[key], &[0; 100_000], diff));
+        transaction.stage_all().await?;
+    }
+    Ok(transaction)
+}
+
+/// Puts the tenant of `table` over its storage quota, and uses its allowance once.
+async fn exceed_storage_quota(fixture: &Fixture, table: &Collection) {
+    commit_key(&fixture.lease, &[table], "key").await.unwrap();
+    fixture.cluster.run(&["tenant", "set-quota", "a", "--storage", "1"]);
+    let is_refused = async || commit_key(&fixture.lease, &[table], "other").await.is_err();
+    wait_until("the quota to be enforced", is_refused).await;
+    let mut transaction = fixture.lease.begin_transaction();
+    transaction.write(table, b"absent", b"", -1);
+    transaction.commit().await.unwrap();
+}
+
+#[tokio::test]
+async fn retract_rows_that_were_committed_after_first_use_of_allowance() {
+    let fixture = Fixture::start().await;
+    let tables = &[fixture.create_table("a/table").await, fixture.create_table("b/padding").await];
+    let transaction = stage_rows(&fixture.lease, tables, 40, 1).await.unwrap();
+    exceed_storage_quota(&fixture, &tables[0]).await;
+    transaction.commit().await.unwrap();
+    stage_rows(&fixture.lease, tables, 40, -1).await.unwrap().commit().await.unwrap();
+}
+
+#[tokio::test]
+async fn return_allowance_of_failed_retractions() {
+    let fixture = Fixture::start().await;
+    let table = &fixture.create_table("a/table").await;
+    let source = &fixture.create(CollectionSpec::source("a/source")).await;
+    exceed_storage_quota(&fixture, table).await;
+    let writer = fixture.lease.open_writer(source).await.unwrap();
+    // Each attempt takes more than half of the allowance.
+    let rows = Rows::from_iter([Row { key: b"", value: &[0; 700_000], diff: -1 }]);
+    let mismatch = Err(ErrorKind::Conflict);
+    for (upper, expected) in
+        [(Timestamp(5), mismatch), (Timestamp(5), mismatch), (Timestamp::MIN, Ok(()))]
+    {
+        let updates = vec![(upper, rows.clone())];
+        let result = writer.compare_and_append(upper, upper.next(), updates).await;
+        assert_eq!(result.map_err(|error| Error::from(error).kind), expected);
+    }
+}
+
+#[tokio::test]
+async fn count_open_stages_toward_allowance_for_retractions() {
+    let fixture = Fixture::start().await;
+    let tables = &[fixture.create_table("a/table").await, fixture.create_table("b/padding").await];
+    exceed_storage_quota(&fixture, &tables[0]).await;
+    // Each chunk is sent again after later measurements.
+    let lease = fixture.lease.with_timeout(Duration::from_secs(15));
+    let error =
+        async { stage_rows(&lease, tables, 20, -1).await?.commit().await }.await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Overloaded, "{error}");
+}

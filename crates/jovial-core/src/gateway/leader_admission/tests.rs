@@ -303,3 +303,53 @@ fn limit_maintenance_of_keys_apart_from_write_rate() {
     assert!(admit(101, KEYS, 2000, 1));
     assert!(!admit(102, ORDERS, 1, 1));
 }
+
+#[test]
+fn admit_small_writes_beside_large_ones_at_write_rate() {
+    let catalog = create_catalog(Quota { write_bytes_per_sec: Some(100_000), storage_bytes: None });
+    for small_bytes in [100, 10_000] {
+        let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+        // The large writer is always the first to retry.
+        let mut writers = [(150_000, 1), (small_bytes, 200)].map(|(value_bytes, period_ms)| {
+            let share = create_share(1, ORDERS, value_bytes, 1);
+            let request = DataRequest::Commit { attempt: share.attempt, parts: vec![share.part] };
+            (request, value_bytes, period_ms, 0)
+        });
+        let mut total_bytes = 0;
+        for elapsed_ms in 0..100_000 {
+            let now = NOW + Duration::from_millis(elapsed_ms);
+            for (request, value_bytes, period_ms, admitted_ms) in &mut writers {
+                if elapsed_ms % *period_ms == 0
+                    && admission.admit_request(now, &catalog, create_caller(1), request).is_ok()
+                {
+                    (*admitted_ms, total_bytes) = (elapsed_ms, total_bytes + *value_bytes);
+                }
+                let wait_ms = elapsed_ms - *admitted_ms;
+                assert!(wait_ms < 3000, "a writer starves: value_bytes={value_bytes}");
+            }
+        }
+        assert!((98..=104).contains(&(total_bytes / 100_000)), "total_bytes={total_bytes}");
+    }
+}
+
+#[test]
+fn bound_retractions_of_absent_rows_although_they_are_measured() {
+    let catalog = create_catalog(Quota { write_bytes_per_sec: None, storage_bytes: Some(1) });
+    for (value_bytes, stored_row_bytes) in [(100_000, 100_020), (100_000, 200_000), (0, 40)] {
+        let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+        let mut stored_bytes = 1000;
+        for _ in 0..100 {
+            admission.tenant_bytes = [(GroupId(2), vec![(TenantId(1), stored_bytes)])].into();
+            admission.quotas.apply_measurement(&admission.tenant_bytes, std::iter::empty());
+            for _ in 0..1000 {
+                if !admit_commit(&mut admission, &catalog, create_share(1, ORDERS, value_bytes, -1))
+                {
+                    break;
+                }
+                admission.release_request(create_caller(1));
+                stored_bytes += stored_row_bytes;
+            }
+        }
+        assert!((1_000_000..=2_100_000).contains(&stored_bytes), "stored_bytes={stored_bytes}");
+    }
+}
