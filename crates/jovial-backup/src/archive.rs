@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt};
 use jovial_api::json::text;
 use jovial_client::limits::MAX_FRAME_BYTES;
 use jovial_client::{CollectionKind, Quota, Rows, Timestamp};
-use jovial_proto::control::AheadInterval;
+use jovial_proto::control::{AheadInterval, HashedInterval};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
@@ -25,7 +25,7 @@ use crate::checksum::{Checksum, Contents};
 use crate::files::{sync_file, write_atomically};
 
 /// Version 1 has no `later_updates` and no `imports`. Version 2 has no `cluster_id`, `later_gaps`,
-/// `dropped_inputs` or `predecessor_interval`.
+/// `dropped_inputs`, `predecessor_interval` or `ahead_intervals`.
 const FORMAT_VERSION: u32 = 3;
 const MANIFEST_NAME: &str = "manifest.json";
 
@@ -52,6 +52,9 @@ pub(crate) struct Manifest {
     pub tenants: BTreeMap<String, Quota>,
     pub collections: Vec<CollectionRecord>,
     pub views: Vec<ViewRecord>,
+    /// The catalog's intervals that end above `timestamp`, also for names without a collection.
+    #[serde(default)]
+    pub ahead_intervals: Vec<HashedInterval>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -50,11 +50,13 @@ impl Backup {
     pub fn select_tenant(&mut self, tenant: &str, new_name: &str) -> Result<()> {
         validate_name("tenant", new_name)?;
         ensure!(!new_name.contains('/'), "a tenant name has no slash: name={new_name:?}");
-        let Manifest { tenants, collections, views, .. } = &mut self.manifest;
+        let Manifest { tenants, collections, views, ahead_intervals, .. } = &mut self.manifest;
         let quota = tenants.remove(tenant).ok_or_else(|| {
             Error::new(ErrorKind::NotFound, format!("the backup has no tenant {tenant:?}"))
         })?;
         *tenants = [(new_name.to_owned(), quota)].into();
+        // An interval belongs to a name, whichever collection gets that name.
+        ahead_intervals.retain(|it| it.tenant == new_name);
         let prefix = format!("{tenant}/");
         let rename_if_selected = |name: &mut String| {
             let is_selected = name.starts_with(&prefix);
@@ -106,7 +108,8 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
     }));
     client.raise_epoch_floor(Epoch(present.0)).await?;
     let result = async {
-        if backup.manifest.cluster_id != Some(client.get_cluster_id()) {
+        let is_other_cluster = backup.manifest.cluster_id != Some(client.get_cluster_id());
+        if is_other_cluster {
             send_step(RestoreStep::RecordEarlierCluster(present)).await?;
         }
         let listed_at = client.get_timestamp().await?;
@@ -138,6 +141,15 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
         }
         let collections = Vec::from_iter(destinations.iter().map(|it| it.collection.clone()));
         let quotas = restore.select_quotas().await?;
+        // These follow the creation, so they apply only to later collections of each name.
+        for batch in backup.manifest.ahead_intervals.chunks(MAX_CATALOG_BATCH) {
+            send_step(RestoreStep::RecordHashedIntervals(batch.to_vec())).await?;
+        }
+        if is_other_cluster {
+            for batch in list_closed_intervals(&backup.manifest).chunks(MAX_CATALOG_BATCH) {
+                send_step(RestoreStep::RecordAheadIntervals(batch.to_vec())).await?;
+            }
+        }
         client.publish_restored_collections(epoch, &collections, quotas).await?;
         restore.restore_views(&collections, &deferred_views).await?;
         ensure!(
@@ -166,6 +178,15 @@ fn find_ahead_interval(
         record.snapshot_timestamp.map(|_| AheadInterval { start: backup_timestamp.next(), end });
     let intervals = own.into_iter().chain(record.predecessor_interval);
     intervals.reduce(AheadInterval::merge).filter(|_| !record.is_renamed)
+}
+
+/// Returns the name of each closed source, with the times that it may have answered for in advance
+/// in the cluster of the backup. No leader of this cluster has seen those reads.
+fn list_closed_intervals(manifest: &Manifest) -> Vec<(String, AheadInterval)> {
+    let interval = AheadInterval { start: manifest.timestamp.next(), end: Timestamp::MAX };
+    let closed =
+        manifest.collections.iter().filter(|it| it.upper == Timestamp::MAX && !it.is_renamed);
+    closed.map(|record| (record.name.clone(), interval)).collect()
 }
 
 /// The hidden collection that receives `record`.

@@ -6,14 +6,15 @@ use std::time::Duration;
 use jovial_proto::admin::{AdminRequest, AdminResponse, NodeStatus};
 use jovial_proto::control::{
     AuthorityRequest, CatalogMutation, CatalogRequest, ClusterStatus, CollectionEntry,
-    ControlRequest, ControlResponse, Event, LeaseDescription, MAX_LISTED_ENTRIES, NodeEntry, Quota,
-    TenantDescription, Topology,
+    ControlRequest, ControlResponse, Event, HashedInterval, LeaseDescription, MAX_LISTED_ENTRIES,
+    NodeEntry, Quota, TenantDescription, Topology,
 };
 use jovial_proto::data::{DataRequest, DataResponse, HoldDescription};
 use jovial_proto::{Rejection, Request, Response};
 use jovial_types::limits::MAX_TRANSACTION_COLLECTIONS;
 use jovial_types::{CollectionId, Epoch, Error, ErrorKind, GroupId, LeaseId, NodeId, Result};
 
+use crate::backoff::Backoff;
 use crate::collection::group_by_partition;
 use crate::retry::Effect;
 use crate::transport::{Call, extract_response};
@@ -237,6 +238,36 @@ impl Client {
                 return Ok(tenants);
             }
         }
+    }
+
+    /// Returns the times that the replaced sources of `tenant`, or of every tenant, may have answered
+    /// for in advance. It includes every source that was dropped before the call.
+    pub async fn list_ahead_intervals(&self, tenant: Option<&str>) -> Result<Vec<HashedInterval>> {
+        let fetch_page = async |after| {
+            let request =
+                CatalogRequest::ListAheadIntervals { tenant: tenant.map(Into::into), after };
+            let response = self.query_catalog(request, self.get_deadline()).await?;
+            extract_response!(response, ControlResponse::AheadIntervals { intervals, pending_sources } => {
+                (intervals, BTreeSet::from_iter(pending_sources))
+            })
+        };
+        let (deadline, backoff) = (self.get_deadline(), Backoff::default());
+        let (mut page, mut awaited_sources) = fetch_page(None).await?;
+        while let Some(source) = awaited_sources.first() {
+            let reason =
+                format!("the catalog has not recorded the drop of a source: collection={source}");
+            backoff.wait_within(deadline, &reason).await?;
+            let pending_sources;
+            (page, pending_sources) = fetch_page(None).await?;
+            awaited_sources.retain(|source| pending_sources.contains(source));
+        }
+        let mut intervals = Vec::new();
+        while let Some(last) = page.get(MAX_LISTED_ENTRIES - 1) {
+            let next_page = fetch_page(Some((last.tenant.clone(), last.name_hash))).await?.0;
+            intervals.extend(std::mem::replace(&mut page, next_page));
+        }
+        intervals.extend(page);
+        Ok(intervals)
     }
 
     /// Replaces the quota of `tenant`, which is created if it is missing.

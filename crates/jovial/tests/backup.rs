@@ -1018,6 +1018,57 @@ async fn refuse_passed_times_that_sources_of_earlier_cluster_answered_in_advance
     assert!(leading.get_predecessor_interval().unwrap().end > lost_time + lead);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_passed_time_that_restored_closed_source_answered_in_earlier_cluster() {
+    let (old, files) = (TestCluster::start(1), Files::new());
+    let (lease, backup) = (open_lease(old.addresses()).await, files.get_path("backup"));
+    let source = close_source(&lease, "acme/events", "old").await;
+    old.run(&["backup", &backup]);
+    read_ahead_and_drop(lease.client(), source).await;
+    let new = replace_cluster(old, &backup);
+    new.run(&["restore", &backup]);
+    let lease = open_lease(new.addresses()).await;
+    // The restored source has the answers of the original, so it needs no version.
+    let time = lease.client().get_timestamp().await.unwrap().to_string();
+    assert_eq!(get_contents(&new.run(&["checksum", "acme/events", "--at", &time])).0, 1);
+
+    new.run(&["collection", "drop", "acme/events"]);
+    close_source(&lease, "acme/events", "new").await;
+    let present = lease.client().get_timestamp().await.unwrap();
+    assert_version_required(&new, "acme/events", present).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_passed_time_that_source_answered_in_advance_before_its_drop_and_the_backup() {
+    let (mut cluster, files) = (TestCluster::start(1), Files::new());
+    let lease = open_lease(cluster.addresses()).await;
+    let client = lease.client();
+    read_ahead_and_drop(client, close_source(&lease, "acme/dropped", "old").await).await;
+    // The catalog keeps the entry of a held source, so no removal logs its interval.
+    let held = close_source(&lease, "acme/held", "old").await;
+    let sinces = [(held.clone(), Timestamp::MIN)];
+    let _hold = lease.acquire_holds(&sinces, HoldMode::AtLeast).await.unwrap();
+    read_ahead_and_drop(client, held).await;
+    cluster.run(&["collection", "create", "acme/table"]);
+    // The second backup has only what the first restore recorded.
+    for (name, arguments) in [("first", &[][..]), ("second", &["--tenant", "acme"])] {
+        let backup = files.get_path(name);
+        cluster.run(&[&["backup", &backup], arguments].concat());
+        cluster = replace_cluster(cluster, &backup);
+        cluster.run(&["restore", &backup]);
+    }
+
+    let lease = open_lease(cluster.addresses()).await;
+    for name in ["acme/dropped", "acme/held", "acme/unused"] {
+        close_source(&lease, name, "new").await;
+    }
+    let present = lease.client().get_timestamp().await.unwrap();
+    assert_version_required(&cluster, "acme/dropped", present).await;
+    assert_version_required(&cluster, "acme/held", present).await;
+    let lines = cluster.run(&["checksum", "acme/unused", "--at", &present.to_string()]);
+    assert_eq!(get_contents(&lines).0, 1);
+}
+
 #[test]
 fn restore_a_stopped_view_as_stopped() {
     let (cluster, files) = (TestCluster::start(1), Files::new());

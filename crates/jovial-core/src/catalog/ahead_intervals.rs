@@ -1,8 +1,9 @@
 //! For each name, the times that a source may have answered for in advance before it was replaced.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
-use jovial_proto::control::AheadInterval;
+use jovial_proto::control::{AheadInterval, HashedInterval};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -26,9 +27,17 @@ fn get_tenant(name: &str) -> &str {
 
 impl AheadIntervals {
     pub fn record_interval(&mut self, name: &str, interval: AheadInterval) {
-        let TenantIntervals { by_name_hash, merged } =
-            self.0.entry(get_tenant(name).into()).or_default();
-        let recorded = by_name_hash.entry(xxh3_64(name.as_bytes())).or_insert(interval);
+        let (tenant, name_hash) = (get_tenant(name).into(), xxh3_64(name.as_bytes()));
+        self.record_hashed_interval(HashedInterval { tenant, name_hash, interval });
+    }
+
+    pub fn record_hashed_interval(&mut self, hashed: HashedInterval) {
+        let HashedInterval { tenant, name_hash, interval } = hashed;
+        let TenantIntervals { by_name_hash, merged } = self.0.entry(tenant).or_default();
+        let recorded = match name_hash {
+            HashedInterval::EVERY_NAME => merged.get_or_insert(interval),
+            _ => by_name_hash.entry(name_hash).or_insert(interval),
+        };
         *recorded = recorded.merge(interval);
         if by_name_hash.len() > MAX_TENANT_NAME_COUNT {
             let mut ends = Vec::from_iter(by_name_hash.values().map(|it| it.end));
@@ -43,6 +52,32 @@ impl AheadIntervals {
         let tenant = self.0.get(get_tenant(name))?;
         let own = tenant.by_name_hash.get(&xxh3_64(name.as_bytes())).copied();
         own.into_iter().chain(tenant.merged).reduce(AheadInterval::merge)
+    }
+
+    /// Iterates over the intervals of `tenant`, or of every tenant, above `after`. A tenant's merged
+    /// interval is its last, so it covers those that are evicted between two pages.
+    pub fn iter_intervals<'a>(
+        &'a self,
+        tenant: Option<&'a str>,
+        after: Option<&'a (String, u64)>,
+    ) -> impl Iterator<Item = HashedInterval> {
+        let first_tenant = tenant.max(after.map(|it| it.0.as_str())).unwrap_or_default();
+        let tenants = self.0.range::<str, _>((Bound::Included(first_tenant), Bound::Unbounded));
+        let tenants = tenants.take_while(move |(name, _)| tenant.is_none_or(|it| it == *name));
+        tenants.flat_map(move |(tenant, TenantIntervals { by_name_hash, merged })| {
+            let after_hash = after.filter(|it| it.0 == *tenant).map(|it| it.1);
+            let start = after_hash.map_or(Bound::Unbounded, Bound::Excluded);
+            let merged =
+                merged.iter().filter(move |_| after_hash < Some(HashedInterval::EVERY_NAME));
+            let intervals = by_name_hash.range((start, Bound::Unbounded));
+            intervals.chain(merged.map(|it| (&HashedInterval::EVERY_NAME, it))).map(
+                |(&name_hash, &interval)| HashedInterval {
+                    tenant: tenant.clone(),
+                    name_hash,
+                    interval,
+                },
+            )
+        })
     }
 
     pub fn covers_interval(&self, name: &str, interval: AheadInterval) -> bool {
@@ -68,5 +103,18 @@ mod tests {
         assert!(intervals.0["a"].by_name_hash.len() <= MAX_TENANT_NAME_COUNT);
         assert!(entries.iter().all(|(name, interval)| intervals.covers_interval(name, *interval)));
         assert_eq!(intervals.get_interval("b/0"), None);
+
+        let (name, interval) = ("c/0", entries[0].1);
+        intervals.record_interval(name, interval);
+        let (mut copy, mut after) = (AheadIntervals::default(), None);
+        loop {
+            let Some(hashed) = intervals.iter_intervals(None, after.as_ref()).next() else { break };
+            after = Some((hashed.tenant.clone(), hashed.name_hash));
+            copy.record_hashed_interval(hashed);
+        }
+        assert!(entries.iter().all(|(name, interval)| copy.covers_interval(name, *interval)));
+        assert_eq!(copy.get_interval(name), Some(interval));
+        let counts = ["b", "c"].map(|it| intervals.iter_intervals(Some(it), None).count());
+        assert_eq!(counts, [0, 1]);
     }
 }

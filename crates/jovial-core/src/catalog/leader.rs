@@ -363,7 +363,9 @@ impl CatalogLeader {
         if maintenance != Maintenance::default() {
             self.propose(context, None, Action::Maintain(maintenance));
         }
-        actions.into_iter().for_each(|action| self.propose(context, None, action));
+        // A backup waits for the intervals, also those of sources that holds keep from removal.
+        let actions = actions.into_iter().chain(self.reports.take_ahead_intervals());
+        actions.for_each(|action| self.propose(context, None, action));
         let damaged = self.health.list_damaged_partitions(&state.damaged_partitions);
         if damaged != state.damaged_partitions {
             self.propose(context, None, Action::SetDamagedPartitions(damaged));
@@ -467,6 +469,15 @@ fn answer_query(
             });
             ControlResponse::Tenants(tenants.collect())
         }
+        CatalogRequest::ListAheadIntervals { tenant, after } => {
+            let intervals = state.ahead_intervals.iter_intervals(tenant.as_deref(), after.as_ref());
+            let pending_sources = match after {
+                None => reports.list_pending_sources(state, tenant.as_deref()),
+                Some(_) => Vec::new(),
+            };
+            let intervals = intervals.take(MAX_LISTED_ENTRIES).collect();
+            ControlResponse::AheadIntervals { intervals, pending_sources }
+        }
         CatalogRequest::ListEvents { after, limit } => {
             ControlResponse::Events(state.events.list_events(*after, *limit))
         }
@@ -567,6 +578,13 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
                 check_count(intervals.len())?;
                 intervals.iter().try_for_each(|(name, _)| check_name(name))
             }
+            CatalogMutation::Restore {
+                step: RestoreStep::RecordHashedIntervals(intervals),
+                ..
+            } => {
+                check_count(intervals.len())?;
+                intervals.iter().try_for_each(|it| validate_tenant(&it.tenant))
+            }
             CatalogMutation::SetQuota { tenant, .. }
             | CatalogMutation::UpdateQuota { tenant, .. } => validate_tenant(tenant),
             CatalogMutation::RegisterNode(node) if node.zone.is_empty() => {
@@ -586,6 +604,7 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
         CatalogRequest::ResolveIds(collections) => check_count(collections.len()),
         CatalogRequest::ListCollections { after: Some(after), .. }
         | CatalogRequest::ListHiddenCollections { after: Some(after) }
+        | CatalogRequest::ListAheadIntervals { after: Some((after, _)), .. }
         | CatalogRequest::ListTenants { after }
             if after.len() > 2 * MAX_NAME_BYTES + 1 =>
         {
@@ -595,6 +614,7 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
             )))
         }
         CatalogRequest::ListCollections { tenant, .. }
+        | CatalogRequest::ListAheadIntervals { tenant, .. }
         | CatalogRequest::WatchCollections { tenant, .. } => {
             tenant.as_deref().map_or(Ok(()), validate_tenant)
         }

@@ -60,6 +60,12 @@ impl CatalogState {
                 }
                 Ok(Change::default())
             }
+            RestoreStep::RecordHashedIntervals(intervals) => {
+                for hashed in intervals {
+                    self.ahead_intervals.record_hashed_interval(hashed.clone());
+                }
+                Ok(Change::default())
+            }
             RestoreStep::Create(collections) => {
                 let change = self.plan_creation(version, collections, Creation::Restored)?;
                 self.restores.collections.extend(change.delta.collections.iter().map(|it| it.id));

@@ -54,6 +54,9 @@ pub enum CatalogRequest {
     ListHiddenCollections { after: Option<String> },
     /// Returns `Events`: the latest `limit` with a sequence number above `after`, oldest first.
     ListEvents { after: u64, limit: u32 },
+    /// Returns `AheadIntervals`: up to [`super::MAX_LISTED_ENTRIES`] of `tenant` (or of any), in
+    /// order of tenant and name hash, above `after`.
+    ListAheadIntervals { tenant: Option<String>, after: Option<(String, u64)> },
 }
 
 /// A change to the catalog. It applies to all of its collections or to none.
@@ -108,6 +111,8 @@ pub enum RestoreStep {
     Publish { collections: Vec<CollectionId>, quotas: Vec<(String, Quota)> },
     /// Returns `Done`. Declares an interval for which each name may have had another answer.
     RecordAheadIntervals(Vec<(String, AheadInterval)>),
+    /// Like `RecordAheadIntervals`, for what `ListAheadIntervals` returned.
+    RecordHashedIntervals(Vec<HashedInterval>),
 }
 
 impl CatalogMutation {
@@ -201,6 +206,19 @@ impl AheadInterval {
     pub fn merge(self, other: Self) -> Self {
         Self { start: self.start.min(other.start), end: self.end.max(other.end) }
     }
+}
+
+/// The [`AheadInterval`] of a name, as the catalog stores it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HashedInterval {
+    pub tenant: String,
+    /// The XXH3 hash of `TENANT/NAME`, or [`Self::EVERY_NAME`].
+    pub name_hash: u64,
+    pub interval: AheadInterval,
+}
+
+impl HashedInterval {
+    pub const EVERY_NAME: u64 = u64::MAX;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
