@@ -237,17 +237,19 @@ impl<'a> Writer<'a> {
             true => Some(process.describe_collection(source).await?.history_version),
             false => None,
         };
+        // A re-created source needs it at an offset, and where its predecessor may have answered.
+        let may_need_version = DROPPABLE_NAMES.contains(&source.name())
+            && (timestamp < Timestamp::TIMELINE_START
+                || source
+                    .get_predecessor_interval()
+                    .is_some_and(|it| (it.start..it.end).contains(&timestamp)));
         let read_with = async |history_version| {
             let options = QueryOptions { history_version, ..QueryOptions::default() };
             process.client.read_with(&[ReadTarget::all(source)], time, options).await
         };
         let read = process.record_read(sources, time, version, async {
             match read_with(version).await {
-                // A re-created source may need the version wherever its predecessor could answer.
-                Err(error)
-                    if error.kind == ErrorKind::Compacted
-                        && DROPPABLE_NAMES.contains(&source.name()) =>
-                {
+                Err(error) if error.kind == ErrorKind::Compacted && may_need_version => {
                     read_with(Some(process.describe_collection(source).await?.history_version))
                         .await
                 }
