@@ -293,8 +293,12 @@ impl Partition {
         &self.collections
     }
 
+    /// Excludes the holds on frozen copies, as `list_holds` does.
     pub fn hold_count(&self) -> usize {
-        self.holds.count_holds()
+        if self.frozen.is_empty() {
+            return self.holds.count_holds();
+        }
+        self.iter_held_collections().filter(|collection| !self.is_frozen(*collection)).count()
     }
 
     pub fn get_upper(&self, collection: CollectionId, state: &Collection) -> Timestamp {

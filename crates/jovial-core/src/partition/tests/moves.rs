@@ -233,3 +233,12 @@ fn count_no_compaction_lag_for_a_frozen_copy() {
     destination.finish_move(0);
     assert!(destination.partition.get_compaction_lag() > Duration::from_secs(50));
 }
+
+#[test]
+fn count_a_hold_only_at_the_partition_that_serves_its_table() {
+    let (mut origin, mut destination) = create_frozen_pair();
+    let export = Export { move_id: 0, destination: GroupId(3) };
+    origin.place(TABLE, false, PlacementRole::FormerOwner(export));
+    destination.finish_move(0);
+    assert_eq!([origin, destination].map(|it| it.partition.hold_count()), [0, 1]);
+}
