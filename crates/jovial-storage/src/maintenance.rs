@@ -269,8 +269,12 @@ impl GroupHistory {
         if full_merge.is_some() {
             self.last_full_merge = now;
         }
+        let needs_space = full_merge.is_none() && shared.metrics.is_disk_nearly_full();
+        let version = needs_space.then(|| group.state.lock().version.clone());
+        let rewrite = version.and_then(|version| plan_file_rewrite(&version, is_admitted));
         let mut state = group.state.lock();
         let (input_ids, estimated_bytes) = full_merge
+            .or(rewrite.filter(|_| state.compactions.is_empty()))
             .or_else(|| plan_tiered_merge(&state).filter(is_admitted))
             .or_else(|| plan_format_upgrade(&state).filter(is_admitted))?;
         (state.generation == generation).then(|| {
@@ -321,6 +325,25 @@ impl GroupHistory {
         (is_justified && !is_compacting)
             .then_some((input_ids, estimate.total_bytes - estimate.garbage_bytes))
     }
+}
+
+/// Returns the admitted file with the most bytes of dropped runs, and the size of its live runs.
+/// Its rewrite needs less free space than a full merge, and makes room for the next one.
+fn plan_file_rewrite(
+    version: &Version,
+    is_admitted: impl Fn(&(Vec<FileId>, u64)) -> bool,
+) -> Option<(Vec<FileId>, u64)> {
+    let activity = GroupActivity { is_eager: true, time_since_full_merge: Duration::ZERO };
+    let plans = version.batches.iter().filter_map(|batch| {
+        let total_bytes: u64 = batch.file.runs.iter().map(|run| run.byte_count()).sum();
+        let live_bytes: u64 = batch.list_live_runs().map(|(.., run)| run.byte_count()).sum();
+        let garbage_bytes = total_bytes - live_bytes;
+        let estimate = SpaceEstimate { total_bytes, garbage_bytes, unmerged_bytes: 0 };
+        let plan = (vec![batch.file.file.id], live_bytes);
+        (estimate.justifies_full_merge(activity) && is_admitted(&plan))
+            .then_some((garbage_bytes, plan))
+    });
+    plans.max_by_key(|(garbage_bytes, _)| *garbage_bytes).map(|(_, plan)| plan)
 }
 
 /// Returns a file of format version 1, and its size. Its rewrite has salted checksums.

@@ -15,6 +15,8 @@ mod pages;
 mod random_commands;
 #[cfg(test)]
 mod salvage;
+#[cfg(test)]
+mod shared_files;
 mod simulated_disk;
 #[cfg(test)]
 mod space;
