@@ -265,3 +265,25 @@ fn ask_for_a_replay_once_the_damaged_collection_is_dropped() {
     assert!(install_merged_copies(&node));
     assert_eq!(node.count_rows(20), 3);
 }
+
+/// An open bug: see `journal/bugs/overlapping-damage-is-not-repaired.md`.
+#[test]
+#[should_panic(expected = "no repair, although each row is intact on two replicas")]
+fn merge_copies_whose_damaged_blocks_overlap_but_share_no_row() {
+    // Each file has every third key, and each replica has the damage in another file.
+    let nodes = [48, 49, 50].map(|damaged_key| {
+        let node = open_engine(SimulatedDisk::new());
+        for first_key in 0..3 {
+            node.write_keys((first_key..100).step_by(3), 10, 1);
+            node.write_checkpoint(u64::from(first_key) + 1);
+        }
+        assert_eq!(list_batch_files(&node).len(), 3);
+        damage_key(&node, damaged_key);
+        detect_damage(&node);
+        node
+    });
+    nodes[1..].iter().for_each(|peer| send_damaged_copy(peer, &nodes[0]).unwrap());
+    let is_repaired = install_merged_copies(&nodes[0]);
+    assert!(is_repaired, "no repair, although each row is intact on two replicas");
+    assert_eq!(nodes[0].count_rows(10), 100);
+}

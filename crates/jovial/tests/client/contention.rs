@@ -133,3 +133,24 @@ async fn name_the_wait_for_a_turn_in_its_timeout() {
     assert!(error.message.contains("waiting for a turn"), "{error}");
     assert!(!error.message.contains("no reachable leader"), "{error}");
 }
+
+/// An open bug: see `journal/bugs/slow-plan-loses-its-turn.md`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the slow plan lost each of its turns")]
+async fn keep_turn_while_a_slow_plan_runs() {
+    let fixture = Fixture::start().await;
+    let (lease, table) = (&fixture.lease, &fixture.create_table("a/table").await);
+    let (targets, mut plan_count) = (build_targets(&[table]), 0);
+    let result = lease.read_then_write(&targets, |_, transaction| {
+        plan_count += 1;
+        assert!(plan_count <= MAX_PLAN_COUNT, "the slow plan lost each of its turns");
+        // The plan lasts until a competing write commits, and less than the 5 s of a renewed turn.
+        let write = tokio::time::timeout(Duration::from_secs(4), async {
+            commit_key(lease, &[table], KEY).await.unwrap()
+        });
+        let _ = tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(write));
+        transaction.write(table, KEY.as_bytes(), b"value", 1);
+        Ok(())
+    });
+    result.await.unwrap();
+}

@@ -367,6 +367,26 @@ fn resume_above_a_timeline_that_was_ahead_of_the_clocks() {
     assert!(cluster.publish_stamp(3) > lost);
 }
 
+/// An open bug: see `journal/bugs/recover-misses-clock-step.md`.
+#[test]
+#[should_panic(expected = "the timeline resumed below a published timestamp")]
+fn resume_above_a_clock_step_that_only_the_lost_disks_saw() {
+    let mut cluster = Cluster::start(3);
+    cluster.stop_node(NodeId(3));
+    let origin = cluster.nodes[&NodeId(1)].wall_origin;
+    for origin in [origin + 3600 * SECOND, origin] {
+        cluster.nodes.values_mut().for_each(|node| node.wall_origin = origin);
+        cluster.run_for(15 * SECOND);
+    }
+    let lost = cluster.publish_stamp(1);
+    cluster.recover_from_last_node();
+    let resumed = cluster.publish_stamp(3);
+    assert!(
+        resumed > lost,
+        "the timeline resumed below a published timestamp: resumed={resumed:?}, lost={lost:?}"
+    );
+}
+
 #[test]
 fn keep_the_nodes_that_a_forced_catalog_had_missed() {
     let mut cluster = Cluster::start(3);
