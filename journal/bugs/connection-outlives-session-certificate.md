@@ -6,4 +6,4 @@
 - **Fix:** The session ends each connection at that expiry, which serves every gRPC and HTTP library. A check in the Python client would have to pin
   each session's certificate, which makes connections through a load balancer fail until all are known.
   For the same reason, a client's first `ca.crl` ends its calls in progress: it cannot tell whether their certificate is on the list.
-- **Test:** `test_end_connection_when_certificate_of_session_expires`
+- **Test:** `test_leave_connection_before_former_certificate_of_session_expires`

@@ -192,6 +192,25 @@ def test_repeat_plan_with_stale_metadata_version_once(
     assert read_keys(client, table) == ([b"key"] if is_version_renewed else [])
 
 
+def test_repeat_plan_whose_metadata_version_becomes_stale_after_key_conflict(
+    client: jovial.Client, table: str
+) -> None:
+    changes: list[Callable[[], object]] = [
+        lambda: commit_row(client, table, "other"),
+        lambda: client.set_metadata(table, "schema", expected_version=0),
+        lambda: None,
+    ]
+
+    def require_version(_: jovial.Snapshot, transaction: jovial.Transaction) -> None:
+        version = client.describe_collection(table).metadata_version
+        transaction.require_metadata_version(table, version)
+        transaction.write(table, "key", "")
+        changes.pop(0)()
+
+    client.read_then_write([table], require_version)
+    assert (changes, read_keys(client, table)) == ([], [b"key", b"other"])
+
+
 @pytest.mark.parametrize(("retention_ms", "max_call_count"), [(None, 1), (0, 2)])
 def test_commit_plan_that_outlasts_retention(
     client: jovial.Client, table: str, retention_ms: int | None, max_call_count: int

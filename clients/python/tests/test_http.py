@@ -157,3 +157,15 @@ def test_enable_keepalive_on_connection(cluster: Cluster) -> None:
             )
 
         wait_until(has_keepalive_timer)
+
+
+def test_refuse_latest_updates_after_future_time(
+    cluster: Cluster, client: jovial.Client, table: str
+) -> None:
+    # The session asks the timeline for the latest time of a source, as for several partitions.
+    client.create_collections(f"{table}-source", kind="source")
+    future = client.read(table).timestamp + 9_000_000
+    request = {"targets": [{"collection": f"{table}-source"}], "updates_after": future}
+    status, response = post(cluster, "read", json.dumps(request).encode())
+    assert (status, response.get("error")) == (400, "invalid")
+    assert "above the latest time" in response["message"]

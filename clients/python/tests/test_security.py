@@ -17,7 +17,7 @@ from pathlib import Path
 
 import pytest
 from conftest import BINARY, Cluster, find_free_ports, start_cluster, wait_until
-from test_client import commit_row
+from test_client import commit_row, write_large_rows
 
 import jovial
 from jovial._credential import CredentialDirectory
@@ -367,7 +367,7 @@ def test_keep_certificate_beside_replacement_of_unknown_authority(
     assert directory.get_credential() == expected
 
 
-def test_end_connection_when_certificate_of_session_expires() -> None:
+def test_leave_connection_before_former_certificate_of_session_expires() -> None:
     with start_cluster("--tls") as cluster:
         operator, session = (cluster.directory / "tls" / name for name in ("operator", "session-1"))
         address = cluster.sessions[0]
@@ -380,11 +380,16 @@ def test_end_connection_when_certificate_of_session_expires() -> None:
             subprocess.check_call([*command, "--output-dir", session])
             wait_until(lambda: trust.fetch_chain(address, 30) != previous)
 
-        renew_certificate("--valid-for", "20s")
+        renew_certificate("--valid-for", "30s")
+        expiry = trust.fetch_chain(address, 30)[0].not_valid_after_utc.timestamp()
         with jovial.Client(address, tls_directory=operator) as client:
             client.create_collections("own/table", retention_ms=600_000)
             batches = client.listen("own/table")
             next(batches)
             (call,) = client._connection.find_live_session().list_calls()
             renew_certificate()
-            wait_until(lambda: next(batches) and not call.rpc.is_active())
+            wait_until(lambda: next(batches) and time.time() > expiry - 3)
+            # The listen keeps its connection until the expiry. A later call has a new one.
+            with client.transaction() as transaction:
+                write_large_rows(transaction, "own/table")
+                wait_until(lambda: next(batches) and not call.rpc.is_active())

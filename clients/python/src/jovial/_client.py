@@ -102,7 +102,7 @@ class Client:
         acquire_hold = functools.partial(self.hold, *{t.collection for t in request.targets})
         cache = SnapshotCache(len(targets))
         is_held = False
-        metadata_versions: list[tuple[str, int]] = []
+        stale_versions: set[tuple[str, int]] = set()
         # An attempt's hold also keeps the updates that the next one reads.
         with contextlib.ExitStack() as previous_stack, contextlib.ExitStack() as stack:
             while True:
@@ -129,12 +129,10 @@ class Client:
                         # conflict too. So only an attempt that was held from its start is final.
                         now = time.monotonic()
                         is_final = isinstance(error, CompactedError) or now > deadline
-                        is_repeated = metadata_versions == transaction._metadata_versions
-                        metadata_versions = transaction._metadata_versions
-                        if (is_held and is_final) or (
-                            is_repeated and self._has_metadata_changed(metadata_versions)
-                        ):
+                        versions = transaction._metadata_versions
+                        if (is_held and is_final) or not stale_versions.isdisjoint(versions):
                             raise
+                        stale_versions |= self._find_stale_versions(versions)
                         is_held = is_held or is_final or now - started_at >= HOLD_DELAY_SECS
                 request.reserve, request.updates_after = True, timestamp
                 previous_stack.close()
@@ -307,10 +305,12 @@ class Client:
             View(view.name, view.cluster, view.op, list(view.inputs)) for view in response.views
         ]
 
-    def _has_metadata_changed(self, versions: Iterable[tuple[str, int]]) -> bool:
-        return any(
-            self.describe_collection(name).metadata_version != version for name, version in versions
-        )
+    def _find_stale_versions(self, versions: Iterable[tuple[str, int]]) -> set[tuple[str, int]]:
+        return {
+            (name, version)
+            for name, version in versions
+            if self.describe_collection(name).metadata_version != version
+        }
 
     def _read_updates_or_contents(self, request: api.ReadRequest) -> list[api.ReadResponse]:
         """Reads the contents if the updates above `request.updates_after` are compacted."""

@@ -348,7 +348,13 @@ impl Client {
                     self.choose_timestamp(&list_collections(targets), time, deadline).await?
                 }
             };
-            let timestamp = timestamp.max(after.unwrap_or_default());
+            let after = after.unwrap_or_default();
+            if time == ReadTime::Latest && after > timestamp {
+                return Err(Error::invalid(format!(
+                    "the updates start above the latest time: after={after}, latest={timestamp}"
+                )));
+            }
+            let timestamp = timestamp.max(after);
             let first_pages: Vec<_> = unstarted
                 .into_iter()
                 .map(|pager| pager.advance(self, timestamp, deadline))

@@ -1,5 +1,6 @@
 //! One connection: its authentication, its share of the session, and what closes it.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,11 +14,11 @@ use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
-use hyper_util::server::graceful::Watcher;
 use hyper_util::service::TowerToHyperService;
 use jovial_reconciler::metrics::GaugeShare;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tower::{BoxError, ServiceExt};
 
@@ -35,6 +36,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// that error.
 const REFUSAL_TIMEOUT: Duration = Duration::from_millis(500);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(20);
+const MIN_RENEWAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const TCP_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Leaves room beside the most listens, since a client queues further calls until one ends.
 const MAX_CALLS_PER_CONNECTION: u32 = 2 * MAX_STREAMS as u32;
@@ -54,7 +56,7 @@ pub struct ConnectionServer {
 }
 
 impl ConnectionServer {
-    pub async fn serve_socket(&self, socket: TcpStream, watcher: Watcher) -> Result<(), BoxError> {
+    pub async fn serve_socket(&self, socket: TcpStream) -> Result<(), BoxError> {
         // The kernel would otherwise queue megabytes for a slow caller, outside the backlog.
         let _ = SockRef::from(&socket).set_tcp_notsent_lowat(SEND_BUFFER_BYTES as u32);
         // HTTP/1 has no pings, and a listen without progress sends nothing.
@@ -63,7 +65,8 @@ impl ConnectionServer {
         SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
         // The libraries of callers check the session's certificate only in the handshake.
         let validity = self.session.options.security.get_remaining_validity();
-        let expiry = OptionFuture::from(validity.map(tokio::time::sleep));
+        let expires_at = validity.map(|validity| Instant::now() + validity);
+        let expiry = OptionFuture::from(expires_at.map(tokio::time::sleep_until));
         let handshake = async {
             socket.peek(&mut [0]).await?;
             let (security, protocols) = (&self.session.options.security, ["h2", "http/1.1"]);
@@ -96,12 +99,36 @@ impl ConnectionServer {
         let builder = configure_protocols();
         let connection =
             builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(service));
+        let serve = async {
+            let mut connection = pin!(connection);
+            let renewal = OptionFuture::from(expires_at.map(|it| self.wait_for_renewal(it)));
+            tokio::select! {
+                result = &mut connection => return result,
+                () = self.session.shutdown.cancelled() => {}
+                Some(()) = renewal => {}
+            }
+            // The calls in progress go on, and the caller opens another connection for new ones.
+            connection.as_mut().graceful_shutdown();
+            connection.await
+        };
         tokio::select! {
-            result = watcher.watch(connection) => result,
+            result = serve => result,
             Some(()) = expiry => Err("the certificate that the session presented has expired".into()),
             () = eviction.cancelled() => Err("its responses were not read".into()),
             () = tokio::time::sleep(REFUSAL_TIMEOUT), if permit.is_err() => {
                 Err("its role or its tenant's share does not allow it".into())
+            }
+        }
+    }
+
+    /// Returns once the session has a certificate that outlasts `expires_at`.
+    async fn wait_for_renewal(&self, expires_at: Instant) {
+        loop {
+            tokio::time::sleep(MIN_RENEWAL_CHECK_INTERVAL.max((expires_at - Instant::now()) / 2))
+                .await;
+            let validity = self.session.options.security.get_remaining_validity();
+            if validity > Some(expires_at - Instant::now() + MIN_RENEWAL_CHECK_INTERVAL) {
+                return;
             }
         }
     }

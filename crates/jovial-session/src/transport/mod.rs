@@ -9,10 +9,10 @@ mod http;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hyper_util::server::graceful::GracefulShutdown;
 use nix::sys::resource::{Resource, getrlimit};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
+use tokio_util::task::TaskTracker;
 
 use self::connection::ConnectionServer;
 use crate::budget::Budget;
@@ -51,7 +51,7 @@ pub async fn serve_connections(listener: TcpListener, session: Arc<Session>) {
     let (grpc_router, report_health) = grpc::create_router(&session);
     let router = admission::limit_requests(grpc_router.merge(http::create_router(&session)));
     let router = router.layer(axum::middleware::from_fn(accounting::record_call));
-    let connections = GracefulShutdown::new();
+    let connections = TaskTracker::new();
     let max_connections = get_connection_limit();
     let permits = Arc::new(Semaphore::new(max_connections));
     let budget = Budget::new("max_connections", max_connections);
@@ -66,9 +66,9 @@ pub async fn serve_connections(listener: TcpListener, session: Arc<Session>) {
                     continue;
                 }
             };
-            let (server, watcher) = (Arc::clone(&server), connections.watcher());
-            tokio::spawn(async move {
-                if let Err(error) = server.serve_socket(socket, watcher).await {
+            let server = Arc::clone(&server);
+            connections.spawn(async move {
+                if let Err(error) = server.serve_socket(socket).await {
                     tracing::debug!(%peer, %error, "connection failed");
                 }
                 drop(permit);
@@ -77,9 +77,10 @@ pub async fn serve_connections(listener: TcpListener, session: Arc<Session>) {
     };
     session.shutdown.run_until_cancelled(futures::future::join(accept, report_health)).await;
     drop(listener);
+    connections.close();
     session.detached_calls.close();
     let drain = async {
-        connections.shutdown().await;
+        connections.wait().await;
         session.detached_calls.wait().await;
     };
     let _ = tokio::time::timeout(DRAIN_TIMEOUT, drain).await;
