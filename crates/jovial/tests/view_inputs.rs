@@ -208,15 +208,22 @@ async fn read_successor_of_closed_source_through_session_that_cached_its_name() 
         let mut pages = session.read(request).await.map_err(|it| it.to_string())?.into_inner();
         Ok::<_, String>(pages.message().await.unwrap().unwrap().rows.remove(0).value)
     };
-    let mut holds = Vec::new();
+    let partition = fixture.table.partition();
+    let get_term = async || {
+        let statuses = fixture.fleet.client.get_node_statuses().await.unwrap().into_iter();
+        let replicas = statuses.flat_map(|(_, status)| status.unwrap().replicas);
+        replicas.filter(|it| it.group == partition).map(|it| it.term).max().unwrap()
+    };
+    let (first_term, mut holds) = (get_term().await, Vec::new());
     for value in ["old", "new"] {
         let source = fixture.load_source("t/source", value, Timestamp::MAX).await.source().clone();
         holds.push(fixture.hold_collection(&source).await);
         let timestamp = fixture.get_timestamp().await;
         match read_value(timestamp, None).await {
             Ok(actual) => assert_eq!(actual, value),
-            // After a change of leader, the old source may have answered in advance.
+            // Only after a change of leader may the old source have answered in advance.
             Err(error) => {
+                assert!(value == "new" && get_term().await > first_term, "{error}");
                 assert!(source.get_predecessor_interval().is_some(), "{error}");
                 assert!(error.contains("need the history version"), "{error}");
             }
