@@ -45,6 +45,17 @@ impl OperatorDataflow {
     /// Like [`Self::new`], but takes its memory from `budget`. Its methods then block while they need
     /// memory that the pending input or the undropped output of another dataflow occupies.
     pub fn with_budget(operator: Operator, input_count: usize, budget: Arc<MemoryBudget>) -> Self {
+        Self::with_tenant(operator, input_count, budget, "")
+    }
+
+    /// Like [`Self::with_budget`], but the undropped outputs of `tenant` delay its own dataflows
+    /// before those of other tenants.
+    pub fn with_tenant(
+        operator: Operator,
+        input_count: usize,
+        budget: Arc<MemoryBudget>,
+        tenant: &str,
+    ) -> Self {
         Self {
             operator,
             input_count,
@@ -52,7 +63,7 @@ impl OperatorDataflow {
             pending: BTreeMap::new(),
             union_counts: OutputCounts::default(),
             insertion_result: Ok(()),
-            memory: MemoryAccount::new(budget),
+            memory: MemoryAccount::new(budget, tenant.into()),
         }
     }
 

@@ -6,9 +6,13 @@
 //! Two dataflows that each held a part of the memory that both need would deadlock. So only the
 //! first of a queue may take all free memory, until it has completed its batch. The others share
 //! 1/16 of the memory that no state occupies, and join the queue when that is not enough.
+//!
+//! An output stays until it is appended, which takes any time under a write rate. So a tenant whose
+//! outputs have 1/8 of that memory is *backlogged*: its dataflows do not become first, and other
+//! tenants' pass them. A batch within an account's equal part of the shared 1/16 is exempt.
 
 use std::cell::Cell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use jovial_types::{Error, ErrorKind, Result};
@@ -16,6 +20,9 @@ use parking_lot::{Condvar, Mutex};
 
 /// An account takes from the shared budget in multiples of this.
 const RESERVATION_UNIT_BYTES: usize = 4 << 10;
+/// The most that an append takes for copies of its output: the rows of a request, its chunks and
+/// their frames, in buffers that double. The caller leaves room for one append outside the budget.
+const MAX_APPEND_BUFFER_BYTES: usize = 16 << 20;
 
 /// Returns the memory of an entry in a half-full B-tree node, with buffers of `payload_bytes`.
 pub(crate) fn estimate_entry_bytes(payload_bytes: usize) -> usize {
@@ -33,9 +40,21 @@ pub struct MemoryBudget {
 #[derive(Default)]
 struct Ledger {
     total: Usage,
-    /// Account ids.
-    queue: VecDeque<u64>,
+    /// The ids and tenants of the accounts that the shared memory did not suffice for.
+    queue: VecDeque<(u64, Arc<str>)>,
+    /// The account of `queue` that may take all free memory.
+    first_account_id: Option<u64>,
     last_account_id: u64,
+    account_count: usize,
+    tenants: BTreeMap<Arc<str>, TenantUsage>,
+    /// What the appends of all outputs may take. It delays dataflows, but never fails one.
+    append_buffer_bytes: usize,
+}
+
+#[derive(Default, PartialEq)]
+struct TenantUsage {
+    account_count: usize,
+    output_bytes: usize,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -48,6 +67,30 @@ struct Usage {
 }
 
 impl Ledger {
+    fn update_tenant(&mut self, tenant: &Arc<str>, update: impl FnOnce(&mut TenantUsage)) {
+        let usage = self.tenants.entry(Arc::clone(tenant)).or_default();
+        update(usage);
+        if *usage == TenantUsage::default() {
+            self.tenants.remove(tenant);
+        }
+    }
+
+    /// `tenant` must have an account. The only tenant of a budget is never backlogged.
+    fn is_backlogged(&self, tenant: &str, limit_bytes: usize) -> bool {
+        self.tenants.len() > 1
+            && self.tenants[tenant].output_bytes > (limit_bytes - self.total.state_bytes) / 8
+    }
+
+    /// Returns whether it has set `first_account_id`, which lasts until that account leaves the queue.
+    fn select_first_account(&mut self, limit_bytes: usize) -> bool {
+        if self.first_account_id.is_some() {
+            return false;
+        }
+        let first = self.queue.iter().find(|(_, tenant)| !self.is_backlogged(tenant, limit_bytes));
+        self.first_account_id = first.map(|(id, _)| *id);
+        self.first_account_id.is_some()
+    }
+
     fn replace_usage(&mut self, usage: &Cell<Usage>, new: Usage) {
         let (old, total) = (usage.replace(new), &mut self.total);
         total.reserved_bytes = total.reserved_bytes - old.reserved_bytes + new.reserved_bytes;
@@ -63,15 +106,20 @@ impl MemoryBudget {
     }
 }
 
-/// Temporary memory that no longer belongs to an account. Dropping it returns it to the budget.
+/// The memory of an output, which no longer belongs to an account. Dropping it returns it to the budget.
 pub(crate) struct Reservation {
     budget: Arc<MemoryBudget>,
+    tenant: Arc<str>,
     byte_count: usize,
+    append_buffer_bytes: usize,
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.budget.ledger.lock().total.reserved_bytes -= self.byte_count;
+        let mut ledger = self.budget.ledger.lock();
+        ledger.total.reserved_bytes -= self.byte_count;
+        ledger.append_buffer_bytes -= self.append_buffer_bytes;
+        ledger.update_tenant(&self.tenant, |it| it.output_bytes -= self.byte_count);
         self.budget.released.notify_all();
     }
 }
@@ -84,6 +132,7 @@ impl Drop for Reservation {
 pub(crate) struct MemoryAccount {
     budget: Arc<MemoryBudget>,
     id: u64,
+    tenant: Arc<str>,
     /// At most the reserved bytes.
     used_bytes: Cell<usize>,
     usage: Cell<Usage>,
@@ -91,13 +140,15 @@ pub(crate) struct MemoryAccount {
 }
 
 impl MemoryAccount {
-    pub fn new(budget: Arc<MemoryBudget>) -> Self {
+    pub fn new(budget: Arc<MemoryBudget>, tenant: Arc<str>) -> Self {
         let id = {
             let mut ledger = budget.ledger.lock();
+            ledger.account_count += 1;
+            ledger.update_tenant(&tenant, |it| it.account_count += 1);
             ledger.last_account_id += 1;
             ledger.last_account_id
         };
-        Self { budget, id, used_bytes: 0.into(), usage: Cell::default(), is_running: false }
+        Self { budget, id, tenant, used_bytes: 0.into(), usage: Cell::default(), is_running: false }
     }
 
     /// Blocks while the temporary memory of other dataflows leaves no room for `byte_count`.
@@ -121,7 +172,10 @@ impl MemoryAccount {
         let headroom = reserved_bytes.min(limit_bytes / 16) * if self.is_running { 1 } else { 2 };
         let mut ledger = self.budget.ledger.lock();
         loop {
-            let is_first = ledger.queue.front() == Some(&self.id);
+            if ledger.select_first_account(limit_bytes) {
+                self.budget.released.notify_all();
+            }
+            let is_first = ledger.first_account_id == Some(self.id);
             if is_first && self.usage.get().shared_bytes > 0 {
                 ledger.replace_usage(&self.usage, Usage { shared_bytes: 0, ..usage });
                 self.budget.released.notify_all();
@@ -142,22 +196,27 @@ impl MemoryAccount {
                 return describe_failure(ErrorKind::Overloaded, "restarts to free some of");
             }
             let free_bytes = limit_bytes - total.reserved_bytes;
+            let buffer_bytes = ledger.append_buffer_bytes.saturating_sub(MAX_APPEND_BUFFER_BYTES);
             let leaves_headroom = if is_first {
                 // Half, so that a small output whose append is stalled does not block the queue.
-                added_bytes + headroom / 2 <= free_bytes + total.shared_bytes
+                added_bytes + buffer_bytes + headroom / 2 <= free_bytes + total.shared_bytes
             } else {
                 let shared_limit_bytes = (limit_bytes - total.state_bytes) / 16;
+                let is_exempt = temporary_bytes <= shared_limit_bytes / ledger.account_count;
+                let has_room_for_output = added_bytes + buffer_bytes <= free_bytes
+                    && !ledger.is_backlogged(&self.tenant, limit_bytes);
                 total.shared_bytes + added_bytes + temporary_bytes <= shared_limit_bytes
+                    && (is_exempt || has_room_for_output)
             };
             if leaves_headroom && added_bytes <= free_bytes {
                 let shared_bytes = if is_first { 0 } else { temporary_bytes };
                 ledger.replace_usage(&self.usage, Usage { reserved_bytes, shared_bytes, ..usage });
                 return Ok(());
             }
-            if ledger.queue.contains(&self.id) {
+            if ledger.queue.iter().any(|(id, _)| *id == self.id) {
                 self.budget.released.wait(&mut ledger);
             } else {
-                ledger.queue.push_back(self.id);
+                ledger.queue.push_back((self.id, Arc::clone(&self.tenant)));
             }
         }
     }
@@ -167,7 +226,8 @@ impl MemoryAccount {
         self.used_bytes.set(self.used_bytes.get() - byte_count);
     }
 
-    /// Takes `byte_count` of the acquired bytes out of the account, so that they can outlive it.
+    /// Takes the `byte_count` that an output has acquired out of the account, so that they can
+    /// outlive it, and counts the buffers of the output's append.
     pub fn detach_bytes(&self, byte_count: usize) -> Reservation {
         self.release_bytes(byte_count);
         let old = self.usage.get();
@@ -177,7 +237,11 @@ impl MemoryAccount {
         let mut ledger = self.budget.ledger.lock();
         ledger.replace_usage(&self.usage, Usage { reserved_bytes, state_bytes, shared_bytes });
         ledger.total.reserved_bytes += byte_count;
-        Reservation { budget: Arc::clone(&self.budget), byte_count }
+        ledger.update_tenant(&self.tenant, |it| it.output_bytes += byte_count);
+        let append_buffer_bytes = MAX_APPEND_BUFFER_BYTES.min(2 * byte_count);
+        ledger.append_buffer_bytes += append_buffer_bytes;
+        let (budget, tenant) = (Arc::clone(&self.budget), Arc::clone(&self.tenant));
+        Reservation { budget, tenant, byte_count, append_buffer_bytes }
     }
 
     /// Declares the acquired bytes to be state, and returns the rest of the reservation.
@@ -195,7 +259,8 @@ impl MemoryAccount {
     fn leave_queue(&self, usage: Usage) {
         let mut ledger = self.budget.ledger.lock();
         ledger.replace_usage(&self.usage, usage);
-        ledger.queue.retain(|id| *id != self.id);
+        ledger.queue.retain(|(id, _)| *id != self.id);
+        ledger.first_account_id.take_if(|id| *id == self.id);
         self.budget.released.notify_all();
     }
 }
@@ -203,5 +268,9 @@ impl MemoryAccount {
 impl Drop for MemoryAccount {
     fn drop(&mut self) {
         self.leave_queue(Usage::default());
+        let mut ledger = self.budget.ledger.lock();
+        ledger.account_count -= 1;
+        ledger.update_tenant(&self.tenant, |it| it.account_count -= 1);
+        self.budget.released.notify_all();
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use jovial_dataflow::{MemoryBudget, Operator, OperatorDataflow};
 use jovial_types::{Row, Rows, Timestamp};
@@ -195,7 +196,7 @@ fn refuse_join_of_skewed_key_without_enumerating_its_pairs() {
         let updates = (0..2).flat_map(|input| values.iter().map(move |value| (input, &**value, 1)));
         sender.send(compute_output(Operator::Join, 2, &[&updates.collect::<Vec<_>>()]))
     });
-    let message = receiver.recv_timeout(std::time::Duration::from_secs(120)).unwrap().unwrap_err();
+    let message = receiver.recv_timeout(Duration::from_secs(120)).unwrap().unwrap_err();
     assert!(message.contains("too large"), "{message}");
 }
 
@@ -323,7 +324,7 @@ fn assert_waits_for_memory(budget: &Arc<MemoryBudget>, release_memory: impl FnOn
         insert_keys(&mut dataflow, 1, 0..1500);
         sender.send(dataflow.advance_to(Timestamp(2)).map(drop))
     });
-    let early_result = receiver.recv_timeout(std::time::Duration::from_millis(500));
+    let early_result = receiver.recv_timeout(Duration::from_millis(500));
     assert!(early_result.is_err(), "the dataflow did not wait: {early_result:?}");
     release_memory();
     receiver.recv().unwrap().unwrap();
@@ -380,6 +381,65 @@ fn fail_dataflow_without_waiting_for_small_output() {
         insert_keys(&mut large, 0, 0..9000);
         sender.send(large.check_insertions())
     });
-    let result = receiver.recv_timeout(std::time::Duration::from_secs(60)).unwrap();
+    let result = receiver.recv_timeout(Duration::from_secs(60)).unwrap();
     assert!(result.unwrap_err().message.contains("does not fit"));
+}
+
+/// Starts a union of `tenant` that sends its output for `key_count` keys to `sender`.
+fn spawn_union(
+    budget: &Arc<MemoryBudget>,
+    tenant: &str,
+    key_count: u64,
+    sender: &std::sync::mpsc::Sender<Vec<(Timestamp, Rows)>>,
+) {
+    let mut dataflow = OperatorDataflow::with_tenant(Operator::Union, 1, budget.clone(), tenant);
+    let sender = sender.clone();
+    std::thread::spawn(move || {
+        insert_keys(&mut dataflow, 0, 0..key_count);
+        sender.send(dataflow.advance_to(Timestamp(1)).unwrap())
+    });
+}
+
+#[test]
+fn pass_queued_dataflows_of_backlogged_tenant() {
+    let (budget, timeout) = (Arc::new(MemoryBudget::new(BUDGET_BYTES)), Duration::from_secs(60));
+    let _idle = OperatorDataflow::with_tenant(Operator::Union, 1, budget.clone(), "quiet");
+    let (noisy_sender, noisy_outputs) = std::sync::mpsc::channel();
+    (0..8).for_each(|_| spawn_union(&budget, "noisy", 1500, &noisy_sender));
+    let stalled_output = noisy_outputs.recv_timeout(timeout).unwrap();
+    assert!(noisy_outputs.recv_timeout(Duration::from_millis(500)).is_err());
+
+    let (quiet_sender, quiet_outputs) = std::sync::mpsc::channel();
+    spawn_union(&budget, "quiet", 1000, &quiet_sender);
+    quiet_outputs.recv_timeout(timeout).unwrap();
+    drop(stalled_output);
+    (1..8).for_each(|_| drop(noisy_outputs.recv_timeout(timeout).unwrap()));
+}
+
+#[test]
+fn count_append_buffers_of_undropped_outputs() {
+    let (budget, timeout) = (Arc::new(MemoryBudget::new(64 << 20)), Duration::from_secs(60));
+    let (sender, outputs) = std::sync::mpsc::channel();
+    // Each output has 12 MB, and its append 16 MiB.
+    (0..4).for_each(|_| spawn_union(&budget, "t", 6000, &sender));
+    let first_outputs = Vec::from_iter((0..3).map(|_| outputs.recv_timeout(timeout).unwrap()));
+    assert!(outputs.recv_timeout(Duration::from_secs(1)).is_err(), "no dataflow waits");
+    drop(first_outputs);
+    outputs.recv_timeout(timeout).unwrap();
+}
+
+/// A known issue: the first of the queue keeps its position while it waits for stalled outputs.
+#[test]
+#[should_panic(expected = "the small batch waits for other tenants")]
+fn pass_first_dataflow_that_waits_for_outputs_of_other_tenants() {
+    let budget = Arc::new(MemoryBudget::new(BUDGET_BYTES));
+    let (sender, outputs) = std::sync::mpsc::channel();
+    spawn_union(&budget, "throttled", 2500, &sender);
+    let _stalled_output = outputs.recv().unwrap();
+    // Its pending input makes it first, and the rest of its batch does not fit beside that output.
+    let mut large = OperatorDataflow::with_tenant(Operator::Union, 1, budget.clone(), "large");
+    insert_keys(&mut large, 0, 0..500);
+    std::thread::spawn(move || insert_keys(&mut large, 0, 500..3000));
+    spawn_union(&budget, "quiet", 300, &sender);
+    outputs.recv_timeout(Duration::from_secs(3)).expect("the small batch waits for other tenants");
 }

@@ -4,7 +4,7 @@ mod memory_limit;
 
 use std::sync::{Arc, LazyLock};
 
-use jovial_client::{Error, Result, Rows, Timestamp};
+use jovial_client::{Error, Result, Rows, Timestamp, split_collection_name};
 use jovial_dataflow::{MemoryBudget, Operator, OperatorDataflow};
 pub use jovial_reconciler::*;
 pub use jovial_session::{SessionOptions, register_session_metrics, run_session};
@@ -35,8 +35,9 @@ impl Workload for OperatorWorkload {
     fn build_dataflow(&self, view: &ViewDefinition) -> Result<Box<dyn Dataflow>> {
         self.validate_plan(&view.plan, view.inputs.len())?;
         let budget = Arc::clone(&MEMORY_BUDGET);
+        let (tenant, _) = split_collection_name(&view.output.name)?;
         let mut dataflow =
-            OperatorDataflow::with_budget(view.plan.parse()?, view.inputs.len(), budget);
+            OperatorDataflow::with_tenant(view.plan.parse()?, view.inputs.len(), budget, tenant);
         dataflow.reserve_overhead(VIEW_OVERHEAD_BYTES)?;
         Ok(Box::new(OperatorAdapter { dataflow, error: None }))
     }

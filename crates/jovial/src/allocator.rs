@@ -9,7 +9,9 @@ use std::io;
 use std::ops::Range;
 use std::time::Duration;
 
+use jovial_client::{Result, Rows, Timestamp};
 use jovial_cluster::read_memory_field;
+use jovial_services::{Dataflow, OperatorWorkload, ViewDefinition, Workload};
 use libmimalloc_sys::{mi_option_set_default, mi_option_t};
 
 /// Requests are allocated on one thread and freed on another, which is slow with glibc's allocator.
@@ -28,6 +30,8 @@ const PREFAULT_INTERVAL: Duration = Duration::from_millis(50);
 /// A smaller node has had no real load, and gets no headroom.
 const MIN_PREFAULTED_RESIDENT_BYTES: u64 = 96 << 20;
 const MIN_PAGE_BYTES: usize = 4096;
+/// Fewer bytes of rows need no block above the small size classes, whose pages have 64 KiB.
+const MIN_PAGE_RELEASE_ROW_BYTES: usize = 4 << 10;
 
 /// Configures the process for a store node that may use `limit_bytes` of memory.
 pub fn configure_for_store(limit_bytes: u64) -> io::Result<()> {
@@ -62,6 +66,58 @@ pub fn configure_for_worker() {
     unsafe {
         nix::libc::mallopt(nix::libc::M_ARENA_MAX, 1)
     };
+}
+
+/// [`OperatorWorkload`], with dataflows whose threads keep no pages of the allocator.
+///
+/// A thread owns a page of up to 4 MiB for each size class that it has used, even after the blocks
+/// are freed. That is about 10 MiB for each view, which the memory budget does not count.
+pub struct PageReleasingWorkload;
+
+impl Workload for PageReleasingWorkload {
+    fn validate_plan(&self, plan: &str, input_count: usize) -> Result<()> {
+        OperatorWorkload.validate_plan(plan, input_count)
+    }
+
+    fn build_dataflow(&self, view: &ViewDefinition) -> Result<Box<dyn Dataflow>> {
+        Ok(Box::new(PageReleasingDataflow(OperatorWorkload.build_dataflow(view)?)))
+    }
+
+    fn estimate_load(&self, view: &ViewDefinition) -> u32 {
+        OperatorWorkload.estimate_load(view)
+    }
+
+    fn get_stack_bytes(&self) -> Option<usize> {
+        OperatorWorkload.get_stack_bytes()
+    }
+}
+
+struct PageReleasingDataflow(Box<dyn Dataflow>);
+
+impl Dataflow for PageReleasingDataflow {
+    fn insert_rows(&mut self, input_index: usize, timestamp: Timestamp, rows: &Rows) {
+        self.0.insert_rows(input_index, timestamp, rows);
+        release_thread_pages(rows.byte_count());
+    }
+
+    fn advance_to(&mut self, upper: Timestamp) -> Vec<(Timestamp, Rows)> {
+        let updates = self.0.advance_to(upper);
+        release_thread_pages(updates.iter().map(|(_, rows)| rows.byte_count()).sum());
+        updates
+    }
+
+    fn check_output(&self) -> Result<()> {
+        self.0.check_output()
+    }
+}
+
+/// After the calling thread has processed `row_bytes`, lets other threads reuse and free its pages.
+fn release_thread_pages(row_bytes: usize) {
+    if row_bytes >= MIN_PAGE_RELEASE_ROW_BYTES {
+        // SAFETY: live blocks stay valid, as at a thread's exit, and no pointer to the thread's heap
+        // is kept. The next allocation creates a new heap.
+        unsafe { libmimalloc_sys::mi_thread_done() };
+    }
 }
 
 /// Sets how long freed memory stays resident. -1 is forever. The environment overrides it.

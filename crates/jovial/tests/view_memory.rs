@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use common::Running;
 use jovial_client::{
-    Collection, CollectionSpec, ErrorKind, GroupId, LeaseId, ReadTarget, ReadTime, Timestamp,
+    Collection, CollectionSpec, ErrorKind, GroupId, LeaseId, Quota, ReadTarget, ReadTime, Timestamp,
 };
 use jovial_proto::control::CatalogMutation;
 use jovial_services::{OperatorWorkload, ViewSpec, create_views, list_assignments};
@@ -88,12 +88,27 @@ impl Fixture {
     }
 
     async fn commit_keys(&self, table: &Collection, keys: Range<u32>) -> Timestamp {
+        self.commit_values(table, keys, b"1").await
+    }
+
+    async fn commit_values(&self, table: &Collection, keys: Range<u32>, value: &[u8]) -> Timestamp {
         let mut transaction = self.fleet.lease.begin_transaction();
         for key in keys {
-            transaction.write(table, &key.to_be_bytes(), b"1", 1);
+            transaction.write(table, &key.to_be_bytes(), value, 1);
             transaction.stage().await.unwrap();
         }
         transaction.commit().await.unwrap()
+    }
+
+    /// Gives `tenant` unions whose outputs of 16 MB each take hours at its write rate.
+    async fn start_throttled_appends(&self, tenant: &str, view_count: usize) {
+        let table = self.create_collection(CollectionSpec::table(format!("{tenant}/table"))).await;
+        let name_prefix = format!("{tenant}/view");
+        let views = self.create_views(&name_prefix, view_count, "union", &[&table]).await;
+        self.assert_counts(&views, ReadTime::Latest, 0).await;
+        self.commit_values(&table, 0..16_000, &[b'v'; 1000]).await;
+        let quota = Quota { write_bytes_per_sec: Some(1000), storage_bytes: None };
+        self.fleet.client.set_quota(tenant, quota).await.unwrap();
     }
 
     /// Returns the count of key 0 in `view`.
@@ -260,4 +275,32 @@ async fn resume_healthy_view_before_failed_views_take_its_memory() {
     let timestamp = fixture.commit_keys(&table, 0..1).await;
     let _replacement = fixture.spawn_worker(LIMIT_MIB);
     fixture.assert_counts(&healthy, ReadTime::At(timestamp), 1).await;
+}
+
+#[tokio::test]
+async fn keep_worker_alive_when_many_views_append_at_once() {
+    let fixture = Fixture::start().await;
+    let mut worker = fixture.spawn_worker(LIMIT_MIB);
+    let table = fixture.create_collection(CollectionSpec::table("t/table")).await;
+    let views = fixture.create_views("t/view", 24, "union", &[&table]).await;
+    fixture.assert_counts(&views, ReadTime::Latest, 0).await;
+    let timestamp = fixture.commit_values(&table, 0..6000, &[b'v'; 1000]).await;
+    tokio::select! {
+        () = fixture.assert_counts(&views, ReadTime::At(timestamp), 1) => {}
+        () = wait_until(async || worker.child.try_wait().unwrap().is_some()) => panic!("the worker has exited"),
+    }
+}
+
+#[tokio::test]
+async fn advance_view_while_appends_of_other_tenant_wait_for_its_write_rate() {
+    let fixture = Fixture::start().await;
+    let _worker = fixture.spawn_worker(LIMIT_MIB);
+    let table = fixture.create_collection(CollectionSpec::table("t/table")).await;
+    let views = fixture.create_views("t/view", 1, "count", &[&table]).await;
+    fixture.assert_counts(&views, ReadTime::Latest, 0).await;
+    fixture.start_throttled_appends("noisy", 8).await;
+    for _ in 0..10 {
+        let timestamp = fixture.commit_keys(&table, 0..20_000).await;
+        fixture.assert_counts(&views, ReadTime::At(timestamp), 1).await;
+    }
 }

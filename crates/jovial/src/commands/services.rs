@@ -126,7 +126,7 @@ pub enum ViewCommand {
 
 impl Command {
     pub fn run(self, options: &GlobalOptions) -> anyhow::Result<()> {
-        let workload = Arc::new(OperatorWorkload);
+        let workload = Arc::new(crate::allocator::PageReleasingWorkload);
         match self {
             Self::Controller { process, lease } => {
                 process.monitoring.start_server(
