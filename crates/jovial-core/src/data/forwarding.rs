@@ -43,7 +43,10 @@ enum Size {
     Unknown {
         has_detour: bool,
     },
-    Large,
+    /// `has_detour` is whether it was sent through one.
+    Large {
+        has_detour: bool,
+    },
 }
 
 #[derive(Debug)]
@@ -97,7 +100,9 @@ impl DataPlane {
         let request_id = self.forwarded.last_request_id.wrapping_add(1);
         self.forwarded.last_request_id = request_id;
         let size = match &request {
-            _ if is_large_message(&request) => Size::Large,
+            _ if is_large_message(&request) => {
+                Size::Large { has_detour: self.routes.has_detour_for_large_messages(leader) }
+            }
             DataRequest::Read(_) | DataRequest::ListHolds { .. } | DataRequest::Describe { .. } => {
                 Size::Unknown { has_detour: self.routes.has_detour(leader) }
             }
@@ -162,10 +167,12 @@ impl DataPlane {
 
     /// Answers the requests that were forwarded to `leader`, so that their clients send them again.
     pub(super) fn abandon_forwarded_requests(&mut self, leader: NodeId) {
-        // The loss is then that of a detour, which large requests have not taken.
+        // The loss is then that of a detour, which does not affect large requests on the direct link.
         let is_busy =
             self.replicas.get_timeout_factor(leader) > 1 && !self.routes.is_suspected(leader);
-        let is_lost = |it: &Forwarded| it.leader == leader && !(is_busy && it.size == Size::Large);
+        let is_lost = |it: &Forwarded| {
+            it.leader == leader && !(is_busy && it.size == Size::Large { has_detour: false })
+        };
         for (_, request) in self.forwarded.pending.extract_if(|_, it| is_lost(it)) {
             self.outbox.reject(request.caller, Rejection::Unknown);
         }

@@ -1,6 +1,7 @@
 //! Finds out whether one direct link works in both directions, and which node can bypass it if it is
 //! silent or slow.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use jovial_link::FailureDetector;
@@ -24,6 +25,14 @@ struct Detour {
     heard_at: Duration,
     /// `None` if the peer chose the detour and no pong has taken it yet.
     round_trip: Option<Duration>,
+}
+
+/// A path that is not the detour, and may still have messages in flight.
+#[derive(Clone, Copy, Debug)]
+struct FormerDetour {
+    /// When either end was last known to use it.
+    used_at: Duration,
+    heard_at: Duration,
 }
 
 /// A link is pinged only while it is used or owes a pong, so monitoring adds few packets.
@@ -57,6 +66,8 @@ pub struct LinkMonitor {
     pub probe: Option<BandwidthProbe>,
     /// Set only while the link is suspected or slower than the detour.
     detour: Option<Detour>,
+    /// By intermediate node. Each is pinged until it answers a ping from after its last use, or times out.
+    former_detours: BTreeMap<NodeId, FormerDetour>,
 }
 
 impl LinkMonitor {
@@ -79,6 +90,7 @@ impl LinkMonitor {
             stalled_at: None,
             probe: None,
             detour: None,
+            former_detours: BTreeMap::new(),
         }
     }
 
@@ -92,6 +104,20 @@ impl LinkMonitor {
 
     pub fn get_detour(&self) -> Option<NodeId> {
         self.detour.map(|detour| detour.via)
+    }
+
+    /// Iterates over the intermediate nodes that may have messages in flight.
+    pub fn list_intermediate_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.get_detour().into_iter().chain(self.former_detours.keys().copied())
+    }
+
+    fn set_detour(&mut self, now: Duration, detour: Option<Detour>) {
+        if let Some(Detour { via, heard_at, .. }) = std::mem::replace(&mut self.detour, detour) {
+            self.former_detours.insert(via, FormerDetour { used_at: now, heard_at });
+        }
+        if let Some(detour) = detour {
+            self.former_detours.remove(&detour.via);
+        }
     }
 
     /// Returns whether only the wait behind large messages makes the detour better. Another large
@@ -146,7 +172,7 @@ impl LinkMonitor {
     }
 
     pub fn is_ping_due(&self, now: Duration) -> bool {
-        (self.is_used || self.waiting_since.is_some())
+        (self.is_used || self.waiting_since.is_some() || !self.former_detours.is_empty())
             && self.pinged_at.is_none_or(|pinged_at| now >= pinged_at + PING_INTERVAL)
     }
 
@@ -176,7 +202,7 @@ impl LinkMonitor {
             probe.record_pong(now, sent_at);
         }
         let is_faster = |round_trip| round_trip + MIN_DETOUR_GAIN / 2 <= self.round_trip;
-        self.detour = self.detour.filter(|detour| detour.round_trip.is_some_and(is_faster));
+        self.set_detour(now, self.detour.filter(|detour| detour.round_trip.is_some_and(is_faster)));
     }
 
     /// Records that `byte_count` bytes of a large message, which delays the pings or their pongs, have
@@ -202,7 +228,12 @@ impl LinkMonitor {
     pub fn record_detour(&mut self, now: Duration, via: NodeId, sent_at: Duration) -> bool {
         let (previous, round_trip) = (self.get_detour(), now.saturating_sub(sent_at));
         if previous == Some(via) || self.is_slower_than(now, round_trip) {
-            self.detour = Some(Detour { via, heard_at: now, round_trip: Some(round_trip) });
+            self.set_detour(now, Some(Detour { via, heard_at: now, round_trip: Some(round_trip) }));
+        } else if let Some(former) = self.former_detours.get_mut(&via) {
+            former.heard_at = now;
+            if sent_at >= former.used_at {
+                self.former_detours.remove(&via);
+            }
         }
         self.get_detour() != previous
     }
@@ -215,10 +246,13 @@ impl LinkMonitor {
             if !self.is_busy(now) {
                 self.suspect(now);
             }
-            self.detour.get_or_insert(Detour { via, heard_at: now, round_trip: None });
+            let peer_detour = Detour { via, heard_at: now, round_trip: None };
+            self.set_detour(now, self.detour.or(Some(peer_detour)));
         }
         if let Some(detour) = self.detour.as_mut().filter(|detour| detour.via == via) {
             detour.heard_at = now;
+        } else {
+            self.former_detours.insert(via, FormerDetour { used_at: now, heard_at: now });
         }
     }
 
@@ -228,12 +262,15 @@ impl LinkMonitor {
         !std::mem::replace(&mut self.is_suspected, true)
     }
 
-    /// Returns whether the link or its detour has just timed out.
+    /// Returns whether the link, its detour or a former one has just timed out.
     pub fn check_timeouts(&mut self, now: Duration) -> bool {
         let timeout = self.detector.get_timeout();
         let is_overdue = self.waiting_since.is_some_and(|since| now >= since + timeout);
-        let is_detour_overdue =
-            |detour: &mut Detour| now >= detour.heard_at + PING_INTERVAL + timeout;
-        is_overdue && self.suspect(now) || self.detour.take_if(is_detour_overdue).is_some()
+        let is_silent = |heard_at| now >= heard_at + PING_INTERVAL + timeout;
+        let silent_count =
+            self.former_detours.extract_if(.., |_, former| is_silent(former.heard_at)).count();
+        is_overdue && self.suspect(now)
+            || self.detour.take_if(|detour| is_silent(detour.heard_at)).is_some()
+            || silent_count > 0
     }
 }

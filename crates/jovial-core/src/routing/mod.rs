@@ -102,6 +102,11 @@ impl Routes {
         self.links.get(&node).is_some_and(|link| link.get_detour().is_some())
     }
 
+    /// Returns whether large messages for `node` take a detour too.
+    pub fn has_detour_for_large_messages(&self, node: NodeId) -> bool {
+        self.has_detour(node) && !self.links[&node].is_detour_for_small_messages()
+    }
+
     /// Returns whether no path to `node` works.
     pub fn is_unreachable(&self, node: NodeId) -> bool {
         self.is_suspected(node) && !self.has_detour(node)
@@ -116,13 +121,15 @@ impl Routes {
             // The dials of a suspected link with a detour keep failing, and lose nothing.
             Input::PeerMessagesLost { node } => {
                 let is_bypassed = self.is_suspected(node) && self.has_detour(node);
-                self.losses.extend((!is_bypassed).then_some(node));
+                if !is_bypassed {
+                    self.record_connection_loss(node);
+                }
                 None
             }
             Input::PeerDisconnected { node } => {
                 let now = self.clock.running_time();
                 if self.get_link(node).suspect(now) {
-                    self.losses.push(node);
+                    self.record_connection_loss(node);
                 }
                 Some(input)
             }
@@ -136,6 +143,14 @@ impl Routes {
             }
             input => Some(input),
         }
+    }
+
+    /// Records a loss for `node`, and for each node whose messages pass through it.
+    fn record_connection_loss(&mut self, node: NodeId) {
+        let affected = self.links.iter().filter_map(|(peer, link)| {
+            link.list_intermediate_nodes().any(|via| via == node).then_some(*peer)
+        });
+        self.losses.extend(affected.chain([node]));
     }
 
     /// `via` is the last hop of `message`, which is `from` on a direct link.
@@ -251,7 +266,8 @@ impl Routes {
 
     /// Returns the first hop of each path on which `peer` is pinged.
     fn list_ping_paths(&mut self, now: Duration, peer: NodeId, topology: &Topology) -> Vec<NodeId> {
-        let mut paths = Vec::from_iter([peer].into_iter().chain(self.links[&peer].get_detour()));
+        let mut paths = vec![peer];
+        paths.extend(self.links[&peer].list_intermediate_nodes());
         if self.links[&peer].is_slower_than(now, Duration::ZERO) {
             let nodes = topology.nodes.iter().map(|entry| entry.id);
             let candidates = Vec::from_iter(nodes.filter(|node| {

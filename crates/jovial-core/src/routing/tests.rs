@@ -269,6 +269,45 @@ fn leave_detour_when_pongs_reach_its_ends_at_different_times() {
     assert!(network.delay_links(|_, _| 0).is_empty());
 }
 
+/// Returns a network in which nodes 1 and 2 reach each other through node 3.
+fn create_network_with_detour() -> Network {
+    let mut network = Network { is_cut: |from, to| from + to == 3, ..Network::new(3, 3) };
+    assert_eq!(network.delay_links(|_, _| 0), [[1, 2, 3], [2, 1, 3]]);
+    (0..2).for_each(|_| network.step(&[]));
+    network.deliveries.clear();
+    network.losses.clear();
+    network
+}
+
+#[test]
+fn report_loss_on_detour_that_fails_as_direct_link_recovers() {
+    let pairs = [(NodeId(1), NodeId(2)), (NodeId(2), NodeId(1))];
+    let mut network = create_network_with_detour();
+    let [affected, _] = network.cut_links(|from, to| from.max(to) == 3);
+    assert!(pairs.iter().all(|pair| affected.contains(pair)), "affected={affected:?}");
+    network.assert_losses_reported(pairs.into_iter());
+}
+
+#[test]
+fn report_no_loss_when_working_detour_ends() {
+    let mut network = create_network_with_detour();
+    assert_eq!(network.cut_links(|_, _| false), [[], []]);
+    assert_eq!(network.losses, BTreeSet::new());
+    (0..100).for_each(|_| network.step(&[]));
+    assert!(network.in_flight.is_empty(), "an idle link is still pinged");
+}
+
+#[test]
+fn report_loss_on_detour_when_connection_to_its_node_closes() {
+    let node = NodeId(3);
+    for input in [Input::PeerMessagesLost { node }, Input::PeerDisconnected { node }] {
+        let mut network = create_network_with_detour();
+        network.routes[0].filter_input(input);
+        network.step(&[]);
+        network.assert_losses_reported([(NodeId(1), NodeId(2))].into_iter());
+    }
+}
+
 #[test]
 fn keep_silent_node_unreachable_after_its_removal() {
     const SILENT: NodeId = NodeId(6);
