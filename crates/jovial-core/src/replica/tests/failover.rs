@@ -126,3 +126,24 @@ fn measure_round_trip() {
         "{round_trip:?}"
     );
 }
+
+/// Returns whether a leader becomes ready within 30 s after node 1 fails, if the other voters finish
+/// a sync every `sync_millis`.
+fn elect_leader_with_slow_syncs(sync_millis: u32) -> bool {
+    let mut cluster = Cluster::start(&[1, 2, 3]);
+    cluster.paused.push(1);
+    cluster.get_node(1).is_ready = false;
+    (0..30_000).any(|millis| {
+        (2..=3).for_each(|id| cluster.get_node(id).is_sync_stalled = millis % sync_millis != 0);
+        cluster.run_for(1);
+        cluster.find_leader().is_some()
+    })
+}
+
+/// Shows an open bug: journal/bugs/slow-syncs-prevent-elections.md.
+#[test]
+#[should_panic(expected = "no leader was elected with syncs of 1200 ms")]
+fn elect_leader_while_every_sync_takes_over_a_second() {
+    assert!(elect_leader_with_slow_syncs(200), "the control has failed: sync_millis=200");
+    assert!(elect_leader_with_slow_syncs(1200), "no leader was elected with syncs of 1200 ms");
+}

@@ -50,6 +50,18 @@ fn replace_leader_whose_links_become_slow_until_they_recover() {
     assert_eq!(cluster.find_leader(), Some(1));
 }
 
+/// Shows an open bug: journal/bugs/leader-below-slow-threshold.md.
+#[test]
+#[should_panic(expected = "the leader with a round trip of 450 ms was not replaced")]
+fn replace_leader_whose_round_trip_is_just_under_half_a_second() {
+    let mut cluster = Cluster::start(&[1, 2, 3]);
+    assert_eq!(cluster.find_leader(), Some(1));
+    let mut slow = SlowNode::start(&mut cluster, 1, 225);
+    slow.run_for(&mut cluster, 13_000);
+    let leader = cluster.find_leader().expect("the group has no leader");
+    assert_ne!(leader, 1, "the leader with a round trip of 450 ms was not replaced");
+}
+
 #[test]
 fn keep_leader_when_all_links_become_slow() {
     let mut cluster = Cluster::start(&[1, 2, 3]);
