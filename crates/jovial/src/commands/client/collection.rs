@@ -38,7 +38,7 @@ pub enum Command {
         /// List only this tenant's collections
         #[arg(long)]
         tenant: Option<String>,
-        /// List the hidden collections of unfinished restores instead
+        /// List the hidden collections of unfinished restores and view creations instead
         #[arg(long)]
         hidden: bool,
     },

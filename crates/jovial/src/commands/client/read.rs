@@ -76,8 +76,8 @@ struct TimeArguments {
     /// Read at the latest timestamp that needs no wait for a source or a view
     #[arg(long, conflicts_with = "at")]
     freshest: bool,
-    /// The history version under which the given timestamp was read. An offset of a source that was
-    /// created again, restored or recovered needs it
+    /// The history version under which the given timestamp was read. An offset or a future time of a
+    /// source that was created again, restored or recovered needs it
     #[arg(long, value_name = "VERSION", requires = "timestamp")]
     history_version: Option<u64>,
 }

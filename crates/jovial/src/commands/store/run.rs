@@ -41,7 +41,7 @@ pub struct StoreArgs {
     /// A directory that survives a restart of the process, and not a reboot [default: /dev/shm]
     #[arg(long, value_name = "DIR")]
     marker_dir: Option<PathBuf>,
-    /// The resident memory that the node stays within [default: 1GiB]
+    /// The target for the node's resident memory [default: 1GiB]
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<String>,
     /// The bytes per second of all outgoing snapshots together [default: 64MiB]
