@@ -4,4 +4,4 @@
 
 **Cause.** The page looked only at the violations, and drew a second without a sample as 0.
 
-**Fix.** It uses the check that decides the exit code, and leaves such seconds out. **Test:** the merge test in `tests/bench.rs`.
+**Fix.** It uses the check that decides the exit code, and leaves such seconds out. **Test:** `merge_parts_from_network_and_from_directories` in `tests/bench.rs`.

@@ -22,7 +22,7 @@ Correcting a bit by the CRC was rejected: one in 65,000 wider errors of an 8 KiB
 **Cost.** Each replica receives up to two copies and rewrites its data, twice if a collection exceeds a memtable.
 
 **Not covered.** A damaged block hides the key range between its neighbours, to the end of the collection if it is the last of its run. If those ranges
-overlap on all replicas, the collection must be dropped, even if each row has an intact copy. A replica that started with a damaged manifest or
+[overlap on all replicas](overlapping-damage-is-not-repaired.md), the collection must be dropped, even if each row has an intact copy. A replica that started with a damaged manifest or
 file directory has no copy to give.
 
 **Tests.** `repair_replicas_that_each_have_another_damaged_row`, `report_and_avoid_a_partition_whose_replicas_all_lack_a_row_until_its_table_is_dropped`,

@@ -14,6 +14,6 @@ clocks that are ahead only slow down.
 
 **Cost.** Up to 11 s without commits after a restart of the timeline's majority, if another replica is down and the timeline is already far ahead.
 
-**Not covered.** A forward step of most wall clocks that was undone, and that only the lost disks saw, leaves no trace on any survivor.
+**Not covered.** A forward step of most wall clocks that was undone, and that only the lost disks saw, [leaves no trace](recover-misses-clock-step.md) on any survivor.
 
 **Tests.** `resume_above_the_jumps_that_a_survivor_missed` and `resume_above_a_timeline_that_was_ahead_of_the_clocks`.

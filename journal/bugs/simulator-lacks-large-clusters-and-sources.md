@@ -13,7 +13,7 @@
   `refuse_history_that_forced_recovery_has_lost`.
 
 With offsets, one seed failed the check that a writer is told only of requested reads. A listen from offset 5 had asked for a time above
-a recovery's gap, so it did wait for the last offset, as the writer was told. The check now accepts that timestamp, after such a listen only.
+a recovery's gap, so it did wait for the last offset, as the writer was told. The check now accepts that timestamp, only after such a listen and a forced recovery.
 
 The checker compares a re-created name with its predecessor only for tables. The simulator now also repeats reads of a source's name
 without a version. Before a replaced source refused the times that its predecessor had answered for in advance, that failed in seed 306 of `store`.

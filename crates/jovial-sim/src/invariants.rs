@@ -38,6 +38,8 @@ pub struct Invariants {
     read_timestamps: FxHashMap<CollectionId, Timestamp>,
     /// Each timestamp that a client has named in a read of a collection.
     requested_reads: FxHashSet<(CollectionId, Timestamp)>,
+    /// The collections on which a listen from an offset has requested a time of the timeline.
+    listens_past_offsets: FxHashSet<CollectionId>,
     /// The value and diff of each update that some replica has applied. The workload never repeats
     /// a pair in a collection, but a move applies it again.
     applied_updates: FxHashSet<(CollectionId, Vec<u8>, i64)>,
@@ -108,12 +110,9 @@ impl Invariants {
                 let is_past_offsets = query.options.is_listen
                     && query.updates_after.is_some_and(|after| after < last_offset)
                     && *timestamp > last_offset;
-                for timestamp in
-                    [*timestamp].into_iter().chain(is_past_offsets.then_some(last_offset))
-                {
-                    self.requested_reads
-                        .extend(query.targets.iter().map(|it| (it.collection, timestamp)));
-                }
+                let collections = query.targets.iter().map(|it| it.collection);
+                self.requested_reads.extend(collections.clone().map(|it| (it, *timestamp)));
+                self.listens_past_offsets.extend(collections.filter(|_| is_past_offsets));
             }
             DataRequest::Commit { attempt, .. } | DataRequest::Mutate { attempt, .. }
                 if self.ended_leases.contains(&attempt.lease_token.lease) =>
@@ -131,8 +130,12 @@ impl Invariants {
         above: Timestamp,
         awaited: Timestamp,
     ) {
+        let is_before_recovery_gap = awaited == Timestamp::TIMELINE_START.previous()
+            && self.listens_past_offsets.contains(&source)
+            && self.ledger.borrow().is_loss_accepted;
         assert!(
-            awaited > above && self.requested_reads.contains(&(source, awaited)),
+            awaited > above
+                && (is_before_recovery_gap || self.requested_reads.contains(&(source, awaited))),
             "a writer was told of a read that does not wait: source={source}, above={above}, awaited={awaited}"
         );
         self.record_coverage("readers reported to writers");

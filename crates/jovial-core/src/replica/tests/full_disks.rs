@@ -126,3 +126,26 @@ fn accept_rows_beside_a_full_follower_while_the_other_is_briefly_delayed() {
         assert!(!refuses_rows(&cluster));
     }
 }
+
+#[test]
+fn accept_rows_at_every_moment_after_a_full_leader_is_replaced() {
+    for level in [DiskLevel::NearlyFull, DiskLevel::Full] {
+        let mut cluster = Cluster::start(&[1, 2, 3]);
+        set_disk_levels(&mut cluster, &[1], level);
+        let mut proposal_count = 0;
+        for elapsed_millis in 0..3000 {
+            cluster.run_for(1);
+            if cluster.find_leader().is_some_and(|id| id != 1) {
+                assert!(
+                    !refuses_rows(&cluster),
+                    "level={level:?}, elapsed_millis={elapsed_millis}"
+                );
+                cluster.propose("rows");
+                proposal_count += 1;
+            }
+        }
+        assert!(proposal_count > 2000, "level={level:?}, proposal_count={proposal_count}");
+        cluster.run_for(200);
+        (2..=3).for_each(|id| assert_eq!(cluster.nodes[&id].commands.len(), proposal_count));
+    }
+}
