@@ -35,8 +35,7 @@ use rand_chacha::ChaCha8Rng;
 
 pub use crate::faults::Fault;
 use crate::history::History;
-use crate::scenario::Scenario;
-pub use crate::scenario::{Profile, Selection};
+pub use crate::scenario::{Profile, Scenario, Selection};
 pub use crate::simulation::IS_REPLAYABLE;
 use crate::simulation::{Simulation, create_runtime};
 use crate::world::World;
@@ -62,9 +61,14 @@ pub struct Summary {
     pub coverage: Coverage,
 }
 
-fn create_world(seed: u64, selection: Selection) -> World {
+fn create_world(
+    seed: u64,
+    selection: Selection,
+    modify_scenario: impl FnOnce(&mut Scenario),
+) -> World {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
-    let scenario = Scenario::draw(&mut random, selection);
+    let mut scenario = Scenario::draw(&mut random, selection);
+    modify_scenario(&mut scenario);
     tracing::info!(seed, ?scenario);
     let create_address = |index| NodeAddress {
         address: format!("founder-{index}:1"),
@@ -119,9 +123,14 @@ async fn run_scenario(simulation: &Simulation, history: &History) -> Duration {
     longest_commit_wait
 }
 
-async fn run_simulation(seed: u64, selection: Selection, history: &History) -> Summary {
+async fn run_simulation(
+    seed: u64,
+    selection: Selection,
+    modify_scenario: impl FnOnce(&mut Scenario),
+    history: &History,
+) -> Summary {
     jovial_client::seed_current_thread(seed);
-    let simulation = Simulation::new(create_world(seed, selection));
+    let simulation = Simulation::new(create_world(seed, selection, modify_scenario));
     let (scenario, history) = (simulation.clone(), history.clone());
     let scenario = simulation.spawn(async move { run_scenario(&scenario, &history).await });
     let events = simulation.run_events(simulation.scenario.fault_phase + RECOVERY_TIMEOUT);
@@ -155,7 +164,17 @@ async fn run_simulation(seed: u64, selection: Selection, history: &History) -> S
 ///
 /// If the run finds a bug. The message describes it.
 pub fn run_seed(seed: u64, selection: Selection) -> Summary {
+    run_modified_seed(seed, selection, |_| {})
+}
+
+/// Like [`run_seed`], but first applies `modify_scenario` to the drawn scenario.
+pub fn run_modified_seed(
+    seed: u64,
+    selection: Selection,
+    modify_scenario: impl FnOnce(&mut Scenario),
+) -> Summary {
     let history = History::default();
-    let summary = create_runtime(seed).block_on(run_simulation(seed, selection, &history));
+    let summary =
+        create_runtime(seed).block_on(run_simulation(seed, selection, modify_scenario, &history));
     Summary { coverage: history.check(), ..summary }
 }

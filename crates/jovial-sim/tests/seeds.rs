@@ -1,6 +1,6 @@
 //! Fixed seeds. A failure names its seed; `docs/simulation.md` shows how to replay it.
 
-use jovial_sim::{Fault, Profile, Selection, Summary, run_seed};
+use jovial_sim::{Fault, Profile, Scenario, Selection, Summary, run_modified_seed, run_seed};
 
 fn run_logged_seed(seed: u64, profile: Profile, fault: Option<Fault>) -> Summary {
     println!("seed={seed}, profile={profile:?}, fault={fault:?}");
@@ -106,6 +106,34 @@ fn commit_while_all_links_of_one_node_are_slow() {
 #[test]
 fn commit_while_one_node_has_low_bandwidth() {
     assert_commits_are_prompt(Fault::LowBandwidth);
+}
+
+/// Runs the two faults whose drawn scenarios have production limits and no moves.
+fn assert_commits_on_slow_networks(max_wait_secs: u64, modify_scenario: fn(usize, &mut Scenario)) {
+    for fault in [Fault::SlowNetwork, Fault::LowBandwidth] {
+        let selection = Selection { profile: Some(Profile::SingleFault), fault: Some(fault) };
+        for seed in 0..6 {
+            println!("seed={seed}, fault={fault:?}, with a modified scenario");
+            let summary = run_modified_seed(seed as u64, selection, |it| modify_scenario(seed, it));
+            let wait = summary.longest_commit_wait;
+            assert!(wait.as_secs() < max_wait_secs, "longest_commit_wait={wait:?}");
+        }
+    }
+}
+
+#[test]
+fn keep_promises_of_moves_on_slow_networks() {
+    // A move delays staged writes by up to 5 s, in addition to the 5 s that a fault may cost.
+    assert_commits_on_slow_networks(10, |_, scenario| scenario.has_moves = true);
+}
+
+#[test]
+fn commit_on_slow_networks_with_short_timeouts_and_low_limits() {
+    assert_commits_on_slow_networks(5, |seed, scenario| {
+        scenario.call_timeout = std::time::Duration::from_millis([300, 1000, 2500][seed % 3]);
+        scenario.admission_limit = [16, 4096][seed / 3];
+        scenario.log_memory_bytes = [32 << 10, 128 << 20][seed % 2];
+    });
 }
 
 #[test]
