@@ -71,6 +71,8 @@ pub struct WriteCharge {
     age: Duration,
     /// The time until all writes that the sender knows of are paid for.
     debt: Duration,
+    /// The sender's `Usage::write_rate`.
+    write_rate: u64,
 }
 
 #[derive(Default)]
@@ -82,11 +84,15 @@ pub struct Quotas {
     unsent_charges: BTreeMap<TenantId, (Monotonic, Duration)>,
     send_at: Option<Monotonic>,
     /// Like `Usage::paid_until`, for the charges of one other node alone.
-    peer_paid_until: FxHashMap<(TenantId, NodeId), Monotonic>,
+    peer_paid_until: BTreeMap<(TenantId, NodeId), Monotonic>,
+    /// The factors by which raised write rates have yet to shorten their tenants' debts.
+    debt_factors: BTreeMap<TenantId, f64>,
 }
 
 #[derive(Clone, Default)]
 struct Usage {
+    /// The latest write rate above 0, or `u64::MAX` while there is none.
+    write_rate: u64,
     /// The time at which the tenant's past writes on all nodes are paid for, at its write rate.
     paid_until: Monotonic,
     /// The same for the maintenance of its idempotency keys.
@@ -191,6 +197,11 @@ fn is_key_maintenance(table_name: &str, touches: &[Touch<'_>]) -> bool {
         if strip_tenant(table_name) == KEY_TABLE_SUFFIX && rows.iter().any(|row| row.diff < 0))
 }
 
+/// Converts a debt in time at `old_rate` to one at `new_rate`. A lower rate does not lengthen it.
+fn compute_debt_factor(old_rate: u64, new_rate: u64) -> f64 {
+    if new_rate > old_rate { old_rate as f64 / new_rate as f64 } else { 1.0 }
+}
+
 /// Refuses a write if `paid_until` is not before `burst_end`.
 fn check_rate(tenant: &TenantEntry, paid_until: Monotonic, burst_end: Monotonic) -> Result<()> {
     let Some(limit) = tenant.quota.write_bytes_per_sec else { return Ok(()) };
@@ -211,12 +222,32 @@ impl Quotas {
             let carry_usage = |tenant: &TenantEntry| {
                 let mut usage = self.usage.get(&tenant.id).cloned().unwrap_or_default();
                 usage.allowances.take_if(|_| !tenant.is_over_storage_quota);
+                let rate = tenant.quota.write_bytes_per_sec.unwrap_or(u64::MAX);
+                if rate > 0 && rate != usage.write_rate {
+                    *self.debt_factors.entry(tenant.id).or_insert(1.0) *=
+                        compute_debt_factor(std::mem::replace(&mut usage.write_rate, rate), rate);
+                }
                 (tenant.id, usage)
             };
             self.usage = limited.map(carry_usage).collect();
             self.peer_paid_until.retain(|(tenant, _), _| self.usage.contains_key(tenant));
         }
         !self.usage.is_empty()
+    }
+
+    fn apply_debt_factors(&mut self, now: Monotonic) {
+        while let Some((tenant, factor)) = self.debt_factors.pop_first() {
+            let Some(usage) = self.usage.get_mut(&tenant) else { continue };
+            let peers =
+                self.peer_paid_until.range_mut((tenant, NodeId(0))..=(tenant, NodeId(u32::MAX)));
+            let own = [&mut usage.paid_until, &mut usage.maintenance_paid_until];
+            for paid_until in peers.map(|(_, time)| time).chain(own).filter(|it| **it > now) {
+                *paid_until = now + (*paid_until - now).mul_f64(factor);
+            }
+            if let Some((_, cost)) = self.unsent_charges.get_mut(&tenant) {
+                *cost = cost.mul_f64(factor);
+            }
+        }
     }
 
     /// Corrects the allowances after a measurement. `staged_bytes` has the size of each open stage.
@@ -244,6 +275,7 @@ impl Quotas {
         touches: &[Touch<'_>],
         role: WriteRole,
     ) -> Result<()> {
+        self.apply_debt_factors(now);
         let (mut charged, mut costs) = (BTreeMap::new(), BTreeMap::new());
         for touch in touches {
             let Some(collection) = catalog.get_collection(touch.collection) else { continue };
@@ -312,9 +344,11 @@ impl Quotas {
     /// Returns the charges for all other nodes, if they are due.
     pub fn take_charges(&mut self, now: Monotonic) -> Option<Vec<WriteCharge>> {
         self.send_at.take_if(|send_at| *send_at <= now)?;
+        self.apply_debt_factors(now);
         let build_charge = |(tenant, (first_at, cost))| {
-            let debt = self.usage.get(&tenant)?.paid_until.saturating_sub(now);
-            Some(WriteCharge { tenant, cost, age: now.saturating_sub(first_at), debt })
+            let Usage { paid_until, write_rate, .. } = *self.usage.get(&tenant)?;
+            let debt = paid_until.saturating_sub(now);
+            Some(WriteCharge { tenant, cost, age: now.saturating_sub(first_at), debt, write_rate })
         };
         Some(
             std::mem::take(&mut self.unsent_charges).into_iter().filter_map(build_charge).collect(),
@@ -323,13 +357,16 @@ impl Quotas {
 
     /// Adds the `charges` that the node `from` sent at `sent_at`.
     pub fn add_charges(&mut self, sent_at: Monotonic, from: NodeId, charges: &[WriteCharge]) {
+        self.apply_debt_factors(sent_at);
         for charge in charges {
             let Some(usage) = self.usage.get_mut(&charge.tenant) else { continue };
             let first_at = sent_at.saturating_sub(charge.age);
             let peer_paid_until = self.peer_paid_until.entry((charge.tenant, from)).or_default();
             // The sender's debt includes all its charges, so delayed or repeated ones cannot add up to more.
             let start = first_at.max(*peer_paid_until);
-            let cost = charge.cost.min((sent_at + charge.debt).saturating_sub(start));
+            let factor = compute_debt_factor(charge.write_rate, usage.write_rate);
+            let [cost, debt] = [charge.cost, charge.debt].map(|it| it.mul_f64(factor));
+            let cost = cost.min((sent_at + debt).saturating_sub(start));
             *peer_paid_until = start + cost;
             usage.paid_until = first_at.max(usage.paid_until) + cost;
         }

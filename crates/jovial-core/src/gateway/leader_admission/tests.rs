@@ -353,3 +353,37 @@ fn bound_retractions_of_absent_rows_although_they_are_measured() {
         assert!((1_000_000..=2_100_000).contains(&stored_bytes), "stored_bytes={stored_bytes}");
     }
 }
+
+#[test]
+fn pay_debt_at_raised_write_rate() {
+    let build_catalog = |version, write_bytes_per_sec| {
+        let quota = Quota { write_bytes_per_sec, storage_bytes: Some(u64::MAX) };
+        let mut catalog = create_catalog(quota);
+        let tenant = catalog.get_tenant(TenantId(1)).unwrap().clone();
+        let tenants = vec![TenantEntry { is_over_storage_quota: false, ..tenant }];
+        let delta = CatalogDelta { base_version: 1, version, tenants, ..CatalogDelta::default() };
+        assert!(catalog.apply_delta(&delta));
+        catalog
+    };
+    // The debt is 1,000 s at the first rate. The last node receives the charge after the changes.
+    for (later_rates, expected) in [
+        (&[Some(1 << 30)][..], [true; 3]),
+        (&[Some(100_000)], [false; 3]),
+        (&[Some(0), Some(1 << 30)], [true; 3]),
+        (&[None, Some(1000)], [true, true, false]),
+    ] {
+        let mut catalog = build_catalog(2, Some(1000));
+        let mut nodes = [(); 3].map(|()| LeaderAdmission::new(AdmissionLimits::default()));
+        assert!(admit_commit(&mut nodes[0], &catalog, create_share(1, ORDERS, 1_000_000, 1)));
+        let charges = nodes[0].quotas.take_charges(NOW).unwrap();
+        nodes[1].quotas.follow_catalog(&catalog);
+        nodes[1].quotas.add_charges(NOW, NodeId(0), &charges);
+        for (version, rate) in (3..).zip(later_rates) {
+            catalog = build_catalog(version, *rate);
+            nodes.iter_mut().for_each(|node| assert!(node.quotas.follow_catalog(&catalog)));
+        }
+        nodes[2].quotas.add_charges(NOW, NodeId(0), &charges);
+        let admit = |mut node| admit_commit(&mut node, &catalog, create_share(2, ORDERS, 1, 1));
+        assert_eq!(nodes.map(admit), expected, "later_rates={later_rates:?}");
+    }
+}
