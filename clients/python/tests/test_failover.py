@@ -7,6 +7,7 @@ import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
+from unittest import mock
 
 import grpc
 import pytest
@@ -14,7 +15,7 @@ from conftest import Cluster, start_cluster, wait_until
 from test_client import commit_row, read_keys, write_large_rows
 
 import jovial
-from jovial import _transaction
+from jovial import _connection, _transaction
 
 
 class Proxy:
@@ -218,3 +219,13 @@ def test_resume_listens_after_session_is_terminated() -> None:
                 commit_row(other, "a/table", "key")
         updates = next(batch.updates for batch in batches if batch.updates)
         assert [update.key for update in updates] == [b"key"]
+
+
+def test_retry_before_long_retry_after_ends(cluster: Cluster) -> None:
+    attempt = mock.Mock(side_effect=[jovial.OverloadedError("over the write quota", 1000), None])
+    with (
+        contextlib.closing(_connection.Connection(cluster.sessions, None, 2000)) as connection,
+        mock.patch.object(_connection, "time", monotonic=lambda: 0) as clock,
+    ):
+        connection.retry(attempt)
+    clock.sleep.assert_called_once_with(5)

@@ -13,18 +13,23 @@ use crate::archive::{Backup, CollectionRecord};
 
 /// The size at which a batch is committed. It is small enough not to delay other tenants.
 pub(crate) const BATCH_BYTES: usize = 512 << 10;
-/// How long one batch waits for an overloaded store or a quota.
+/// How long one batch waits for an overloaded store or a quota. A retry-after from that time extends it.
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Repeats `write` while the store refuses it as `overloaded`, which means that nothing happened.
 pub(crate) async fn retry_overloaded<T>(
     mut write: impl AsyncFnMut() -> jovial_client::Result<T>,
 ) -> jovial_client::Result<T> {
-    let deadline = Instant::now() + OVERLOAD_TIMEOUT;
+    let timeout_at = Instant::now() + OVERLOAD_TIMEOUT;
+    let mut deadline = timeout_at;
     loop {
         match write().await {
             Err(error) if error.kind == ErrorKind::Overloaded && Instant::now() < deadline => {
-                tokio::time::sleep(error.retry_after.unwrap_or(Duration::from_millis(100))).await;
+                let delay = error.get_retry_delay().unwrap_or(Duration::from_millis(100));
+                if Instant::now() < timeout_at {
+                    deadline = deadline.max(Instant::now() + error.retry_after.unwrap_or(delay));
+                }
+                tokio::time::sleep(delay).await;
             }
             result => return result,
         }

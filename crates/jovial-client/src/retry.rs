@@ -145,11 +145,13 @@ impl AttemptState {
     }
 
     fn handle_failure(&mut self, error: Error, elapsed: Duration) -> Step {
-        let min_delay = error.retry_after.unwrap_or_default();
+        let retry_after = error.retry_after.unwrap_or_default();
+        let min_delay = error.get_retry_delay().unwrap_or_default();
         let is_transient = match error.kind {
             // An earlier send's outcome is worth waiting for, whatever the load.
             ErrorKind::Overloaded => {
-                self.is_indeterminate() || elapsed.saturating_add(min_delay) < self.overload_budget
+                self.is_indeterminate()
+                    || elapsed.saturating_add(retry_after) < self.overload_budget
             }
             ErrorKind::Unavailable => true,
             _ => false,

@@ -311,7 +311,7 @@ impl RowBuffer {
         if self.retry_deadline.is_none_or(|deadline| Instant::now() + delay >= deadline) {
             return Err(error);
         }
-        tokio::time::sleep(delay).await;
+        tokio::time::sleep(error.get_retry_delay().unwrap_or_default().max(MIN_RETRY_DELAY)).await;
         Ok(())
     }
 

@@ -28,7 +28,7 @@ pub async fn retry_transient<T, F: Future<Output = Result<T>>>(
         match call().await {
             Err(error) if is_transient(error.kind) => {
                 tracing::warn!(%error, "retrying to {description}");
-                tokio::time::sleep(error.retry_after.unwrap_or(RETRY_DELAY)).await;
+                tokio::time::sleep(error.get_retry_delay().unwrap_or(RETRY_DELAY)).await;
             }
             result => return result,
         }

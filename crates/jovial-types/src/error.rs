@@ -74,6 +74,13 @@ impl Error {
         Self { kind, message: message.into(), retry_after: None }
     }
 
+    /// Returns how long to sleep before a retry: `retry_after`, but at most 5 s, since a change of
+    /// the quota may end the overload earlier. Compare `retry_after` itself with a deadline.
+    pub fn get_retry_delay(&self) -> Option<Duration> {
+        const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+        self.retry_after.map(|retry_after| retry_after.min(MAX_RETRY_DELAY))
+    }
+
     /// Returns an error of kind [`ErrorKind::Invalid`].
     pub fn invalid(message: impl Into<String>) -> Self {
         Self::new(ErrorKind::Invalid, message)

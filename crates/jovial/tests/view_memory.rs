@@ -304,3 +304,23 @@ async fn advance_view_while_appends_of_other_tenant_wait_for_its_write_rate() {
         fixture.assert_counts(&views, ReadTime::At(timestamp), 1).await;
     }
 }
+
+#[tokio::test]
+async fn resume_appends_when_write_rate_is_removed() {
+    let fixture = Fixture::start().await;
+    let (client, log) = (&fixture.fleet.client, tempfile::NamedTempFile::new().unwrap());
+    let mut command = fixture.build_worker_command("-d", LIMIT_MIB);
+    command.stderr(log.reopen().unwrap());
+    let _worker = Running::spawn(command);
+    // A leader that knows the table then knows the quota too.
+    let quota = Quota { write_bytes_per_sec: Some(1), storage_bytes: None };
+    client.set_quota("t", quota).await.unwrap();
+    let table = fixture.create_collection(CollectionSpec::table("t/table")).await;
+    let views = fixture.create_views("t/view", 1, "union", &[&table]).await;
+    fixture.assert_counts(&views, ReadTime::Latest, 0).await;
+    fixture.commit_values(&table, 0..1, &[0; 100_000]).await;
+    let read_log = || std::fs::read_to_string(log.path()).unwrap();
+    wait_until(async || read_log().contains("over its write quota")).await;
+    client.set_quota("t", Quota::default()).await.unwrap();
+    fixture.assert_counts(&views, ReadTime::Latest, 1).await;
+}

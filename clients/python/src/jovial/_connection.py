@@ -35,6 +35,8 @@ Response = TypeVar("Response", bound=Message)
 TRANSIENT_ERRORS = (IndeterminateError, OverloadedError, UnavailableError)
 MIN_RETRY_DELAY_SECS = 0.005
 MAX_RETRY_DELAY_SECS = 0.5
+MAX_RETRY_SLEEP_SECS = 5
+"""Limits the sleep for a `retry_after`, since a change of the quota may end an overload earlier."""
 PROBE_DELAY_SECS = 1
 """A call that waits this long starts a health check of its session, which has as long again."""
 MAX_CONNECT_TIMEOUT_SECS = 5
@@ -377,7 +379,7 @@ class Connection:
                 delay = (error.retry_after or 0) + random.uniform(0, max_delay)
                 if not isinstance(error, retried_errors) or time.monotonic() + delay >= deadline:
                     raise
-            time.sleep(delay)
+            time.sleep(min(delay, MAX_RETRY_SLEEP_SECS))
             max_delay = min(2 * max_delay, MAX_RETRY_DELAY_SECS)
 
     def query(

@@ -159,7 +159,7 @@ impl Flow {
         limit.window = limit.window.min(self.in_flight_count);
         limit.refusal.clone_from(refusal);
         if limit.window == 0 {
-            limit.probe_at = now + refusal.retry_after.unwrap_or(PROBE_INTERVAL);
+            limit.probe_at = now + refusal.get_retry_delay().unwrap_or(PROBE_INTERVAL);
             limit.queue.window_opened.notify_one();
         }
         limit.enqueue_call(now)

@@ -113,7 +113,7 @@ impl ViewOutput {
                 }
                 Err(AppendError::Other(error)) if is_transient(error.kind) => {
                     tracing::warn!(%error, "retrying an append");
-                    tokio::time::sleep(error.retry_after.unwrap_or(RETRY_DELAY)).await;
+                    tokio::time::sleep(error.get_retry_delay().unwrap_or(RETRY_DELAY)).await;
                 }
                 Err(error) => return Err(error.into()),
             }
