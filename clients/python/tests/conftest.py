@@ -1,6 +1,7 @@
 """Real clusters, started with the binary that `JOVIAL_BINARY` names."""
 
 import contextlib
+import errno
 import json
 import os
 import random
@@ -44,14 +45,26 @@ def wait_until(condition: Callable[[], object]) -> None:
         time.sleep(0.1)
 
 
-def find_free_ports(count: int) -> int:
-    """Returns the first of `count` adjacent free ports, below the ephemeral range."""
+@contextlib.contextmanager
+def reserve_ports(count: int) -> Iterator[int]:
+    """Yields the first of `count` adjacent free ports, below the ephemeral range.
+
+    The UDP port of the same number is the lock that excludes other test processes.
+    """
     while True:
         first_port = random.randrange(2000, 7000)
-        with contextlib.suppress(OSError):
-            for port in range(first_port, first_port + count):
-                socket.create_server(("127.0.0.1", port)).close()
-            return first_port
+        with contextlib.ExitStack() as locks:
+            try:
+                for port in range(first_port, first_port + count):
+                    lock = locks.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+                    lock.bind(("127.0.0.1", port))
+                    socket.create_server(("127.0.0.1", port)).close()
+            except OSError as error:
+                if error.errno != errno.EADDRINUSE:
+                    raise
+                continue
+            yield first_port
+            return
 
 
 @contextlib.contextmanager
@@ -59,14 +72,16 @@ def start_cluster(*options: str) -> Iterator[Cluster]:
     with (
         tempfile.TemporaryDirectory() as directory,
         tempfile.TemporaryDirectory(dir="/dev/shm") as marker_directory,
+        reserve_ports(STORE_COUNT + SESSION_COUNT) as first_port,
     ):
         command = [str(BINARY), "up", "--json", "--data-dir", directory, *options]
-        command += ["--port", str(find_free_ports(STORE_COUNT + SESSION_COUNT)), "--clusters", "1"]
+        command += ["--port", str(first_port), "--clusters", "1"]
         command += ["--sessions", str(SESSION_COUNT), "--", "--marker-dir", marker_directory]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
             try:
                 assert process.stdout is not None
                 summary = json.loads(process.stdout.readline())
+                assert "error" not in summary, f"`jovial up` failed: {summary}"
                 yield Cluster(Path(directory), summary["store"], summary["sessions"])
             finally:
                 process.terminate()

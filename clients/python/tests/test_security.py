@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
-from conftest import BINARY, Cluster, find_free_ports, start_cluster, wait_until
+from conftest import BINARY, Cluster, reserve_ports, start_cluster, wait_until
 from test_client import commit_row, write_large_rows
 
 import jovial
@@ -193,8 +193,8 @@ def test_deny_service_role_every_call(secure_cluster: Cluster, tmp_path: Path, r
 
 
 def test_expire_idempotency_key_with_session_role(tmp_path: Path) -> None:
-    address = f"127.0.0.1:{find_free_ports(1)}"
-    with start_cluster("--tls") as cluster:
+    with reserve_ports(1) as port, start_cluster("--tls") as cluster:
+        address = f"127.0.0.1:{port}"
         for index in range(len(cluster.sessions)):
             cluster.signal_session(index, signal.SIGSTOP)
         directory = issue_credential(cluster, "session", tmp_path, "--host", "127.0.0.1")
