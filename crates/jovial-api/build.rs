@@ -17,6 +17,8 @@ const REQUIRED_FIELDS: &[(&str, &[&str])] = &[
     ("Precondition", &["table", "read_timestamp"]),
     ("MetadataVersion", &["collection", "version"]),
     ("GetOutcomeRequest", &["idempotency_key"]),
+    ("ExtendReservationRequest", &["reservation", "duration_ms"]),
+    ("ReleaseReservationRequest", &["reservation"]),
     ("RenewHoldRequest", &["hold"]),
     ("ReleaseHoldRequest", &["hold"]),
     ("SetMetadataRequest", &["name", "metadata"]),

@@ -1,14 +1,23 @@
-# A `read_then_write` with a slow plan can starve on a hot key (open)
+# A `read_then_write` with a slow plan starved on a hot key
 
 **Found by** a review of the fix of [turn-ends-before-its-commit.md](turn-ends-before-its-commit.md).
 
-**Symptoms.** If the plan takes more than 250 ms and others keep writing its keys, every attempt conflicts, and the call fails at its timeout.
-It has then written nothing.
+**Symptoms.** If the plan took more than 250 ms and others kept writing its keys, every attempt conflicted, and the call failed at its timeout,
+in Rust and in Python. It had then written nothing.
 
-**Cause.** A turn is renewed while its owner waits for another partition or retries its commit, but not while the plan runs. It runs out, and
-the writes that waited for it commit first.
+**Cause.** A turn was renewed while its owner waited for another partition or retried its commit, but not while the plan ran. It ran out, and
+the writes that waited for it committed first.
 
-**No fix was tried.** A task could renew the turn during the plan, up to the 5 s of other renewals. But each slow or stuck plan would then stop
-the key's other writers for 5 s instead of 250 ms, and that task cannot run while the plan blocks a runtime's only thread.
+**Fix.** After a plan that took from 50 ms to 4.5 s, the caller extends its next turn by four times as much, up to 4.75 s, with one request before it plans again. Writes
+wait for the end of the turn that they found. If it runs out, the next turn begins at most 5 s after its start.
+Sessions have `ExtendReservation` for this, and `ReleaseReservation` for a plan that fails.
 
-**Test.** `keep_turn_while_a_slow_plan_runs` is expected to fail.
+Renewals from a task would stop while the plan blocks a runtime's only thread. A duration in the request for a turn would give a
+long turn to each queued request of a session's paused caller. An extension after the grant shows that the caller still runs.
+
+**Cost.** The key's other writers wait for a slow plan, and up to 5 s for a client that is paused in one. Such a turn takes one more round trip.
+A plan of over 4.5 s can still starve: it cannot be told from a stuck one, which must not block a key for over 5 s.
+As before, each further request that a session's paused caller has in the key's queue gets a turn of 250 ms, and a pause of 750 ms if blind writes waited.
+
+**Tests.** `keep_turn_while_a_slow_plan_runs`, `bound_wait_for_paused_owner_of_extended_turn`, `test_keep_turn_while_slow_plan_runs` and
+`test_release_extended_turn_of_failed_plan`.

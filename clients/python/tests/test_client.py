@@ -8,7 +8,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any
 from unittest import mock
 
@@ -428,6 +428,37 @@ def test_guard_iterator_of_targets(client: jovial.Client, table: str) -> None:
         return len(snapshot.rows)
 
     assert client.read_then_write(iter([table]), write_after_other) == 1
+
+
+def test_keep_turn_while_slow_plan_runs(cluster: Cluster, table: str) -> None:
+    plan_counter = itertools.count(1)
+    with jovial.Client(cluster.sessions[0], timeout=90) as client, ThreadPoolExecutor() as pool:
+
+        def wait_for_other_write(_: jovial.Snapshot, transaction: jovial.Transaction) -> None:
+            assert next(plan_counter) <= 12, "the slow plan lost each of its turns"
+            write = pool.submit(commit_row, client, table, "other")
+            time.sleep(0.1)
+            wait([write], timeout=2)
+            transaction.write(table, "own", "")
+
+        client.read_then_write([table], wait_for_other_write)
+
+
+def test_release_extended_turn_of_failed_plan(cluster: Cluster, table: str) -> None:
+    def fail_in_turn(_: jovial.Snapshot, transaction: jovial.Transaction) -> None:
+        if transaction._part.reservation:
+            raise ValueError("the plan failed")
+        commit_row(client, table, "other")
+        time.sleep(0.1)
+        transaction.write(table, "own", "")
+
+    with jovial.Client(cluster.sessions[0]) as client:
+        # Turns that ran out would take 90 s together.
+        deadline = time.monotonic() + 60
+        for _ in range(20):
+            with pytest.raises(ValueError, match="the plan failed"):
+                client.read_then_write([table], fail_in_turn)
+            assert time.monotonic() < deadline
 
 
 def test_repeat_plan_under_hold_after_timeout(cluster: Cluster, table: str) -> None:

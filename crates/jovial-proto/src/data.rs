@@ -45,6 +45,8 @@ pub enum DataRequest {
         lease_token: LeaseToken,
         reservation: u64,
         ranges: Vec<(CollectionId, KeyRange)>,
+        /// With no `ranges`, the turn lasts this long from now, but at most 4.75 s from its start.
+        extension: Option<Duration>,
     },
     /// Returns `Entries` from the node's copy of the catalog, which may be behind. Any node serves
     /// it, so that many clients can load many names without the catalog's leader.

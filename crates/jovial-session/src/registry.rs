@@ -48,10 +48,21 @@ impl<T> Registry<T> {
     where
         T: Clone,
     {
+        self.update_handle(owner, id, self.timeout, |handle| handle.clone())
+    }
+
+    /// If `owner` has the handle, keeps it for `timeout` from now and calls `update` with it.
+    pub fn update_handle<R>(
+        &self,
+        owner: &Caller,
+        id: u64,
+        timeout: Duration,
+        update: impl FnOnce(&mut T) -> R,
+    ) -> Option<R> {
         let mut entries = self.entries.lock();
         let entry = entries.get_mut(&id).filter(|entry| entry.owner == *owner)?;
-        entry.deadline = Instant::now() + self.timeout;
-        Some(entry.handle.clone())
+        entry.deadline = Instant::now() + timeout;
+        Some(update(&mut entry.handle))
     }
 
     pub fn has_handle(&self, owner: &Caller, is_match: impl Fn(&T) -> bool) -> bool {

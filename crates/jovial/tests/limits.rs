@@ -174,6 +174,7 @@ async fn answer_requests_at_their_limits_and_refuse_ten_times_as_much() {
                 lease_token,
                 reservation: sequence,
                 ranges: ranges.collect(),
+                extension: None,
             })
         }),
         ("set metadata", MAX_METADATA_BYTES, &|count, attempt| {

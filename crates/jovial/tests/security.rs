@@ -202,6 +202,7 @@ fn list_collection_requests(lease_token: LeaseToken, entry: &CollectionEntry) ->
             lease_token,
             reservation: 1,
             ranges: vec![(collection, KeyRange::all())],
+            extension: None,
         }),
         Request::Frontier(FrontierRequest::Subscribe {
             partitions: vec![subscription],

@@ -11,7 +11,7 @@ from typing import Literal, Self, TypeVar
 
 from jovial._connection import TRANSIENT_ERRORS, Connection, Response, Session
 from jovial._decoding import decode_rows, decode_updates
-from jovial._errors import CompactedError, ConflictError, InvalidError
+from jovial._errors import CompactedError, ConflictError, InvalidError, JovialError
 from jovial._hold import HOLD_DELAY_SECS, DeferredHolds, Hold
 from jovial._listen_hold import ListenHold
 from jovial._snapshot_cache import SnapshotCache
@@ -36,6 +36,14 @@ from jovial._types import (
 from jovial.v1 import session_pb2 as api
 
 T = TypeVar("T")
+
+MIN_EXTENDED_PLAN_SECS = 0.05
+MAX_EXTENDED_PLAN_SECS = 4.5
+"""A longer plan would overrun an extended turn, and only delay the other writers."""
+EXTENSION_FACTOR = 4
+"""An extension allows for a plan that takes this multiple of the previous one's duration."""
+TURN_TIMEOUT_MS = 250
+RESERVATION_CALL_TIMEOUT_SECS = 1
 
 
 class Client:
@@ -101,7 +109,7 @@ class Client:
         request = _create_read_request(targets, None, "latest")
         acquire_hold = functools.partial(self.hold, *{t.collection for t in request.targets})
         cache = SnapshotCache(len(targets))
-        is_held = False
+        is_held, plan_secs = False, 0.0
         stale_versions: set[tuple[str, int]] = set()
         # An attempt's hold also keeps the updates that the next one reads.
         with contextlib.ExitStack() as previous_stack, contextlib.ExitStack() as stack:
@@ -117,10 +125,15 @@ class Client:
                 if not is_held:
                     hold_snapshot = functools.partial(acquire_hold, timestamp=timestamp)
                     stack.enter_context(self._deferred_holds.defer_hold(hold_snapshot))
-                with Transaction(self._connection, None, pages[0].reservation) as transaction:
+                with (
+                    self._extend_turn(pages[0].reservation, plan_secs),
+                    Transaction(self._connection, None, pages[0].reservation) as transaction,
+                ):
+                    plan_started_at = time.monotonic()
                     for target in targets:
                         transaction.require_unchanged(target, timestamp)
                     result = plan(cache.apply_pages(pages), transaction)
+                    plan_secs = time.monotonic() - plan_started_at
                     try:
                         transaction.commit()
                         return result
@@ -304,6 +317,25 @@ class Client:
         return [
             View(view.name, view.cluster, view.op, list(view.inputs)) for view in response.views
         ]
+
+    @contextlib.contextmanager
+    def _extend_turn(self, reservation: int, plan_secs: float) -> Iterator[None]:
+        """Extends the turn until the block ends, if a plan that takes `plan_secs` needs that."""
+        if not (reservation and MIN_EXTENDED_PLAN_SECS <= plan_secs < MAX_EXTENDED_PLAN_SECS):
+            yield
+            return
+        query, timeout = self._connection.query, RESERVATION_CALL_TIMEOUT_SECS
+        duration_ms = TURN_TIMEOUT_MS + int(EXTENSION_FACTOR * plan_secs * 1000)
+        extension = api.ExtendReservationRequest(reservation=reservation, duration_ms=duration_ms)
+        try:
+            # Without the turn, the commit is still exact or refused.
+            with contextlib.suppress(JovialError):
+                query(extension, api.ExtendReservationResponse, timeout)
+            yield
+        finally:
+            with contextlib.suppress(JovialError):
+                release = api.ReleaseReservationRequest(reservation=reservation)
+                query(release, api.ReleaseReservationResponse, timeout)
 
     def _find_stale_versions(self, versions: Iterable[tuple[str, int]]) -> set[tuple[str, int]]:
         return {

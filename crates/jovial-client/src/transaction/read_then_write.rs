@@ -4,6 +4,7 @@
 //! retention. A task therefore holds the timestamp of a plan that has proved slow. That task cannot
 //! run while the plan blocks its thread, so a slow plan that conflicts repeats under a hold.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Transaction;
+use super::reservation::TURN_TIMEOUT;
 use crate::backoff::{Backoff, is_transient};
 use crate::read::list_collections;
 use crate::throttle::{CallClass, FlowKey, OverloadPolicy};
@@ -22,11 +24,18 @@ use crate::{Collection, HoldMode, Lease, ReadHold, ReadTarget, Snapshot};
 const CONFLICTS_BEFORE_RESERVING: u32 = 2;
 /// A plan that runs at two consecutive checks is slow.
 const PLAN_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// After a plan of such a duration, the next turn is extended. A longer plan would overrun it, and
+/// only delay the other writers.
+const EXTENDED_PLAN_DURATIONS: Range<Duration> =
+    Duration::from_millis(50)..Duration::from_millis(4500);
+/// The extension allows for a plan that takes this multiple of the previous one's duration.
+const EXTENSION_FACTOR: u32 = 4;
 
 impl Lease {
     /// Reads `targets`, calls `plan`, and commits its transaction only if `targets` have not
     /// changed. Otherwise it repeats, and after two conflicts it waits for a turn, so that a busy
-    /// key cannot starve it. A repeat of a large read fetches only the updates since the last.
+    /// key cannot starve a `plan` that takes under 4.5 s. A repeat of a large read fetches only the
+    /// updates since the last.
     ///
     /// The first snapshot may lack the last commits of other clients, which then cause a conflict.
     /// If `plan` writes nothing or fails on that snapshot, it is called again on the latest one.
@@ -49,6 +58,7 @@ impl Lease {
         let mut deadline = self.client().get_deadline();
         let (mut conflict_count, backoff, mut previous) = (0, Backoff::default(), None);
         let (mut hold, mut is_first_read, mut priority) = (None, true, None);
+        let mut plan_duration = Duration::ZERO;
         loop {
             let limit_to_deadline =
                 move || self.with_timeout(deadline.saturating_duration_since(Instant::now()));
@@ -70,6 +80,12 @@ impl Lease {
                 let mut reservation = turn.await.map_err(describe_wait)?;
                 if let Some(error) = reservation.failure.take_if(|_| Instant::now() >= deadline) {
                     return Err(describe_wait(error));
+                }
+                if EXTENDED_PLAN_DURATIONS.contains(&plan_duration) {
+                    Box::pin(
+                        reservation.extend_turn(TURN_TIMEOUT + EXTENSION_FACTOR * plan_duration),
+                    )
+                    .await;
                 }
                 transaction.use_reservation(reservation);
             }
@@ -93,7 +109,8 @@ impl Lease {
             let timestamp = snapshot.timestamp();
             let started_at = Instant::now();
             let result = monitor.run_plan(timestamp, || plan(&snapshot, &mut transaction));
-            let is_slow = started_at.elapsed() >= PLAN_CHECK_INTERVAL;
+            plan_duration = started_at.elapsed();
+            let is_slow = plan_duration >= PLAN_CHECK_INTERVAL;
             let is_empty = transaction.rows.is_empty()
                 && transaction.preconditions.is_empty()
                 && transaction.metadata_versions.is_empty();

@@ -22,7 +22,9 @@ use crate::transport::{Call, Failure};
 use crate::{Lease, ReadTarget};
 
 /// How long a leader keeps a turn that is not renewed.
-const TURN_TIMEOUT: Duration = Duration::from_millis(250);
+pub(super) const TURN_TIMEOUT: Duration = Duration::from_millis(250);
+/// How long a leader keeps an extended turn at most.
+const MAX_EXTENDED_DURATION: Duration = Duration::from_millis(4750);
 /// How often a caller that waits for a turn renews those that it has.
 const TURN_RENEWAL_INTERVAL: Duration = Duration::from_millis(50);
 /// The low bits of a reservation's number, which make it unique in its lease. The others are milliseconds.
@@ -39,6 +41,7 @@ pub struct Reservation {
     /// The partitions that may have its turn or its commit.
     partitions: Mutex<BTreeSet<GroupId>>,
     granted_at: Instant,
+    turn_duration: Duration,
     /// Why a partition has not granted the turn.
     pub(super) failure: Option<Error>,
 }
@@ -83,6 +86,7 @@ fn compute_digest(targets: &[ReadTarget]) -> u64 {
 impl Lease {
     /// Waits for a turn on the ranges of `targets`. Other writes to them then wait or conflict,
     /// until a transaction that uses the reservation commits, or until 250 ms after this returns.
+    /// [`Reservation::extend_turn`] allows more time.
     ///
     /// It only makes a conflict unlikely: the transaction still needs its preconditions. After one,
     /// the next call with the same `targets` keeps this one's position in the queue.
@@ -130,10 +134,12 @@ impl Lease {
         &self,
         (partition, number): (GroupId, u64),
         ranges: Vec<(CollectionId, KeyRange)>,
+        extension: Option<Duration>,
         deadline: Instant,
     ) -> Result<(), Failure> {
         let lease_token = self.get_lease_token()?;
-        let request = DataRequest::Reserve { partition, lease_token, reservation: number, ranges };
+        let request =
+            DataRequest::Reserve { partition, lease_token, reservation: number, ranges, extension };
         self.client().call_data(Call::new(partition, Effect::Query, deadline), request).await?;
         Ok(())
     }
@@ -144,9 +150,12 @@ impl Lease {
         number: u64,
         partitions: impl IntoIterator<Item = GroupId>,
         ranges: &[(CollectionId, KeyRange)],
+        extension: Option<Duration>,
         deadline: Instant,
     ) {
-        let send = |partition| self.send_reserve((partition, number), ranges.to_vec(), deadline);
+        let send = |partition| {
+            self.send_reserve((partition, number), ranges.to_vec(), extension, deadline)
+        };
         let sends = Vec::from_iter(partitions.into_iter().map(send));
         futures::future::join_all(sends).await;
     }
@@ -157,7 +166,7 @@ impl Lease {
         while !partitions.is_empty() {
             tokio::time::sleep_until(renewal_at).await;
             renewal_at = Instant::now() + TURN_RENEWAL_INTERVAL;
-            self.update_turns(number, partitions.to_vec(), &[], renewal_at).await;
+            self.update_turns(number, partitions.to_vec(), &[], None, renewal_at).await;
         }
         std::future::pending().await
     }
@@ -173,6 +182,7 @@ impl Reservation {
             first_collection: targets.first().map(|target| target.collection.id()),
             partitions: Mutex::default(),
             granted_at: Instant::now(),
+            turn_duration: TURN_TIMEOUT,
             failure: None,
         }
     }
@@ -192,9 +202,10 @@ impl Reservation {
                 .map(|target| (target.collection.id(), target.range.clone()))
                 .collect();
             self.partitions.get_mut().insert(partition);
+            let request = self.lease.send_reserve((partition, self.number), ranges, None, deadline);
             let result = tokio::select! {
                 biased;
-                result = self.lease.send_reserve((partition, self.number), ranges, deadline) => result,
+                result = request => result,
                 never = self.lease.renew_turns(self.number, &granted) => match never {},
             };
             match result {
@@ -209,12 +220,23 @@ impl Reservation {
         Ok(())
     }
 
+    /// Makes the turn last for `duration` from now, but at most 4.75 s from its start. Await it at
+    /// once after [`Lease::reserve`]. If the request fails, the turn ends after its 250 ms.
+    pub fn extend_turn(&mut self, duration: Duration) -> impl Future<Output = ()> + use<> {
+        let total = self.granted_at.elapsed().saturating_add(duration);
+        self.turn_duration = total.clamp(self.turn_duration, MAX_EXTENDED_DURATION);
+        let (lease, number) = (self.lease.clone(), self.number);
+        let (partitions, deadline) =
+            (self.partitions.get_mut().clone(), Instant::now() + TURN_TIMEOUT);
+        async move { lease.update_turns(number, partitions, &[], Some(duration), deadline).await }
+    }
+
     pub(super) fn started_at(&self) -> Timestamp {
         Timestamp((self.number >> SEQUENCE_BITS) * 1000)
     }
 
     pub(super) fn has_expired(&self) -> bool {
-        self.granted_at.elapsed() >= TURN_TIMEOUT
+        self.granted_at.elapsed() >= self.turn_duration
     }
 
     /// Gives every part its priority, also where it has no turn.
@@ -246,7 +268,7 @@ impl Drop for Reservation {
             self.lease.client().router().runtime().spawn(async move {
                 let deadline = Instant::now() + TURN_TIMEOUT;
                 lease
-                    .update_turns(number, partitions, &[(collection, empty_range)], deadline)
+                    .update_turns(number, partitions, &[(collection, empty_range)], None, deadline)
                     .await;
             });
         }

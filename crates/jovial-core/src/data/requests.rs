@@ -420,14 +420,14 @@ impl DataPlane {
                 let responder = Responder::Holds(caller, collections, after);
                 self.get_leader(partition)?.proposals.submit_command(Command::Barrier, responder);
             }
-            DataRequest::Reserve { partition, lease_token, reservation, ranges }
+            DataRequest::Reserve { partition, lease_token, reservation, ranges, extension }
                 if ranges.is_empty() =>
             {
                 let id = (lease_token.lease, reservation);
-                self.get_leader(partition)?.proposals.renew_turn(now.monotonic, id);
+                self.get_leader(partition)?.proposals.renew_turn(now.monotonic, id, extension);
                 self.outbox.send(Outgoing::Reply(caller, Ok(DataResponse::Reserved)));
             }
-            DataRequest::Reserve { partition, lease_token, reservation, ranges } => {
+            DataRequest::Reserve { partition, lease_token, reservation, ranges, .. } => {
                 let reservation = Reservation {
                     id: (lease_token.lease, reservation),
                     owner: (caller.gateway, caller.connection),

@@ -1,14 +1,15 @@
-//! `Read` and `Listen`.
+//! `Read`, the calls on its reservation, and `Listen`.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use jovial_api as api;
 use jovial_client::{
     Collection, CollectionKind, Error, ListenOptions, ListenStart, QueryOptions, ReadChunk,
-    ReadTarget, ReadTime, Result, Timestamp,
+    ReadTarget, ReadTime, Reservation, Result, Timestamp,
 };
 
 use super::page::{Page, PageBuilder};
@@ -34,6 +35,8 @@ const PREFETCH_PAGE_COUNT: usize = 6;
 const BUFFERED_PAGE_COUNT: usize = 10;
 /// No more partitions are counted, so that any one call fits in a tenant's share.
 const MAX_COUNTED_PARTITIONS: usize = 16;
+/// Longer than an extended reservation lasts in the store.
+const EXTENDED_RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Session {
     pub async fn read(
@@ -112,6 +115,29 @@ impl Session {
             StreamKind::Read { timestamp },
             responses,
         ))
+    }
+
+    pub async fn extend_reservation(
+        &self,
+        caller: &Caller,
+        request: api::ExtendReservationRequest,
+    ) -> Result<api::ExtendReservationResponse> {
+        let (id, timeout) = (request.reservation, EXTENDED_RESERVATION_TIMEOUT);
+        let duration = Duration::from_millis(request.duration_ms.into());
+        let extend = |reservation: &mut Reservation| reservation.extend_turn(duration);
+        if let Some(extension) = self.reservations.update_handle(caller, id, timeout, extend) {
+            extension.await;
+        }
+        Ok(api::ExtendReservationResponse {})
+    }
+
+    pub async fn release_reservation(
+        &self,
+        caller: &Caller,
+        request: api::ReleaseReservationRequest,
+    ) -> Result<api::ReleaseReservationResponse> {
+        drop(self.reservations.remove_handle(caller, request.reservation));
+        Ok(api::ReleaseReservationResponse {})
     }
 
     pub async fn listen(

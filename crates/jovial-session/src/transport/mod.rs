@@ -30,6 +30,8 @@ macro_rules! for_unary_calls {
         $generate! {
             commit(CommitRequest) -> CommitResponse;
             get_outcome(GetOutcomeRequest) -> GetOutcomeResponse;
+            extend_reservation(ExtendReservationRequest) -> ExtendReservationResponse;
+            release_reservation(ReleaseReservationRequest) -> ReleaseReservationResponse;
             acquire_hold(AcquireHoldRequest) -> AcquireHoldResponse;
             renew_hold(RenewHoldRequest) -> RenewHoldResponse;
             release_hold(ReleaseHoldRequest) -> ReleaseHoldResponse;

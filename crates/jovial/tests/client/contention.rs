@@ -134,9 +134,7 @@ async fn name_the_wait_for_a_turn_in_its_timeout() {
     assert!(!error.message.contains("no reachable leader"), "{error}");
 }
 
-/// An open bug: see `journal/bugs/slow-plan-loses-its-turn.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the slow plan lost each of its turns")]
 async fn keep_turn_while_a_slow_plan_runs() {
     let fixture = Fixture::start().await;
     let (lease, table) = (&fixture.lease, &fixture.create_table("a/table").await);

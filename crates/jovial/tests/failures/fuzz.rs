@@ -119,6 +119,7 @@ fn list_requests(
             lease_token,
             reservation: 1,
             ranges: vec![(table, range.clone())],
+            extension: None,
         },
     ];
     let mutations = list_mutations(table, source.id(), now).into_iter();

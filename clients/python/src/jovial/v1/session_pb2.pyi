@@ -211,6 +211,28 @@ class ReadResponse(_message.Message):
     updates_after: int
     def __init__(self, timestamp: _Optional[int] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., reservation: _Optional[int] = ..., batches: _Optional[_Iterable[_Union[RowBatch, _Mapping]]] = ..., updates_after: _Optional[int] = ...) -> None: ...
 
+class ExtendReservationRequest(_message.Message):
+    __slots__ = ("reservation", "duration_ms")
+    RESERVATION_FIELD_NUMBER: _ClassVar[int]
+    DURATION_MS_FIELD_NUMBER: _ClassVar[int]
+    reservation: int
+    duration_ms: int
+    def __init__(self, reservation: _Optional[int] = ..., duration_ms: _Optional[int] = ...) -> None: ...
+
+class ExtendReservationResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class ReleaseReservationRequest(_message.Message):
+    __slots__ = ("reservation",)
+    RESERVATION_FIELD_NUMBER: _ClassVar[int]
+    reservation: int
+    def __init__(self, reservation: _Optional[int] = ...) -> None: ...
+
+class ReleaseReservationResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
 class ListenRequest(_message.Message):
     __slots__ = ("targets", "from_timestamp", "as_batches", "history_version")
     TARGETS_FIELD_NUMBER: _ClassVar[int]

@@ -301,8 +301,11 @@ impl Proposals {
         }
     }
 
-    pub fn renew_turn(&mut self, now: Monotonic, id: ReservationId) {
+    pub fn renew_turn(&mut self, now: Monotonic, id: ReservationId, extension: Option<Duration>) {
         self.reservations.renew_turn(now, id);
+        if let Some(extension) = extension {
+            self.reservations.extend_turn_for_plan(now, id, extension);
+        }
     }
 
     fn release_turns(&mut self, context: &mut Context<'_>) {

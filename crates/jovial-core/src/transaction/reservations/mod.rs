@@ -27,6 +27,9 @@ pub(super) const TURN_TIMEOUT: Duration = Duration::from_millis(250);
 /// this duration.
 const MAX_TURN_DURATION: Duration = Duration::from_secs(5);
 
+/// Limits a turn whose owner runs a slow plan, during which it cannot send renewals.
+const MAX_EXTENDED_DURATION: Duration = MAX_TURN_DURATION.saturating_sub(TURN_TIMEOUT);
+
 /// After a turn ran out while blind writes waited, its ranges have none for this long. Owners that
 /// are too slow to finish a turn can then stop those writes for at most a quarter of the time.
 const COOLDOWN: Duration = Duration::from_millis(750);
@@ -75,12 +78,23 @@ struct Turn {
     started_at: Monotonic,
     ends_at: Monotonic,
     has_refused_write: bool,
+    is_extended: bool,
 }
 
 impl Turn {
     fn blocks(&self, transaction: &Transaction) -> bool {
         get_reservation_id(transaction).is_none_or(|id| self.reservation.precedes(id))
             && self.reservation.is_written_by(&transaction.part)
+    }
+
+    /// Makes those of `writes` that this turn blocks wait until its end. Later turns do not prolong
+    /// a write's wait, so it is bounded.
+    fn postpone_writes<R>(&self, writes: &mut [WaitingWrite<R>]) {
+        for write in writes.iter_mut().filter(|it| it.started_at >= self.started_at) {
+            if self.blocks(&write.transaction) {
+                write.deadline = write.deadline.max(self.ends_at);
+            }
+        }
     }
 }
 
@@ -147,9 +161,20 @@ impl<R> ReservationQueue<R> {
             turn.reservation.id == id && ends_at <= turn.started_at + MAX_TURN_DURATION
         };
         if let Some(index) = self.active.iter().position(is_renewable) {
-            self.active[index].ends_at = ends_at;
-            self.active[index..].rotate_left(1);
+            let turn = self.active.remove(index);
+            self.insert_turn(Turn { ends_at: ends_at.max(turn.ends_at), ..turn });
         }
+    }
+
+    /// Makes the turn `id`, if it is active, last for `duration` from `now`.
+    pub fn extend_turn_for_plan(&mut self, now: Monotonic, id: ReservationId, duration: Duration) {
+        for turn in self.active.iter_mut().filter(|turn| turn.reservation.id == id) {
+            let ends_at = now + duration.min(MAX_EXTENDED_DURATION);
+            turn.ends_at = ends_at.min(turn.started_at + MAX_EXTENDED_DURATION).max(turn.ends_at);
+            turn.is_extended = true;
+            turn.postpone_writes(&mut self.writes);
+        }
+        self.active.sort_by_key(|turn| turn.ends_at);
     }
 
     /// Ends the turns of `owner`, removes its requests, and returns their callers.
@@ -208,12 +233,12 @@ impl<R> ReservationQueue<R> {
         }
         self.renew_turn(now, id);
         let turn = &self.active[self.find_own_turn(transaction).expect("it is still active")];
-        // Later turns do not prolong a write's wait, so it is bounded.
-        for write in self.writes.iter_mut().filter(|it| it.started_at >= turn.started_at) {
-            if turn.blocks(&write.transaction) {
-                write.deadline = write.deadline.max(turn.ends_at);
-            }
-        }
+        turn.postpone_writes(&mut self.writes);
+    }
+
+    fn insert_turn(&mut self, turn: Turn) {
+        let index = self.active.partition_point(|other| other.ends_at <= turn.ends_at);
+        self.active.insert(index, turn);
     }
 
     fn remove_turn(&mut self, index: usize) -> Turn {
@@ -225,7 +250,7 @@ impl<R> ReservationQueue<R> {
     fn expire_turns(&mut self, now: Monotonic) {
         self.may_grant |= self.pauses.extract_if(.., |(_, ends_at)| now >= *ends_at).count() > 0;
         while self.active.first().is_some_and(|turn| now >= turn.ends_at) {
-            let Turn { reservation, started_at, ends_at, has_refused_write, .. } =
+            let Turn { reservation, started_at, ends_at, has_refused_write, is_extended } =
                 self.remove_turn(0);
             // Its process may be paused or cut off. If it is not, its callers queue again.
             let callers =
@@ -235,7 +260,11 @@ impl<R> ReservationQueue<R> {
             if has_refused_write
                 || blind.any(|write| reservation.is_written_by(&write.transaction.part))
             {
-                self.pauses.push((reservation, now + COOLDOWN.max(ends_at - started_at)));
+                let mut resume_at = now + COOLDOWN.max(ends_at - started_at);
+                if is_extended {
+                    resume_at = (now + COOLDOWN).min(started_at + MAX_TURN_DURATION);
+                }
+                self.pauses.push((reservation, resume_at));
             }
         }
     }
@@ -272,11 +301,12 @@ impl<R> ReservationQueue<R> {
                 if is_blocked {
                     self.requests.push_back(request);
                 } else {
-                    self.active.push(Turn {
+                    self.insert_turn(Turn {
                         reservation: request.reservation,
                         started_at: now,
                         ends_at: now + TURN_TIMEOUT,
                         has_refused_write: false,
+                        is_extended: false,
                     });
                     granted.push(request.caller);
                 }
@@ -336,7 +366,8 @@ impl<R> ReservationQueue<R> {
             let (id, expiry) = (transaction.id(), transaction.attempt.lease_token.expiry);
             return Some((Command::ForceVote { id, expiry }, responder));
         }
-        let deadline = now + TURN_TIMEOUT;
+        let blockers = self.active.iter().filter(|turn| turn.blocks(&transaction));
+        let deadline = blockers.map(|turn| turn.ends_at).fold(now + TURN_TIMEOUT, Ord::max);
         self.check_writes_at = Some(self.check_writes_at.map_or(deadline, |it| it.min(deadline)));
         self.writes.push(WaitingWrite { transaction, responder, started_at: now, deadline });
         None

@@ -179,3 +179,19 @@ fn keep_renewed_turn_up_to_its_maximum_duration() {
     }
     assert_eq!(grants, [(4, START + TURN_TIMEOUT), (2, START + MAX_TURN_DURATION)]);
 }
+
+#[test]
+fn bound_wait_for_paused_owner_of_extended_turn() {
+    let mut queue = start_turns(&["a", "a", "b", "b", "b"]);
+    queue.yield_write(START, build_write(8, &["a"]), "before");
+    queue.extend_turn_for_plan(START, (LeaseId(1), 1), Duration::MAX);
+    queue.renew_turn(START, (LeaseId(1), 1));
+    queue.yield_write(START, build_write(9, &["a"]), "after");
+    let (mut grants, mut writes) = (Vec::new(), Vec::new());
+    while let Some(now) = queue.get_deadline() {
+        writes.extend(release_writes(&mut queue, now).into_iter().map(|name| (name, now - START)));
+        grants.extend(grant_turns(&mut queue, now).into_iter().map(|owner| (owner, now - START)));
+    }
+    assert_eq!(writes, [("before", MAX_EXTENDED_DURATION), ("after", MAX_EXTENDED_DURATION)]);
+    assert_eq!(grants, [(4, TURN_TIMEOUT), (5, 2 * TURN_TIMEOUT), (2, MAX_TURN_DURATION)]);
+}
