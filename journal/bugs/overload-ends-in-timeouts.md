@@ -40,12 +40,27 @@ Appends and hold changes, the first suspects, were under 5% of them.
 
 The simulator failed 2 of 516 seeds with a cancellation that recorded nothing and ignored a commit.
 
-**Still open.** If the nodes themselves get almost no CPU, a partition finishes nothing for seconds, and clients go on sending to it.
-`refuse_calls_to_partition_whose_nodes_have_almost_no_cpu` is expected to fail. A limit on the calls to a silent partition was designed and
-not built: transactions that wait for another, failed partition would fill it, and keep out the commits of a healthy one.
 No lease ended in these runs, nor with 120 clients on one core. Nothing was changed for leases; see [overload](../overload.md).
 
-**Tests.** `bound_queue_that_node_never_refuses`, `bound_queue_of_reads_that_node_never_refuses`,
+## Nodes with almost no CPU
+
+A partition then finishes nothing for seconds. Only successes showed congestion, so clients went on sending to it. Now a commit that times out
+with an unknown outcome, after 5 s or more with no quick success, starts the same limit, and the first quick success ends it. A stall
+that is shorter than the timeout causes no such refusal. The timeout of a commit with several partitions limits only commits with the
+same ones, so a failed partition does not keep out the commits of a healthy one.
+
+| 3 nodes that were stopped for 200 ms after each 0.3 ms or more, for 40 s. 6,000 table writes a second by 4 tenants, timeout 10 s; one run each on a busy machine | Acknowledged | `overloaded` | `unavailable` | `indeterminate` |
+|---|---|---|---|---|
+| Before | 39,374 | 14,169 | 3,410 | 31,205 |
+| After | 38,935 | 37,477 | 3,136 | 8,437 |
+
+**What remains.** The commits sent before the first timeout still end as `indeterminate`, since until then the stall may be a failover. So do those within the
+limit, which find the recovery: 16 for each partition, or one for each tenant if that is more. Appends, of which a source has one in flight, have no such limit.
+
+**Cost.** In any outage that outlasts the timeout and leaves commits unanswered, commits above the limit are refused although it might have ended before their deadline.
+
+**Tests.** `refuse_calls_to_partition_whose_nodes_have_almost_no_cpu`, `refuse_calls_only_between_first_timeout_and_end_of_long_stall`,
+`refuse_only_commits_that_include_unresponsive_participant`, `bound_queue_that_node_never_refuses`, `bound_queue_of_reads_that_node_never_refuses`,
 `refuse_no_read_of_source_that_falls_behind`, `admit_reads_of_tenant_that_waits_for_source_during_congestion`, `refuse_nothing_while_backlog_of_stall_drains`,
 `refuse_no_slow_call_that_is_far_from_its_timeout`, `send_no_waiting_call_in_second_half_of_timeout`, `send_no_waiting_call_whose_task_runs_late`,
 `refuse_calls_only_while_runtime_stays_slow`, `learn_outcome_of_unanswered_write_whose_resends_are_refused_for_load`,

@@ -5,8 +5,8 @@
 //! until a refusal, and then a window: the number of calls that the store did accept. Further calls
 //! wait in order. When the queue would take long to empty, new calls fail at once, without a send.
 //!
-//! A queue can also grow where no node refuses anything. Then slow successes make new calls fail,
-//! and so does a long queue of tasks in this process.
+//! A queue can also grow where no node refuses anything. Then slow successes or timeouts make new
+//! calls fail, and so does a long queue of tasks in this process.
 //!
 //! The backlog of a stall is not overload, so no flow starts to fail calls during one or soon after.
 //! journal/isolation.md has the measurements.
@@ -16,6 +16,7 @@ mod flow;
 mod scheduling;
 mod stall;
 
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,13 +57,26 @@ pub(crate) struct FlowKey {
     class: CallClass,
     /// Tenants whose names collide only share a window.
     tenant_hash: u64,
+    /// Identifies the partitions of a commit that has several. Any of them may cause its timeout.
+    participants_hash: Option<u64>,
 }
 
 impl FlowKey {
     /// `collection` is the first of the request, whose tenant the node charges.
     pub fn new(partition: GroupId, class: CallClass, collection: &Collection) -> Self {
         let tenant = collection.name().split('/').next();
-        Self { partition, class, tenant_hash: FxBuildHasher.hash_one(tenant) }
+        Self {
+            partition,
+            class,
+            tenant_hash: FxBuildHasher.hash_one(tenant),
+            participants_hash: None,
+        }
+    }
+
+    pub fn with_participants(self, partitions: impl ExactSizeIterator<Item = GroupId>) -> Self {
+        let participants_hash =
+            (partitions.len() > 1).then(|| FxBuildHasher.hash_one(BTreeSet::from_iter(partitions)));
+        Self { participants_hash, ..self }
     }
 }
 
@@ -149,6 +163,9 @@ impl Throttle {
                     call.has_succeeded = result.is_ok();
                     if call.has_succeeded && key.class != CallClass::ReservedCommit {
                         self.record_success(key, latency, timeout);
+                    } else if matches!(&result, Err(Failure::Error(error)) if error.kind == ErrorKind::Indeterminate)
+                    {
+                        self.record_unknown_outcome(key, latency, deadline);
                     }
                     return result;
                 }
@@ -213,13 +230,24 @@ impl Throttle {
         // A tenant below an equal share of the limit passes, so the busiest are refused first.
         let in_flight_count =
             (stalls.get_in_flight_count() - *not_ready_count).min(flow_call_count * flows.len());
-        congestion.check_capacity(Instant::now(), in_flight_count)
+        congestion.check_capacity(Instant::now(), in_flight_count, key.participants_hash)
     }
 
     fn record_success(&self, key: FlowKey, latency: Duration, timeout: Duration) {
         let (mut destinations, now) = (self.destinations.lock(), Instant::now());
         let destination = destinations.entry((key.partition, key.class)).or_default();
         destination.congestion.record_success(now, latency, timeout);
+    }
+
+    fn record_unknown_outcome(&self, key: FlowKey, latency: Duration, deadline: Instant) {
+        let (mut destinations, now) = (self.destinations.lock(), Instant::now());
+        let destination = destinations.entry((key.partition, key.class)).or_default();
+        if key.class == CallClass::Commit
+            && now >= deadline
+            && destination.stalls.get_in_flight_count() >= MIN_IN_FLIGHT_COUNT
+        {
+            destination.congestion.record_timeout(now, latency, key.participants_hash);
+        }
     }
 
     fn update_flow<T>(

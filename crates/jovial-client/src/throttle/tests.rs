@@ -320,10 +320,7 @@ async fn refuse_calls_only_while_runtime_stays_slow() {
     assert_eq!(count_sent_calls(), 100);
 }
 
-/// A known issue: only successes show congestion, and a client cannot tell such nodes from an outage
-/// that is about to end.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "calls were sent to a partition that finishes none")]
 async fn refuse_calls_to_partition_whose_nodes_have_almost_no_cpu() {
     let (throttle, start) = (&Throttle::new(Handle::current()), Instant::now());
     let run_call = |index: u32| async move {
@@ -342,4 +339,67 @@ async fn refuse_calls_to_partition_whose_nodes_have_almost_no_cpu() {
         sent_count <= 2 * MIN_IN_FLIGHT_COUNT,
         "calls were sent to a partition that finishes none: sent_count={sent_count}"
     );
+}
+
+/// Runs a call of `key` that gets no answer before `stalled_until`.
+async fn run_stalled_call(
+    throttle: &Throttle,
+    key: FlowKey,
+    timeout: Duration,
+    stalled_until: Instant,
+) -> Result<(), ErrorKind> {
+    let deadline = Instant::now() + timeout;
+    let send = || async {
+        let answer = sleep_until(stalled_until.max(Instant::now()) + LATENCY);
+        let result = tokio::time::timeout_at(deadline, answer).await;
+        result.map_err(|_| Error::new(ErrorKind::Indeterminate, "timed out").into())
+    };
+    let result = throttle.run_call(key, OverloadPolicy::Fail, deadline, send).await;
+    result.map_err(|failure| Error::from(failure).kind)
+}
+
+/// Calls `run_call` every `LATENCY` for `duration`. Returns when each refused call began.
+async fn list_refusal_times(
+    duration: Duration,
+    run_call: impl AsyncFn() -> Result<(), ErrorKind>,
+) -> Vec<Duration> {
+    let offsets = (0..).map(|index| LATENCY * index).take_while(|offset| *offset < duration);
+    let calls = offsets.map(async |offset| {
+        sleep(offset).await;
+        (run_call().await == Err(ErrorKind::Overloaded)).then_some(offset)
+    });
+    futures::future::join_all(calls).await.into_iter().flatten().collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuse_calls_only_between_first_timeout_and_end_of_long_stall() {
+    for (timeout_secs, stall_secs, is_refusal_expected) in
+        [(1, 4, false), (10, 9, false), (10, 25, true)]
+    {
+        let [timeout, stall] = [timeout_secs, stall_secs].map(Duration::from_secs);
+        let (throttle, stalled_until) = (Throttle::new(Handle::current()), Instant::now() + stall);
+        let run_call =
+            async || run_stalled_call(&throttle, build_key("a/t"), timeout, stalled_until).await;
+        let times = list_refusal_times(stall + timeout, run_call).await;
+        assert_eq!(!times.is_empty(), is_refusal_expected, "stall={stall:?}");
+        assert!(times.iter().all(|time| (timeout..=stall + LATENCY).contains(time)), "{times:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuse_only_commits_that_include_unresponsive_participant() {
+    let (throttle, start) = (&Throttle::new(Handle::current()), Instant::now());
+    let run_call = async |partitions: &[_], stalled_until| {
+        let key = build_key("a/t").with_participants(partitions.iter().copied().map(GroupId));
+        run_stalled_call(throttle, key, TIMEOUT, stalled_until).await
+    };
+    let stalled =
+        list_refusal_times(2 * TIMEOUT, async || run_call(&[2, 3], start + 3 * TIMEOUT).await);
+    let healthy = async {
+        sleep(TIMEOUT * 3 / 2).await;
+        tokio::join!(run_call(&[2], start), run_call(&[2, 4], start))
+    };
+    let (refusal_times, results) = tokio::join!(stalled, healthy);
+    assert!(!refusal_times.is_empty());
+    assert_eq!(results, (Ok(()), Ok(())));
 }

@@ -227,7 +227,8 @@ impl Transaction {
             } else {
                 CallClass::Commit
             };
-            let flow = FlowKey::new(partition, class, first_collection);
+            let flow = FlowKey::new(partition, class, first_collection)
+                .with_participants(parts.iter().map(|part| part.partition));
             let call = Call::new(partition, Effect::Sequenced, deadline).without_overload_retries();
             let send = || {
                 lease.run_attempts(call, |attempt| DataRequest::Commit {
