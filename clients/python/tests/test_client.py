@@ -452,7 +452,10 @@ def test_release_extended_turn_of_failed_plan(cluster: Cluster, table: str) -> N
         time.sleep(0.1)
         transaction.write(table, "own", "")
 
-    with jovial.Client(cluster.sessions[0]) as client:
+    with (
+        jovial.Client(cluster.sessions[0]) as client,
+        mock.patch("jovial._client.EXTENSION_FACTOR", 100),
+    ):
         # Turns that ran out would take 90 s together.
         deadline = time.monotonic() + 60
         for _ in range(20):

@@ -45,7 +45,7 @@ pub enum DataRequest {
         lease_token: LeaseToken,
         reservation: u64,
         ranges: Vec<(CollectionId, KeyRange)>,
-        /// With no `ranges`, the turn lasts this long from now, but at most 4.75 s from its start.
+        /// Replaces the 250 ms, but the turn ends at most 4.75 s after its start.
         extension: Option<Duration>,
     },
     /// Returns `Entries` from the node's copy of the catalog, which may be behind. Any node serves

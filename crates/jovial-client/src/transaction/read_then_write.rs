@@ -4,10 +4,10 @@
 //! retention. A task therefore holds the timestamp of a plan that has proved slow. That task cannot
 //! run while the plan blocks its thread, so a slow plan that conflicts repeats under a hold.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{OptionFuture, join};
 use jovial_types::{Error, ErrorKind, Result, Timestamp};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -24,11 +24,11 @@ use crate::{Collection, HoldMode, Lease, ReadHold, ReadTarget, Snapshot};
 const CONFLICTS_BEFORE_RESERVING: u32 = 2;
 /// A plan that runs at two consecutive checks is slow.
 const PLAN_CHECK_INTERVAL: Duration = Duration::from_millis(200);
-/// After a plan of such a duration, the next turn is extended. A longer plan would overrun it, and
-/// only delay the other writers.
-const EXTENDED_PLAN_DURATIONS: Range<Duration> =
-    Duration::from_millis(50)..Duration::from_millis(4500);
-/// The extension allows for a plan that takes this multiple of the previous one's duration.
+/// After an attempt whose read, plan and commit took this long, turns are extended.
+const SLOW_ATTEMPT_DURATION: Duration = Duration::from_millis(50);
+/// A longer plan would overrun an extended turn, and only delay the other writers.
+const MAX_EXTENDED_PLAN_DURATION: Duration = Duration::from_millis(4500);
+/// The extension allows for this multiple of the slowest attempt so far.
 const EXTENSION_FACTOR: u32 = 4;
 
 impl Lease {
@@ -58,7 +58,7 @@ impl Lease {
         let mut deadline = self.client().get_deadline();
         let (mut conflict_count, backoff, mut previous) = (0, Backoff::default(), None);
         let (mut hold, mut is_first_read, mut priority) = (None, true, None);
-        let mut plan_duration = Duration::ZERO;
+        let (mut plan_duration, mut max_attempt_duration) = (Duration::ZERO, Duration::ZERO);
         loop {
             let limit_to_deadline =
                 move || self.with_timeout(deadline.saturating_duration_since(Instant::now()));
@@ -71,24 +71,25 @@ impl Lease {
                 }
                 error
             };
-            let mut transaction = self.begin_transaction();
+            let (mut transaction, mut extension) = (self.begin_transaction(), None);
             if conflict_count >= CONFLICTS_BEFORE_RESERVING {
                 let lease = limit_to_deadline();
-                let turn = lease.reserve_with_priority(targets, priority.take());
+                let should_extend = max_attempt_duration >= SLOW_ATTEMPT_DURATION
+                    && plan_duration < MAX_EXTENDED_PLAN_DURATION;
+                let duration =
+                    should_extend.then(|| TURN_TIMEOUT + EXTENSION_FACTOR * max_attempt_duration);
+                let turn = lease.reserve_with_priority(targets, priority.take(), duration);
                 let turn = Box::pin(lease.client().refresh_until(targets, &mut previous, turn));
                 let describe_wait = |error| describe_timeout("waiting for a turn", error);
                 let mut reservation = turn.await.map_err(describe_wait)?;
                 if let Some(error) = reservation.failure.take_if(|_| Instant::now() >= deadline) {
                     return Err(describe_wait(error));
                 }
-                if EXTENDED_PLAN_DURATIONS.contains(&plan_duration) {
-                    Box::pin(
-                        reservation.extend_turn(TURN_TIMEOUT + EXTENSION_FACTOR * plan_duration),
-                    )
-                    .await;
-                }
+                // The wait for a later partition, or for the refresh, has used a part of the duration.
+                extension = duration.map(|duration| Box::pin(reservation.extend_turn(duration)));
                 transaction.use_reservation(reservation);
             }
+            let attempt_started_at = Instant::now();
             // Started before the read, so that the task is on a timer by the time `plan` blocks.
             let monitor = PlanMonitor::start(self, targets);
             let reader = limit_to_deadline();
@@ -102,7 +103,8 @@ impl Lease {
                 None => {
                     let has_turn = transaction.reservation.is_some();
                     let reader = limit_to_deadline();
-                    let result = reader.client().read_latest(targets, previous, has_turn).await;
+                    let read = reader.client().read_latest(targets, previous, has_turn);
+                    let (_, result) = join(OptionFuture::from(extension), read).await;
                     result.map_err(|error| describe_timeout("reading again", error))?
                 }
             };
@@ -131,6 +133,7 @@ impl Lease {
                 Err(error) if error.kind == ErrorKind::Conflict => error,
                 result => return Ok((result?, value)),
             };
+            max_attempt_duration = max_attempt_duration.max(attempt_started_at.elapsed());
             if conflict_count >= CONFLICTS_BEFORE_RESERVING {
                 priority = self.take_priority(targets);
             }

@@ -91,7 +91,7 @@ impl Lease {
     /// It only makes a conflict unlikely: the transaction still needs its preconditions. After one,
     /// the next call with the same `targets` keeps this one's position in the queue.
     pub async fn reserve(&self, targets: &[ReadTarget]) -> Result<Reservation> {
-        self.reserve_with_priority(targets, self.take_priority(targets)).await
+        self.reserve_with_priority(targets, self.take_priority(targets), None).await
     }
 
     /// Returns the priority of the latest reservation of `targets` whose commit had a conflict.
@@ -103,6 +103,7 @@ impl Lease {
         &self,
         targets: &[ReadTarget],
         started_at: Option<Timestamp>,
+        extension: Option<Duration>,
     ) -> Result<Reservation> {
         targets.iter().try_for_each(ReadTarget::validate)?;
         let (client, backoff) = (self.client(), Backoff::default());
@@ -113,7 +114,7 @@ impl Lease {
                 targets.iter().map(|it| (&it.collection, it.collection.partition())),
             );
             let mut reservation = Reservation::new(self, targets, started_at);
-            let error = match reservation.wait_for_turns(targets, deadline).await {
+            let error = match reservation.wait_for_turns(targets, extension, deadline).await {
                 Ok(()) => return Ok(reservation),
                 Err(Failure::Refused(Refusal::Moved { .. })) => {
                     // The order of its partitions may change, so the turns so far end.
@@ -190,6 +191,7 @@ impl Reservation {
     async fn wait_for_turns(
         &mut self,
         targets: &[ReadTarget],
+        extension: Option<Duration>,
         deadline: Instant,
     ) -> Result<(), Failure> {
         let mut granted = Vec::new();
@@ -202,7 +204,8 @@ impl Reservation {
                 .map(|target| (target.collection.id(), target.range.clone()))
                 .collect();
             self.partitions.get_mut().insert(partition);
-            let request = self.lease.send_reserve((partition, self.number), ranges, None, deadline);
+            let request =
+                self.lease.send_reserve((partition, self.number), ranges, extension, deadline);
             let result = tokio::select! {
                 biased;
                 result = request => result,

@@ -427,11 +427,12 @@ impl DataPlane {
                 self.get_leader(partition)?.proposals.renew_turn(now.monotonic, id, extension);
                 self.outbox.send(Outgoing::Reply(caller, Ok(DataResponse::Reserved)));
             }
-            DataRequest::Reserve { partition, lease_token, reservation, ranges, .. } => {
+            DataRequest::Reserve { partition, lease_token, reservation, ranges, extension } => {
                 let reservation = Reservation {
                     id: (lease_token.lease, reservation),
                     owner: (caller.gateway, caller.connection),
                     ranges: ranges.into_iter().collect(),
+                    extension,
                 };
                 self.get_leader(partition)?.proposals.request_turn(reservation, caller);
             }

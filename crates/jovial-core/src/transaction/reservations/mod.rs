@@ -52,6 +52,8 @@ pub struct Reservation {
     /// The gateway, unless it is this node, and the connection that requested it.
     pub owner: (Option<NodeId>, ConnectionId),
     pub ranges: RangeSet,
+    /// The duration of its turn, instead of `TURN_TIMEOUT`.
+    pub extension: Option<Duration>,
 }
 
 impl Reservation {
@@ -301,6 +303,7 @@ impl<R> ReservationQueue<R> {
                 if is_blocked {
                     self.requests.push_back(request);
                 } else {
+                    let Reservation { id, extension, .. } = request.reservation;
                     self.insert_turn(Turn {
                         reservation: request.reservation,
                         started_at: now,
@@ -308,6 +311,9 @@ impl<R> ReservationQueue<R> {
                         has_refused_write: false,
                         is_extended: false,
                     });
+                    if let Some(duration) = extension {
+                        self.extend_turn_for_plan(now, id, duration);
+                    }
                     granted.push(request.caller);
                 }
             }

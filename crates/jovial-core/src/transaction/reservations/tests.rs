@@ -15,7 +15,8 @@ type Queue = ReservationQueue<&'static str>;
 fn request_turn(queue: &mut Queue, owner: u64, key: &'static str) {
     let (connection, ranges) =
         (ConnectionId(owner), RangeSet::from_iter([(TABLE, KeyRange::single(key))]));
-    let reservation = Reservation { id: (LeaseId(owner), 1), owner: (None, connection), ranges };
+    let reservation =
+        Reservation { id: (LeaseId(owner), 1), owner: (None, connection), ranges, extension: None };
     queue.request_turn(reservation, Caller::new(connection, 1));
 }
 
@@ -160,7 +161,8 @@ fn cancel_queued_requests_of_lease_whose_turn_ran_out() {
     let mut queue = start_turns(&["a"]);
     let (connection, ranges) =
         (ConnectionId(1), RangeSet::from_iter([(TABLE, KeyRange::single("a"))]));
-    let reservation = Reservation { id: (LeaseId(1), 2), owner: (None, connection), ranges };
+    let reservation =
+        Reservation { id: (LeaseId(1), 2), owner: (None, connection), ranges, extension: None };
     queue.request_turn(reservation, Caller::new(connection, 2));
     request_turn(&mut queue, 2, "a");
     release_writes(&mut queue, START + TURN_TIMEOUT);
@@ -194,4 +196,15 @@ fn bound_wait_for_paused_owner_of_extended_turn() {
     }
     assert_eq!(writes, [("before", MAX_EXTENDED_DURATION), ("after", MAX_EXTENDED_DURATION)]);
     assert_eq!(grants, [(4, TURN_TIMEOUT), (5, 2 * TURN_TIMEOUT), (2, MAX_TURN_DURATION)]);
+}
+
+#[test]
+fn grant_turn_with_requested_extension() {
+    let (mut queue, duration) = (Queue::default(), 8 * TURN_TIMEOUT);
+    let (connection, ranges) =
+        (ConnectionId(1), RangeSet::from_iter([(TABLE, KeyRange::single("a"))]));
+    let (id, owner, extension) = ((LeaseId(1), 1), (None, connection), Some(duration));
+    queue.request_turn(Reservation { id, owner, ranges, extension }, Caller::new(connection, 1));
+    assert_eq!(grant_turns(&mut queue, START), [1]);
+    assert_eq!(queue.get_deadline(), Some(START + duration));
 }
