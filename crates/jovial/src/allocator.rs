@@ -4,19 +4,28 @@
 //! for milliseconds. That was three quarters of the data thread's stalls while its heap grew. See
 //! journal/isolation.md.
 
+use std::alloc::{GlobalAlloc, Layout, System};
 use std::ffi::c_long;
-use std::io;
+use std::fs::File;
+use std::io::{self, Read};
 use std::ops::Range;
+use std::sync::LazyLock;
 use std::time::Duration;
 
-use jovial_client::{Result, Rows, Timestamp};
 use jovial_cluster::read_memory_field;
-use jovial_services::{Dataflow, OperatorWorkload, ViewDefinition, Workload};
 use libmimalloc_sys::{mi_option_set_default, mi_option_t};
+use mimalloc::MiMalloc;
 
-/// Requests are allocated on one thread and freed on another, which is slow with glibc's allocator.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: ProcessAllocator = ProcessAllocator;
+
+/// Initialized by the first allocation, which precedes the parsing of arguments. It allocates nothing.
+/// Another command that has an argument `worker` only loses speed.
+static IS_WORKER: LazyLock<bool> = LazyLock::new(|| {
+    let mut buffer = [0; 16 << 10];
+    let result = File::open("/proc/self/cmdline").and_then(|mut file| file.read(&mut buffer));
+    buffer[..result.unwrap_or(0)].split(|byte| *byte == 0).any(|argument| argument == b"worker")
+});
 
 /// `mi_option_purge_delay` of `mimalloc.h`, for which the bindings have no constant.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
@@ -30,8 +39,44 @@ const PREFAULT_INTERVAL: Duration = Duration::from_millis(50);
 /// A smaller node has had no real load, and gets no headroom.
 const MIN_PREFAULTED_RESIDENT_BYTES: u64 = 96 << 20;
 const MIN_PAGE_BYTES: usize = 4096;
-/// Fewer bytes of rows need no block above the small size classes, whose pages have 64 KiB.
-const MIN_PAGE_RELEASE_ROW_BYTES: usize = 4 << 10;
+/// A worker unmaps a block of this size when it is freed. By default, glibc raises that to 32 MiB.
+#[cfg(target_env = "gnu")]
+const WORKER_MMAP_THRESHOLD_BYTES: i32 = 128 << 10;
+
+/// The system's allocator in a worker, and mimalloc in every other process.
+///
+/// Requests are allocated on one thread and freed on another, which is slow with glibc's allocator.
+/// But mimalloc takes a page of up to 4 MiB for each thread and size class, and a worker has a thread
+/// for each view. No memory budget can predict that.
+struct ProcessAllocator;
+
+macro_rules! call_allocator {
+    ($method:ident($($argument:ident),+)) => {
+        // SAFETY: the caller's contract is that of both allocators.
+        unsafe {
+            if *IS_WORKER { System.$method($($argument),+) } else { MiMalloc.$method($($argument),+) }
+        }
+    };
+}
+
+// SAFETY: `IS_WORKER` never changes, so a block returns to the allocator that it came from.
+unsafe impl GlobalAlloc for ProcessAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        call_allocator!(alloc(layout))
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        call_allocator!(alloc_zeroed(layout))
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        call_allocator!(realloc(block, layout, new_size))
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        call_allocator!(dealloc(block, layout));
+    }
+}
 
 /// Configures the process for a store node that may use `limit_bytes` of memory.
 pub fn configure_for_store(limit_bytes: u64) -> io::Result<()> {
@@ -58,66 +103,15 @@ pub fn configure_for_store(limit_bytes: u64) -> io::Result<()> {
 
 /// Configures the process for a worker, which has a thread for each view.
 ///
-/// Starting a thread calls glibc's allocator, which reserves 64 MiB of address space for each.
-/// `ulimit -v` counts those.
+/// All threads share one arena, so that each can reuse what another has freed. A further arena would
+/// also reserve 64 MiB of address space, which `ulimit -v` counts.
 pub fn configure_for_worker() {
-    // SAFETY: it stores one integer, under the allocator's lock.
+    // SAFETY: each call stores one integer, under the allocator's lock.
     #[cfg(target_env = "gnu")]
     unsafe {
-        nix::libc::mallopt(nix::libc::M_ARENA_MAX, 1)
+        nix::libc::mallopt(nix::libc::M_ARENA_MAX, 1);
+        nix::libc::mallopt(nix::libc::M_MMAP_THRESHOLD, WORKER_MMAP_THRESHOLD_BYTES);
     };
-}
-
-/// [`OperatorWorkload`], with dataflows whose threads keep no pages of the allocator.
-///
-/// A thread owns a page of up to 4 MiB for each size class that it has used, even after the blocks
-/// are freed. That is about 10 MiB for each view, which the memory budget does not count.
-pub struct PageReleasingWorkload;
-
-impl Workload for PageReleasingWorkload {
-    fn validate_plan(&self, plan: &str, input_count: usize) -> Result<()> {
-        OperatorWorkload.validate_plan(plan, input_count)
-    }
-
-    fn build_dataflow(&self, view: &ViewDefinition) -> Result<Box<dyn Dataflow>> {
-        Ok(Box::new(PageReleasingDataflow(OperatorWorkload.build_dataflow(view)?)))
-    }
-
-    fn estimate_load(&self, view: &ViewDefinition) -> u32 {
-        OperatorWorkload.estimate_load(view)
-    }
-
-    fn get_stack_bytes(&self) -> Option<usize> {
-        OperatorWorkload.get_stack_bytes()
-    }
-}
-
-struct PageReleasingDataflow(Box<dyn Dataflow>);
-
-impl Dataflow for PageReleasingDataflow {
-    fn insert_rows(&mut self, input_index: usize, timestamp: Timestamp, rows: &Rows) {
-        self.0.insert_rows(input_index, timestamp, rows);
-        release_thread_pages(rows.byte_count());
-    }
-
-    fn advance_to(&mut self, upper: Timestamp) -> Vec<(Timestamp, Rows)> {
-        let updates = self.0.advance_to(upper);
-        release_thread_pages(updates.iter().map(|(_, rows)| rows.byte_count()).sum());
-        updates
-    }
-
-    fn check_output(&self) -> Result<()> {
-        self.0.check_output()
-    }
-}
-
-/// After the calling thread has processed `row_bytes`, lets other threads reuse and free its pages.
-fn release_thread_pages(row_bytes: usize) {
-    if row_bytes >= MIN_PAGE_RELEASE_ROW_BYTES {
-        // SAFETY: live blocks stay valid, as at a thread's exit, and no pointer to the thread's heap
-        // is kept. The next allocation creates a new heap.
-        unsafe { libmimalloc_sys::mi_thread_done() };
-    }
 }
 
 /// Sets how long freed memory stays resident. -1 is forever. The environment overrides it.

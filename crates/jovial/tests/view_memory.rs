@@ -324,3 +324,31 @@ async fn resume_appends_when_write_rate_is_removed() {
     client.set_quota("t", Quota::default()).await.unwrap();
     fixture.assert_counts(&views, ReadTime::Latest, 1).await;
 }
+
+/// Runs `check`, and panics if `worker` exits first.
+async fn run_while_alive(worker: &mut Running, check: impl Future<Output = ()>) {
+    tokio::select! {
+        () = check => {}
+        () = wait_until(async || worker.child.try_wait().unwrap().is_some()) => panic!("the worker has exited"),
+    }
+}
+
+#[tokio::test]
+async fn keep_worker_alive_when_rows_have_many_sizes() {
+    let fixture = Fixture::start().await;
+    let mut worker = fixture.spawn_worker(LIMIT_MIB);
+    let table = fixture.create_collection(CollectionSpec::table("t/table")).await;
+    let other_table = fixture.create_collection(CollectionSpec::table("t/other_table")).await;
+    let views = fixture.create_views("t/view", 5, "join", &[&table, &other_table]).await;
+    fixture.commit_keys(&table, 0..1).await;
+    fixture.commit_keys(&other_table, 0..1).await;
+    // The state grows to 73 MiB, in many size classes of an allocator.
+    let add_rows = async {
+        for key in 1..=120 {
+            let value = vec![0; (4000.0 * 1.13f64.powi(key as i32 % 40)) as usize];
+            let time = ReadTime::At(fixture.commit_values(&table, key..key + 1, &value).await);
+            fixture.assert_counts(&views, time, 1).await;
+        }
+    };
+    run_while_alive(&mut worker, add_rows).await;
+}

@@ -126,7 +126,7 @@ pub enum ViewCommand {
 
 impl Command {
     pub fn run(self, options: &GlobalOptions) -> anyhow::Result<()> {
-        let workload = Arc::new(crate::allocator::PageReleasingWorkload);
+        let workload = Arc::new(jovial_services::OperatorWorkload);
         match self {
             Self::Controller { process, lease } => {
                 process.monitoring.start_server(
