@@ -31,7 +31,7 @@ remaining disks are the same in both, so no procedure can restore those rows. Wh
 **Cost.** A rebuilt partition serves reads only at the end of the command, up to 30 s later. The command may refuse too many tables: one whose
 transaction the survivor had without knowing it as committed, or one that left the partition during the lost interval.
 
-**Not covered.** Commits from before the upgrade to 0.5.0 left no record. A transaction that survives whole may depend on one that is lost whole.
+**Not covered.** A transaction that survives whole may depend on one that is lost whole.
 
 **Holds.** No live hold is lost: the command [ends every lease](recover-loses-live-hold.md) before it forces a partition, and the partition grants no hold
 before its gaps are final.

@@ -312,7 +312,18 @@ fn check_archive(archive: &Path) {
     assert_eq!(history, ["flushed", "retracted"]);
     assert_eq!(node.run(&["checksum", "acme/large"])["checksum"], expected["checksum"]);
     assert_eq!(node.run(&["collection", "show", "acme/events"])["kind"], "source");
+    // The archived release stored nothing for a commit that retracted and inserted one row.
+    let commit_if_unchanged = |read_timestamp: &Value| {
+        let conditional = json!({
+            "writes": [{"table": "acme/orders", "key": "conditional", "value": ""}],
+            "preconditions": [{"table": "acme/orders", "key": "flushed", "read_timestamp": read_timestamp}],
+        });
+        node.run_with_input(&["commit"], &conditional.to_string())
+    };
+    commit_if_unchanged(&expected["history_timestamp"]).expect_error("conflict");
     assert!(Some(node.commit_row("new", 1)) > expected["last_timestamp"].as_u64());
+    commit_if_unchanged(&expected["history_timestamp"]).expect_error("conflict");
+    commit_if_unchanged(&expected["last_timestamp"]).expect_success();
     let epoch = node.run(&["elect", "controller/c1"])["epoch"].as_u64();
     assert!(epoch > expected["epoch"].as_u64());
 

@@ -59,6 +59,9 @@ pub struct Collection {
     /// For each other partition, the latest commit on this table that may have written there too.
     #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub shared_commits: BTreeMap<GroupId, Timestamp>,
+    /// `last_write` before the first write under the rules of version 3, or `None` until that write.
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    pub last_legacy_write: Option<Timestamp>,
 }
 
 /// A move of a collection to `destination`.
@@ -97,6 +100,7 @@ impl Collection {
             stable_upper: Timestamp::MIN,
             is_derived: false,
             shared_commits: BTreeMap::new(),
+            last_legacy_write: None,
         }
     }
 
@@ -156,6 +160,24 @@ impl Collection {
         }
         let message = format!(
             "collection {id} was created again, restored or recovered after the reader's history version, so the reader must start with a new snapshot: history_version={known_version}, current_history_version={current_version}"
+        );
+        Err(Error::new(ErrorKind::Compacted, message))
+    }
+
+    /// Returns the latest write that release 0.4.0 or earlier logged. Those releases recorded neither
+    /// the other partitions of a commit nor the rows whose diffs cancel.
+    pub fn get_last_legacy_write(&self) -> Timestamp {
+        self.last_legacy_write.unwrap_or(self.last_write)
+    }
+
+    /// Returns `compacted` unless storage has every row whose diffs cancel at a time above `after`.
+    pub fn check_cancelled_rows(&self, id: CollectionId, after: Timestamp) -> Result<()> {
+        let write_timestamp = self.get_last_legacy_write();
+        if write_timestamp <= after {
+            return Ok(());
+        }
+        let message = format!(
+            "an earlier release wrote collection {id} at {write_timestamp}, and did not record every key"
         );
         Err(Error::new(ErrorKind::Compacted, message))
     }

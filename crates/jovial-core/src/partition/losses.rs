@@ -2,7 +2,8 @@
 //!
 //! Each table remembers its latest commit with each other partition, and each partition the intervals
 //! that it has lost. A vote is logged at or below its commit timestamp, so a partition has its part of
-//! every commit below such an interval.
+//! every commit below such an interval. A table's last commit under an earlier release counts as shared
+//! with every partition.
 //!
 //! 1. A forced partition is *suspended*: it refuses its clients, and neither imports nor exports.
 //! 2. The operator's command records its interval in every partition. A table with a shared commit in
@@ -30,7 +31,9 @@ pub(super) struct LossCheck {
 impl Collection {
     fn find_shared_commit(&self, interval: &LostInterval) -> Option<Timestamp> {
         let timestamp = self.shared_commits.get(&interval.partition).copied();
-        timestamp.filter(|it| (interval.start..interval.end).contains(it))
+        let legacy = Some(self.get_last_legacy_write())
+            .filter(|it| self.kind == CollectionKind::Table && *it > Timestamp::MIN);
+        timestamp.or(legacy).filter(|it| (interval.start..interval.end).contains(it))
     }
 }
 
@@ -51,7 +54,8 @@ impl LossCheck {
     /// Keeps a commit in a lost interval instead of any other, and otherwise the latest.
     fn record_shared_commit(&self, state: &mut Collection, other: GroupId, timestamp: Timestamp) {
         if state.kind == CollectionKind::Table {
-            let kept = state.shared_commits.entry(other).or_insert(timestamp);
+            let legacy = state.get_last_legacy_write();
+            let kept = state.shared_commits.entry(other).or_insert(legacy);
             let get_rank = |it: &Timestamp| (self.find_interval(other, *it).is_some(), *it);
             *kept = std::cmp::max_by_key(*kept, timestamp, get_rank);
         }

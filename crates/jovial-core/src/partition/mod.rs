@@ -237,6 +237,9 @@ impl Partition {
         effects: &mut Vec<Effect>,
     ) {
         let Some(state) = self.collections.get_mut(&collection) else { return };
+        if self.rules >= Rules::Version3 {
+            state.last_legacy_write.get_or_insert(state.last_write);
+        }
         state.last_write = state.last_write.max(timestamp);
         state.has_unconsolidated_updates = true;
         if state.kind == CollectionKind::Table {

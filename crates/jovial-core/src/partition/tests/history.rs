@@ -370,6 +370,34 @@ fn refuse_a_table_whose_lost_commit_is_decided_after_a_later_one() {
 }
 
 #[test]
+fn refuse_a_table_whose_lost_commit_precedes_the_upgrade() {
+    for (commit, later_write) in [(99, false), (99, true), (110, false), (110, true)] {
+        let mut fixture = Fixture::new();
+        let id = (&create_attempt(1)).into();
+        let commands = vec![
+            Command::Transaction(distribute(create_write(1, "a"))),
+            Command::Decide { id, decision: Decision::Commit(Timestamp(commit)) },
+        ];
+        let mut entry = Entry::new(Timestamp(90), Timestamp::MIN, commands);
+        entry.rules = Rules::Version2;
+        fixture.partition.apply_entry(&entry, &mut Vec::new(), drop);
+        if later_write {
+            fixture.apply(200, Command::Transaction(create_write(2, "b")));
+        }
+        fixture.apply(600, Command::UpdateLosses(LossUpdate::Record(vec![LOST_INTERVAL])));
+        let is_readable =
+            |it: &Fixture, table| it.partition.check_atomicity(table, Timestamp::MAX).is_ok();
+        assert_eq!(is_readable(&fixture, TABLE), commit < 100);
+        fixture.apply(610, Command::Transaction(distribute(create_write(3, "c"))));
+        fixture.decide(3, Decision::Commit(Timestamp(610)));
+        assert_eq!(is_readable(&fixture, TABLE), commit < 100);
+        assert!(is_readable(&fixture, OTHER_TABLE));
+        fixture.apply(700, Command::UpdateLosses(LossUpdate::Accept(vec!["tenant/1".into()])));
+        assert!(is_readable(&fixture, TABLE));
+    }
+}
+
+#[test]
 fn refuse_a_partial_table_that_arrives_after_its_interval_was_recorded() {
     let (mut origin, mut destination) = (Fixture::new(), Fixture::default());
     origin.apply(100, Command::Transaction(distribute(create_write(1, "a"))));

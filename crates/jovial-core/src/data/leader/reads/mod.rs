@@ -157,6 +157,9 @@ impl<'a> Window<'a> {
                 if !(query.options.can_read_gaps && state.since <= first) {
                     state.check_history(*id, first, last)?;
                 }
+                if query.options.includes_cancelled_rows {
+                    state.check_cancelled_rows(*id, first)?;
+                }
                 state.check_history_version(*id, known_version)
             })
             .map_err(Rejection::Failed)
