@@ -1,13 +1,22 @@
-# Timestamps can repeat after `recover quorum` if only the lost disks saw a clock step (open)
+# Timestamps can repeat after `recover quorum` if only the lost disks saw a clock step (partly open)
 
 **Found by** a review of the fix of [recover-repeats-timestamps.md](recover-repeats-timestamps.md).
 
 **Symptoms.** While one node is down, the others' clocks step an hour forward and back. After their disks are lost, the recovered timeline resumes
 59 minutes below a published timestamp. New commits can then be below acknowledged ones, and a read at an old timestamp can change its answer.
+The same happened without any step if the survivor's own clock was behind.
 
-**Cause.** The timeline follows the step. A recovery resumes above what the survivor's log and the present clocks show, and neither has a trace of it.
+**Cause.** A recovery resumed above the survivor's replica of the authority and the survivor's clock, and used nothing else.
 
-**No fix was tried.** The survivor's state is the same for a step of any size, so no recovery from it alone can be above all of them. The timeline would
-have to refuse to follow the clocks while a replica is silent, or the operator would have to supply a lower bound.
+**Fix.** The command also gives it the median of all nodes' clocks, the highest ceiling or closed timestamp on any node, and `--min-timestamp`.
 
-**Test.** `resume_above_a_clock_step_that_only_the_lost_disks_saw` is expected to fail.
+**Cost.** None. The bounds are in memory, so a crash of the survivor between the forcing and its next log entry loses them.
+
+**Still open: a step of which no node has a trace.** Take runs that are equal until the survivor stops, and in which the others then run for different
+times `d`, with right clocks. Their disks are lost, and all clocks are set to one value. The remaining disks and the clocks are now the same in all runs, so
+the recovery resumes at the same timestamp, which is too low for a large `d`. Ignoring steps while a replica is silent does not help, since these
+runs have none until the end. Only a fixed bound on the timeline while one replica is down would, and it would stop all commits soon after the
+failure of any one node. So the bound must come from outside, as `--min-timestamp`.
+
+**Tests.** `resume_above_lost_timestamps_although_the_clock_of_the_survivor_is_behind`, `take_median_clock_and_highest_timestamp_of_all_nodes` and
+`resume_above_the_given_timestamp`. `resume_above_a_clock_step_that_only_the_lost_disks_saw` is expected to fail.

@@ -1,14 +1,28 @@
-# A collection id that no surviving disk saw can repeat after a second `recover quorum` (open)
+# Ids that no surviving disk saw repeated after a second recovery
 
 **Found by** a review of the fix of [recover-revives-dropped-collection.md](recover-revives-dropped-collection.md).
 
-**Symptoms.** A recovered catalog creates 1,000 collections and is lost, with every partition that knew them. A minute later, a second recovery starts
-from a replica that lacks the first, and issues some of those ids again. A client that was not stopped can then reach another collection by an old handle.
+**Symptoms.** While a replica was down, a forced or vouched catalog created 1,000 collections, and was lost with every partition that knew them. A
+recovery from that replica issued some of those ids again, so a client that was not stopped could reach another collection by an old handle. Node ids
+repeated in the same way, and the sequence numbers of events after any recovery.
 
-**Cause.** A recovery resumes 10,000,000 above the higher of its last id and a clock that counts 4 ids a second. Two recoveries from the same state
-differ only by that clock, so ids repeat if more than 4 a second were issued between them.
+**Cause.** Every recovery resumed 10,000,000 above the higher of its last id and a clock that counts 4 ids a second. Two recoveries from one state
+differed only by that clock, and node ids did not use it.
 
-**No fix was tried.** Ids have 32 bits, so a much faster clock would use them up. Wider ids change every format, and limiting creations to the clock's
-rate after a recovery would stall a restore. Stopping the clients before a recovery avoids the effect.
+**Fix.** No id is issued that a recovery from another replica would not skip.
 
-**Test.** `reissue_no_id_that_only_the_lost_disks_saw` is expected to fail.
+| Counter | Rule |
+|---|---|
+| Collection and node ids, after a forced quorum or a proven loss | None is issued until every replica of the catalog has the recovery. If a node's topology shows a recovery that the survivor lacks, the skip doubles |
+| The same, after a vouch | They skip 500,000, so a later recovery covers 19 vouches that it has not seen |
+| Move ids | They follow the collection ids, and what the partitions report |
+| Tenant ids | They skip likewise. Callers name tenants, so a quota may take an id at once |
+| Leases, epochs, generations, versions of the catalog and of membership, and now events | They have 64 bits, and resume at the time in microseconds: see [recover-misses-clock-step.md](recover-misses-clock-step.md) |
+| Any id after a restore into a new cluster | Two restores can issue the same collection id, but the cluster id differs, so an old client is refused |
+
+**Cost.** If a replica of the catalog stops during `recover quorum`, creations and new nodes wait until it runs or is replaced.
+
+**Limit.** A skip is finite. It does not cover 10,000,000 creations that the survivor and every remaining partition missed.
+
+**Tests.** `reissue_no_id_that_only_the_lost_disks_saw` now runs on three replicas, since the fix refuses the first creation instead of skipping it. Also
+`reissue_no_id_that_followed_a_vouch_which_the_survivor_missed` and `reissue_no_sequence_number_of_a_lost_event`.

@@ -32,6 +32,17 @@ pub enum AdminRequest {
     /// Proposes the update in each partition that the node leads, and returns `LossesUpdated`.
     /// Repeat it until every partition has applied it.
     UpdateLosses(LossUpdate),
+    /// Precedes `ForceSoleVoter` of the authority, and returns `Done`. A restart forgets it.
+    SetTimelineBounds(TimelineBounds),
+}
+
+/// What the operator and all nodes know of a timeline whose authority is about to be rebuilt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimelineBounds {
+    /// Replaces the wall clock of the authority's leader, if that is behind.
+    pub wall_clock: Timestamp,
+    /// The timeline resumes above it.
+    pub min_timestamp: Timestamp,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -119,6 +130,8 @@ pub struct NodeStatus {
     /// Its timeline replica restarted in the last seconds. A majority that needs it makes the
     /// timeline stall briefly and jump ahead.
     pub has_timeline_estimate: bool,
+    /// The highest of the timeline's ceiling and of its partitions' closed timestamps.
+    pub highest_timestamp: Timestamp,
     /// Why the node refuses new rows, if it does.
     pub write_refusal: Option<String>,
     /// Why the node gives up its leaderships, if it does.

@@ -10,7 +10,7 @@ use jovial_core::control::ControlPlane;
 use jovial_core::data::DataPlane;
 use jovial_core::replica::{GroupStatus, ReplicaHost, Trust};
 use jovial_proto::admin::{AdminRequest, AdminResponse, DataStatus, NodeStatus, ReplicaStatus};
-use jovial_types::{Error, ErrorKind, GroupId, Result};
+use jovial_types::{Error, ErrorKind, GroupId, Result, Timestamp};
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 
@@ -59,6 +59,11 @@ pub async fn handle_admin_request(
                 groups.into_iter().filter(|group| host.force_sole_voter(*group)).collect()
             };
             Ok(AdminResponse::Groups(repair_replicas(node, force).await?))
+        }
+        AdminRequest::SetTimelineBounds(bounds) => {
+            let set_bounds = move |plane: &mut ControlPlane| plane.set_timeline_bounds(bounds);
+            get_member(node)?.planes.inspect(set_bounds).await;
+            Ok(AdminResponse::Done)
         }
         AdminRequest::UpdateLosses(update) => {
             let update_losses = move |plane: &mut DataPlane| plane.update_losses(&update);
@@ -153,6 +158,7 @@ async fn add_replicas(member: &Member, status: &mut NodeStatus) {
     let plane_reason = member.planes.inspect(get_unready_reason).await;
     status.has_timeline_estimate =
         member.planes.inspect(|plane: &mut DataPlane| plane.link().has_timeline_estimate()).await;
+    status.highest_timestamp = member.planes.inspect(get_highest_timestamp).await;
     let replicas: Vec<_> = member.list_replicas().await.into_iter().map(convert_replica).collect();
     let topology = member.topology.borrow();
     let mut assigned =
@@ -180,6 +186,11 @@ async fn add_replicas(member: &Member, status: &mut NodeStatus) {
     status.led_groups = led.map(|replica| replica.group).collect();
     status.replicas = replicas;
     status.has_listed_replicas = true;
+}
+
+fn get_highest_timestamp(plane: &mut DataPlane) -> Timestamp {
+    let closed = plane.list_partition_stats().into_iter().map(|stats| stats.closed);
+    closed.fold(plane.link().timeline().ceiling(), Ord::max)
 }
 
 /// If checkpoints fail or hang, a Raft log can reach its memory limit before the memtables do.

@@ -186,6 +186,20 @@ fn rebuild_from_a_node_that_the_returning_one_does_not_know() {
 }
 
 #[test]
+fn resume_above_the_given_timestamp() {
+    let mut cluster = create_stopped_cluster();
+    restart_node(&mut cluster, 2);
+    wipe_nodes(&mut cluster, &[0, 1]);
+    let min_timestamp = cluster.get_node_status(2).unwrap().wall_clock.0 + 3_600_000_000;
+    let argument = format!("--min-timestamp={min_timestamp}");
+    cluster.run(&["recover", "quorum", "--accept-risk", &argument]);
+    assert!(cluster.commit_row("acme/orders", "b", "2") > min_timestamp);
+    wait_until("every node to report the timestamp", || {
+        (0..3).all(|it| cluster.get_node_status(it).unwrap().highest_timestamp.0 > min_timestamp)
+    });
+}
+
+#[test]
 fn fence_leases_when_only_partitions_are_rebuilt() {
     let mut cluster = TestCluster::start(5);
     cluster.run(&["collection", "create", "acme/orders"]);

@@ -38,7 +38,7 @@ pub(super) enum Command {
         timeline_replicas: Vec<NodeId>,
     },
     Batch(Batch),
-    /// Follows a forced quorum. `wall` is the leader's clock, plus the timeline's last known lead.
+    /// Follows a forced quorum. `wall` estimates the lost timeline's present.
     Recover {
         wall: Timestamp,
         timeline_replicas: Vec<NodeId>,
@@ -209,6 +209,7 @@ impl AuthorityState {
             ReleaseFeed::new(skip(self.releases.version()), self.next_lease, self.present);
         let message = "fenced every lease after a forced quorum".to_owned();
         self.events.record_event(self.present, EventKind::Cluster, None, message);
+        self.events.skip_lost_sequences(version);
         self.start_generation(timeline_replicas, self.present);
     }
 

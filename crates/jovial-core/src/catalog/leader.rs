@@ -7,7 +7,7 @@ use std::time::Duration;
 use jovial_proto::control::{
     CatalogMutation, CatalogRequest, CollectionEntry, CollectionPage, ControlResponse,
     MAX_CATALOG_BATCH, MAX_COLLECTIONS, MAX_LISTED_ENTRIES, RestoreStep, TenantDescription,
-    Topology, split_collection_name, validate_name,
+    split_collection_name, validate_name,
 };
 use jovial_types::limits::MAX_NAME_BYTES;
 use jovial_types::{CollectionId, Error, GroupId, NodeId, Result, TenantId};
@@ -129,6 +129,16 @@ impl CatalogLeader {
                     && context.host.is_sole_survivor(GroupId::CATALOG) =>
             {
                 context.reject_as_not_ready(caller, "the recovered catalog has no second copy yet");
+            }
+            CatalogRequest::Mutate { ref mutation, .. }
+                if state.has_unconfirmed_recovery && issues_ids(&state.view, mutation) =>
+            {
+                let reason = format!(
+                    "the recovered catalog issues no id until nodes {:?} have a copy: start them, \
+                     with an empty disk if their own is lost",
+                    list_lagging_replicas(context)
+                );
+                context.reject_as_not_ready(caller, &reason);
             }
             CatalogRequest::Mutate { .. } | CatalogRequest::GetClusterStatus
                 if is_full || context.host.is_backlogged(GroupId::CATALOG) =>
@@ -257,10 +267,8 @@ impl CatalogLeader {
         let now = context.now.monotonic;
         if !state.is_serving(self.term) {
             let initialize = context.bootstrap.cloned().map(Action::Initialize);
-            let action = state
-                .is_initialized()
-                .then(|| plan_recovery(state, context.topology))
-                .or(initialize);
+            let action =
+                state.is_initialized().then(|| plan_recovery(state, context)).or(initialize);
             if let Some(action) = action.filter(|_| self.proposed.is_empty()) {
                 self.propose(context, None, action);
             }
@@ -350,6 +358,10 @@ impl CatalogLeader {
     fn maintain_cluster(&mut self, context: &mut Context, state: &CatalogState) {
         let now = context.now.monotonic;
         self.health.record_group(now, context.node, context.create_group_report(GroupId::CATALOG));
+        // No recovery is proposed and unapplied here: `poll` has waited for this leader's entries.
+        if state.has_unconfirmed_recovery && list_lagging_replicas(context).is_empty() {
+            self.propose(context, None, Action::ConfirmRecovery);
+        }
         self.leader_hints = self.health.list_leader_hints(state.view.topology());
         let mut maintenance = Maintenance {
             topology: self.balancer.plan_topology(now, &state.view, &self.health),
@@ -402,13 +414,35 @@ impl CatalogLeader {
     }
 }
 
-/// Returns the first action after a forced quorum. `topology` is the newest that the node knows.
-fn plan_recovery(state: &CatalogState, topology: &Topology) -> Action {
-    let own = state.view.topology();
-    if topology.version <= own.version {
-        return Action::Recover;
+/// Lists the nodes that should have a replica of the catalog, and may lack a committed entry.
+fn list_lagging_replicas(context: &Context) -> Vec<u32> {
+    let members = context.host.get_status(GroupId::CATALOG).map_or(Vec::new(), |it| it.members);
+    let is_current =
+        |node| members.iter().any(|it| it.node == node && it.is_voter && it.lag_entry_count == 0);
+    let target = context.get_target_voters(GroupId::CATALOG).iter();
+    target.filter(|node| !is_current(**node)).map(|node| node.0).collect()
+}
+
+/// Returns whether `mutation` would give a collection or a node a new id.
+fn issues_ids(view: &CatalogView, mutation: &CatalogMutation) -> bool {
+    match mutation {
+        CatalogMutation::CreateCollections { collections, .. }
+        | CatalogMutation::CreateHiddenCollections(collections)
+        | CatalogMutation::Restore { step: RestoreStep::Create(collections), .. } => {
+            collections.iter().any(|new| view.find_collection(&new.name).is_none())
+        }
+        CatalogMutation::RegisterNode(node) => view.topology().find_node(&node.address).is_none(),
+        _ => false,
     }
-    let mut topology = topology.clone();
+}
+
+/// Returns the first action after a forced quorum or a vouch.
+fn plan_recovery(state: &CatalogState, context: &Context) -> Action {
+    if context.topology.version <= state.view.topology().version {
+        let is_forced = context.host.is_sole_survivor(GroupId::CATALOG);
+        return if is_forced { Action::Recover } else { Action::RecoverAfterVouch };
+    }
+    let mut topology = context.topology.clone();
     topology.groups.iter_mut().for_each(|placement| placement.leader_hint = None);
     Action::RecoverWithTopology(topology)
 }

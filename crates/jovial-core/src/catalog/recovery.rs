@@ -230,34 +230,3 @@ impl CatalogState {
         change
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use jovial_types::Timestamp;
-
-    use crate::catalog::CatalogState;
-    use crate::catalog::state::{Action, Command};
-    use crate::catalog::tests::TestCatalog;
-    use crate::control::Stored;
-
-    /// An open bug: see `journal/bugs/recover-repeats-unseen-id.md`.
-    #[test]
-    #[should_panic(expected = "a collection id was issued twice")]
-    fn reissue_no_id_that_only_the_lost_disks_saw() {
-        let mut catalog = TestCatalog::with_zones(&[""]);
-        let checkpoint = catalog.state.encode();
-        let names = Vec::from_iter((0..1000).map(|index| format!("t/{index}")));
-        // The second recovery starts from a replica that lacks the first.
-        let [lost, created] = [0, 60].map(|elapsed_secs| {
-            catalog.state = CatalogState::decode(&checkpoint).1;
-            let timestamp = Timestamp(1_800_000_000_000_000) + Duration::from_secs(elapsed_secs);
-            let command = Command { timestamp, action: Action::Recover };
-            catalog.state.apply_entry(1, &command.encode()).unwrap();
-            Vec::from_iter(catalog.create(&names).unwrap().iter().map(|entry| entry.id))
-        });
-        let id = created[0];
-        assert!(!lost.contains(&id), "a collection id was issued twice: id={id:?}");
-    }
-}

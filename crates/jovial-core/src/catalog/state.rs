@@ -29,6 +29,10 @@ const MAX_HISTORY_ENTRIES: usize = 65_536;
 /// Collection ids have 32 bits, so skips follow a coarse clock, which starts on 2026-01-01.
 const ID_CLOCK_ORIGIN: Timestamp = Timestamp(1_767_225_600_000_000);
 const ID_CLOCK_RATE_PER_SEC: u64 = 4;
+/// The ids that a recovery skips after a forced quorum or a proven loss.
+const ID_SKIP: u32 = RECOVERY_SKIP as u32;
+/// The ids that a vouch skips. A replica is usually down then, so `ID_SKIP` must cover many vouches.
+const VOUCHED_ID_SKIP: u32 = ID_SKIP / 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Command {
@@ -66,6 +70,10 @@ pub(super) enum Action {
     RecordAheadIntervals(BTreeMap<CollectionId, AheadInterval>),
     /// Replaces the set of partitions that have no intact replica.
     SetDamagedPartitions(BTreeSet<GroupId>),
+    /// Like `Recover`, after a vouch that is not known to have lost anything.
+    RecoverAfterVouch,
+    /// Every replica has the latest recovery.
+    ConfirmRecovery,
 }
 
 /// What the leader concluded from the nodes' reports.
@@ -123,6 +131,10 @@ pub(crate) struct CatalogState {
     /// The number of collection ids that the initialization left to an earlier cluster.
     #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
     pub(super) earlier_cluster_id_count: u32,
+    /// A replica may lack the latest recovery. A recovery from it would skip to the same ids, so no
+    /// collection or node gets one yet.
+    #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
+    pub(super) has_unconfirmed_recovery: bool,
     /// Replaces [`MAX_OUTCOMES`].
     #[serde(skip)]
     pub(crate) max_outcomes: Option<usize>,
@@ -180,10 +192,14 @@ impl CatalogState {
         let Command { timestamp, action } = command;
         match action {
             Action::Initialize(bootstrap) => self.initialize(version, timestamp, &bootstrap),
-            Action::Recover => self.recover(version, timestamp, 0),
-            Action::RecoverAbove(seen_version) => self.recover(version, timestamp, seen_version),
+            Action::Recover => self.recover_after_loss(version, timestamp, 0),
+            Action::RecoverAbove(seen_version) => {
+                self.recover_after_loss(version, timestamp, seen_version)
+            }
+            Action::RecoverAfterVouch => self.recover(version, timestamp, 0, VOUCHED_ID_SKIP),
+            Action::ConfirmRecovery => self.has_unconfirmed_recovery = false,
             Action::RecoverWithTopology(topology) => {
-                self.recover(version, timestamp, topology.version);
+                self.recover_after_loss(version, timestamp, topology.version);
                 let message = "took the nodes and the groups from a node's topology".to_owned();
                 self.commit_topology(timestamp, topology, message);
             }
@@ -259,7 +275,7 @@ impl CatalogState {
         let message = format!("initialized the cluster with {} nodes", bootstrap.nodes.len());
         self.commit_topology(timestamp, topology, message);
         if version > StoredVersion::V1 && bootstrap.floors.timestamp > Timestamp::MIN {
-            self.skip_issued_values(timestamp.max(bootstrap.floors.timestamp));
+            self.skip_issued_values(timestamp.max(bootstrap.floors.timestamp), ID_SKIP);
             if version >= StoredVersion::V3 {
                 self.earlier_cluster_id_count = self.last_collection.0;
             }
@@ -268,12 +284,32 @@ impl CatalogState {
         }
     }
 
-    fn recover(&mut self, version: StoredVersion, timestamp: Timestamp, seen_version: u64) {
+    fn recover_after_loss(
+        &mut self,
+        version: StoredVersion,
+        timestamp: Timestamp,
+        seen_version: u64,
+    ) {
+        let is_current = version >= StoredVersion::V3;
+        // Only a recovery raises the version that far, and it has skipped ids too.
+        let has_missed_recovery = seen_version >= self.view.version().saturating_add(RECOVERY_SKIP);
+        let id_skip = if is_current && has_missed_recovery { 2 * ID_SKIP } else { ID_SKIP };
+        self.has_unconfirmed_recovery = is_current;
+        self.recover(version, timestamp, seen_version, id_skip);
+    }
+
+    fn recover(
+        &mut self,
+        version: StoredVersion,
+        timestamp: Timestamp,
+        seen_version: u64,
+        id_skip: u32,
+    ) {
         if version >= StoredVersion::V3 && self.view.recovery_version().is_none() {
             self.last_known_collection = self.last_collection;
         }
         if version > StoredVersion::V1 {
-            self.skip_issued_values(timestamp);
+            self.skip_issued_values(timestamp, id_skip);
             let version = self.view.version().max(seen_version.saturating_add(RECOVERY_SKIP));
             let recovery_version = Some(version);
             self.view =
@@ -281,25 +317,25 @@ impl CatalogState {
             self.move_id_floor = self.last_collection.0;
             self.outcome_count = skip_counter(self.outcome_count, timestamp);
         } else {
-            self.skip_issued_values(Timestamp::MIN);
+            self.skip_issued_values(Timestamp::MIN, id_skip);
         }
         for last_id in [&mut self.last_node.0, &mut self.last_tenant.0] {
-            *last_id = last_id.saturating_add(RECOVERY_SKIP as u32);
+            *last_id = last_id.saturating_add(id_skip);
         }
         let message = "resumed the catalog after a forced quorum".to_owned();
         self.commit_topology(timestamp, self.view.topology().clone(), message);
+        self.events.skip_lost_sequences(version);
     }
 
     /// Skips the versions and the collection ids that lost entries may have used until `now`.
-    fn skip_issued_values(&mut self, now: Timestamp) {
+    fn skip_issued_values(&mut self, now: Timestamp, id_skip: u32) {
         let version = skip_counter(self.view.version(), now);
         self.view = CatalogDelta { version, ..self.view.create_snapshot() }.into();
         (self.history, self.history_entry_count) = Default::default();
         let clock_id = now.duration_since(ID_CLOCK_ORIGIN).as_secs() * ID_CLOCK_RATE_PER_SEC;
         // A wrong clock must not use up the ids.
         let clock_id = clock_id.min(u64::from(u32::MAX / 4 * 3)) as u32;
-        self.last_collection.0 =
-            self.last_collection.0.max(clock_id).saturating_add(RECOVERY_SKIP as u32);
+        self.last_collection.0 = self.last_collection.0.max(clock_id).saturating_add(id_skip);
     }
 
     fn commit_topology(&mut self, timestamp: Timestamp, topology: Topology, message: String) {

@@ -6,6 +6,8 @@ use jovial_proto::control::{Event, EventKind};
 use jovial_types::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use super::{StoredVersion, skip_counter};
+
 /// The number of events kept. Older ones are discarded.
 const MAX_EVENTS: usize = 10_000;
 
@@ -26,6 +28,13 @@ impl EventLog {
         }
         let principal = principal.map(str::to_owned);
         self.0.push_back(Event { sequence, timestamp, kind, principal, message });
+    }
+
+    /// Renumbers the latest event, which reports a recovery, above the events of lost entries.
+    pub fn skip_lost_sequences(&mut self, version: StoredVersion) {
+        if let Some(event) = self.0.back_mut().filter(|_| version >= StoredVersion::V3) {
+            event.sequence = skip_counter(event.sequence, event.timestamp);
+        }
     }
 
     /// Returns the latest `limit` events with a sequence number above `after`, oldest first.

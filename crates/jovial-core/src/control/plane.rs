@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use jovial_proto::Rejection;
+use jovial_proto::admin::TimelineBounds;
 use jovial_proto::control::{
     AuthorityRequest, Bootstrap, ControlRequest, ControlResponse, Topology,
 };
@@ -66,6 +67,7 @@ struct Shared {
     random: ChaCha8Rng,
     topology: Topology,
     bootstrap: Option<Bootstrap>,
+    timeline_bounds: TimelineBounds,
 }
 
 /// The state machines, and their leaders' memory.
@@ -101,6 +103,7 @@ impl ControlPlane {
             random,
             topology: Topology::default(),
             bootstrap,
+            timeline_bounds: TimelineBounds::default(),
         };
         shared.adopt_topology(&topology);
         Self {
@@ -150,6 +153,11 @@ impl ControlPlane {
             catalog_version: catalog.view().version(),
             collection_count: catalog.view().iter_collections().len(),
         }
+    }
+
+    /// Call it before forcing the local replica of the authority.
+    pub fn set_timeline_bounds(&mut self, bounds: TimelineBounds) {
+        self.shared.timeline_bounds = bounds;
     }
 
     /// Gives access to the operator's recovery actions.
@@ -309,8 +317,17 @@ impl Plane for ControlPlane {
 
 impl Shared {
     fn create_context<'a>(&'a mut self, now: Now, outputs: &'a mut Vec<Output>) -> Context<'a> {
-        let Self { node, host, random, topology, bootstrap } = self;
-        Context { node: *node, now, host, random, topology, bootstrap: bootstrap.as_ref(), outputs }
+        let Self { node, host, random, topology, bootstrap, timeline_bounds } = self;
+        Context {
+            node: *node,
+            now,
+            host,
+            random,
+            topology,
+            bootstrap: bootstrap.as_ref(),
+            timeline_bounds: *timeline_bounds,
+            outputs,
+        }
     }
 
     fn adopt_topology(&mut self, topology: &Topology) {

@@ -22,6 +22,8 @@ const START: Timestamp = Timestamp(1_800_000_000_000_000);
 pub struct Process {
     pub plane: ControlPlane,
     pub link: ControlLink,
+    /// Also reports the partitions that prefer another leader.
+    pub leads_all_partitions: bool,
 }
 
 #[derive(Default)]
@@ -77,6 +79,7 @@ impl Cluster {
             RestoredState::new(node.logs.clone(), node.checkpoints.clone().into_iter().collect());
         let (topology, bootstrap) = (node.topology.clone(), Some(self.bootstrap.clone()));
         node.process = Some(Process {
+            leads_all_partitions: false,
             plane: ControlPlane::new(
                 &NodeConfig::new(id, seed),
                 now,
@@ -281,7 +284,7 @@ impl Process {
                 .topology()
                 .partitions()
                 .iter()
-                .filter(|it| it.preferred_leader == id);
+                .filter(|it| it.preferred_leader == id || self.leads_all_partitions);
             let partitions = led.map(|placement| {
                 let (group, voters) = (placement.group, placement.replicas.clone());
                 let replicas =

@@ -4,12 +4,15 @@ mod cluster;
 
 use std::time::Duration;
 
+use jovial_proto::admin::TimelineBounds;
 use jovial_proto::control::{
     AuthorityRequest, CampaignState, CatalogMutation, CatalogRequest, ControlRequest,
     ControlResponse, DEFAULT_LEASE_DURATION, DEFAULT_RETENTION, Leadership, LeaseGrant,
     NewCollection, NodeAddress, Owner, create_catalog_token,
 };
-use jovial_types::{CollectionKind, ErrorKind, GroupId, LeaseId, NodeId, Result, Timestamp};
+use jovial_types::{
+    CollectionId, CollectionKind, ErrorKind, GroupId, LeaseId, NodeId, Result, Timestamp,
+};
 
 use self::cluster::Cluster;
 use super::{NodeReport, REPORT_INTERVAL};
@@ -367,6 +370,26 @@ fn resume_above_a_timeline_that_was_ahead_of_the_clocks() {
     assert!(cluster.publish_stamp(3) > lost);
 }
 
+#[test]
+fn resume_above_lost_timestamps_although_the_clock_of_the_survivor_is_behind() {
+    let (mut cluster, survivor) = (Cluster::start(3), NodeId(3));
+    cluster.stop_node(survivor);
+    cluster.run_for(100 * SECOND);
+    let lost = cluster.publish_stamp(1);
+    let node = cluster.nodes.get_mut(&survivor).unwrap();
+    node.wall_origin = node.wall_origin - 3600 * SECOND;
+    cluster.recover_from_last_node();
+    let wall_clock = cluster.get_now(NodeId(1)).wall;
+    let bounds = TimelineBounds { wall_clock, ..TimelineBounds::default() };
+    cluster.get_process(survivor).plane.set_timeline_bounds(bounds);
+    assert!(cluster.publish_stamp(3) > lost);
+    let lease = cluster.open_lease(SECOND);
+    assert!(
+        lease.0 > lost.0,
+        "the counters follow the survivor's clock: lease={lease}, lost={lost}"
+    );
+}
+
 /// An open bug: see `journal/bugs/recover-misses-clock-step.md`.
 #[test]
 #[should_panic(expected = "the timeline resumed below a published timestamp")]
@@ -385,6 +408,102 @@ fn resume_above_a_clock_step_that_only_the_lost_disks_saw() {
         resumed > lost,
         "the timeline resumed below a published timestamp: resumed={resumed:?}, lost={lost:?}"
     );
+}
+
+impl Cluster {
+    /// Returns the highest of the ids, or `None` if the catalog does not answer within 5 s.
+    fn try_create_tables(&mut self, count: usize) -> Option<CollectionId> {
+        let create_table = |index| NewCollection {
+            name: format!("t/{index}"),
+            kind: CollectionKind::Table,
+            retention: DEFAULT_RETENTION,
+        };
+        let collections = (0..count).map(create_table).collect();
+        let request = ControlRequest::Catalog(CatalogRequest::Mutate {
+            token: create_catalog_token(u64::MAX, count as u64),
+            mutation: CatalogMutation::CreateCollections { collections, allow_existing: false },
+        });
+        (0..50).find_map(|_| {
+            let key = self.send(request.clone());
+            self.run_for(SECOND / 10);
+            match self.take_reply(key)? {
+                Ok(ControlResponse::Collections { collections, .. }) => {
+                    collections.iter().flatten().map(|entry| entry.id).max()
+                }
+                other => panic!("{other:?}"),
+            }
+        })
+    }
+
+    fn register_node(&mut self, address: &str) -> NodeId {
+        let address = NodeAddress { address: address.into(), zone: String::new() };
+        match self.mutate_catalog(CatalogMutation::RegisterNode(address)) {
+            ControlResponse::Registered { node, .. } => node,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Returns the sequence numbers of the latest events of the authority and of the catalog.
+    fn get_event_sequences(&mut self) -> [u64; 2] {
+        let requests = [
+            ControlRequest::Authority(AuthorityRequest::ListEvents { after: 0, limit: 1 }),
+            ControlRequest::Catalog(CatalogRequest::ListEvents { after: 0, limit: 1 }),
+        ];
+        requests.map(|request| match self.call(request) {
+            Ok(ControlResponse::Events(events)) => events[0].sequence,
+            other => panic!("{other:?}"),
+        })
+    }
+}
+
+#[test]
+fn reissue_no_id_that_followed_a_vouch_which_the_survivor_missed() {
+    let mut cluster = Cluster::start(3);
+    (1..=3).for_each(|node| cluster.stop_node(NodeId(node)));
+    for node in [NodeId(1), NodeId(2)] {
+        let log = cluster.nodes.get_mut(&node).unwrap().logs.get_mut(&GroupId::CATALOG).unwrap();
+        log.state.trust = crate::replica::Trust::Unverified;
+        cluster.restart_node(node);
+        cluster.run_for(SECOND);
+        assert!(cluster.get_process(node).plane.host_mut().vouch_for_replica(GroupId::CATALOG));
+    }
+    cluster.get_process(NodeId(1)).leads_all_partitions = true;
+    let lost = (cluster.try_create_tables(1000).unwrap(), cluster.register_node("node:lost"));
+    cluster.recover_from_last_node();
+    assert!(cluster.try_create_tables(1).unwrap() > lost.0);
+    assert!(cluster.register_node("node:new") > lost.1);
+}
+
+#[test]
+fn reissue_no_id_that_only_the_lost_disks_saw() {
+    let mut cluster = Cluster::start(3);
+    cluster.run_for(2 * SECOND);
+    cluster.stop_node(NodeId(3));
+    let topology = cluster.get_process(NodeId(1)).plane.get_topology();
+    cluster.add_node(NodeId(2), topology);
+    cluster.run_for(3 * SECOND);
+    assert!(cluster.get_process(NodeId(1)).plane.host_mut().force_sole_voter(GroupId::CATALOG));
+    cluster.get_process(NodeId(1)).leads_all_partitions = true;
+    let lost = cluster.try_create_tables(1000);
+    cluster.recover_from_last_node();
+    let created = cluster.try_create_tables(1);
+    assert!(created > lost, "created={created:?}, lost={lost:?}");
+}
+
+#[test]
+fn reissue_no_sequence_number_of_a_lost_event() {
+    let mut cluster = Cluster::start(3);
+    cluster.stop_node(NodeId(3));
+    for index in 0..20 {
+        cluster.create_table(&format!("t/{index}"));
+        let lease = cluster.open_lease(SECOND);
+        cluster.call(ControlRequest::Authority(AuthorityRequest::RevokeLease { lease })).unwrap();
+    }
+    let lost = cluster.get_event_sequences();
+    cluster.recover_from_last_node();
+    cluster.run_for(2 * SECOND);
+    let resumed = cluster.get_event_sequences();
+    assert!(resumed[0] > lost[0] && resumed[1] > lost[1], "resumed={resumed:?}, lost={lost:?}");
 }
 
 #[test]

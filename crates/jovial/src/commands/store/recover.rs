@@ -11,11 +11,11 @@ use jovial_client::{Client, Collection};
 use jovial_cluster::AdminClient;
 use jovial_proto::admin::{
     AdminRequest, AdminResponse, LossUpdate, LostInterval, NodeStatus, PartitionLosses,
-    ReplicaStatus, SharedCommit,
+    ReplicaStatus, SharedCommit, TimelineBounds,
 };
 use jovial_proto::control::{ControlRequest, ControlResponse, LeaseState, Topology};
 use jovial_proto::{Request, Response};
-use jovial_types::{Error, ErrorKind, GroupId, LeaseId};
+use jovial_types::{Error, ErrorKind, GroupId, LeaseId, Timestamp};
 use serde_json::json;
 
 use super::create_admin_client;
@@ -48,6 +48,11 @@ pub enum Command {
         /// Act, instead of only describing the plan and the risk
         #[arg(long)]
         accept_risk: bool,
+        /// If the authority is rebuilt, also resume above this timestamp. Pass it if the clocks
+        /// have been set back since the remaining nodes last ran
+        #[arg(long, value_name = "MICROSECONDS")]
+        #[arg(value_parser = clap::value_parser!(u64).range(..1 << 53))]
+        min_timestamp: Option<u64>,
     },
     /// Allow reads of tables that `recover quorum` has named as having a partial transaction
     Accept {
@@ -66,7 +71,10 @@ impl Command {
             Self::Vouch { node, accept_risk } => {
                 runtime::block_on(vouch_for_disk(&node, accept_risk, options))
             }
-            Self::Quorum { accept_risk } => runtime::block_on(recover_quorum(accept_risk, options)),
+            Self::Quorum { accept_risk, min_timestamp } => {
+                let min_timestamp = Timestamp(min_timestamp.unwrap_or_default());
+                runtime::block_on(recover_quorum(accept_risk, min_timestamp, options))
+            }
             Self::Accept { names, accept_risk } => {
                 runtime::block_on(accept_partial_tables(names, accept_risk, options))
             }
@@ -118,9 +126,13 @@ async fn vouch_for_disk(
     Ok(options.output().print(&json!({"groups": groups, "stale_groups": stale_groups}), text)?)
 }
 
-async fn recover_quorum(is_risk_accepted: bool, options: &GlobalOptions) -> Result<()> {
+async fn recover_quorum(
+    is_risk_accepted: bool,
+    min_timestamp: Timestamp,
+    options: &GlobalOptions,
+) -> Result<()> {
     let mut is_changed = false;
-    match rebuild_groups(is_risk_accepted, options, &mut is_changed).await {
+    match rebuild_groups(is_risk_accepted, min_timestamp, options, &mut is_changed).await {
         Err(error) if is_changed => {
             let message = format!("the recovery has begun, and is not complete: {error:#}");
             bail!(Error::new(ErrorKind::Indeterminate, message))
@@ -135,6 +147,7 @@ async fn recover_quorum(is_risk_accepted: bool, options: &GlobalOptions) -> Resu
 /// Sets `is_changed` before the first request that may have an effect.
 async fn rebuild_groups(
     is_risk_accepted: bool,
+    min_timestamp: Timestamp,
     options: &GlobalOptions,
     is_changed: &mut bool,
 ) -> Result<()> {
@@ -186,7 +199,12 @@ async fn rebuild_groups(
         if keeps_leases && plan.survivors.values().flatten().any(|group| group.is_partition()) {
             fence_leases(&client).await?;
         }
+        let mut bounds = plan.timeline_bounds;
+        bounds.min_timestamp = bounds.min_timestamp.max(min_timestamp);
         for (address, groups) in plan.survivors {
+            if groups.contains(&GroupId::AUTHORITY) {
+                pinned_admin.call(&address, AdminRequest::SetTimelineBounds(bounds)).await?;
+            }
             let groups =
                 request_repair(&pinned_admin, &address, AdminRequest::ForceSoleVoter(groups))
                     .await?;
@@ -379,6 +397,17 @@ struct Plan {
     /// The groups to rebuild, by the address of the node with the best replica.
     survivors: BTreeMap<String, Vec<GroupId>>,
     unrecoverable: Vec<GroupId>,
+    timeline_bounds: TimelineBounds,
+}
+
+/// Takes the median of the wall clocks, so that a minority of wrong ones has no effect on it.
+fn compute_timeline_bounds(statuses: &[NodeStatus]) -> TimelineBounds {
+    let mut clocks = Vec::from_iter(statuses.iter().map(|status| status.wall_clock));
+    clocks.sort_unstable();
+    TimelineBounds {
+        wall_clock: clocks.get(clocks.len() / 2).copied().unwrap_or_default(),
+        min_timestamp: statuses.iter().map(|it| it.highest_timestamp).max().unwrap_or_default(),
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -454,7 +483,8 @@ async fn plan_recovery(
     loop {
         let is_topology_agreed = update_topology(client, seeds, topology).await;
         let (statuses, now) = (get_all_statuses(client, topology).await?, Instant::now());
-        let (mut plan, mut undecided) = (Plan::default(), Vec::new());
+        let timeline_bounds = compute_timeline_bounds(&statuses);
+        let (mut plan, mut undecided) = (Plan { timeline_bounds, ..Plan::default() }, Vec::new());
         let is_overdue = now > started_at + RECOVERY_TIMEOUT;
         for group in topology.groups.iter().map(|placement| placement.group) {
             let condition = match assess_group(&statuses, group) {
@@ -595,6 +625,17 @@ mod tests {
         statuses[1].replicas[0].is_corrupt = true;
         assert_eq!(choose_survivor(&statuses, GROUP), None);
         assert_eq!(choose_survivor(&create_statuses([0, 1, 0]), GROUP), Some("node2"));
+    }
+
+    #[test]
+    fn take_median_clock_and_highest_timestamp_of_all_nodes() {
+        let statuses = [(10, 0), (900, 20), (50, 700)].map(|(wall_clock, highest)| NodeStatus {
+            wall_clock: Timestamp(wall_clock),
+            highest_timestamp: Timestamp(highest),
+            ..NodeStatus::default()
+        });
+        let expected = TimelineBounds { wall_clock: Timestamp(50), min_timestamp: Timestamp(700) };
+        assert_eq!(compute_timeline_bounds(&statuses), expected);
     }
 
     #[test]
