@@ -182,7 +182,7 @@ impl Scenario {
         if !matches!(scenario.faults[..], [Fault::SlowNetwork | Fault::LowBandwidth]) {
             return scenario;
         }
-        // A leader with a round trip of 400 ms stays. Its commits exceed the shortest timeouts and
+        // A leader with a round trip of 240 ms stays. Its commits exceed the shortest timeouts and
         // the lowest limits, so these are as in production. A move refuses staged writes for up to
         // 5 s even without a fault.
         let (call_timeout, admission_limit) = (Duration::from_secs(10), 4096);

@@ -17,6 +17,9 @@ pub struct Candidate {
     rejections: BTreeSet<NodeId>,
     /// The pre-vote was given up in favor of a rival's.
     pub is_deferring: bool,
+    /// During a pre-vote, the undecided campaign for the current term. Its votes may wait for slow
+    /// syncs, and are valid until the term ends.
+    pub pending_campaign: Option<Box<Candidate>>,
 }
 
 impl Candidate {
@@ -43,7 +46,13 @@ impl Candidate {
             grants: BTreeMap::new(),
             rejections: BTreeSet::new(),
             is_deferring: false,
+            pending_campaign: None,
         }
+    }
+
+    /// Returns the campaign for the current term, if there is one.
+    pub fn into_pending_campaign(self) -> Option<Box<Self>> {
+        if self.is_pre_vote() { self.pending_campaign } else { Some(Box::new(self)) }
     }
 
     pub fn is_pre_vote(&self) -> bool {
@@ -52,6 +61,13 @@ impl Candidate {
 
     /// A grant carries the term that it is for, and a rejection the voter's own.
     pub fn record_response(&mut self, core: &RaftCore, origin: Origin, response: VoteResponse) {
+        if let Some(campaign) = &mut self.pending_campaign {
+            campaign.record_response(core, origin, response);
+        }
+        if let Some(campaign) = self.pending_campaign.take_if(|it| it.has_won(core)) {
+            *self = *campaign;
+            return;
+        }
         let is_elector = core.get_quorum().list_electors().contains(&origin.node);
         if response.is_pre_vote != self.is_pre_vote() || !is_elector {
             return;

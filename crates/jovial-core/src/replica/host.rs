@@ -262,6 +262,7 @@ impl ReplicaHost {
     /// Handles the sync of log commands.
     pub fn handle_log_event(&mut self, event: LogEvent) {
         while let Some(batch) = self.sync_queue.pop_synced(event.synced_sequence) {
+            self.node_state.synced_sequence = event.synced_sequence;
             for group in batch.groups {
                 if let Some(replica) = self.replicas.activate(group) {
                     let log = &mut replica.raft.core.log;

@@ -17,8 +17,8 @@ use super::node_state::NodeState;
 use super::progress::{MAX_APPEND_BYTES, Progress};
 use super::raft_core::RaftCore;
 use super::timing::{
-    HEARTBEAT_TICKS, MAX_ROUND_TRIP_HEARTBEATS, MAX_TIMEOUT, MAX_TIMEOUT_TICKS, STABLE_TICKS, TICK,
-    TRANSFER_TICKS,
+    HEARTBEAT_TICKS, MAX_ROUND_TRIP_HEARTBEATS, MAX_TIMEOUT, MAX_TIMEOUT_TICKS, SLOW_LEADER_MARGIN,
+    STABLE_TICKS, TICK, TRANSFER_TICKS,
 };
 use crate::storage::DiskLevel;
 
@@ -43,6 +43,8 @@ pub struct Leader {
     pub lacks_disk_space: bool,
     /// How long commits have depended on a voter whose disk is full.
     full_voter_ticks: u32,
+    /// How long a quorum of followers has been faster by `SLOW_LEADER_MARGIN` without a break.
+    slow_ticks: u32,
     age_ticks: u32,
     /// The commit indexes at the latest heartbeat ticks, the newest first.
     recent_commits: [u64; MAX_ROUND_TRIP_HEARTBEATS + 2],
@@ -148,18 +150,33 @@ impl Leader {
     /// Returns whether `node` would take much longer than this leader to reach a majority.
     pub fn is_slower(&self, core: &RaftCore, node: NodeId) -> bool {
         let round_trip = self.followers.get(&node).and_then(|it| it.quorum_round_trip);
-        is_much_longer(round_trip, core.quorum_round_trip, MAX_TIMEOUT / 2)
+        is_much_longer(round_trip, core.quorum_round_trip, SLOW_LEADER_MARGIN / 2)
     }
 
     /// Returns whether followers that reach each other much sooner than this leader does are a quorum.
     /// It compares, so that no leader is replaced where all links are slow.
-    fn has_faster_quorum(&self, core: &RaftCore) -> bool {
+    fn has_faster_quorum(
+        &self,
+        core: &RaftCore,
+        margin: Duration,
+        is_eligible: impl Fn(NodeId) -> bool,
+    ) -> bool {
         let is_faster = |node, progress: Option<&Progress>| {
             let round_trip = progress.and_then(|it| it.quorum_round_trip);
-            is_much_longer(core.quorum_round_trip, round_trip, MAX_TIMEOUT)
-                && self.is_caught_up(core, node)
+            is_much_longer(core.quorum_round_trip, round_trip, margin) && is_eligible(node)
         };
-        self.is_settled() && core.get_quorum().is_reached(self.list_supporters(core, is_faster))
+        core.get_quorum().is_reached(self.list_supporters(core, is_faster))
+    }
+
+    /// Is called once in each tick. Returns whether a faster quorum should elect another leader.
+    fn review_round_trips(&mut self, core: &RaftCore) -> bool {
+        let is_slow = self.has_faster_quorum(core, SLOW_LEADER_MARGIN, |_| true);
+        self.slow_ticks = if is_slow { self.slow_ticks.saturating_add(1) } else { 0 };
+        // A burst of load can add as much for a moment.
+        let margin = SLOW_LEADER_MARGIN * if self.slow_ticks < STABLE_TICKS { 2 } else { 1 };
+        is_slow
+            && self.is_settled()
+            && self.has_faster_quorum(core, margin, |node| self.is_caught_up(core, node))
     }
 
     /// Returns the active followers that still need entries up to `index`.
@@ -378,12 +395,12 @@ impl Leader {
         }
         self.renew_catch_up(core, recent_commit, node_state);
         self.review_disk_space(core, node_state);
+        let is_too_slow = self.review_round_trips(core);
         // The first answers take a round trip. Later ones follow each other at the heartbeat interval.
         let voters = core.membership.voters.iter().filter(|node| node_state.is_reachable(**node));
         let round_trip = voters.filter_map(|node| node_state.get_round_trip(*node)).max();
         TICK * self.age_ticks < MAX_TIMEOUT + round_trip.unwrap_or_default()
-            || self.has_quorum(core, |_, progress| progress.is_active())
-                && !self.has_faster_quorum(core)
+            || self.has_quorum(core, |_, progress| progress.is_active()) && !is_too_slow
     }
 
     /// Keeps rows off full disks: it spares a full follower if it can, and otherwise refuses new rows.
@@ -445,7 +462,7 @@ impl Leader {
 }
 
 /// Returns whether both round trips are known, and `first` exceeds twice `second` by `margin`.
-fn is_much_longer(first: Option<Duration>, second: Option<Duration>, margin: Duration) -> bool {
+pub fn is_much_longer(first: Option<Duration>, second: Option<Duration>, margin: Duration) -> bool {
     first
         .zip(second)
         .is_some_and(|(first, second)| first > second.saturating_mul(2).saturating_add(margin))

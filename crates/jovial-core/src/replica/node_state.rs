@@ -68,6 +68,8 @@ pub struct NodeState {
     pub random: ChaCha8Rng,
     pub is_shutting_down: bool,
     pub is_sync_stalled: bool,
+    /// The sequence of the latest log command that is synced.
+    pub synced_sequence: u64,
     /// The driver has found that this node cannot serve, as with a disk that hangs.
     pub is_unfit: bool,
     pub disk_level: DiskLevel,
@@ -94,6 +96,7 @@ impl NodeState {
             random: ChaCha8Rng::seed_from_u64(seed),
             is_shutting_down: false,
             is_sync_stalled: false,
+            synced_sequence: 0,
             is_unfit: false,
             disk_level: DiskLevel::Normal,
             adds_rows: |_| false,

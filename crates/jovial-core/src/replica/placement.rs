@@ -45,8 +45,13 @@ fn choose_successor(
     let healthy = eligible.clone().filter(|node| node_state.is_peer_healthy(*node));
     let get_rank =
         |node: &NodeId| (has_space(node), is_preferred(node), leader.get_matched(core, *node));
-    if leader.is_yielding || !node_state.is_healthy() || core.is_corrupt() {
+    if leader.is_yielding || node_state.is_shutting_down || node_state.is_unfit || core.is_corrupt()
+    {
         return healthy.max_by_key(get_rank);
+    }
+    if node_state.is_sync_stalled {
+        // A peer whose syncs are as slow is healthy between two of them.
+        return healthy.filter(|node| node_state.is_peer_stable(*node)).max_by_key(get_rank);
     }
     if node_state.disk_level != DiskLevel::Normal
         && let staying = healthy.filter(|node| has_space(node) && target.voters.contains(node))

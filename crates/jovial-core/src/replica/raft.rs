@@ -9,7 +9,7 @@ use rand::Rng;
 use super::candidate::Candidate;
 use super::durable::{Entry, Trust};
 use super::follower::Follower;
-use super::leader::Leader;
+use super::leader::{Leader, is_much_longer};
 use super::membership::Membership;
 use super::message::{
     Append, AppendResponse, Body, GroupMessage, Heartbeat, Notice, Origin, VoteKind, VoteRequest,
@@ -18,7 +18,7 @@ use super::message::{
 use super::node_state::NodeState;
 use super::placement::reconcile_placement;
 use super::raft_core::{Corruption, RaftCore};
-use super::timing::{MAX_TIMEOUT, TICK};
+use super::timing::{MAX_TIMEOUT, MAX_VOTE_TIMEOUT, SLOW_LEADER_MARGIN, TICK};
 use crate::storage::DiskLevel;
 
 pub enum Role {
@@ -249,11 +249,27 @@ impl Raft {
         node_state.is_healthy() && !self.core.is_corrupt()
     }
 
+    /// Returns whether this replica's vote, and so every later message, waits for a sync.
+    fn has_unsynced_vote(&self, node_state: &NodeState) -> bool {
+        self.core.vote.is_some() && self.core.written.vote_sequence > node_state.synced_sequence
+    }
+
+    /// Returns whether `node` is so much further away than a majority that it would step down as leader.
+    fn is_distant(&self, node: NodeId, node_state: &NodeState) -> bool {
+        is_much_longer(
+            node_state.get_round_trip(node),
+            self.core.quorum_round_trip,
+            SLOW_LEADER_MARGIN,
+        )
+    }
+
     /// Returns the number of voters that campaign before this one.
     fn get_campaign_rank(&self, node_state: &NodeState) -> u32 {
         let RaftCore { group, membership: Membership { voters, .. }, target, .. } = &self.core;
         let get_order = |node: NodeId| {
-            let is_suspect = self.last_leader == Some(node) || !node_state.is_reachable(node);
+            let is_suspect = self.last_leader == Some(node)
+                || !node_state.is_reachable(node)
+                || self.is_distant(node, node_state);
             // The rotation spreads the leaderships of a failed node over the others.
             let rotation =
                 (voters.partition_point(|voter| *voter < node) + group.0 as usize) % voters.len();
@@ -298,6 +314,13 @@ impl Raft {
             Some(leader) => self.suspect_leader(leader, node_state),
             None => {}
         }
+        // The timeout for the result of a vote begins when that vote is sent. Another voter with such
+        // a disk may need twice as long, since it first finishes the sync that is in progress.
+        if self.has_unsynced_vote(node_state) {
+            let elapsed = now - self.timer.started_at.replace(now).unwrap_or(now);
+            self.timer.delay = (self.timer.delay + 2 * elapsed).min(MAX_VOTE_TIMEOUT);
+            return None;
+        }
         if now >= self.get_campaign_time(node_state) {
             // A replica whose sync has stalled would win the pre-vote, and then not get its request out.
             if self.core.is_voter() && !self.core.log.is_synced() {
@@ -309,6 +332,7 @@ impl Raft {
     }
 
     fn start_election(&mut self, node_state: &mut NodeState) {
+        let previous_role = std::mem::replace(&mut self.role, Role::Follower(Follower::default()));
         self.become_follower(self.core.term);
         if !self.core.target.voters.contains(&self.core.node) {
             for node in self.core.list_peers(self.last_leader) {
@@ -318,6 +342,11 @@ impl Raft {
         }
         self.jitter = node_state.random.random();
         self.campaign(VoteKind::PreVote);
+        if let (Role::Candidate(previous), Role::Candidate(next)) = (previous_role, &mut self.role)
+            && next.is_pre_vote()
+        {
+            next.pending_campaign = previous.into_pending_campaign();
+        }
     }
 
     pub fn campaign(&mut self, kind: VoteKind) {
@@ -403,15 +432,18 @@ impl Raft {
             || is_premature
             || !(is_open || is_pre_vote)
             || (is_later && self.protect_leader(origin, request, node_state))
+            // The grant would follow a vote that may elect a leader, and then depose that leader.
+            || (is_pre_vote && self.has_unsynced_vote(node_state))
         {
             return;
         }
-        let last = self.core.log.last();
+        let (last, is_distant) = (self.core.log.last(), self.is_distant(origin.node, node_state));
         match &mut self.role {
             _ if is_later && !is_pre_vote => self.become_follower(origin.term),
             // Two pre-votes that cross would both succeed and split the vote, so one side gives way.
             Role::Candidate(candidate) if is_later && candidate.is_pre_vote() => {
                 candidate.is_deferring |= node_state.is_peer_healthy(origin.node)
+                    && !is_distant
                     && (request.last, origin.node) > (last, self.core.node)
             }
             _ => {}

@@ -15,6 +15,11 @@ pub const MIN_TIMEOUT_INTERVALS: u32 = 5;
 /// The longest, which also applies to a silent replica on a node that is not silent.
 pub const MAX_TIMEOUT_TICKS: u32 = 10;
 pub const MAX_TIMEOUT: Duration = TICK.saturating_mul(MAX_TIMEOUT_TICKS);
+/// The longest that a replica with slow syncs waits for the result of its vote.
+pub const MAX_VOTE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A leader whose round trip exceeds twice that of a quorum by this for `STABLE_TICKS` steps down.
+/// It gets the leadership back within half of this margin.
+pub const SLOW_LEADER_MARGIN: Duration = Duration::from_millis(250);
 /// The timeouts of a group are this many times longer while a large message delays the others on a link.
 pub const BUSY_LINK_FACTOR: u32 = 20;
 /// The longest round trip, in heartbeats, at which a follower can count as caught up.

@@ -146,3 +146,14 @@ async fn read_latest_while_every_entry_takes_over_half_a_second() {
         store.assert_keys(&tables[..1], &[1]).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_latest_after_failover_while_every_sync_takes_600_ms() {
+    let store = Store::start().await;
+    let tables = store.create_table_pair("slow").await;
+    commit_key(&open_lease(&store.client, "writer").await, &tables, 1).await.unwrap();
+    let leader = store.find_leader(tables[0].partition(), &[]).await;
+    store.set_fault_on_all(Fault::SyncDelayMs, 600);
+    store.cut_off(&[Target::Store(leader as u32)]);
+    store.assert_keys(&tables[..1], &[1]).await;
+}

@@ -127,23 +127,65 @@ fn measure_round_trip() {
     );
 }
 
-/// Returns whether a leader becomes ready within 30 s after node 1 fails, if the other voters finish
-/// a sync every `sync_millis`.
-fn elect_leader_with_slow_syncs(sync_millis: u32) -> bool {
-    let mut cluster = Cluster::start(&[1, 2, 3]);
-    cluster.paused.push(1);
-    cluster.get_node(1).is_ready = false;
-    (0..30_000).any(|millis| {
-        (2..=3).for_each(|id| cluster.get_node(id).is_sync_stalled = millis % sync_millis != 0);
-        cluster.run_for(1);
-        cluster.find_leader().is_some()
-    })
+/// Runs for 1 ms. Each node finishes a sync every `sync_millis`, `offset_millis` before the previous node.
+fn run_with_slow_syncs(cluster: &mut Cluster, sync_millis: u32, offset_millis: u32) {
+    let now_millis = cluster.now.as_millis() as u32;
+    for (id, node) in &mut cluster.nodes {
+        node.is_sync_stalled = !(now_millis + id * offset_millis).is_multiple_of(sync_millis);
+    }
+    cluster.run_for(1);
 }
 
-/// Shows an open bug: journal/bugs/slow-syncs-prevent-elections.md.
 #[test]
-#[should_panic(expected = "no leader was elected with syncs of 1200 ms")]
-fn elect_leader_while_every_sync_takes_over_a_second() {
-    assert!(elect_leader_with_slow_syncs(200), "the control has failed: sync_millis=200");
-    assert!(elect_leader_with_slow_syncs(1200), "no leader was elected with syncs of 1200 ms");
+fn elect_leader_while_every_sync_is_slow() {
+    for voters in [&[1, 2, 3][..], &[1, 2, 3, 4, 5]] {
+        for (sync_millis, offset_millis) in [200, 500, 900, 1200, 2000, 3000]
+            .into_iter()
+            .flat_map(|it| [(it, 0), (it, 30), (it, it / 5), (it, it * 2 / 3)])
+        {
+            let case =
+                format!("{voters:?}, sync_millis={sync_millis}, offset_millis={offset_millis}");
+            let mut cluster = Cluster::start(voters);
+            cluster.paused.push(1);
+            cluster.get_node(1).is_ready = false;
+            // The candidate's vote, the other votes and the first entry each wait for one sync.
+            for _ in 0..3 * sync_millis + 500 {
+                run_with_slow_syncs(&mut cluster, sync_millis, offset_millis);
+            }
+            assert!(cluster.find_leader().is_some(), "voters={case}");
+        }
+    }
+}
+
+#[test]
+fn elect_leader_whose_quorum_needs_a_voter_with_slow_syncs() {
+    for slow_node in [2, 3] {
+        let mut cluster = Cluster::start(&[1, 2, 3]);
+        cluster.paused.push(1);
+        cluster.get_node(1).is_ready = false;
+        for millis in 1..13_000 {
+            cluster.get_node(slow_node).is_sync_stalled = millis % 3000 != 0;
+            cluster.run_for(1);
+        }
+        assert!(cluster.find_leader().is_some(), "slow_node={slow_node}");
+    }
+}
+
+#[test]
+fn keep_leader_while_every_sync_is_slow() {
+    for offset_millis in [0, 100, 400, 800, 1100] {
+        let mut cluster = Cluster::start(&[1, 2, 3]);
+        // Until a node's first sync has stalled, it may be given the leadership.
+        let [initial_term, final_term] = [8000, 20_000].map(|duration_millis| {
+            for millis in 0..duration_millis {
+                if let Some(leader) = cluster.find_leader().filter(|_| millis % 400 == 0) {
+                    // It is refused during a transfer.
+                    let _ = cluster.get_node(leader).host.propose(GROUP, "write".into());
+                }
+                run_with_slow_syncs(&mut cluster, 1200, offset_millis);
+            }
+            cluster.get_status(1).term
+        });
+        assert_eq!(initial_term, final_term, "offset_millis={offset_millis}");
+    }
 }

@@ -5,17 +5,21 @@ use jovial_types::NodeId;
 use super::cluster::Cluster;
 use crate::replica::ReplicaMessage;
 
-/// Delays the messages to and from one node, in order.
+/// Delays the messages to and from one node, or the nodes of one zone, in order.
 struct SlowNode {
-    node: u32,
+    nodes: Vec<u32>,
     delay_millis: u128,
     in_flight: VecDeque<(u128, (u32, u32, ReplicaMessage))>,
 }
 
 impl SlowNode {
-    /// Raises the delay so slowly that no node is ever silent.
     fn start(cluster: &mut Cluster, node: u32, delay_millis: u128) -> Self {
-        let mut slow = Self { node, delay_millis: 0, in_flight: VecDeque::new() };
+        Self::start_zone(cluster, &[node], delay_millis)
+    }
+
+    /// Raises the delay so slowly that no node is ever silent.
+    fn start_zone(cluster: &mut Cluster, nodes: &[u32], delay_millis: u128) -> Self {
+        let mut slow = Self { nodes: nodes.to_vec(), delay_millis: 0, in_flight: VecDeque::new() };
         while slow.delay_millis < delay_millis {
             slow.delay_millis += 1;
             slow.run_for(cluster, 5);
@@ -26,7 +30,9 @@ impl SlowNode {
     fn run_for(&mut self, cluster: &mut Cluster, millis: u32) {
         for _ in 0..millis {
             let now = cluster.now.as_millis();
-            let delayed = cluster.network.extract_if(.., |it| [it.0, it.1].contains(&self.node));
+            let delayed = cluster
+                .network
+                .extract_if(.., |it| self.nodes.contains(&it.0) != self.nodes.contains(&it.1));
             self.in_flight.extend(delayed.map(|message| (now + self.delay_millis, message)));
             while let Some((_, message)) = self.in_flight.pop_front_if(|it| it.0 <= now) {
                 cluster.network.push(message);
@@ -50,9 +56,7 @@ fn replace_leader_whose_links_become_slow_until_they_recover() {
     assert_eq!(cluster.find_leader(), Some(1));
 }
 
-/// Shows an open bug: journal/bugs/leader-below-slow-threshold.md.
 #[test]
-#[should_panic(expected = "the leader with a round trip of 450 ms was not replaced")]
 fn replace_leader_whose_round_trip_is_just_under_half_a_second() {
     let mut cluster = Cluster::start(&[1, 2, 3]);
     assert_eq!(cluster.find_leader(), Some(1));
@@ -60,6 +64,41 @@ fn replace_leader_whose_round_trip_is_just_under_half_a_second() {
     slow.run_for(&mut cluster, 13_000);
     let leader = cluster.find_leader().expect("the group has no leader");
     assert_ne!(leader, 1, "the leader with a round trip of 450 ms was not replaced");
+}
+
+#[test]
+fn change_leader_at_most_once_at_any_distance_of_its_zone() {
+    for (voters, zone) in [
+        (&[1, 2, 3][..], &[1][..]),
+        (&[1, 2, 3, 4, 5], &[1, 2]),
+        (&[1, 2, 3, 4, 5], &[1, 4]),
+        (&[1, 2, 3, 4, 5], &[1, 5]),
+    ] {
+        for delay_millis in [50, 70, 120, 130, 160, 225, 260] {
+            let mut cluster = Cluster::start(voters);
+            let expected_term = cluster.get_status(3).term + u64::from(delay_millis > 125);
+            SlowNode::start_zone(&mut cluster, zone, delay_millis).run_for(&mut cluster, 20_000);
+            assert_eq!(
+                cluster.get_status(3).term,
+                expected_term,
+                "zone={zone:?}, delay_millis={delay_millis}"
+            );
+        }
+    }
+}
+
+#[test]
+fn keep_leader_whose_round_trip_rises_in_bursts() {
+    let mut cluster = Cluster::start(&[1, 2, 3]);
+    let term = cluster.get_status(1).term;
+    for _ in 0..10 {
+        let mut slow = SlowNode::start(&mut cluster, 1, 225);
+        while slow.delay_millis > 0 {
+            slow.delay_millis -= 1;
+            slow.run_for(&mut cluster, 10);
+        }
+    }
+    assert_eq!((cluster.find_leader(), cluster.get_status(1).term), (Some(1), term));
 }
 
 #[test]
