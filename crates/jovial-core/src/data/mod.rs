@@ -249,6 +249,7 @@ impl DataPlane {
                     now.monotonic,
                     group,
                     true,
+                    false,
                     &mut self.coordinator_actions,
                 );
             }
@@ -339,7 +340,8 @@ impl DataPlane {
         self.votes.expire(now.monotonic);
         self.outbox.expire_waiting(now.monotonic);
         self.recover_transactions(now);
-        self.coordinator.check_timeouts(now.monotonic, &mut self.coordinator_actions);
+        let is_link_busy = self.replicas.has_busy_link();
+        self.coordinator.check_timeouts(now.monotonic, is_link_busy, &mut self.coordinator_actions);
         self.next_check_at = now.monotonic + IDLE_CHECK_INTERVAL;
     }
 

@@ -147,10 +147,13 @@ impl DataPlane {
                 if let Some(has_lost_requests) =
                     self.router.handle_is_leader(partition, (term, from), local_hint)
                 {
+                    let is_link_busy = self.replicas.has_busy_link()
+                        && !self.routes.has_detour_for_large_messages(from);
                     self.coordinator.handle_leader_found(
                         now,
                         partition,
                         has_lost_requests,
+                        is_link_busy,
                         actions,
                     );
                 }

@@ -335,6 +335,11 @@ impl ReplicaHost {
         self.node_state.get_timeout_factor(node)
     }
 
+    /// Returns whether a large message delays the others on any link of this node.
+    pub fn has_busy_link(&self) -> bool {
+        self.node_state.has_busy_link()
+    }
+
     fn suspect_node(&mut self, node: NodeId) {
         self.replicas
             .activate_all()

@@ -200,6 +200,10 @@ impl NodeState {
         if is_busy { BUSY_LINK_FACTOR } else { 1 }
     }
 
+    pub fn has_busy_link(&self) -> bool {
+        self.peers.values().any(|peer| peer.busy_ticks > 0)
+    }
+
     /// Returns whether this tick counts toward a timeout for the messages of `node`.
     pub fn is_timeout_tick(&self, node: NodeId) -> bool {
         self.tick_count.is_multiple_of(self.get_timeout_factor(node).into())

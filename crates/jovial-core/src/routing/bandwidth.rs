@@ -75,6 +75,10 @@ impl BandwidthProbe {
         })
     }
 
+    pub fn is_pending(&self) -> bool {
+        self.duration.is_none()
+    }
+
     pub fn is_faster_than(&self, bytes_per_sec: f64) -> bool {
         let byte_count = (self.message_bytes * PADDING_MESSAGE_COUNT) as f64;
         self.duration

@@ -25,6 +25,8 @@ struct Detour {
     heard_at: Duration,
     /// `None` if the peer chose the detour and no pong has taken it yet.
     round_trip: Option<Duration>,
+    /// Probes have shown that both hops have much more bandwidth than the direct link.
+    has_more_bandwidth: bool,
 }
 
 /// A path that is not the detour, and may still have messages in flight.
@@ -121,10 +123,19 @@ impl LinkMonitor {
     }
 
     /// Returns whether only the wait behind large messages makes the detour better. Another large
-    /// message then takes the direct link, since it would delay the detour as much.
+    /// message then takes the direct link, since it may delay the detour as much.
     pub fn is_detour_for_small_messages(&self) -> bool {
         let round_trip = self.detour.and_then(|detour| detour.round_trip).unwrap_or_default();
-        !self.is_suspected && self.idle_round_trip < round_trip + MIN_DETOUR_GAIN / 2
+        !self.is_suspected
+            && self.idle_round_trip < round_trip + MIN_DETOUR_GAIN / 2
+            && !self.detour.is_some_and(|detour| detour.has_more_bandwidth)
+    }
+
+    /// Lets large messages take the detour through `via`, for as long as it lasts.
+    pub fn confirm_detour_bandwidth(&mut self, via: NodeId) {
+        if let Some(detour) = self.detour.as_mut().filter(|detour| detour.via == via) {
+            detour.has_more_bandwidth = true;
+        }
     }
 
     /// Returns the round trip of the direct link, or what a pending ping has taken if that is longer.
@@ -228,7 +239,11 @@ impl LinkMonitor {
     pub fn record_detour(&mut self, now: Duration, via: NodeId, sent_at: Duration) -> bool {
         let (previous, round_trip) = (self.get_detour(), now.saturating_sub(sent_at));
         if previous == Some(via) || self.is_slower_than(now, round_trip) {
-            self.set_detour(now, Some(Detour { via, heard_at: now, round_trip: Some(round_trip) }));
+            let has_more_bandwidth =
+                self.detour.is_some_and(|it| it.via == via && it.has_more_bandwidth);
+            let detour =
+                Detour { via, heard_at: now, round_trip: Some(round_trip), has_more_bandwidth };
+            self.set_detour(now, Some(detour));
         } else if let Some(former) = self.former_detours.get_mut(&via) {
             former.heard_at = now;
             if sent_at >= former.used_at {
@@ -246,7 +261,8 @@ impl LinkMonitor {
             if !self.is_busy(now) {
                 self.suspect(now);
             }
-            let peer_detour = Detour { via, heard_at: now, round_trip: None };
+            let peer_detour =
+                Detour { via, heard_at: now, round_trip: None, has_more_bandwidth: false };
             self.set_detour(now, self.detour.or(Some(peer_detour)));
         }
         if let Some(detour) = self.detour.as_mut().filter(|detour| detour.via == via) {
@@ -265,7 +281,10 @@ impl LinkMonitor {
     /// Returns whether the link, its detour or a former one has just timed out.
     pub fn check_timeouts(&mut self, now: Duration) -> bool {
         let timeout = self.detector.get_timeout();
-        let is_overdue = self.waiting_since.is_some_and(|since| now >= since + timeout);
+        // On a link as slow as the stalled one, a probe's padding delays the pings by `STALL_DELAY`.
+        let padding_delay = STALL_DELAY * u32::from(self.probe.is_some_and(|it| it.is_pending()));
+        let is_overdue =
+            self.waiting_since.is_some_and(|since| now >= since + timeout + padding_delay);
         let is_silent = |heard_at| now >= heard_at + PING_INTERVAL + timeout;
         let silent_count =
             self.former_detours.extract_if(.., |_, former| is_silent(former.heard_at)).count();

@@ -5,7 +5,7 @@
 //! a follower that is cut off from its leader only falls behind.
 //!
 //! A link that has stalled behind large messages is compared with the others, so that the replicas can
-//! replace a leader with low bandwidth.
+//! replace a leader with low bandwidth, and large messages can take a detour that has more.
 //!
 //! A message is never duplicated, and passes at most one other node.
 
@@ -43,6 +43,10 @@ pub enum RoutingMessage {
     LinkBusy(usize),
     /// Delays the next `Ping`, which thereby measures the link's bandwidth.
     Padding(Bytes),
+    /// Takes a detour whose first hop is much faster than the direct link, which carries these bytes per second.
+    CheckBandwidth(u64),
+    /// Answers it by the same path, if the second hop is as fast.
+    ConfirmBandwidth,
 }
 
 pub(crate) fn is_large_message(message: &impl Serialize) -> bool {
@@ -170,6 +174,14 @@ impl Routes {
                 return Some(Input::PeerLinkBusy { node: from, byte_count });
             }
             RoutingMessage::Padding(_) => {}
+            RoutingMessage::CheckBandwidth(bytes_per_sec) => {
+                let stall =
+                    Stall { started_at: Duration::ZERO, bytes_per_sec: bytes_per_sec as f64 };
+                if self.compare_link(via, stall) {
+                    self.send_through(via, from, RoutingMessage::ConfirmBandwidth);
+                }
+            }
+            RoutingMessage::ConfirmBandwidth => self.get_link(from).confirm_detour_bandwidth(via),
             RoutingMessage::Pong(sent_millis) if via == from => {
                 self.get_link(from).record_pong(now, Duration::from_millis(sent_millis))
             }
@@ -231,6 +243,19 @@ impl Routes {
         for peer in pings {
             for via in self.list_ping_paths(now, peer, topology) {
                 self.send_through(via, peer, RoutingMessage::Ping(now.as_millis() as u64));
+            }
+        }
+        for (peer, stall) in self.stalls.clone() {
+            if let Some(via) = self.links[&peer].get_detour()
+                && self.links[&peer].is_detour_for_small_messages()
+                && stall.bytes_per_sec > 0.0
+                && self.compare_link(via, stall)
+            {
+                self.send_through(
+                    via,
+                    peer,
+                    RoutingMessage::CheckBandwidth(stall.bytes_per_sec as u64),
+                );
             }
         }
         std::mem::take(&mut self.losses)

@@ -225,9 +225,8 @@ fn probe_again_in_next_stall() {
     assert_eq!(network.send_large_message(), [true, true]);
 }
 
-#[test]
-fn route_only_small_messages_around_link_behind_large_message() {
-    let get_bytes_per_sec = |from, to| if from + to == 3 { 50_000 } else { u64::MAX };
+/// Checks the routes between nodes 1 and 2 while their link is behind a large message.
+fn assert_routes_by_size(get_bytes_per_sec: fn(u32, u32) -> u64, has_large_detour: bool) {
     let mut network = Network { get_bytes_per_sec, ..Network::new(3, 3) };
     network.send_large_message();
     for (from, to) in [(1, 2), (2, 1)] {
@@ -235,9 +234,23 @@ fn route_only_small_messages_around_link_behind_large_message() {
             let message = PeerMessage::Routing(RoutingMessage::Padding(vec![0; byte_count].into()));
             network.routes[from - 1].route_message(NodeId(to), PlaneKind::Data, message).0
         });
-        assert_eq!(next_hops, [NodeId(3), NodeId(to)], "from={from}");
+        let expected_hops = [3, if has_large_detour { 3 } else { to }].map(NodeId);
+        assert_eq!(next_hops, expected_hops, "from={from}");
     }
+    // On a slow link, node 3 waits for its pongs behind the padding of a probe.
+    network.losses.retain(|(node, _)| has_large_detour || *node != NodeId(3));
     assert_eq!(network.losses, BTreeSet::new());
+}
+
+#[test]
+fn route_only_small_messages_around_link_behind_large_message() {
+    assert_routes_by_size(|from, to| if from + to == 3 { 50_000 } else { 190_000 }, false);
+    assert_routes_by_size(|from, to| [50_000, 190_000, u64::MAX][(from + to - 3) as usize], false);
+}
+
+#[test]
+fn route_large_messages_through_detour_with_much_more_bandwidth() {
+    assert_routes_by_size(|from, to| if from + to == 3 { 50_000 } else { u64::MAX }, true);
 }
 
 #[test]

@@ -17,6 +17,7 @@ use jovial_types::{GroupId, Timestamp};
 
 use crate::data::PartitionRequest;
 use crate::partition::{Decision, Transaction, TransactionId, Vote};
+use crate::routing::is_large_message;
 use crate::{Caller, Monotonic};
 
 /// After this long without an answer, the coordinator looks for the participant's leader.
@@ -25,6 +26,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(60);
 const RESEND_TIMEOUT: Duration = Duration::from_millis(400);
 /// After this long the coordinator gives up. The client or a participant starts another.
 const TASK_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same while a large request waits on busy links, where the client's resend would only queue behind it.
+const BUSY_TASK_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_RECOVERY_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_RECOVERY_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the recovery timeout stays doubled after a recovery has aborted a transaction.
@@ -52,6 +55,12 @@ struct Participant {
     partition: GroupId,
     progress: Progress,
     requested_at: Monotonic,
+}
+
+impl Participant {
+    fn has_large_request(&self) -> bool {
+        matches!(&self.progress, Progress::Voting(request) if is_large_message(request))
+    }
 }
 
 #[derive(Debug)]
@@ -331,25 +340,41 @@ impl Coordinator {
         }
     }
 
-    /// Repeats the requests to `partition`, whose leader has answered a probe.
+    /// Repeats the requests to `partition`, whose leader has answered a probe. If `is_link_busy`, a large
+    /// request is still on its way to the replicas, and a copy would only queue behind it.
     pub fn handle_leader_found(
         &mut self,
         now: Monotonic,
         partition: GroupId,
         is_new_leader: bool,
+        is_link_busy: bool,
         actions: &mut Vec<CoordinatorAction>,
     ) {
         for (id, task) in &mut self.tasks {
+            let is_undecided = task.outcome.is_none();
             task.send_requests(now, *id, actions, |participant| {
+                let is_in_transit = || is_link_busy && is_undecided && matches!(&participant.progress, Progress::Voting(it) if is_large_message(it));
                 participant.partition == partition
-                    && (is_new_leader || now >= participant.requested_at + RESEND_TIMEOUT)
+                    && (is_new_leader || now >= participant.requested_at + RESEND_TIMEOUT && !is_in_transit())
             });
         }
     }
 
-    pub fn check_timeouts(&mut self, now: Monotonic, actions: &mut Vec<CoordinatorAction>) {
+    pub fn check_timeouts(
+        &mut self,
+        now: Monotonic,
+        is_link_busy: bool,
+        actions: &mut Vec<CoordinatorAction>,
+    ) {
         self.tasks.retain(|_, task| {
-            if now >= task.started_at + TASK_TIMEOUT {
+            let is_in_transit = || {
+                is_link_busy
+                    && task.outcome.is_none()
+                    && task.participants.iter().any(Participant::has_large_request)
+            };
+            if now >= task.started_at + TASK_TIMEOUT
+                && (now >= task.started_at + BUSY_TASK_TIMEOUT || !is_in_transit())
+            {
                 task.reply_to_callers(actions);
                 return false;
             }
@@ -371,7 +396,7 @@ impl Coordinator {
 mod tests {
     use jovial_proto::LeaseToken;
     use jovial_proto::data::{Attempt, TransactionPart};
-    use jovial_types::LeaseId;
+    use jovial_types::{CollectionId, LeaseId, RowsBuilder};
 
     use super::*;
     use crate::ConnectionId;
@@ -410,6 +435,28 @@ mod tests {
             coordinator.get_recovery_timeout(now + RECOVERY_BACKOFF_PERIOD),
             MIN_RECOVERY_TIMEOUT
         );
+    }
+
+    #[test]
+    fn send_large_prepare_once_while_links_are_busy() {
+        for (value_bytes, is_link_busy, is_repeated) in
+            [(100, true, true), (100_000, false, true), (100_000, true, false)]
+        {
+            let (mut shares, mut rows) = (build_shares(1), RowsBuilder::default());
+            rows.push(b"key", &vec![0; value_bytes], 1);
+            shares[0].part.writes.push((CollectionId(1), rows.finish()));
+            let (mut coordinator, actions) = (Coordinator::default(), &mut Vec::new());
+            let caller = Caller::new(ConnectionId(1), 1);
+            coordinator.start_commit(Monotonic::ZERO, caller, shares.into(), actions);
+            actions.clear();
+            let now = Monotonic::ZERO + TASK_TIMEOUT;
+            coordinator.handle_leader_found(now, PARTICIPANTS[0], false, is_link_busy, actions);
+            assert_eq!(!actions.is_empty(), is_repeated, "value_bytes={value_bytes}");
+            coordinator.check_timeouts(now, is_link_busy, actions);
+            assert_eq!(coordinator.is_idle(), is_repeated, "value_bytes={value_bytes}");
+            coordinator.check_timeouts(now + BUSY_TASK_TIMEOUT, is_link_busy, actions);
+            assert!(coordinator.is_idle());
+        }
     }
 
     #[test]

@@ -1,0 +1,13 @@
+# One link with low bandwidth stopped large transactions
+
+- **Found by:** a tester of the network
+- **Symptom:** With 250 kB/s between two participants' leaders, commits of 500 kB to each timed out for 13 to 26 s. Release 0.4.0 took 6.9 s.
+- **Cause:** Since [small messages bypass a busy link](low-bandwidth-node-stalls-commits.md), a `ForceVote` overtook the large `Prepare`, which
+  stayed on it. The leader answered probes promptly, so the coordinator queued another copy every 400 ms.
+- **Fix:** Both ends of a stalled link probe their hop of its detour, and large messages take the detour if both are four times as fast.
+  While links are busy, a large `Prepare` is repeated only after a loss, to a new leader or on such a detour. A probe's own padding no
+  longer makes its link suspected.
+- **Result:** The longest commit takes 2.5 s.
+- **Cost:** Two more routing messages. The cut of a link is noticed 1 s later while it is probed.
+- **Tests:** `route_large_messages_through_detour_with_much_more_bandwidth`, `route_only_small_messages_around_link_behind_large_message`
+  and `send_large_prepare_once_while_links_are_busy`.
