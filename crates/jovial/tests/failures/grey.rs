@@ -5,6 +5,7 @@ use std::time::Duration;
 use jovial_bench::workload::{Direction, Role};
 use jovial_bench::{Network, Slot, Target};
 use jovial_client::{AddressMap, FrontierOptions, GroupId};
+use jovial_proto::data::Attempt;
 
 use crate::load::Load;
 use crate::store::*;
@@ -156,4 +157,28 @@ async fn read_latest_after_failover_while_every_sync_takes_600_ms() {
     store.set_fault_on_all(Fault::SyncDelayMs, 600);
     store.cut_off(&[Target::Store(leader as u32)]);
     store.assert_keys(&tables[..1], &[1]).await;
+}
+
+/// Shows an open bug: journal/bugs/resends-saturate-links.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the attempt was logged more than once")]
+async fn log_concurrent_sends_of_one_attempt_once() {
+    const KEY: u64 = 0x8f3a_61c7_d2b9_4e05;
+    let store = Store::start().await;
+    let tables = store.create_table_pair("t").await;
+    commit_key(&open_lease(&store.client, "writer").await, &tables, 1).await.unwrap();
+    let count_copies = |index| {
+        let files = store.cluster.get_data_directory(index).join("log").read_dir().unwrap();
+        let contents = files.filter_map(|file| std::fs::read(file.unwrap().path()).ok());
+        contents
+            .map(|it| it.windows(8).filter(|it| *it == KEY.to_be_bytes()).count())
+            .sum::<usize>()
+    };
+    let attempt = Attempt { lease_token: store.open_raw_lease(1).await, sequence: 1, watermark: 0 };
+    let request = build_commit(attempt, &tables[..1], KEY);
+    store.set_fault_on_all(Fault::SyncDelayMs, 100);
+    let send_until_committed =
+        |_| wait_until("a commit", async || store.send_attempt(&request).await.is_ok());
+    futures::future::join_all((0..4).map(send_until_committed)).await;
+    assert!((0..3).all(|index| count_copies(index) <= 1), "the attempt was logged more than once");
 }
