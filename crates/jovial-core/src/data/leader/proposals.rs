@@ -446,6 +446,8 @@ impl Proposals {
                     responder,
                     ignores_reservations: false,
                 } if self.reservations.must_yield(&transaction) => {
+                    let age = context.current_timestamp.duration_since(transaction.part.started_at);
+                    self.reservations.align_pauses(&transaction, now.saturating_sub(age));
                     if let Some((command, responder)) =
                         self.reservations.yield_write(now, transaction, responder)
                     {

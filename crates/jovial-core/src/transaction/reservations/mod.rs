@@ -6,7 +6,8 @@
 //!
 //! A transaction with several participants does not wait, because its other votes would hold back
 //! their tables and the reads of other turns. It is aborted, and its client tries again. The ranges
-//! then have no turn for as long as that turn took, so that the retries can succeed.
+//! then have no turn for as long as that turn took, and longer for an old transaction, so that a retry
+//! finds no turn on any of its partitions.
 //!
 //! A turn lasts until its commit has a final result, so it covers the retries after an abort. The
 //! commit of a reservation gives way only to older ones, on all partitions, so the oldest succeeds.
@@ -33,6 +34,17 @@ const MAX_EXTENDED_DURATION: Duration = MAX_TURN_DURATION.saturating_sub(TURN_TI
 /// After a turn ran out while blind writes waited, its ranges have none for this long. Owners that
 /// are too slow to finish a turn can then stop those writes for at most a quarter of the time.
 const COOLDOWN: Duration = Duration::from_millis(750);
+
+/// Over twice a client's longest retry delay.
+const MAX_ALIGNMENT_MS: u64 = 1024;
+
+/// Rounds the time from `origin` to `ends_at` up to a power of two milliseconds, or to a multiple of
+/// `MAX_ALIGNMENT_MS`. A write that began at `origin` is retried several times between two such ends.
+fn align_pause_end(ends_at: Monotonic, origin: Monotonic) -> Monotonic {
+    let age_ms = ends_at.saturating_sub(origin).as_millis() as u64 + 1;
+    let step_ms = age_ms.next_power_of_two().min(MAX_ALIGNMENT_MS);
+    origin + Duration::from_millis(age_ms.next_multiple_of(step_ms))
+}
 
 /// The lease and its number for the reservation.
 pub type ReservationId = (LeaseId, u64);
@@ -80,6 +92,8 @@ struct Turn {
     started_at: Monotonic,
     ends_at: Monotonic,
     has_refused_write: bool,
+    /// The first attempt of the oldest write that it has refused.
+    write_started_at: Option<Monotonic>,
     is_extended: bool,
 }
 
@@ -219,7 +233,11 @@ impl<R> ReservationQueue<R> {
         while let Some(index) = self.active.iter().position(|turn| turn.reservation.id == id) {
             let turn = self.remove_turn(index);
             if turn.has_refused_write {
-                self.pauses.push((turn.reservation, now + (now - turn.started_at)));
+                let resume_at = now + (now - turn.started_at);
+                let resume_at = turn
+                    .write_started_at
+                    .map_or(resume_at, |origin| align_pause_end(resume_at, origin));
+                self.pauses.push((turn.reservation, resume_at));
             }
         }
     }
@@ -252,7 +270,7 @@ impl<R> ReservationQueue<R> {
     fn expire_turns(&mut self, now: Monotonic) {
         self.may_grant |= self.pauses.extract_if(.., |(_, ends_at)| now >= *ends_at).count() > 0;
         while self.active.first().is_some_and(|turn| now >= turn.ends_at) {
-            let Turn { reservation, started_at, ends_at, has_refused_write, is_extended } =
+            let Turn { reservation, started_at, ends_at, has_refused_write, is_extended, .. } =
                 self.remove_turn(0);
             // Its process may be paused or cut off. If it is not, its callers queue again.
             let callers =
@@ -309,6 +327,7 @@ impl<R> ReservationQueue<R> {
                         started_at: now,
                         ends_at: now + TURN_TIMEOUT,
                         has_refused_write: false,
+                        write_started_at: None,
                         is_extended: false,
                     });
                     if let Some(duration) = extension {
@@ -356,6 +375,17 @@ impl<R> ReservationQueue<R> {
             reads.any(|read| turn.reservation.ranges.overlaps_range(read.collection, &read.range))
         };
         blockers.map(is_read).max() == Some(false)
+    }
+
+    /// Aligns the ends of the pauses after the turns that refuse `transaction` with those on its other
+    /// partitions. `started_at` is the time of its first attempt.
+    pub fn align_pauses(&mut self, transaction: &Transaction, started_at: Monotonic) {
+        if !transaction.participants.is_empty() {
+            for turn in self.active.iter_mut().filter(|turn| turn.blocks(transaction)) {
+                turn.write_started_at =
+                    Some(turn.write_started_at.unwrap_or(started_at).min(started_at));
+            }
+        }
     }
 
     /// Makes a transaction that must yield wait, or returns the command that votes no on it.

@@ -208,3 +208,37 @@ fn grant_turn_with_requested_extension() {
     assert_eq!(grant_turns(&mut queue, START), [1]);
     assert_eq!(queue.get_deadline(), Some(START + duration));
 }
+
+#[test]
+fn admit_write_whose_partitions_all_have_turns() {
+    let build_share =
+        || Transaction { participants: vec![GroupId(2), GroupId(3)], ..build_write(8, &["a"]) };
+    for turn_ms in [3, 25, 200] {
+        // Each queue has the end and the owner of its active turn. Owners 1 and 2 alternate.
+        let mut partitions =
+            Vec::from_iter((1..=6).map(|index| (start_turns(&["a"]), turn_ms * index / 6, 1)));
+        let mut retry_ms = 0;
+        let is_admitted = (0..4000).any(|now_ms| {
+            let age = Duration::from_millis(now_ms);
+            let (now, is_retry, mut is_refused) = (START + age, now_ms == retry_ms, false);
+            for (index, (queue, end_ms, owner)) in (0..).zip(&mut partitions) {
+                if now_ms == *end_ms {
+                    queue.finish_turn(now, &build_write(*owner, &[]));
+                    *owner = 3 - *owner;
+                    request_turn(queue, *owner, "a");
+                }
+                release_writes(queue, now);
+                if !grant_turns(queue, now).is_empty() {
+                    *end_ms = now_ms + turn_ms + index;
+                }
+                if is_retry && queue.must_yield(&build_share()) {
+                    queue.align_pauses(&build_share(), START);
+                    is_refused = queue.yield_write(now, build_share(), "share").is_some();
+                }
+            }
+            retry_ms += u64::from(is_retry) * (now_ms / 8).clamp(20, 400);
+            is_retry && !is_refused
+        });
+        assert!(is_admitted, "turn_ms={turn_ms}");
+    }
+}
