@@ -32,7 +32,7 @@ Two runs on earlier commits (`b435654` and `6dad401`) never finished their set-u
 of the 270 clients were still not ready after 125 s. Both kept no logs, because the benchmark deleted
 its temporary directory on SIGTERM, and the first did not even say what it was waiting for. The
 launcher now names the pending processes every 5 s. Seven set-ups in a row succeeded on `281e010`, so
-the cause was not identified here; the commits in between include three fixes from the simulator.
+the cause was not identified here. It was [reproduced later](bugs/benchmark-setup-never-finished.md).
 
 The first report gave a compaction lag of 4,295 s. That was the benchmark's error: a new
 collection's since is 0, and the lag was counted from 1970 until it overflowed. It now counts from the

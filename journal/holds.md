@@ -49,7 +49,7 @@ the capacity of the arrays in running nodes. The target is 32.
 | A last downgrade is lost with its leader, and compaction stops for good | The client repeats it in a logged downgrade within 8 s |
 
 With two nodes killed in turn on a busy machine, compaction lag p99 was 1.7 and 1.5 s, against 1.1 and 1.0 with every
-downgrade logged. An earlier run had 11.2 s, with a commit stall of 4.6 s. Its logs were not kept, and its cause is unknown.
+downgrade logged. An earlier run had 11.2 s, with a commit stall of 4.6 s. Its logs were not kept, and [its cause is unknown](bugs/stall-after-two-kills.md).
 
 The first idea was for the leader to log the holds that had stopped moving. A crash before that would still lose
 them for good, and only the owner can know. So the client chooses, and the store needs no timer.
