@@ -24,4 +24,4 @@ As before, each further request that a session's paused caller has in the key's 
 writes waited. With one turn of 4.75 s and three such requests, blind writes waited 4.8 s and another `read_then_write` 8.1 s.
 
 **Tests.** `keep_turn_while_a_slow_plan_runs`, `grant_turn_with_requested_extension`, `bound_wait_for_paused_owner_of_extended_turn`,
-`test_keep_turn_while_slow_plan_runs` and `test_release_extended_turn_of_failed_plan`.
+`test_keep_turn_while_slow_plan_runs` and `test_release_extended_turn_of_failed_plan`. `test_commit_plan_that_outlasts_longest_turn` is expected to fail.

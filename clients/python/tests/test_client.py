@@ -444,6 +444,18 @@ def test_keep_turn_while_slow_plan_runs(cluster: Cluster, table: str) -> None:
         client.read_then_write([table], wait_for_other_write)
 
 
+@pytest.mark.xfail(raises=jovial.ConflictError, strict=True, reason="a turn ends within 5 s")
+def test_commit_plan_that_outlasts_longest_turn(cluster: Cluster, table: str) -> None:
+    def write_after_other(_: jovial.Snapshot, transaction: jovial.Transaction) -> None:
+        write = pool.submit(commit_row, client, table, "other")
+        time.sleep(5)
+        wait([write], timeout=30)
+        transaction.write(table, "own", "")
+
+    with jovial.Client(cluster.sessions[0], timeout=12) as client, ThreadPoolExecutor() as pool:
+        client.read_then_write([table], write_after_other)
+
+
 def test_release_extended_turn_of_failed_plan(cluster: Cluster, table: str) -> None:
     def fail_in_turn(_: jovial.Snapshot, transaction: jovial.Transaction) -> None:
         if transaction._part.reservation:
