@@ -69,6 +69,8 @@ pub struct QueryOptions {
     pub includes_cancelled_rows: bool,
     /// Refuses the read if a target's history version is above this.
     pub history_version: Option<u64>,
+    /// The library chose `history_version`, so the caller cannot tell which history has answered.
+    pub is_history_version_implicit: bool,
     /// Lets a deposed leader serve `Freshest`, which saves a round trip. It is for a read that a
     /// precondition validates.
     pub may_be_stale: bool,

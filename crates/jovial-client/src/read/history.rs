@@ -65,7 +65,6 @@ impl Client {
             let is_ambiguous = |timestamp: Timestamp| {
                 timestamp >= state.stable_upper
                     && timestamp < state.upper.max(Timestamp::TIMELINE_START)
-                    && !state.is_derived
             };
             if let Some(timestamp) = timestamps.iter().find(|it| is_ambiguous(**it)) {
                 let message = format!(

@@ -264,6 +264,7 @@ impl Client {
         let has_source = targets.iter().any(|it| it.collection.kind() == CollectionKind::Source);
         if has_source && options.history_version.is_none() {
             let collections = list_collections(targets);
+            options.is_history_version_implicit = true;
             options.history_version =
                 Box::pin(self.choose_read_version(&collections, after, time)).await?;
         }

@@ -157,13 +157,13 @@ impl HoldTable {
         }
     }
 
-    /// Raises holds. Returns the collections that the set does not have.
+    /// Raises holds. Returns the collections that the set does not have, or that `can_raise` refuses.
     pub fn downgrade_holds(
         &mut self,
         id: HoldSetId,
         sinces: &CollectionTimes,
         durability: Durability,
-        is_frozen: impl Fn(CollectionId) -> bool,
+        can_raise: impl Fn(CollectionId, Timestamp) -> bool,
     ) -> Vec<CollectionId> {
         let Some(set) = self.sets.get_mut(&id) else {
             return sinces.iter().map(|(collection, _)| *collection).collect();
@@ -174,7 +174,7 @@ impl HoldTable {
         let (mut cursor, mut absent) = (MergeCursor::default(), Vec::new());
         for (collection, since) in sinces.iter().copied() {
             match cursor.find_index(&set.sinces, collection) {
-                Some(index) if !is_frozen(collection) => {
+                Some(index) if can_raise(collection, since) => {
                     if durability == Durability::Logged {
                         set.sinces.raise_timestamp(index, since);
                     }

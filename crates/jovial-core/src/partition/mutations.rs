@@ -69,9 +69,15 @@ impl Partition {
         sinces: &CollectionTimes,
         durability: Durability,
     ) -> Outcome {
-        let frozen = &self.frozen;
-        let mut absent =
-            self.holds.downgrade_holds(id, sinces, durability, |id| frozen.contains(&id));
+        let (frozen, collections, rules) = (&self.frozen, &self.collections, self.rules);
+        let can_raise = |collection, since| {
+            // A held time is readable, and one after the drop belongs to the successor.
+            let interval = collections.get(&collection).and_then(|it| it.get_ahead_interval());
+            let is_past_drop =
+                rules >= Rules::Version3 && interval.is_some_and(|it| since >= it.start);
+            !is_past_drop && !frozen.contains(&collection)
+        };
+        let mut absent = self.holds.downgrade_holds(id, sinces, durability, can_raise);
         absent.retain(|collection| self.get_served(*collection).is_err());
         Outcome::Missing(absent)
     }
@@ -318,21 +324,22 @@ impl Partition {
             if self.rules == Rules::Version1 {
                 return Ok((collection, timestamp));
             }
+            let granted = if is_exact { timestamp } else { state.skip_gaps(timestamp) };
             let is_past_drop = state.dropped_at.is_some_and(|dropped_at| match state.kind {
                 CollectionKind::Table => timestamp > dropped_at,
                 // A held time is readable, and one after the drop belongs to the successor.
                 CollectionKind::Source => {
                     timestamp >= state.source_upper
                         || (self.rules >= Rules::Version3
-                            && requested > dropped_at
-                            && !self.holds.has_logged_hold_at(collection, requested))
+                            && granted > dropped_at
+                            && !self.holds.has_logged_hold_at(collection, granted))
                 }
             });
             if is_past_drop {
                 self.get_live(collection)?;
             }
             if !is_exact {
-                return Ok((collection, state.skip_gaps(timestamp)));
+                return Ok((collection, granted));
             }
             state.check_history(collection, timestamp, timestamp).map_err(Refusal::Error)?;
             let may_be_skipped = state.kind == CollectionKind::Source && !state.protects_holds;

@@ -230,7 +230,8 @@ async fn require_history_version_unless_one_leader_saw_that_closed_source_was_no
         let timestamp = fixture.client.get_timestamp().await.unwrap();
         let result = fixture.read_keys(&table, ReadTime::At(timestamp)).await;
         let expected = (usage != "latest").then_some(ErrorKind::Compacted);
-        assert_eq!(result.err().map(|error| error.kind), expected, "usage={usage}");
+        let error = result.err();
+        assert_eq!(error.as_ref().map(|it| it.kind), expected, "usage={usage}, error={error:?}");
     }
 }
 
@@ -260,4 +261,58 @@ async fn end_listen_that_waits_for_the_latest_time_of_source_with_offsets() {
     };
     assert_error_kind(receive(ReadTime::Latest).await, ErrorKind::Invalid);
     assert_eq!(receive(ReadTime::Freshest).await.unwrap().upper, Timestamp(10));
+}
+
+#[tokio::test]
+async fn refuse_time_after_the_drop_of_held_source_without_its_version() {
+    let fixture = Fixture::start().await;
+    let writer = load_source(&fixture, "old", Timestamp::MAX).await;
+    let source = writer.source().clone();
+    let version = fixture.client.describe_collection(&source).await.unwrap().history_version;
+    let sinces = [(source.clone(), fixture.client.get_timestamp().await.unwrap())];
+    let hold = fixture.lease.acquire_holds(&sinces, HoldMode::Exact).await.unwrap();
+    drop_source(&fixture, writer).await;
+    load_source(&fixture, "new", Timestamp::MAX).await;
+
+    // For a time ahead of the present, the library chooses a version.
+    let present = fixture.client.get_timestamp().await.unwrap();
+    let future = ReadTime::At(present + TIMEOUT);
+    assert_error_kind(fixture.read_keys(&source, future).await, ErrorKind::NotFound);
+
+    hold.downgrade(&source, present);
+    hold.flush().await.unwrap();
+    assert_error_kind(fixture.read_keys(&source, ReadTime::At(present)).await, ErrorKind::NotFound);
+
+    fixture.read_keys(&source, ReadTime::At(sinces[0].1)).await.unwrap();
+    let options = QueryOptions { history_version: Some(version), ..QueryOptions::default() };
+    for time in [ReadTime::At(present), future] {
+        fixture.client.read_with(&[ReadTarget::all(&source)], time, options).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn refuse_hold_that_a_gap_raises_above_the_drop_of_its_source() {
+    let fixture = Fixture::start().await;
+    let present = fixture.client.get_timestamp().await.unwrap();
+    let writer = load_source(&fixture, "old", present).await;
+    let source = writer.source().clone();
+    let hold_at = async |timestamp| {
+        fixture.lease.acquire_holds(&[(source.clone(), timestamp)], HoldMode::AtLeast).await
+    };
+    let _hold = hold_at(present.previous()).await.unwrap();
+    let mut append = writer.begin_append();
+    append.set_readable_from(present + 10 * TIMEOUT);
+    append.compare_and_append(present, Timestamp::MAX).await.unwrap();
+    drop_source(&fixture, writer).await;
+    assert_error_kind(hold_at(present).await, ErrorKind::NotFound);
+}
+
+#[tokio::test]
+async fn refuse_offset_of_replaced_source_that_is_marked_derived() {
+    let fixture = Fixture::start().await;
+    drop_source(&fixture, load_source(&fixture, "old", Timestamp(10)).await).await;
+    let writer = load_source(&fixture, "new", Timestamp(10)).await.mark_derived();
+    writer.compare_and_append(Timestamp(10), Timestamp(11), Vec::new()).await.unwrap();
+    let result = fixture.read_keys(writer.source(), ReadTime::At(Timestamp(9))).await;
+    assert_error_kind(result, ErrorKind::Compacted);
 }

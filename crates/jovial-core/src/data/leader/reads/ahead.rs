@@ -18,7 +18,7 @@ pub struct AheadReads {
     started_at: Timestamp,
     /// For each source, a bound on the times that were read before they were published.
     ends: BTreeMap<CollectionId, Timestamp>,
-    /// The dropped sources that no other leader has served.
+    /// The sources that no other leader has served.
     fully_observed: BTreeSet<CollectionId>,
 }
 
@@ -50,11 +50,16 @@ impl AheadReads {
     /// Handles a change of the placement of `id`, which may be its drop.
     pub fn handle_placement(&mut self, partition: &Partition, id: CollectionId) {
         let Some(state) = partition.collections().get(&id) else { return };
-        if state.get_ahead_interval().is_some()
-            && state.created_at > self.started_at
-            && state.move_count == 0
+        if state.kind != CollectionKind::Source
+            || state.created_at <= self.started_at
+            || state.move_count > 0
         {
-            self.fully_observed.insert(id);
+            self.fully_observed.remove(&id);
+            return;
+        }
+        // The entry of the drop may also delete the source, so this cannot wait for the drop.
+        self.fully_observed.insert(id);
+        if state.get_ahead_interval().is_some() {
             // A held time stays readable after the drop.
             let held = partition.list_held_times(id).into_iter();
             if let Some(time) = held.filter(|time| *time != Timestamp::MAX.previous()).max() {
@@ -70,16 +75,60 @@ impl AheadReads {
         published: Timestamp,
     ) -> Vec<(CollectionId, AheadInterval)> {
         let mut intervals = BTreeMap::from_iter(partition.iter_ahead_intervals());
-        self.fully_observed.retain(|id| intervals.contains_key(id));
-        self.ends.retain(|id, end| {
-            *end > published
-                && (partition.collections().contains_key(id) || intervals.contains_key(id))
-        });
+        let is_known = |id: &CollectionId| {
+            partition.collections().contains_key(id) || intervals.contains_key(id)
+        };
+        self.fully_observed.retain(is_known);
+        self.ends.retain(|id, end| *end > published && is_known(id));
         for (id, interval) in &mut intervals {
             if self.fully_observed.contains(id) {
                 interval.end = interval.end.min(self.ends.get(id).copied().unwrap_or_default());
             }
         }
         intervals.into_iter().filter(|(_, it)| it.end > published.max(it.start)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use jovial_proto::control::Predecessor;
+
+    use super::*;
+    use crate::partition::{Command, Effect, Entry, Placement, PlacementRole};
+
+    const SOURCE: CollectionId = CollectionId(1);
+
+    fn build_placement_command(is_dropped: bool) -> Command {
+        let placement = Placement {
+            name: "tenant/source".into(),
+            kind: CollectionKind::Source,
+            retention: Duration::ZERO,
+            is_dropped,
+            is_hidden: false,
+            predecessor: Predecessor::None,
+            role: PlacementRole::Owner(None),
+            arrival: None,
+            move_count: 0,
+        };
+        Command::ApplyCatalog { version: 1, placements: vec![(SOURCE, Some(placement))] }
+    }
+
+    #[test]
+    fn observe_source_that_one_entry_drops_and_deletes() {
+        let mut partition = Partition::default();
+        let mut reads = AheadReads::new(&partition);
+        let deletion =
+            vec![build_placement_command(true), partition.build_since_command([].iter())];
+        for commands in [vec![build_placement_command(false)], deletion] {
+            let entry = Entry::new(Timestamp(10), partition.closed(), commands);
+            let mut effects = Vec::new();
+            partition.apply_entry(&entry, &mut effects, drop);
+            assert!(effects.iter().any(|it| matches!(it, Effect::PlacementChanged(SOURCE))));
+            reads.handle_placement(&partition, SOURCE);
+        }
+        assert!(!partition.collections().contains_key(&SOURCE));
+        assert!(reads.fully_observed.contains(&SOURCE));
     }
 }

@@ -140,7 +140,8 @@ impl<'a> Window<'a> {
             Some(_) if timestamp >= state.source_upper => true,
             Some(dropped_at) => {
                 timestamp > dropped_at
-                    && query.options.history_version.is_none()
+                    && (query.options.history_version.is_none()
+                        || query.options.is_history_version_implicit)
                     && !partition.has_hold_at(*id, timestamp)
             }
         };
