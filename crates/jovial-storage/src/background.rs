@@ -16,6 +16,7 @@ use crate::consolidation::PROGRESS_INTERVAL_BYTES;
 use crate::engine::Shared;
 use crate::file_store::{FileName, FileStore};
 use crate::flush::flush_group;
+use crate::holes::reclaim_dropped_space;
 use crate::maintenance::{COMPACTION_THREAD_COUNT, Scheduler};
 use crate::manifest::ignore_not_found;
 use crate::salvage::salvage_group;
@@ -23,10 +24,11 @@ use crate::scrub::{recheck_unreadable_files, scrub_group};
 
 const FLUSH_THREAD_COUNT: usize = 2;
 const BALLAST_INTERVAL: Duration = Duration::from_secs(1);
+const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// A file system frees a file's blocks in one journal transaction, which a sync of the write-ahead
 /// log may have to wait for. So a large file is truncated in steps of this size, with pauses.
-const TRUNCATION_STEP_BYTES: u64 = 8 << 20;
+pub(crate) const TRUNCATION_STEP_BYTES: u64 = 8 << 20;
 const TRUNCATION_PAUSE: Duration = Duration::from_millis(10);
 /// The scrubber verifies 4 MiB a second, and pauses after each pass over all files.
 const SCRUB_STEP_PAUSE: Duration = Duration::from_micros(62_500);
@@ -84,6 +86,7 @@ impl BackgroundThreads {
         threads.spawn("storage-archive", run_archives)?;
         threads.spawn("storage-ballast", run_ballast)?;
         threads.spawn("storage-delete", run_deletions)?;
+        threads.spawn("storage-reclaim", run_reclamation)?;
         threads.spawn("storage-scrub", run_scrubber)?;
         threads.spawn("storage-recheck", run_rechecker)?;
         Ok(threads)
@@ -198,6 +201,14 @@ pub(crate) fn delete_file(store: &FileStore, name: FileName, pause: impl Fn()) -
         }
         Ok(())
     }))
+}
+
+fn run_reclamation(shared: &Arc<Shared>, stop: &StopSignal) {
+    while stop.sleep(RECLAIM_INTERVAL) {
+        reclaim_dropped_space(shared, || {
+            stop.sleep(TRUNCATION_PAUSE);
+        });
+    }
 }
 
 fn run_scrubber(shared: &Arc<Shared>, stop: &StopSignal) {

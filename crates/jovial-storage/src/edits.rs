@@ -102,6 +102,12 @@ impl Edits {
         self.cleared.contains(&owner)
     }
 
+    /// Returns the cleared owners, except for the stages whose data belongs to a collection.
+    pub fn list_dropped_owners(&self) -> BTreeSet<Owner> {
+        let committed = self.list_commits().map(|(_, stage, _)| Owner::Stage(stage)).collect();
+        &self.cleared - &committed
+    }
+
     pub fn list_commits(&self) -> impl Iterator<Item = (CollectionId, StageId, Option<Timestamp>)> {
         self.committed.iter().flat_map(|(collection, stages)| {
             stages.iter().map(|(stage, timestamp)| {

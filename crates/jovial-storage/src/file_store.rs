@@ -6,7 +6,7 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, ThreadId};
 use std::time::Instant;
 
@@ -156,6 +156,7 @@ impl FileStore {
             salt,
             is_retained: AtomicBool::new(true),
             has_failed_read: AtomicBool::new(false),
+            punched_bytes: AtomicU64::new(0),
         })
     }
 
@@ -184,6 +185,8 @@ pub(crate) struct StoredFile {
     is_retained: AtomicBool,
     /// The operating system has refused a read, which may succeed later.
     pub has_failed_read: AtomicBool,
+    /// The size of the dropped ranges that this process has deallocated.
+    pub punched_bytes: AtomicU64,
 }
 
 impl StoredFile {
@@ -279,14 +282,6 @@ impl StoredFile {
         }
         self.read_frame(FrameHandle { offset, length })?;
         Ok(Some(end))
-    }
-
-    /// Verifies the frames from `offset` until one ends at or after `target`, and returns its end.
-    pub fn verify_through(&self, mut offset: u64, target: u64, size: u64) -> Result<u64> {
-        while offset < target.min(size) {
-            offset = self.verify_frame(offset, size, size)?.expect("the whole file is available");
-        }
-        Ok(offset)
     }
 }
 

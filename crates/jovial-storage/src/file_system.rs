@@ -3,11 +3,12 @@
 use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use nix::errno::Errno;
+use nix::fcntl::FallocateFlags;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct DiskSpace {
@@ -40,6 +41,8 @@ pub(crate) trait OpenFile: Send + Sync {
         Ok(())
     }
     fn truncate(&self, size: u64) -> io::Result<()>;
+    /// Deallocates the file system blocks that are wholly within `range`. They then read as zeros.
+    fn punch_hole(&self, range: Range<u64>) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
 }
 
@@ -145,9 +148,37 @@ impl OpenFile for File {
         self.set_len(size)
     }
 
+    fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
+        // The kernel would rewrite a partial block, and a power failure could tear its other bytes.
+        let block_bytes = self.metadata()?.blksize().max(4096);
+        let start = range.start.next_multiple_of(block_bytes);
+        let end = range.end - range.end % block_bytes;
+        if start < end {
+            let flags = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_KEEP_SIZE;
+            nix::fcntl::fallocate(self, flags, start as i64, (end - start) as i64)?;
+        }
+        Ok(())
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
     }
+}
+
+#[test]
+fn punch_only_whole_blocks_within_the_range() {
+    let file = tempfile::tempfile().unwrap();
+    let block_bytes = file.metadata().unwrap().blksize().max(4096);
+    let mut expected = vec![7; 4 * block_bytes as usize];
+    file.write_all_at(&expected, 0).unwrap();
+    file.punch_hole(1..block_bytes + 1).unwrap();
+    match file.punch_hole(1..4 * block_bytes - 1) {
+        Ok(()) => expected[block_bytes as usize..3 * block_bytes as usize].fill(0),
+        Err(error) => assert_eq!(error.kind(), io::ErrorKind::Unsupported),
+    }
+    let mut actual = vec![1; expected.len()];
+    file.read_exact_at(&mut actual, 0).unwrap();
+    assert_eq!(actual, expected);
 }
 
 #[test]

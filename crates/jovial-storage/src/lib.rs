@@ -48,6 +48,7 @@ mod file_system;
 mod flush;
 mod frame;
 mod group;
+mod holes;
 mod maintenance;
 mod manifest;
 mod memtable;

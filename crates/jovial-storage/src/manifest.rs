@@ -131,7 +131,12 @@ impl DecodedManifest {
             let name = FileName::Batch(group, location.id);
             let file = find_file(location.id, salt)
                 .ok_or_else(|| describe_corruption(store, group, format!("{name} is missing")))?;
-            Ok(Batch { file: BatchFile::open(file, location.directory)?, edits, is_fully_merged })
+            let file = BatchFile::open(file, location.directory)?;
+            Ok(Batch {
+                file: file.drop_owners(&edits.list_dropped_owners()),
+                edits,
+                is_fully_merged,
+            })
         };
         Ok(Version {
             checkpoint: Some(checkpoint),

@@ -14,7 +14,7 @@ const STEP_BYTES: u64 = 256 << 10;
 /// The page cache keeps a folio that is only partly in an evicted range, so the ranges are large.
 const EVICTION_BYTES: u64 = 8 << 20;
 
-/// Verifies the manifest, and every frame of the batch files. Ends early when `pause` returns false.
+/// Verifies the manifest, and the live frames of the batch files. Ends early when `pause` returns false.
 pub(crate) fn scrub_group(shared: &Shared, group: &Group, pause: impl Fn() -> bool) -> Result<()> {
     scrub_manifest(shared, group)?;
     let state = group.state.lock();
@@ -22,20 +22,23 @@ pub(crate) fn scrub_group(shared: &Shared, group: &Group, pause: impl Fn() -> bo
         return Ok(());
     }
     let generation = state.generation;
-    // Weak references let a file that is compacted meanwhile be deleted.
-    let files: Vec<_> =
-        state.version.batches.iter().map(|batch| Arc::downgrade(&batch.file)).collect();
+    let file_ids: Vec<_> = state.version.batches.iter().map(|batch| batch.file.file.id).collect();
     drop(state);
+    // Each step looks its file up again, so that a compaction or a drop can free it meanwhile.
+    let find_file = |id| {
+        let version = group.state.lock().version.clone();
+        version.batches.iter().map(|batch| &batch.file).find(|batch| batch.file.id == id).cloned()
+    };
     let report_corruption = |error: &_| shared.report_corruption(group, generation, error);
-    for file in files {
+    for id in file_ids {
         let (mut offset, mut evicted_bytes) = (0, 0);
-        while let Some(batch) = file.upgrade().filter(|batch| offset < batch.size()) {
+        while let Some(batch) = find_file(id).filter(|batch| offset < batch.size()) {
             while evicted_bytes < offset + 2 * STEP_BYTES {
                 let range = evicted_bytes..evicted_bytes + EVICTION_BYTES;
                 batch.file.evict_from_page_cache(range).inspect_err(report_corruption)?;
                 evicted_bytes += EVICTION_BYTES;
             }
-            let result = batch.file.verify_through(offset, offset + STEP_BYTES, batch.size());
+            let result = batch.verify_through(offset, offset + STEP_BYTES);
             offset = result.inspect_err(report_corruption)?;
             drop(batch);
             if !pause() {
@@ -68,7 +71,7 @@ pub(crate) fn recheck_unreadable_files(
         batch.file.evict_from_page_cache(0..0)?;
         let mut offset = 0;
         while offset < batch.size() {
-            offset = batch.file.verify_through(offset, offset + STEP_BYTES, batch.size())?;
+            offset = batch.verify_through(offset, offset + STEP_BYTES)?;
             if !pause() {
                 return Ok(());
             }

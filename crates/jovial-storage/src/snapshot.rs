@@ -5,10 +5,11 @@
 //!    of an interrupted transfer is valid in any later offer that lists the same file.
 //! 3. The sender sends the missing [`SnapshotChunk`]s of each file, and then of the manifest.
 //!
-//! Both ends verify every frame, so damage on the sender's disk is reported there. A *damaged
+//! Both ends verify every live frame, so damage on the sender's disk is reported there. A *damaged
 //! copy* is sent unverified instead, and is never installed: `salvage.rs` reads its intact blocks.
 
 use std::mem::take;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -26,6 +27,7 @@ use crate::file_store::{FileId, FileWriter};
 use crate::file_system::DiskSpace;
 use crate::frame::Salt;
 use crate::group::Group;
+use crate::holes::punch_dropped_ranges;
 use crate::manifest::{DecodedManifest, encode_manifest};
 use crate::policy;
 use crate::salvage::keep_damaged_copy;
@@ -75,6 +77,8 @@ pub struct SnapshotChunk {
     offset: u64,
     /// The bytes at that offset.
     pub data: Bytes,
+    /// The file's dropped ranges that overlap `data`. They need not consist of frames.
+    pub(crate) dropped_ranges: Vec<Range<u64>>,
 }
 
 /// The sending end of a transfer. It keeps the snapshot's files on disk.
@@ -136,14 +140,15 @@ impl SnapshotSource {
         if self.is_damaged {
             read_damaged_bytes(&batch.file, &mut data, offset)?;
         } else {
-            *verified_bytes = file.verify_through(*verified_bytes, end, size).or_else(|_| {
+            *verified_bytes = batch.file.verify_through(*verified_bytes, end).or_else(|_| {
                 // The receiver gave the offset, which may not be that of a frame.
-                file.verify_through(0, end, size)
+                batch.file.verify_through(0, end)
             })?;
             file.read_at(&mut data, offset)?;
         }
         *sent_bytes = end;
-        Ok(Some(SnapshotChunk { file_index, offset, data: data.into() }))
+        let dropped_ranges = batch.file.find_dropped_ranges(offset..end).to_vec();
+        Ok(Some(SnapshotChunk { file_index, offset, data: data.into(), dropped_ranges }))
     }
 
     fn read_manifest_chunk(&mut self) -> Option<SnapshotChunk> {
@@ -154,7 +159,8 @@ impl SnapshotSource {
         let chunk_bytes = self.shared.store.tuning.snapshot_chunk_bytes as usize;
         let (offset, data) = (*sent_bytes, remaining.split_to(chunk_bytes.min(remaining.len())));
         *sent_bytes += data.len() as u64;
-        (!data.is_empty()).then_some(SnapshotChunk { file_index: self.offsets.len(), offset, data })
+        let (file_index, dropped_ranges) = (self.offsets.len(), Vec::new());
+        (!data.is_empty()).then_some(SnapshotChunk { file_index, offset, data, dropped_ranges })
     }
 }
 
@@ -181,6 +187,8 @@ struct IncomingFile {
     size: u64,
     writer: FileWriter,
     verified_bytes: u64,
+    /// The unverified ranges below `verified_bytes`. The manifest must confirm that they are dropped.
+    skipped_ranges: Vec<Range<u64>>,
 }
 
 impl IncomingFile {
@@ -189,9 +197,17 @@ impl IncomingFile {
         (self.sender_id, self.writer.file.salt, self.size)
     }
 
-    fn append(&mut self, data: &[u8], is_damaged: bool) -> Result<()> {
-        self.writer.append_bytes(data)?;
+    fn append(&mut self, chunk: &SnapshotChunk, is_damaged: bool) -> Result<()> {
+        self.writer.append_bytes(&chunk.data)?;
+        let mut dropped_ranges = chunk.dropped_ranges.iter().peekable();
+        // The first one may have been skipped with an earlier chunk.
+        dropped_ranges.next_if(|range| range.end <= self.verified_bytes);
         while !is_damaged && self.verified_bytes < self.writer.size() {
+            if let Some(range) = dropped_ranges.next_if(|it| it.contains(&self.verified_bytes)) {
+                self.skipped_ranges.push(self.verified_bytes..range.end);
+                self.verified_bytes = range.end;
+                continue;
+            }
             let file = &self.writer.file;
             match file.verify_frame(self.verified_bytes, self.writer.size(), self.size)? {
                 Some(end) => self.verified_bytes = end,
@@ -200,6 +216,24 @@ impl IncomingFile {
         }
         Ok(())
     }
+}
+
+/// Fails if `version` has live bytes in the `skipped_ranges` of the file `id`.
+fn check_skipped_ranges(
+    version: &Version,
+    id: FileId,
+    skipped_ranges: &[Range<u64>],
+) -> Result<()> {
+    for batch in version.batches.iter().filter(|batch| batch.file.file.id == id) {
+        for range in skipped_ranges {
+            let dropped = batch.file.find_dropped_ranges(range.clone()).first();
+            if dropped.is_none_or(|it| it.start > range.start || it.end < range.end) {
+                let message = format!("snapshot has unverified live bytes: range={range:?}");
+                return Err(StorageError::Aborted(message));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// The state of a group's transfer, which outlives its sink so that the next sink can resume it.
@@ -229,11 +263,11 @@ impl IncomingSnapshot {
     }
 
     fn write_chunk(&mut self, chunk: &SnapshotChunk) -> Result<()> {
-        let SnapshotChunk { file_index, offset, ref data } = *chunk;
+        let SnapshotChunk { file_index, offset, ref data, .. } = *chunk;
         self.last_activity = Instant::now();
         let is_manifest = file_index == self.files.len();
         match self.files.get_mut(file_index) {
-            Some(file) if offset == file.writer.size() => file.append(data, self.is_damaged),
+            Some(file) if offset == file.writer.size() => file.append(chunk, self.is_damaged),
             None if is_manifest && offset == self.manifest.len() as u64 => {
                 self.manifest.extend_from_slice(data);
                 Ok(())
@@ -301,6 +335,8 @@ impl SnapshotSink {
             )));
         }
         let group = shared.get_group(offer.group);
+        // After a restart, `make_room` would take the holes for space that it can free.
+        punch_dropped_ranges(&group, || {});
         let mut incoming = group.incoming_snapshot.lock();
         let is_damaged = offer.is_damaged;
         let previous = incoming.take().filter(|it| it.is_damaged == is_damaged);
@@ -315,7 +351,8 @@ impl SnapshotSink {
                 Some(index) => kept_files.swap_remove(index),
                 None => {
                     let writer = shared.store.create_salted_file(group.id, salt)?;
-                    IncomingFile { sender_id, size, writer, verified_bytes: 0 }
+                    let (verified_bytes, skipped_ranges) = Default::default();
+                    IncomingFile { sender_id, size, writer, verified_bytes, skipped_ranges }
                 }
             });
         }
@@ -361,22 +398,26 @@ impl SnapshotSink {
         let mut incoming = self.take_state(&mut self.group.incoming_snapshot.lock())?;
         let (group, snapshot) = (self.group.id, self.id);
         let mut files = Vec::new();
-        for IncomingFile { sender_id, size, writer, verified_bytes } in take(&mut incoming.files) {
+        for file in take(&mut incoming.files) {
+            let IncomingFile { sender_id, size, writer, verified_bytes, skipped_ranges } = file;
             let received_bytes = if incoming.is_damaged { writer.size() } else { verified_bytes };
             if received_bytes != size {
                 return Err(StorageError::Aborted(format!(
                     "snapshot file is incomplete: received_bytes={received_bytes}, size={size}"
                 )));
             }
-            files.push((sender_id, writer.finish()?));
+            files.push((sender_id, writer.finish()?, skipped_ranges));
         }
         let find_file = |id, salt| {
-            let (_, file) = files.iter().find(|file| (file.0, file.1.salt) == (id, salt))?;
+            let (_, file, _) = files.iter().find(|file| (file.0, file.1.salt) == (id, salt))?;
             Some(file.clone())
         };
         let store = &self.shared.store;
         let manifest = DecodedManifest::decode(store, group, from, &incoming.manifest)?;
         let version = manifest.load_version(store, find_file)?;
+        for (_, file, skipped_ranges) in &files {
+            check_skipped_ranges(&version, file.id, skipped_ranges)?;
+        }
         let checkpoint = version.checkpoint.clone().expect("a manifest has a checkpoint");
         if incoming.is_damaged {
             keep_damaged_copy(&mut self.group.state.lock(), version)?;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use jovial_core::storage::Checkpoint;
 use jovial_types::{CollectionId, Timestamp};
@@ -45,6 +46,7 @@ impl Batch {
             let edits = Arc::make_mut(&mut batch.edits);
             edits.extend(later);
             edits.restrict(|owner| !self.file.find_runs(owner).is_empty());
+            batch.file = self.file.drop_owners(&edits.list_dropped_owners());
         }
         let has_data = batch.list_live_runs().next().is_some();
         has_data.then_some(batch)
@@ -100,6 +102,7 @@ impl Version {
     }
 
     pub fn disk_bytes(&self) -> u64 {
-        self.batches.iter().map(|batch| batch.file.size()).sum()
+        let files = self.batches.iter().map(|batch| &batch.file);
+        files.map(|batch| batch.size() - batch.file.punched_bytes.load(Relaxed)).sum()
     }
 }

@@ -5,6 +5,7 @@
 
 mod section;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -44,6 +45,10 @@ impl Run {
         }
     }
 
+    fn list_sections(&self) -> impl Iterator<Item = &Section> {
+        [Some(&self.by_key), self.by_time.as_deref(), self.net.as_deref()].into_iter().flatten()
+    }
+
     pub fn byte_count(&self) -> u64 {
         let sections = self.by_time.as_deref().into_iter().chain(self.net.as_deref());
         self.by_key.byte_count + sections.map(|section| section.byte_count).sum::<u64>()
@@ -53,9 +58,7 @@ impl Run {
 /// Returns whether `runs` are in order, and could be the directory of a file of `file_bytes`.
 fn is_valid_directory(runs: &[Run], file_bytes: u64) -> bool {
     let is_valid_run = |run: &Run| {
-        let mut sections =
-            [Some(&run.by_key), run.by_time.as_deref(), run.net.as_deref()].into_iter().flatten();
-        sections.all(|section| section.is_valid(file_bytes))
+        run.list_sections().all(|section| section.is_valid(file_bytes))
             && run.bounds.min <= run.bounds.max
             && run.retraction_bytes <= run.by_key.byte_count
     };
@@ -72,12 +75,17 @@ pub(crate) struct BatchLocation {
     pub directory: FrameHandle,
 }
 
+/// A drop makes a new instance for the same file, and earlier readers keep theirs.
 pub(crate) struct BatchFile {
     pub file: Arc<StoredFile>,
     /// Sorted by owner.
-    pub runs: Box<[Run]>,
+    pub runs: Arc<[Run]>,
     pub max_timestamp: Timestamp,
+    /// The bytes of dropped runs, sorted and disjoint. They may be holes, so nothing verifies them.
+    pub dropped_ranges: Vec<Range<u64>>,
     directory: FrameHandle,
+    /// Has one reference for each instance.
+    instance_counter: Arc<()>,
 }
 
 impl BatchFile {
@@ -95,7 +103,67 @@ impl BatchFile {
 
     fn new(file: Arc<StoredFile>, runs: Vec<Run>, directory: FrameHandle) -> Arc<Self> {
         let max_timestamp = runs.iter().map(|run| run.bounds.max).max().unwrap_or_default();
-        Arc::new(Self { file, runs: runs.into(), max_timestamp, directory })
+        let (runs, (dropped_ranges, instance_counter)) = (runs.into(), Default::default());
+        Arc::new(Self { file, runs, max_timestamp, dropped_ranges, directory, instance_counter })
+    }
+
+    /// Returns the file with the runs of `owners` dropped, which must include all that were before.
+    pub fn drop_owners(self: &Arc<Self>, owners: &BTreeSet<Owner>) -> Arc<Self> {
+        let ranges = if owners.is_empty() { None } else { self.locate_owners(owners) };
+        let Some(dropped_ranges) = ranges.filter(|ranges| *ranges != self.dropped_ranges) else {
+            return self.clone();
+        };
+        let (file, runs) = (self.file.clone(), self.runs.clone());
+        let instance_counter = self.instance_counter.clone();
+        Arc::new(Self { file, runs, dropped_ranges, instance_counter, ..**self })
+    }
+
+    /// Returns the byte ranges of `owners`, with adjacent ones joined. Returns `None` unless the
+    /// directory proves that each owner's frames exactly fill the range after the previous owner's.
+    fn locate_owners(&self, owners: &BTreeSet<Owner>) -> Option<Vec<Range<u64>>> {
+        let (mut ranges, mut start) = (Vec::<Range<u64>>::new(), FrameHandle::HEADER.end());
+        for runs in self.runs.chunk_by(|left, right| left.owner == right.owner) {
+            let end = start + runs.iter().map(Run::byte_count).sum::<u64>();
+            let sections = runs.iter().flat_map(Run::list_sections);
+            if sections.map(Section::compute_end_offset).max() != Some(end) {
+                return None;
+            }
+            if owners.contains(&runs[0].owner) {
+                let previous = ranges.pop_if(|previous| previous.end == start);
+                ranges.push(previous.map_or(start, |previous| previous.start)..end);
+            }
+            start = end;
+        }
+        (start == self.directory.offset).then_some(ranges)
+    }
+
+    /// Returns whether every reader of the file has these `dropped_ranges`.
+    pub fn is_only_instance(&self) -> bool {
+        Arc::strong_count(&self.instance_counter) == 1
+    }
+
+    pub fn count_dropped_bytes(&self) -> u64 {
+        self.dropped_ranges.iter().map(|range| range.end - range.start).sum()
+    }
+
+    /// Returns the dropped ranges that overlap `range`.
+    pub fn find_dropped_ranges(&self, range: Range<u64>) -> &[Range<u64>] {
+        let ranges = &self.dropped_ranges;
+        let later = &ranges[ranges.partition_point(|dropped| dropped.end <= range.start)..];
+        &later[..later.partition_point(|dropped| dropped.start < range.end)]
+    }
+
+    /// Verifies the frames from `offset`, and skips the dropped ranges, until one of either ends at
+    /// or after `target`. Returns that end.
+    pub fn verify_through(&self, mut offset: u64, target: u64) -> Result<u64> {
+        let size = self.size();
+        while offset < target.min(size) {
+            offset = match self.find_dropped_ranges(offset..offset + 1) {
+                [dropped, ..] => dropped.end,
+                [] => self.file.verify_frame(offset, size, size)?.expect("the file is complete"),
+            };
+        }
+        Ok(offset)
     }
 
     /// Returns the offset and the bytes of the header and of the directory, encoded from memory.

@@ -35,6 +35,13 @@ impl Section {
             && u64::from(self.block_count) * PREFIX_BYTES as u64 <= self.byte_count
             && (self.block_count <= 1 || self.root.length as usize >= INDEX_ENTRY_BYTES)
     }
+
+    /// Returns the end of a valid section's last frame. Its index follows all its blocks.
+    pub fn compute_end_offset(&self) -> u64 {
+        let entry_count = (self.root.length / INDEX_ENTRY_BYTES as u32).max(1);
+        let page_count = u64::from(self.block_count.div_ceil(entry_count));
+        self.root.offset.saturating_add(page_count * u64::from(self.root.length))
+    }
 }
 
 /// A block, with the timestamp and key prefix of its first update.

@@ -91,6 +91,16 @@ impl TestEngine {
         }
     }
 
+    pub fn run_scrub(&self) -> Result<()> {
+        let shared = &self.engine.shared;
+        crate::scrub::scrub_group(shared, &shared.get_group(GROUP), || true)
+    }
+
+    /// Deallocates what a nearly full disk would.
+    pub fn punch_holes(&self) {
+        crate::holes::punch_dropped_ranges(&self.engine.shared.get_group(GROUP), || {});
+    }
+
     /// Runs flush steps until none is left or one fails, and then deletes obsolete files.
     pub fn run_flushes(&self) {
         while let Some(Ok(())) = self.run_flush_step() {}
@@ -132,6 +142,7 @@ impl TestEngine {
                 }
             }
             self.run_flushes();
+            crate::holes::reclaim_dropped_space(&self.engine.shared, || {});
         }
     }
 

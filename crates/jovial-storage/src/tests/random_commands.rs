@@ -35,10 +35,12 @@ struct Simulation {
     compactions: Vec<Compaction>,
     /// Each with all rows that the model had for it when it was pinned.
     pinned_reads: Vec<(PinnedRead, Vec<ResultRow>)>,
+    /// Dropped runs are deallocated after every step, on peers too.
+    punches_holes: bool,
 }
 
 impl Simulation {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, punches_holes: bool) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut choose_size = |sizes: &[usize]| *sizes.choose(&mut random).unwrap();
         let tuning = Tuning {
@@ -63,6 +65,7 @@ impl Simulation {
             replacements: VecDeque::new(),
             compactions: Vec::new(),
             pinned_reads: Vec::new(),
+            punches_holes,
         }
     }
 
@@ -250,6 +253,7 @@ impl Simulation {
                 peer.execute(command);
             }
             peer.write_checkpoint(self.record_state(Some(self.model.clone())));
+            self.punch_holes(&peer);
             let chunk_limit = 1 << self.random.random_range(0..14);
             if let Some(snapshot) = peer.send_snapshot(&self.node, chunk_limit).unwrap() {
                 break snapshot;
@@ -257,6 +261,18 @@ impl Simulation {
         };
         self.node.execute(StorageCommand::InstallSnapshot { snapshot });
         self.replacements.push_back(self.last_index);
+    }
+
+    fn punch_holes(&self, node: &TestEngine) {
+        if !self.punches_holes {
+            return;
+        }
+        node.punch_holes();
+        for batch in &node.engine.shared.get_group(GROUP).state.lock().version.batches {
+            let total_bytes: u64 = batch.file.runs.iter().map(|run| run.byte_count()).sum();
+            let live_bytes: u64 = batch.list_live_runs().map(|(.., run)| run.byte_count()).sum();
+            assert_eq!(batch.file.count_dropped_bytes(), total_bytes - live_bytes);
+        }
     }
 
     fn run_step(&mut self) {
@@ -308,17 +324,27 @@ impl Simulation {
 }
 
 /// `JOVIAL_STORAGE_SEEDS` sets the number of seeds.
-#[test]
-fn match_reference_model() {
+fn run_simulations(punches_holes: bool) {
     let seed_count =
         std::env::var("JOVIAL_STORAGE_SEEDS").map_or(200, |text| text.parse().unwrap());
     for seed in 0..seed_count {
         println!("seed={seed}");
-        let mut simulation = Simulation::new(seed);
+        let mut simulation = Simulation::new(seed, punches_holes);
         for _ in 0..1000 {
             simulation.run_step();
+            simulation.punch_holes(&simulation.node);
         }
         simulation.check_all_collections();
         simulation.check_no_file_leaks();
     }
+}
+
+#[test]
+fn match_reference_model() {
+    run_simulations(false);
+}
+
+#[test]
+fn match_reference_model_with_holes() {
+    run_simulations(true);
 }

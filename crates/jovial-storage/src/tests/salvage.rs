@@ -16,7 +16,6 @@ use crate::error::Result;
 use crate::file_system::Directory;
 use crate::options::Tuning;
 use crate::salvage::salvage_group;
-use crate::scrub::scrub_group;
 
 const STAGED_TABLE: CollectionId = CollectionId(2);
 const COMMAND_COUNT: u64 = 60;
@@ -41,12 +40,8 @@ fn list_batch_files(node: &TestEngine) -> Vec<String> {
     names
 }
 
-fn run_scrub(node: &TestEngine) -> Result<()> {
-    scrub_group(&node.engine.shared, &node.engine.shared.get_group(GROUP), || true)
-}
-
 fn detect_damage(node: &TestEngine) {
-    assert!(run_scrub(node).is_err() && node.take_corruption());
+    assert!(node.run_scrub().is_err() && node.take_corruption());
 }
 
 /// Damages the block that has `key` of `TestEngine::write_keys`.
@@ -82,7 +77,7 @@ fn install_merged_copies(node: &TestEngine) -> bool {
     };
     node.execute(StorageCommand::InstallSnapshot { snapshot });
     node.run_flushes();
-    run_scrub(node).unwrap();
+    node.run_scrub().unwrap();
     true
 }
 

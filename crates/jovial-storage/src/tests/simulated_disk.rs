@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Barrier};
 
@@ -14,6 +15,15 @@ use crate::file_system::{Directory, DiskSpace, OpenFile};
 struct Inode {
     data: Vec<u8>,
     synced_data: Vec<u8>,
+    /// Disjoint.
+    holes: Vec<Range<u64>>,
+}
+
+impl Inode {
+    fn count_allocated_bytes(&self) -> u64 {
+        let hole_bytes = self.holes.iter().map(|hole| hole.end - hole.start).sum();
+        (self.data.len() as u64).saturating_sub(hole_bytes)
+    }
 }
 
 /// Atomically binds each name to an inode, or unbinds it.
@@ -39,13 +49,14 @@ pub struct DiskState {
     pub operations_until_failure: Option<u32>,
     pub read_bytes: u64,
     pub is_unreadable: bool,
+    pub is_punch_unsupported: bool,
     /// The next sync of the directory waits here twice, so that a test can act during a flush.
     pub sync_barrier: Option<Arc<Barrier>>,
 }
 
 impl DiskState {
     pub fn used_bytes(&self) -> u64 {
-        self.names.values().map(|inode| self.inodes[*inode].data.len() as u64).sum()
+        self.names.values().map(|inode| self.inodes[*inode].count_allocated_bytes()).sum()
     }
 
     pub fn get_contents(&mut self, name: &str) -> &mut Vec<u8> {
@@ -203,6 +214,22 @@ impl OpenFile for SimulatedFile {
 
     fn truncate(&self, size: u64) -> io::Result<()> {
         self.disk.begin_modification()?.inodes[self.inode].data.truncate(size as usize);
+        Ok(())
+    }
+
+    /// The hole is durable at once, ahead of all unsynced changes, which is the worst case.
+    fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
+        let mut state = self.disk.begin_modification()?;
+        if state.is_punch_unsupported {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
+        let inode = &mut state.inodes[self.inode];
+        for data in [&mut inode.data, &mut inode.synced_data] {
+            let end = data.len().min(range.end as usize);
+            data[end.min(range.start as usize)..end].fill(0);
+        }
+        inode.holes.retain(|hole| !range.contains(&hole.start));
+        inode.holes.push(range);
         Ok(())
     }
 
