@@ -56,6 +56,7 @@ mod merge;
 mod options;
 mod policy;
 mod read;
+mod reconstruction;
 mod recovery;
 mod salvage;
 mod scrub;

@@ -3,6 +3,7 @@
 //! Replicas flush and merge by themselves, so their files differ. But at one checkpoint they have
 //! the same updates, apart from how far those at or below a since are summed. So each row is taken,
 //! with all its updates, from any one copy in which every block that may have it passes its checksum.
+//! Where there is no such copy, `reconstruction.rs` tries to restore the damaged blocks.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use crate::error::{Result, StorageError};
 use crate::group::{Group, GroupState};
 use crate::merge::Merge;
 use crate::policy;
+use crate::reconstruction::reconstruct_blocks;
 use crate::segment::Segment;
 use crate::source::Source;
 use crate::update::{TimeBounds, Update, View, split_sum};
@@ -77,35 +79,39 @@ pub(crate) fn keep_damaged_copy(state: &mut GroupState, copy: Version) -> Result
 
 /// A row with all its updates.
 #[derive(Default)]
-struct SalvagedRow {
-    key: Vec<u8>,
-    value: Vec<u8>,
-    sums: Vec<(Timestamp, i128)>,
+pub(crate) struct SalvagedRow {
+    pub key: Vec<u8>,
+    pub value: Vec<u8>,
+    pub sums: Vec<(Timestamp, i128)>,
 }
 
 impl SalvagedRow {
-    fn to_update(&self) -> Update<'_> {
+    pub fn to_update(&self) -> Update<'_> {
         Update { key: &self.key, value: &self.value, ..Update::default() }
     }
 }
 
 /// Reads the rows of one owner in order, and changes to the next copy at each damaged block.
-struct RowReader {
+pub(crate) struct RowReader {
     /// The sources of each copy.
     copies: Vec<Vec<Source>>,
     copy_index: usize,
     merge: Option<Merge>,
     previous: Option<SalvagedRow>,
+    has_reconstructed: bool,
 }
 
 impl RowReader {
-    fn new(versions: &[Version], owner: Owner) -> Self {
-        let copies = versions.iter().map(|version| list_sources(version, owner)).collect();
-        Self { copies, copy_index: 0, merge: None, previous: None }
+    pub fn new(copies: Vec<Vec<Source>>) -> Self {
+        Self { copies, copy_index: 0, merge: None, previous: None, has_reconstructed: false }
     }
 
     /// Returns `Corrupt` if no copy can tell which row is next.
-    fn read_next_row(&mut self) -> Result<Option<&SalvagedRow>> {
+    fn read_next_row(
+        &mut self,
+        since: Timestamp,
+        pause: impl Fn() -> Result<()>,
+    ) -> Result<Option<&SalvagedRow>> {
         let mut failure_count = 0;
         loop {
             match self.read_from_current_copy() {
@@ -115,12 +121,17 @@ impl RowReader {
                     (self.copy_index, self.merge) =
                         ((self.copy_index + 1) % self.copies.len(), None);
                 }
+                Err(error @ StorageError::Corrupt { .. }) if !self.has_reconstructed => {
+                    let Some(copies) = self.copies.first_chunk_mut() else { return Err(error) };
+                    reconstruct_blocks(copies, since, &pause)?;
+                    (failure_count, self.merge, self.has_reconstructed) = (0, None, true);
+                }
                 Err(error) => return Err(error),
             }
         }
     }
 
-    fn read_from_current_copy(&mut self) -> Result<Option<SalvagedRow>> {
+    pub fn read_from_current_copy(&mut self) -> Result<Option<SalvagedRow>> {
         let previous = self.previous.as_ref().map(SalvagedRow::to_update);
         let merge = match &mut self.merge {
             Some(merge) => merge,
@@ -160,14 +171,18 @@ fn merge_versions(
     pause: impl Fn() -> bool,
 ) -> Result<Version> {
     let own = &versions[0];
-    let check_progress = |written_bytes: u64| match pause() {
-        true => policy::check_space_for_bulk_write(
-            &shared.store,
-            own.disk_bytes().abs_diff(written_bytes).max(PROGRESS_INTERVAL_BYTES as u64),
-        ),
+    let check_needed = || match pause() {
+        true => Ok(()),
         false => {
             Err(StorageError::Aborted("the merge of damaged copies is no longer needed".into()))
         }
+    };
+    let check_progress = |written_bytes: u64| {
+        check_needed()?;
+        policy::check_space_for_bulk_write(
+            &shared.store,
+            own.disk_bytes().abs_diff(written_bytes).max(PROGRESS_INTERVAL_BYTES as u64),
+        )
     };
     let create_version = |file: Option<_>| Version {
         batches: Vec::from_iter(file.map(|file| Batch::new(file, true))),
@@ -179,12 +194,13 @@ fn merge_versions(
     let mut has_split_owner = false;
     for &owner in &owners {
         *current_owner = Some(owner);
-        let (mut reader, mut segment) = (RowReader::new(versions, owner), Segment::default());
+        let copies = versions.iter().map(|version| list_sources(version, owner)).collect();
+        let (mut reader, mut segment) = (RowReader::new(copies), Segment::default());
         let mut write_segment = |segment: Segment| {
             let source = Source::from_segment(Arc::new(segment), None);
             consolidator.add_owner(owner, &[source], own.sinces.get(owner))
         };
-        while let Some(row) = reader.read_next_row()? {
+        while let Some(row) = reader.read_next_row(own.sinces.get(owner), check_needed)? {
             if segment.memory_bytes() >= shared.store.tuning.flush_group_bytes {
                 write_segment(std::mem::take(&mut segment))?;
                 has_split_owner = true;

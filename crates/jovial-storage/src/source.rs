@@ -2,19 +2,21 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use jovial_types::{KeyRange, Timestamp};
 
-use crate::batch::{BatchFile, SectionReader};
+use crate::batch::{BatchFile, BlockReplacements, SectionReader};
 use crate::cursor::Cursor;
 use crate::error::Result;
 use crate::file_store::CacheKey;
+use crate::frame::FrameHandle;
 use crate::segment::Segment;
 use crate::update::{Order, TimeBounds, Update, View};
 
 #[derive(Clone)]
 enum Storage {
     Segment(Arc<Segment>),
-    Run { batch: Arc<BatchFile>, run_index: usize },
+    Run { batch: Arc<BatchFile>, run_index: usize, replacements: BlockReplacements },
 }
 
 /// A memtable segment or a run of a batch file.
@@ -31,14 +33,28 @@ impl Source {
     }
 
     pub fn from_run(batch: Arc<BatchFile>, run_index: usize, timestamp: Option<Timestamp>) -> Self {
-        Self { storage: Storage::Run { batch, run_index }, timestamp }
+        Self { storage: Storage::Run { batch, run_index, replacements: None }, timestamp }
+    }
+
+    /// Returns a reader of a run's stored blocks in key order, and the bounds of their timestamps.
+    pub fn open_key_section(&self) -> Option<(SectionReader, TimeBounds)> {
+        let Storage::Run { batch, run_index, .. } = &self.storage else { return None };
+        let run = &batch.runs[*run_index];
+        Some((SectionReader::new(batch.file.clone(), run.by_key), run.bounds))
+    }
+
+    /// Makes the cursors of this source read `payload` instead of a block of `open_key_section`.
+    pub fn replace_block(&mut self, handle: FrameHandle, payload: Bytes) {
+        if let Storage::Run { replacements, .. } = &mut self.storage {
+            Arc::make_mut(replacements.get_or_insert_default()).insert(handle.offset, payload);
+        }
     }
 
     pub fn bounds(&self) -> TimeBounds {
         match (self.timestamp, &self.storage) {
             (Some(timestamp), _) => TimeBounds { min: timestamp, max: timestamp },
             (None, Storage::Segment(segment)) => segment.bounds,
-            (None, Storage::Run { batch, run_index }) => batch.runs[*run_index].bounds,
+            (None, Storage::Run { batch, run_index, .. }) => batch.runs[*run_index].bounds,
         }
     }
 
@@ -75,7 +91,9 @@ impl Source {
         };
         let cursor = match &self.storage {
             Storage::Segment(segment) => Cursor::open_segment(segment.clone(), view, start),
-            Storage::Run { batch, run_index } => open_run(batch, *run_index, view, start)?,
+            Storage::Run { batch, run_index, replacements } => {
+                open_run(batch, *run_index, replacements, view, start)?
+            }
         };
         Ok(cursor.map(|cursor| cursor.with_timestamp(self.timestamp)))
     }
@@ -84,6 +102,7 @@ impl Source {
 fn open_run(
     batch: &BatchFile,
     run_index: usize,
+    replacements: &BlockReplacements,
     view: View,
     start: Option<Update<'_>>,
 ) -> Result<Option<Cursor>> {
@@ -97,6 +116,7 @@ fn open_run(
         return Cursor::open_blocks(block, reader, run.bounds, Order::Time, start);
     };
     let mut reader = create_reader(*section);
+    reader.replacements.clone_from(replacements);
     if let Some(start) = &start {
         reader.seek(view.order(), start)?;
     }

@@ -12,7 +12,9 @@ use std::sync::Arc;
 use jovial_types::{GroupId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::section::{Section, SectionReader, SectionWriter};
+pub(crate) use self::section::{
+    BlockReplacements, DamagedBlock, Section, SectionReader, SectionWriter,
+};
 use crate::edits::Owner;
 use crate::error::Result;
 use crate::file_store::{FileId, FileStore, FileWriter, StoredFile};

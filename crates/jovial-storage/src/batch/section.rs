@@ -5,6 +5,7 @@
 //! only a prefix of its block's first key. Where prefixes tie, the search reads the block itself.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, StorageError};
 use crate::file_store::{FileWriter, StoredFile};
-use crate::frame::{FrameHandle, PREFIX_BYTES};
+use crate::frame::{self, FrameHandle, PREFIX_BYTES};
 use crate::update::{Order, Update, UpdateSpan, get_prefix};
 
 const KEY_PREFIX_BYTES: usize = 28;
@@ -121,9 +122,37 @@ impl SectionWriter {
     }
 }
 
+/// Payloads that are read instead of the stored blocks, by offset. An empty one omits its block.
+pub(crate) type BlockReplacements = Option<Arc<BTreeMap<u64, Bytes>>>;
+
+/// A block that fails its checksum, or cannot be read.
+pub(crate) struct DamagedBlock {
+    file: Arc<StoredFile>,
+    pub handle: FrameHandle,
+    /// The nearest keys in the intact blocks of its section.
+    min_key: Bytes,
+    max_key: Option<Bytes>,
+}
+
+impl DamagedBlock {
+    pub fn may_have_key(&self, key: &[u8]) -> bool {
+        *self.min_key <= *key && self.max_key.as_deref().is_none_or(|max_key| key <= max_key)
+    }
+
+    /// Returns whether `payload` has the length in the index, and the checksum in the stored frame.
+    pub fn matches_payload(&self, payload: &[u8]) -> bool {
+        let FrameHandle { offset, length } = self.handle;
+        let mut bytes = [&[0; PREFIX_BYTES], payload].concat();
+        bytes.len() == length as usize
+            && self.file.read_at(&mut bytes[..PREFIX_BYTES], offset).is_ok()
+            && frame::decode_frame(&bytes, self.file.salt, offset).is_some()
+    }
+}
+
 /// Reads the blocks of a section in order.
 pub(crate) struct SectionReader {
     pub file: Arc<StoredFile>,
+    pub replacements: BlockReplacements,
     section: Section,
     next_block_index: usize,
     /// The index page that was used last, and its position among the pages.
@@ -136,7 +165,15 @@ pub(crate) struct SectionReader {
 
 impl SectionReader {
     pub fn new(file: Arc<StoredFile>, section: Section) -> Self {
-        Self { file, section, next_block_index: 0, page: None, has_seeked: false, read_bytes: 0 }
+        Self {
+            file,
+            replacements: None,
+            section,
+            next_block_index: 0,
+            page: None,
+            has_seeked: false,
+            read_bytes: 0,
+        }
     }
 
     /// Skips the blocks that precede the last one whose first update is below `target`.
@@ -178,7 +215,7 @@ impl SectionReader {
         if by_prefix.is_ne() {
             return Ok(by_prefix);
         }
-        let block = self.file.read_cached_frame(entry.block)?;
+        let block = self.read_block(entry.block, true)?;
         Ok(order.compare(&self.decode_update(&block, 0)?.resolve(&block), target))
     }
 
@@ -198,7 +235,7 @@ impl SectionReader {
         entry.map(IndexEntry::decode).ok_or_else(|| self.describe_corruption("short index page"))
     }
 
-    pub fn read_next_block(&mut self) -> Result<Option<Bytes>> {
+    fn locate_next_block(&mut self) -> Result<Option<FrameHandle>> {
         let handle = match self.section.block_count as usize {
             block_count if self.next_block_index >= block_count => return Ok(None),
             1 => self.section.root,
@@ -209,11 +246,56 @@ impl SectionReader {
         if self.read_bytes > self.section.byte_count {
             return Err(self.describe_corruption("blocks exceed their section"));
         }
-        if std::mem::take(&mut self.has_seeked) {
-            self.file.read_cached_frame(handle).map(Some)
-        } else {
-            self.file.read_frame(handle).map(Some)
+        Ok(Some(handle))
+    }
+
+    fn read_block(&self, handle: FrameHandle, uses_cache: bool) -> Result<Bytes> {
+        match self.replacements.as_ref().and_then(|it| it.get(&handle.offset)) {
+            Some(payload) => Ok(payload.clone()),
+            None if uses_cache => self.file.read_cached_frame(handle),
+            None => self.file.read_frame(handle),
         }
+    }
+
+    pub fn read_next_block(&mut self) -> Result<Option<Bytes>> {
+        while let Some(handle) = self.locate_next_block()? {
+            let uses_cache = std::mem::take(&mut self.has_seeked);
+            let block = self.read_block(handle, uses_cache)?;
+            if !block.is_empty() || self.replacements.is_none() {
+                return Ok(Some(block));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Reads a whole section in key order, and gives `on_progress` the size of each block. Fails if
+    /// the index is damaged.
+    pub fn list_damaged_blocks(
+        mut self,
+        on_progress: &mut impl FnMut(usize) -> Result<()>,
+    ) -> Result<Vec<DamagedBlock>> {
+        let (mut damaged_blocks, mut last_key) = (Vec::new(), Bytes::new());
+        while let Some(handle) = self.locate_next_block()? {
+            on_progress(handle.length as usize)?;
+            let block = match self.read_block(handle, false) {
+                Err(StorageError::Corrupt { .. }) => {
+                    let (file, min_key) = (self.file.clone(), last_key.clone());
+                    damaged_blocks.push(DamagedBlock { file, handle, min_key, max_key: None });
+                    continue;
+                }
+                result => result?,
+            };
+            let mut offset = 0;
+            while offset < block.len() {
+                let span = self.decode_update(&block, offset)?;
+                (last_key, offset) = (block.slice_ref(span.resolve(&block).key), span.end);
+                for damaged in damaged_blocks.iter_mut().rev().take_while(|it| it.max_key.is_none())
+                {
+                    damaged.max_key = Some(last_key.clone());
+                }
+            }
+        }
+        Ok(damaged_blocks)
     }
 
     pub fn decode_update(&self, block: &[u8], offset: usize) -> Result<UpdateSpan> {

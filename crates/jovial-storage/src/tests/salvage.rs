@@ -14,6 +14,7 @@ use super::model::{Model, ResultRow};
 use super::simulated_disk::SimulatedDisk;
 use crate::error::Result;
 use crate::file_system::Directory;
+use crate::frame::PREFIX_BYTES;
 use crate::options::Tuning;
 use crate::salvage::salvage_group;
 
@@ -44,15 +45,22 @@ fn detect_damage(node: &TestEngine) {
     assert!(node.run_scrub().is_err() && node.take_corruption());
 }
 
+/// Returns the file name and the offset of each occurrence of `pattern`.
+fn find_pattern(node: &TestEngine, pattern: &[u8]) -> Vec<(String, usize)> {
+    let mut occurrences = Vec::new();
+    for name in list_batch_files(node) {
+        let mut disk = node.disk.lock();
+        let windows = disk.get_contents(&name).windows(pattern.len()).enumerate();
+        occurrences.extend(windows.filter(|it| it.1 == pattern).map(|it| (name.clone(), it.0)));
+    }
+    occurrences
+}
+
 /// Damages the block that has `key` of `TestEngine::write_keys`.
 fn damage_key(node: &TestEngine, key: u32) {
     let pattern = [&key.to_be_bytes()[..], &[96, 7]].concat();
-    for name in list_batch_files(node) {
-        let mut disk = node.disk.lock();
-        let contents = disk.get_contents(&name);
-        if let Some(offset) = contents.windows(pattern.len()).position(|it| it == pattern) {
-            contents[offset + pattern.len()] ^= 1;
-        }
+    for (name, offset) in find_pattern(node, &pattern) {
+        node.disk.lock().get_contents(&name)[offset + pattern.len()] ^= 1;
     }
 }
 
@@ -194,8 +202,9 @@ fn read_history(
     [TABLE, STAGED_TABLE].into_iter().flat_map(read_collection).collect()
 }
 
-#[test]
-fn rebuild_the_exact_history_from_replicas_with_different_files() {
+/// Applies `damage` to 200 sets of replicas with different files, and compares each repaired history
+/// with the model. Returns the number of repairs.
+fn count_exact_repairs(damage: impl Fn(&TestEngine, &mut ChaCha8Rng)) -> u32 {
     let mut repaired_count = 0;
     for seed in 0..200 {
         let (mut random, mut model) = (ChaCha8Rng::seed_from_u64(seed), Model::default());
@@ -214,12 +223,7 @@ fn rebuild_the_exact_history_from_replicas_with_different_files() {
             }
         }
         for node in &nodes {
-            let names = list_batch_files(node);
-            let mut disk = node.disk.lock();
-            let contents = disk.get_contents(&names[random.random_range(0..names.len())]);
-            let offset = random.random_range(0..contents.len());
-            contents[offset] ^= 1;
-            drop(disk);
+            damage(node, &mut random);
             detect_damage(node);
         }
         let node = &nodes[0];
@@ -236,6 +240,28 @@ fn rebuild_the_exact_history_from_replicas_with_different_files() {
             assert_eq!(actual, expected, "seed={seed}");
         }
     }
+    repaired_count
+}
+
+#[test]
+fn rebuild_the_exact_history_or_nothing_if_all_damage_is_in_one_key_range() {
+    let repaired_count = count_exact_repairs(|node, random| {
+        let occurrences = Vec::from_iter((48..52).flat_map(|key| find_pattern(node, &[key; 20])));
+        let (name, offset) = &occurrences[random.random_range(0..occurrences.len())];
+        node.disk.lock().get_contents(name)[*offset] ^= 1;
+    });
+    assert!(repaired_count >= 180, "repaired_count={repaired_count}");
+}
+
+#[test]
+fn rebuild_the_exact_history_from_replicas_with_different_files() {
+    let repaired_count = count_exact_repairs(|node, random| {
+        let names = list_batch_files(node);
+        let mut disk = node.disk.lock();
+        let contents = disk.get_contents(&names[random.random_range(0..names.len())]);
+        let offset = random.random_range(0..contents.len());
+        contents[offset] ^= 1;
+    });
     // In the others, the three damaged blocks share a key range.
     assert!(repaired_count >= 180, "repaired_count={repaired_count}");
 }
@@ -261,11 +287,8 @@ fn ask_for_a_replay_once_the_damaged_collection_is_dropped() {
     assert_eq!(node.count_rows(20), 3);
 }
 
-/// An open bug: see `journal/bugs/overlapping-damage-is-not-repaired.md`.
-#[test]
-#[should_panic(expected = "no repair, although each row is intact on two replicas")]
-fn merge_copies_whose_damaged_blocks_overlap_but_share_no_row() {
-    // Each file has every third key, and each replica has the damage in another file.
+/// Returns replicas in which each file has every third key, and `damage` was applied to another file.
+fn create_overlapping_damage(damage: impl Fn(&TestEngine, u32)) -> [TestEngine; 3] {
     let nodes = [48, 49, 50].map(|damaged_key| {
         let node = open_engine(SimulatedDisk::new());
         for first_key in 0..3 {
@@ -273,12 +296,95 @@ fn merge_copies_whose_damaged_blocks_overlap_but_share_no_row() {
             node.write_checkpoint(u64::from(first_key) + 1);
         }
         assert_eq!(list_batch_files(&node).len(), 3);
-        damage_key(&node, damaged_key);
+        damage(&node, damaged_key);
         detect_damage(&node);
         node
     });
     nodes[1..].iter().for_each(|peer| send_damaged_copy(peer, &nodes[0]).unwrap());
-    let is_repaired = install_merged_copies(&nodes[0]);
-    assert!(is_repaired, "no repair, although each row is intact on two replicas");
-    assert_eq!(nodes[0].count_rows(10), 100);
+    nodes
+}
+
+fn assert_repaired(node: &TestEngine) {
+    assert!(install_merged_copies(node), "no repair, although each row is intact on two replicas");
+    assert_eq!(node.count_rows(10), 100);
+}
+
+#[test]
+fn merge_copies_whose_damaged_blocks_overlap_but_share_no_row() {
+    assert_repaired(&create_overlapping_damage(damage_key)[0]);
+}
+
+/// Writes every third key from `first_key`: at two timestamps, or through a stage if `is_staged`.
+fn list_interleaved_commands(first_key: u32, is_staged: bool) -> [StorageCommand; 2] {
+    let keys = Vec::from_iter((first_key..100).step_by(3).map(u32::to_be_bytes));
+    let create_rows = |diff| keys.iter().map(|key| Row { key, value: &[7; 96], diff }).collect();
+    let (collection, stage) = (TABLE, StageId { lease: LeaseId(1), stage: first_key.into() });
+    if is_staged {
+        return [
+            StorageCommand::Stage { stage, timestamp: Timestamp::MIN, rows: create_rows(-1) },
+            StorageCommand::CommitStage { stage, collection, timestamp: Some(Timestamp(10)) },
+        ];
+    }
+    [(Timestamp(10), 3), (Timestamp(20), -1)].map(|(timestamp, diff)| StorageCommand::Write {
+        collection,
+        timestamp,
+        rows: create_rows(diff),
+    })
+}
+
+#[test]
+fn reconstruct_overlapping_blocks_of_history_and_of_stages_at_any_since() {
+    for (is_staged, since) in [(false, 0), (false, 15), (false, 25), (true, 0), (true, 15)] {
+        let commands = (0..3).flat_map(|first_key| list_interleaved_commands(first_key, is_staged));
+        let mut commands = Vec::from_iter(commands);
+        commands.push(StorageCommand::AdvanceSinces(vec![(TABLE, Timestamp(since))]));
+        let nodes = [48, 49, 50].map(|damaged_key| {
+            let node = open_engine(SimulatedDisk::new());
+            for (index, command) in (0..).zip(&commands) {
+                node.execute(command.clone());
+                if (index % 2 == 0) == is_staged {
+                    node.write_checkpoint(index);
+                }
+            }
+            node.write_checkpoint(10);
+            damage_key(&node, damaged_key);
+            detect_damage(&node);
+            node
+        });
+        nodes[1..].iter().for_each(|peer| send_damaged_copy(peer, &nodes[0]).unwrap());
+        assert!(install_merged_copies(&nodes[0]), "is_staged={is_staged}, since={since}");
+        let mut model = Model::default();
+        commands.into_iter().for_each(|command| model.execute(command));
+        let actual = read_history(&model, |at, query| nodes[0].read(at, query).unwrap());
+        assert_eq!(actual, read_history(&model, |at, query| model.read(Timestamp(at), query)));
+    }
+}
+
+/// Zeros the length and the checksum of the block whose first row has `key`.
+fn erase_checksum(node: &TestEngine, key: u32) {
+    let pattern = [&key.to_be_bytes()[..], &[96, 7]].concat();
+    for (name, offset) in find_pattern(node, &pattern) {
+        // The timestamp and the length of the key precede the key.
+        node.disk.lock().get_contents(&name)[offset - 2 - PREFIX_BYTES..offset - 2].fill(0);
+    }
+}
+
+/// An open bug: see `journal/bugs/overlapping-damage-is-not-repaired.md`.
+#[test]
+#[should_panic(expected = "no repair, although each row is intact on two replicas")]
+fn merge_copies_whose_overlapping_blocks_have_all_lost_their_checksums() {
+    let nodes = create_overlapping_damage(|node, key| {
+        erase_checksum(node, key);
+        damage_key(node, key);
+    });
+    assert_repaired(&nodes[0]);
+}
+
+#[test]
+fn merge_copies_if_one_overlapping_block_has_kept_its_checksum() {
+    let nodes = create_overlapping_damage(|node, key| match key {
+        50 => damage_key(node, key),
+        _ => erase_checksum(node, key),
+    });
+    assert_repaired(&nodes[0]);
 }

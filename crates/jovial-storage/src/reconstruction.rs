@@ -1,0 +1,144 @@
+//! Reconstructs damaged blocks, for a key range in which each of three copies has one.
+//!
+//! Where two copies agree on a row, the updates that the third lacks are probably those of its
+//! damaged block. That is only a guess. It is used only if its encoding has the length and the
+//! checksum of the damaged block, which is the test that every block passes before it is read.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use jovial_types::Timestamp;
+
+use crate::batch::DamagedBlock;
+use crate::consolidation::PROGRESS_INTERVAL_BYTES;
+use crate::error::Result;
+use crate::salvage::{RowReader, SalvagedRow};
+use crate::source::Source;
+use crate::update::{TimeBounds, Update, split_sum};
+
+/// Each row is compared with each candidate, so a copy has at most this many.
+const MAX_CANDIDATE_COUNT: usize = 256;
+
+/// The diffs of one row in one copy, by timestamp.
+type RowSums<'a> = &'a [(Timestamp, i128)];
+
+/// The probable payload of a damaged block.
+struct Candidate {
+    source_index: usize,
+    block: DamagedBlock,
+    /// The timestamps of the source. Those of a committed stage differ from the stored ones.
+    bounds: TimeBounds,
+    stored_bounds: TimeBounds,
+    payload: Vec<u8>,
+}
+
+/// Returns `sums` with the timestamps raised to `since`, in which form intact copies are equal.
+fn consolidate_sums(sums: RowSums<'_>, since: Timestamp) -> BTreeMap<Timestamp, i128> {
+    let mut consolidated = BTreeMap::from([(since, 0)]);
+    for &(timestamp, sum) in sums {
+        *consolidated.entry(timestamp.max(since)).or_default() += sum;
+    }
+    consolidated
+}
+
+impl Candidate {
+    /// Appends the updates of `row` that both `peers` have, and that `own` lacks.
+    fn add_row(
+        &mut self,
+        row: Update<'_>,
+        own: RowSums<'_>,
+        peers: [RowSums<'_>; 2],
+        since: Timestamp,
+    ) {
+        if !self.block.may_have_key(row.key)
+            || self.payload.len() > self.block.handle.length as usize
+        {
+            return;
+        }
+        let [mut expected, other] = peers.map(|sums| consolidate_sums(sums, since));
+        if expected != other {
+            return;
+        }
+        let actual = if self.bounds.is_single() {
+            expected.retain(|timestamp, _| *timestamp == self.bounds.min.max(since));
+            consolidate_sums(own, since)
+        } else {
+            // The block may have timestamps below `since`, which either peer may have kept.
+            expected = BTreeMap::from_iter(peers.concat());
+            expected.retain(|timestamp, _| self.bounds.contains(*timestamp));
+            own.iter().copied().collect()
+        };
+        for (timestamp, sum) in expected.into_iter().filter(|it| actual.get(&it.0) != Some(&it.1)) {
+            let missing_sum = sum - actual.get(&timestamp).unwrap_or(&0);
+            let timestamp = timestamp.clamp(self.stored_bounds.min, self.stored_bounds.max);
+            for diff in split_sum(missing_sum) {
+                Update { timestamp, diff, ..row }.encode(&mut self.payload);
+            }
+        }
+    }
+}
+
+/// Returns a reader of the intact blocks of `sources`, and empty candidates for the damaged ones.
+fn scan_copy(
+    sources: &[Source],
+    on_progress: &mut impl FnMut(usize) -> Result<()>,
+) -> Result<(RowReader, Vec<Candidate>)> {
+    let (mut sources, mut candidates) = (sources.to_vec(), Vec::new());
+    for (source_index, source) in sources.iter_mut().enumerate() {
+        let Some((reader, stored_bounds)) = source.open_key_section() else { continue };
+        for block in reader.list_damaged_blocks(on_progress)? {
+            source.replace_block(block.handle, Bytes::new());
+            let (bounds, payload) = (source.bounds(), Vec::new());
+            candidates.push(Candidate { source_index, block, bounds, stored_bounds, payload });
+        }
+        candidates.truncate(MAX_CANDIDATE_COUNT);
+    }
+    Ok((RowReader::new(vec![sources]), candidates))
+}
+
+/// Replaces each damaged block of `copies` that can be reconstructed. They are the sources of one
+/// owner, whose since is `since`. Calls `pause` after each `PROGRESS_INTERVAL_BYTES` of input.
+pub(crate) fn reconstruct_blocks(
+    copies: &mut [Vec<Source>; 3],
+    since: Timestamp,
+    pause: impl Fn() -> Result<()>,
+) -> Result<()> {
+    let mut unreported_bytes = 0;
+    let mut on_progress = |byte_count| {
+        unreported_bytes += byte_count;
+        if unreported_bytes < PROGRESS_INTERVAL_BYTES {
+            return Ok(());
+        }
+        unreported_bytes = 0;
+        pause()
+    };
+    let (mut scans, mut next_rows) = (Vec::new(), Vec::new());
+    for sources in &*copies {
+        let (mut reader, candidates) = scan_copy(sources, &mut on_progress)?;
+        next_rows.push(reader.read_from_current_copy()?);
+        scans.push((reader, candidates));
+    }
+    while let Some(row) = next_rows.iter().flatten().min_by_key(|it| (&it.key, &it.value)) {
+        let row = row.to_update();
+        let get_row = |index: usize| -> Option<&SalvagedRow> {
+            next_rows[index % 3].as_ref().filter(|it| it.to_update().has_same_row(&row))
+        };
+        for (index, (_, candidates)) in scans.iter_mut().enumerate() {
+            let [own, peers @ ..] =
+                [0, 1, 2].map(|offset| get_row(index + offset).map_or(&[][..], |it| &it.sums));
+            candidates.iter_mut().for_each(|candidate| candidate.add_row(row, own, peers, since));
+        }
+        on_progress(3 * row.byte_count())?;
+        for index in [0, 1, 2].map(|index| get_row(index).map(|_| index)).into_iter().flatten() {
+            next_rows[index] = scans[index].0.read_from_current_copy()?;
+        }
+    }
+    for (sources, (_, candidates)) in copies.iter_mut().zip(scans) {
+        for Candidate { source_index, block, payload, .. } in candidates {
+            if block.matches_payload(&payload) {
+                sources[source_index].replace_block(block.handle, payload.into());
+            }
+        }
+    }
+    Ok(())
+}
