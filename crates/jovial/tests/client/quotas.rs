@@ -87,15 +87,18 @@ async fn enforce_one_write_rate_on_all_leaders_of_a_tenant() {
     let fixture = Fixture::start().await;
     let [first, second] = &create_tables_on_two_leaders(&fixture, "1").await;
     // Each commit takes a day of the rate. Its retry-after exceeds the timeout, so a refusal is final.
-    let mut commit_count = 0;
-    for tables in [&[first][..], &[second], &[first, second]] {
+    for (index, tables) in [&[first][..], &[second], &[first, second]].into_iter().enumerate() {
         match commit_value(&fixture.lease, tables, 86_400).await {
-            Ok(()) => commit_count += 1,
-            Err(error) => assert_eq!(error.kind, ErrorKind::Overloaded, "{error}"),
+            Ok(()) => assert_eq!(index, 0, "the tenant exceeded its write rate"),
+            // The first is refused too if it must be retried, since its first attempt was charged.
+            Err(error) => {
+                assert_eq!(error.kind, ErrorKind::Overloaded, "{error}");
+                let debt_secs = error.retry_after.unwrap().as_secs();
+                assert!((80_000..90_000).contains(&debt_secs), "debt_secs={debt_secs}: {error}");
+            }
         }
         wait_for_messages_of_leader(&fixture, tables[0].partition()).await;
     }
-    assert_eq!(commit_count, 1, "the tenant exceeded its write rate");
 }
 
 #[tokio::test]
