@@ -134,7 +134,8 @@ fn push_product(
         )));
     }
     *remaining_bytes -= byte_count;
-    let mut value = Vec::new();
+    output.memory.acquire_bytes(max_row_bytes)?;
+    let mut value = Vec::with_capacity(max_row_bytes + 1);
     for mut index in 0..row_count {
         let (mut retracted_count, mut count) = (CheckedInteger::new(-1), CheckedInteger::new(1));
         value.clear();
@@ -150,5 +151,6 @@ fn push_product(
         count.to_count().ok_or_else(|| output.describe_overflow(key))?;
         output.push_row(key, &value, count + retracted_count)?;
     }
+    output.memory.release_bytes(max_row_bytes);
     Ok(())
 }

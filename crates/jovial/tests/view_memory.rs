@@ -352,3 +352,25 @@ async fn keep_worker_alive_when_rows_have_many_sizes() {
     };
     run_while_alive(&mut worker, add_rows).await;
 }
+
+#[tokio::test]
+async fn keep_worker_alive_when_many_views_read_large_rows_at_once() {
+    let fixture = Fixture::start().await;
+    let mut worker = fixture.spawn_worker(LIMIT_MIB);
+    let table = fixture.create_collection(CollectionSpec::table("t/table")).await;
+    let other_table = fixture.create_collection(CollectionSpec::table("other/table")).await;
+    let views = fixture.create_views("t/view", 50, "count", &[&table, &other_table]).await;
+    fixture.assert_counts(&views, ReadTime::Latest, 0).await;
+    let mut transaction = fixture.fleet.lease.begin_transaction();
+    for (key, table) in (0..20u32).zip([&table, &other_table].into_iter().cycle()) {
+        transaction.write(table, &key.to_be_bytes(), &vec![0; 1_000_000], 1);
+        transaction.stage().await.unwrap();
+    }
+    let time = ReadTime::At(transaction.commit().await.unwrap());
+    run_while_alive(&mut worker, fixture.assert_counts(&views, time, 1)).await;
+
+    drop(worker);
+    let time = ReadTime::At(fixture.commit_keys(&table, 1..2).await);
+    let mut replacement = fixture.spawn_worker(LIMIT_MIB);
+    run_while_alive(&mut replacement, fixture.assert_counts(&views, time, 1)).await;
+}

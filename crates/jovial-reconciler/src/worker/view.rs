@@ -186,7 +186,8 @@ impl ViewTask {
         let mut inputs = ViewInputs::open(&self.lease, &collections, timestamp, &source).await?;
         let snapshot_timestamp = inputs.snapshot_timestamp();
         let (updates, mut upper) = loop {
-            let (updates, upper) = dataflow.process_batch(inputs.next_batch().await?).await?;
+            let batch = inputs.next_batch(&mut dataflow, Timestamp::MAX).await?;
+            let (updates, upper) = dataflow.process_batch(batch).await?;
             if upper > snapshot_timestamp {
                 break (updates, upper);
             }
@@ -207,7 +208,9 @@ impl ViewTask {
         output.append_updates(updates, upper).await?;
         self.is_recomputing = false;
         loop {
-            for batch in self.split_points.split_batch(upper, inputs.next_batch().await?) {
+            let batch =
+                inputs.next_batch(&mut dataflow, self.split_points.get_next_point(upper)).await?;
+            for batch in self.split_points.split_batch(upper, batch) {
                 self.split_points.begin_batch(upper, &batch);
                 let updates;
                 (updates, upper) = dataflow.process_batch(batch).await?;
