@@ -25,6 +25,7 @@ use tracing::Instrument;
 use super::dataflow_thread::DataflowThread;
 use super::inputs::{PROGRESS_INTERVAL, ViewInputs, find_gap_end};
 use super::output::{ViewOutput, has_contents, is_maintained_by_other_worker, release_writer};
+use super::permits::Permits;
 use super::split_points::SplitPoints;
 use crate::catalog::{check_inputs, select_live_ids};
 use crate::metrics::{GaugeShare, METRICS};
@@ -38,6 +39,7 @@ const DROP_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 struct ViewTask {
     lease: Lease,
     workload: Arc<dyn Workload>,
+    permits: Arc<Permits>,
     assignment: watch::Receiver<Assignment>,
     /// The output's upper when the latest run started.
     initial_upper: Option<Timestamp>,
@@ -56,6 +58,7 @@ struct ViewTask {
 pub(super) async fn maintain_view(
     lease: Lease,
     workload: Arc<dyn Workload>,
+    permits: Arc<Permits>,
     assignment: watch::Receiver<Assignment>,
     resumption_token: TaskTrackerToken,
 ) {
@@ -63,6 +66,7 @@ pub(super) async fn maintain_view(
     let task = ViewTask {
         lease,
         workload,
+        permits,
         assignment,
         initial_upper: None,
         unresumable_upper: None,
@@ -137,7 +141,8 @@ impl ViewTask {
             tracing::info!("leaving the view to its previous worker");
             return Ok(());
         }
-        let mut output = ViewOutput::open(&self.lease, &view.cluster, &source).await?;
+        let mut output =
+            ViewOutput::open(&self.lease, &self.permits, &view.cluster, &source).await?;
         loop {
             let present = client.get_timestamp().await?;
             output.skip_through(present).await?;
@@ -194,7 +199,8 @@ impl ViewTask {
         };
         drop(resumption_token);
 
-        let mut output = ViewOutput::open(&self.lease, &view.cluster, &source).await?;
+        let mut output =
+            ViewOutput::open(&self.lease, &self.permits, &view.cluster, &source).await?;
         if output.upper() <= snapshot_timestamp {
             tracing::info!(upper = %output.upper(), %snapshot_timestamp, "computed from a snapshot");
             let contents = updates.partition_point(|update| update.0 == snapshot_timestamp);
