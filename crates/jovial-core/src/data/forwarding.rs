@@ -170,6 +170,9 @@ impl DataPlane {
         // The loss is then that of a detour, which does not affect large requests on the direct link.
         let is_busy =
             self.replicas.get_timeout_factor(leader) > 1 && !self.routes.is_suspected(leader);
+        if !is_busy {
+            self.router.record_loss(leader);
+        }
         let is_lost = |it: &Forwarded| {
             it.leader == leader && !(is_busy && it.size == Size::Large { has_detour: false })
         };
@@ -192,7 +195,10 @@ impl DataPlane {
             let factor = match request.size {
                 Size::Small => 1,
                 Size::Unknown { has_detour: false } if self.routes.has_detour(request.leader) => 1,
-                _ => self.replicas.get_timeout_factor(request.leader),
+                // Once large messages bypass the busy link, a resend is faster than one queued on it.
+                _ => self
+                    .replicas
+                    .get_timeout_factor(self.routes.get_large_message_hop(request.leader)),
             };
             let extension = REPLY_TIMEOUT * (factor - 1);
             if is_abandoned || now >= request.deadline + extension {

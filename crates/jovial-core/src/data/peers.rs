@@ -147,13 +147,12 @@ impl DataPlane {
                 if let Some(has_lost_requests) =
                     self.router.handle_is_leader(partition, (term, from), local_hint)
                 {
-                    let is_link_busy = self.replicas.has_busy_link()
-                        && !self.routes.has_detour_for_large_messages(from);
+                    let has_detour = self.routes.has_detour_for_large_messages(from);
                     self.coordinator.handle_leader_found(
                         now,
                         partition,
                         has_lost_requests,
-                        is_link_busy,
+                        has_detour,
                         actions,
                     );
                 }
@@ -229,11 +228,13 @@ impl DataPlane {
 
     /// Starts a coordinator for each transaction whose own coordinator has been silent too long.
     pub(super) fn recover_transactions(&mut self, now: Now) {
+        let is_link_busy = self.replicas.has_busy_link();
         for replica in self.partitions.values_mut() {
             if let Some(leader) = &mut replica.leader {
                 leader.recovery.start_overdue(
                     now.monotonic,
                     &replica.state,
+                    is_link_busy,
                     &mut self.coordinator,
                     &mut self.coordinator_actions,
                 );

@@ -18,7 +18,7 @@ struct Route {
     leader: Option<(u64, NodeId)>,
     /// The leader that the local replica followed when `leader` was set.
     local_hint: Option<NodeId>,
-    /// A node has said that it does not lead, so it dropped the requests that it was sent.
+    /// A node has said that it does not lead, so it dropped the requests that it was sent, or its link has failed.
     has_lost_requests: bool,
     last_probe_at: Option<Monotonic>,
     last_wide_probe_at: Monotonic,
@@ -64,6 +64,13 @@ impl Router {
         is_due
     }
 
+    /// Records that requests to `node` may be lost.
+    pub fn record_loss(&mut self, node: NodeId) {
+        for route in self.routes.values_mut() {
+            route.has_lost_requests |= route.leader.is_some_and(|(_, leader)| leader == node);
+        }
+    }
+
     /// `hint` is the leader that the refusing node names.
     pub fn handle_not_leader(
         &mut self,
@@ -93,5 +100,19 @@ impl Router {
         (route.unanswered_since, route.local_hint) = (None, local_hint);
         let is_new_leader = route.leader.replace((term, node)) != Some((term, node));
         Some(std::mem::take(&mut route.has_lost_requests) || is_new_leader)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn report_lost_requests_once_after_loss_on_link_to_leader() {
+        let mut router = Router::default();
+        for (lost_node, expected) in [(2, true), (2, false), (1, true), (2, false)] {
+            router.record_loss(NodeId(lost_node));
+            assert_eq!(router.handle_is_leader(GroupId(2), (1, NodeId(1)), None), Some(expected));
+        }
     }
 }

@@ -108,7 +108,13 @@ impl Routes {
 
     /// Returns whether large messages for `node` take a detour too.
     pub fn has_detour_for_large_messages(&self, node: NodeId) -> bool {
-        self.has_detour(node) && !self.links[&node].is_detour_for_small_messages()
+        self.get_large_message_hop(node) != node
+    }
+
+    /// Returns the next hop of a large message for `node`.
+    pub fn get_large_message_hop(&self, node: NodeId) -> NodeId {
+        let link = self.links.get(&node).filter(|link| !link.is_detour_for_small_messages());
+        link.and_then(LinkMonitor::get_detour).unwrap_or(node)
     }
 
     /// Returns whether no path to `node` works.

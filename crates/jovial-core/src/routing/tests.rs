@@ -236,6 +236,7 @@ fn assert_routes_by_size(get_bytes_per_sec: fn(u32, u32) -> u64, has_large_detou
         });
         let expected_hops = [3, if has_large_detour { 3 } else { to }].map(NodeId);
         assert_eq!(next_hops, expected_hops, "from={from}");
+        assert_eq!(network.routes[from - 1].get_large_message_hop(NodeId(to)), expected_hops[1]);
     }
     // On a slow link, node 3 waits for its pongs behind the padding of a probe.
     network.losses.retain(|(node, _)| has_large_detour || *node != NodeId(3));

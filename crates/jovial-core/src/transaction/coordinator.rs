@@ -28,6 +28,8 @@ const RESEND_TIMEOUT: Duration = Duration::from_millis(400);
 const TASK_TIMEOUT: Duration = Duration::from_secs(3);
 /// The same while a large request waits on busy links, where the client's resend would only queue behind it.
 const BUSY_TASK_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a large request may take to be replicated after it has left this node's busy links.
+const REPLICATION_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_RECOVERY_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_RECOVERY_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the recovery timeout stays doubled after a recovery has aborted a transaction.
@@ -72,6 +74,8 @@ struct Task {
     callers: Vec<Caller>,
     vote_request_count: usize,
     started_at: Monotonic,
+    /// Until this time its large requests count as on their way to the replicas.
+    in_transit_until: Monotonic,
     /// The timeout that started the task, if it is a recovery.
     recovery_timeout: Option<Duration>,
 }
@@ -178,6 +182,7 @@ impl Coordinator {
                 callers: Vec::new(),
                 vote_request_count: 0,
                 started_at: now,
+                in_transit_until: now,
                 recovery_timeout: None,
             };
             task.send_requests(now, id, actions, |_| true);
@@ -340,20 +345,20 @@ impl Coordinator {
         }
     }
 
-    /// Repeats the requests to `partition`, whose leader has answered a probe. If `is_link_busy`, a large
-    /// request is still on its way to the replicas, and a copy would only queue behind it.
+    /// Repeats the requests to `partition`, whose leader has answered a probe. A large request that
+    /// is in transit is repeated only if `has_detour`, since the copy would otherwise queue behind it.
     pub fn handle_leader_found(
         &mut self,
         now: Monotonic,
         partition: GroupId,
         is_new_leader: bool,
-        is_link_busy: bool,
+        has_detour: bool,
         actions: &mut Vec<CoordinatorAction>,
     ) {
         for (id, task) in &mut self.tasks {
-            let is_undecided = task.outcome.is_none();
+            let may_wait = task.outcome.is_none() && now < task.in_transit_until && !has_detour;
             task.send_requests(now, *id, actions, |participant| {
-                let is_in_transit = || is_link_busy && is_undecided && matches!(&participant.progress, Progress::Voting(it) if is_large_message(it));
+                let is_in_transit = || may_wait && matches!(&participant.progress, Progress::Voting(it) if is_large_message(it));
                 participant.partition == partition
                     && (is_new_leader || now >= participant.requested_at + RESEND_TIMEOUT && !is_in_transit())
             });
@@ -367,8 +372,11 @@ impl Coordinator {
         actions: &mut Vec<CoordinatorAction>,
     ) {
         self.tasks.retain(|_, task| {
+            if is_link_busy {
+                task.in_transit_until = now + REPLICATION_TIMEOUT;
+            }
             let is_in_transit = || {
-                is_link_busy
+                now < task.in_transit_until
                     && task.outcome.is_none()
                     && task.participants.iter().any(Participant::has_large_request)
             };
@@ -450,9 +458,14 @@ mod tests {
             coordinator.start_commit(Monotonic::ZERO, caller, shares.into(), actions);
             actions.clear();
             let now = Monotonic::ZERO + TASK_TIMEOUT;
-            coordinator.handle_leader_found(now, PARTICIPANTS[0], false, is_link_busy, actions);
+            coordinator.check_timeouts(
+                Monotonic::ZERO + TASK_TIMEOUT / 2,
+                is_link_busy,
+                &mut Vec::new(),
+            );
+            coordinator.handle_leader_found(now, PARTICIPANTS[0], false, false, actions);
             assert_eq!(!actions.is_empty(), is_repeated, "value_bytes={value_bytes}");
-            coordinator.check_timeouts(now, is_link_busy, actions);
+            coordinator.check_timeouts(now, false, actions);
             assert_eq!(coordinator.is_idle(), is_repeated, "value_bytes={value_bytes}");
             coordinator.check_timeouts(now + BUSY_TASK_TIMEOUT, is_link_busy, actions);
             assert!(coordinator.is_idle());

@@ -8,9 +8,13 @@ use jovial_types::Timestamp;
 use super::{Coordinator, CoordinatorAction};
 use crate::Monotonic;
 use crate::partition::Partition;
+use crate::routing::is_large_message;
 
 /// How long a participant waits to be told that a commit is settled before it asks.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The recovery timeout of a large transaction while links are busy. Its other parts are probably on
+/// their way, and after an abort all would be sent again.
+const BUSY_RECOVERY_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Dates votes and commits by samples of the closed timestamp against the monotonic clock, so a
 /// timeline that jumps or stands still does not affect the timeouts.
@@ -37,20 +41,27 @@ impl RecoveryTimer {
         &mut self,
         now: Monotonic,
         partition: &Partition,
+        is_link_busy: bool,
         coordinator: &mut Coordinator,
         actions: &mut Vec<CoordinatorAction>,
     ) {
         self.samples.push_back((now, partition.closed()));
         let recovery_timeout = coordinator.get_recovery_timeout(now);
-        let max_age = SETTLE_TIMEOUT.max(recovery_timeout);
+        let max_age = SETTLE_TIMEOUT.max(recovery_timeout).max(BUSY_RECOVERY_TIMEOUT);
         while self.samples.get(1).is_some_and(|(sampled_at, _)| *sampled_at + max_age <= now) {
             self.inherited_closed = self.samples.pop_front().expect("there are two samples").1;
         }
         let overdue_through = self.find_closed_before(now, recovery_timeout);
+        let busy_overdue_through = self.find_closed_before(now, BUSY_RECOVERY_TIMEOUT);
         for undecided in
             partition.undecided().values().filter(|undecided| undecided.proposal <= overdue_through)
         {
-            coordinator.start_recovery(now, &undecided.transaction, actions);
+            let is_in_transit = is_link_busy
+                && undecided.proposal > busy_overdue_through
+                && is_large_message(&undecided.transaction);
+            if !is_in_transit {
+                coordinator.start_recovery(now, &undecided.transaction, actions);
+            }
         }
         let overdue_through = self.find_closed_before(now, SETTLE_TIMEOUT);
         for (id, unsettled) in partition

@@ -9,6 +9,8 @@ use jovial_proto::read::ReadPage;
 use jovial_types::{GroupId, KeyRange, Row};
 
 use super::*;
+use crate::Monotonic;
+use crate::transaction::{Coordinator, RecoveryTimer};
 
 mod history;
 mod moves;
@@ -239,6 +241,31 @@ fn forgotten_outcome_is_never_a_refusal() {
     // The forced vote creates a new record of the lease, which must not vouch for the old one.
     fixture.apply(0, Command::ForceVote { id: (&create_attempt(9)).into(), expiry: EXPIRY });
     assert_eq!(fixture.apply(0, Command::Transaction(later)), forgotten);
+}
+
+#[test]
+fn delay_recovery_only_of_large_transaction_on_busy_link() {
+    for (key_bytes, is_link_busy, expected_millis) in
+        [(1, true, 300), (100_000, false, 300), (100_000, true, 4000)]
+    {
+        let (mut fixture, mut coordinator) = (Fixture::new(), Coordinator::default());
+        let mut timer = RecoveryTimer::new(Monotonic::ZERO, &fixture.partition);
+        let command = Command::Transaction(distribute(create_write(1, &"a".repeat(key_bytes))));
+        let entry = Entry::new(Timestamp(100), fixture.partition.closed(), vec![command]);
+        fixture.partition.apply_entry(&entry, &mut Vec::new(), drop);
+        let recovery_millis = (0..10_000).step_by(100).find(|millis| {
+            let now = Monotonic::from_millis(*millis);
+            timer.start_overdue(
+                now,
+                &fixture.partition,
+                is_link_busy,
+                &mut coordinator,
+                &mut Vec::new(),
+            );
+            !coordinator.is_idle()
+        });
+        assert_eq!(recovery_millis, Some(expected_millis), "key_bytes={key_bytes}");
+    }
 }
 
 #[test]
