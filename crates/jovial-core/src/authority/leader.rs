@@ -45,6 +45,24 @@ struct Follower {
     read: Option<(u64, u64)>,
 }
 
+/// Finds the end of the latest pause of this node. No renewal can reach a node that does not run, so
+/// a leader counts no silence from before then.
+#[derive(Debug, Default)]
+pub(crate) struct PauseDetector {
+    polled_at: Monotonic,
+    resumed_at: Monotonic,
+}
+
+impl PauseDetector {
+    /// A running node calls this at every Raft tick, as a follower too.
+    pub fn record_poll(&mut self, now: Monotonic) {
+        if now > self.polled_at + OUTAGE_THRESHOLD {
+            self.resumed_at = now;
+        }
+        self.polled_at = now;
+    }
+}
+
 /// A request with its caller and principal.
 type PendingRequest = (Caller, Arc<str>, AuthorityRequest);
 
@@ -208,7 +226,12 @@ impl AuthorityLeader {
     }
 
     /// Returns the latest time for the next call.
-    pub fn poll(&mut self, context: &mut Context, state: &AuthorityState) -> Monotonic {
+    pub fn poll(
+        &mut self,
+        context: &mut Context,
+        state: &AuthorityState,
+        pauses: &PauseDetector,
+    ) -> Monotonic {
         let now = context.now;
         if !state.is_serving(self.term) {
             self.initialize(context, state);
@@ -220,7 +243,7 @@ impl AuthorityLeader {
         self.update_followers(context, state);
         deadline = deadline.min(self.change_generation(context, state));
         deadline = deadline.min(self.publish_next_fence(now));
-        deadline = deadline.min(self.propose_batch(context, state));
+        deadline = deadline.min(self.propose_batch(context, state, pauses.resumed_at));
         deadline.min(self.timeline.poll_and_send(now, context.outputs))
     }
 
@@ -267,7 +290,12 @@ impl AuthorityLeader {
                 || now.monotonic >= self.elected_at + OUTAGE_THRESHOLD)
     }
 
-    fn propose_batch(&mut self, context: &mut Context, state: &AuthorityState) -> Monotonic {
+    fn propose_batch(
+        &mut self,
+        context: &mut Context,
+        state: &AuthorityState,
+        resumed_at: Monotonic,
+    ) -> Monotonic {
         let now = context.now;
         if self.proposed.len() >= MAX_PROPOSED_BATCHES || !self.has_clock(now, state) {
             return now.monotonic + TICK_INTERVAL;
@@ -300,7 +328,7 @@ impl AuthorityLeader {
         let batch = Batch {
             present,
             published,
-            elapsed: gap.min(MAX_ELAPSED),
+            elapsed: gap.min(MAX_ELAPSED).min(now.monotonic.saturating_sub(resumed_at)),
             jump,
             is_grace_period,
             requests,

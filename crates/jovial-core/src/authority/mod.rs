@@ -24,7 +24,7 @@ mod state;
 mod tests;
 mod v1;
 
-pub(crate) use leader::{AuthorityLeader, estimate_tick_time};
+pub(crate) use leader::{AuthorityLeader, PauseDetector, estimate_tick_time};
 pub(crate) use release::ReleaseSet;
 pub use release::ReleaseUpdate;
 pub(crate) use state::{AuthorityState, CEILING_MARGIN};

@@ -14,7 +14,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::{Context, ControlMessage, Stored};
-use crate::authority::{AuthorityLeader, AuthorityState, estimate_tick_time};
+use crate::authority::{AuthorityLeader, AuthorityState, PauseDetector, estimate_tick_time};
 use crate::catalog::{CatalogLeader, CatalogState, DEFAULT_REBUILD_DELAY};
 use crate::gateway::{AdmissionLimits, ControlForward, ControlRequests};
 use crate::replica::{
@@ -77,6 +77,7 @@ struct Groups {
     /// When the silence clock of `authority` last advanced.
     authority_ticked_at: Monotonic,
     authority_leader: Option<AuthorityLeader>,
+    pauses: PauseDetector,
     renewal_count: u64,
     catalog: CatalogState,
     catalog_leader: Option<CatalogLeader>,
@@ -301,6 +302,7 @@ impl Plane for ControlPlane {
             for event in events.drain(..) {
                 self.groups.handle_event(context, event);
             }
+            self.groups.pauses.record_poll(now.monotonic);
             let leader_deadline = self.groups.poll_leaders(context);
             self.shared.adopt_topology(self.groups.catalog.view().topology());
             if !self.shared.host.needs_poll() {
@@ -508,7 +510,10 @@ impl Groups {
     }
 
     fn poll_leaders(&mut self, context: &mut Context) -> Monotonic {
-        let authority = self.authority_leader.as_mut().map(|it| it.poll(context, &self.authority));
+        let authority = self
+            .authority_leader
+            .as_mut()
+            .map(|it| it.poll(context, &self.authority, &self.pauses));
         let catalog = self.catalog_leader.as_mut().map(|it| it.poll(context, &self.catalog));
         authority.into_iter().chain(catalog).min().unwrap_or(Monotonic::MAX)
     }

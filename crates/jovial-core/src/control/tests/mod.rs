@@ -165,6 +165,23 @@ fn resume_after_a_long_outage_with_every_lease() {
 }
 
 #[test]
+fn count_no_silence_while_nodes_get_no_cpu() {
+    for node_count in [1, 3, 5] {
+        let mut cluster = Cluster::start(node_count);
+        let healthy = cluster.open_lease(3 * SECOND);
+        let silent = cluster.open_lease(DEFAULT_LEASE_DURATION);
+        // Each time slice is long enough for a batch, and too short for a client to connect.
+        for _ in 0..50 {
+            cluster.now += 4 * SECOND;
+            cluster.run_for(SECOND / 50);
+        }
+        assert!(!cluster.renew_lease(healthy).unwrap().is_ending, "node_count={node_count}");
+        let silence = cluster.run_until(|it| it.is_released(1, silent));
+        assert!(silence < 21 * SECOND, "node_count={node_count}, silence={silence:?}");
+    }
+}
+
+#[test]
 fn keep_the_order_through_a_restart_with_clocks_an_hour_behind() {
     let mut cluster = Cluster::start(3);
     let silent = cluster.open_lease(DEFAULT_LEASE_DURATION);
