@@ -23,7 +23,10 @@ Correcting a bit by the CRC was rejected: one in 65,000 wider errors of an 8 KiB
 
 **Not covered.** A damaged block hides the key range between its neighbours, to the end of the collection if it is the last of its run. If those ranges
 [overlap on all replicas](overlapping-damage-is-not-repaired.md), the collection must be dropped, even if each row has an intact copy. A replica that started with a damaged manifest or
-file directory has no copy to give.
+file directory has no copy to give. Beside one such replica the other two merge their copies
+(`repair_two_replicas_with_damaged_rows_and_one_with_damaged_manifest`). Beside two, the third's damaged row is not repaired, although
+their files have it: `repair_one_replica_with_damaged_row_and_two_with_damaged_manifests` is expected to fail. No fix was tried. Only the
+manifest says which files are live at which checkpoint, and a guess could count an update twice.
 
 **Tests.** `repair_replicas_that_each_have_another_damaged_row`, `report_and_avoid_a_partition_whose_replicas_all_lack_a_row_until_its_table_is_dropped`,
 `repair_replicas_that_are_all_damaged_in_different_blocks`, `replay_to_the_later_checkpoint_of_a_damaged_leader_or_follower`, the engine's

@@ -1,12 +1,15 @@
 //! The receiving direction of a connection.
 
+use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 
 use bytes::{Buf, BytesMut};
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncReadExt;
 
 use crate::frame::{HEADER_BYTES, Header};
+use crate::sender::MAX_IDLE_BUFFER_BYTES;
 use crate::stream::ReadHalf;
 
 const MIN_READ_BYTES: usize = 4 << 10;
@@ -63,17 +66,28 @@ impl FrameReader {
 
     /// Waits for more bytes. Cancelling the call loses nothing.
     pub async fn fill_buffer(&mut self) -> io::Result<()> {
-        if self.buffer.is_empty() && self.buffer.try_reclaim(4 * self.read_bytes) {
-            self.buffer = BytesMut::new();
-        }
-        self.buffer.reserve(self.read_bytes);
-        let byte_count = self.stream.read_buf(&mut self.buffer).await?;
+        self.free_empty_buffer(4 * self.read_bytes);
+        let byte_count = poll_fn(|context| {
+            self.buffer.reserve(self.read_bytes);
+            let poll = pin!(self.stream.read_buf(&mut self.buffer)).poll(context);
+            if poll.is_pending() {
+                self.free_empty_buffer(MAX_IDLE_BUFFER_BYTES);
+            }
+            poll
+        })
+        .await?;
         if byte_count == 0 {
             return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "connection closed"));
         }
         let decayed = self.read_bytes - self.read_bytes / 16;
         self.read_bytes = decayed.max(2 * byte_count).clamp(MIN_READ_BYTES, MAX_READ_BYTES);
         Ok(())
+    }
+
+    fn free_empty_buffer(&mut self, min_capacity: usize) {
+        if self.buffer.is_empty() && self.buffer.try_reclaim(min_capacity) {
+            self.buffer = BytesMut::new();
+        }
     }
 
     /// Reads and drops everything until the connection ends.
@@ -101,5 +115,27 @@ impl FrameReader {
     /// Returns the bytes received and not yet decoded.
     pub fn buffered_bytes(&self) -> usize {
         self.buffer.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::FrameSender;
+
+    #[tokio::test]
+    async fn free_large_buffer_while_waiting_for_next_frame() {
+        let (near_end, far_end) = tokio::io::duplex(1 << 20);
+        let sender = FrameSender::spawn(Box::new(near_end));
+        let mut reader = FrameReader::new(Box::new(far_end), 1 << 20);
+        for byte in 0..3 {
+            let frame = vec![byte; 200_000];
+            sender.send(&frame).unwrap();
+            assert_eq!(reader.receive::<Vec<u8>>().await.unwrap(), frame);
+            assert!(reader.fill_buffer().now_or_never().is_none());
+            assert!(!reader.buffer.try_reclaim(32 << 10));
+        }
     }
 }

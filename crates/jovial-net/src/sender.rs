@@ -18,8 +18,8 @@ use crate::stream::WriteHalf;
 
 /// How long queued frames may take to drain after the last sender is dropped.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
-/// An empty buffer of this capacity is freed.
-const MAX_IDLE_BUFFER_BYTES: usize = 512 << 10;
+/// An empty buffer of this capacity is freed, since no budget counts it.
+pub(crate) const MAX_IDLE_BUFFER_BYTES: usize = 16 << 10;
 
 /// Queues frames in one buffer, so that frames queued together share one system call. It never
 /// blocks and works on any thread. The caller bounds the queue, with [`Self::queued_bytes`] or
@@ -203,4 +203,17 @@ async fn run_writer(shared: Arc<Shared>) {
     }
     let _ = tokio::time::timeout(LINGER_TIMEOUT, shared.drain()).await;
     shared.close(&mut shared.state.lock());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn free_large_buffer_once_it_is_written() {
+        let sender = FrameSender::spawn(Box::new(tokio::io::sink()));
+        sender.enqueue(&vec![0_u8; 100_000]).unwrap();
+        assert_eq!(sender.flush(), 0);
+        assert!(!sender.shared().state.lock().buffer.try_reclaim(32 << 10));
+    }
 }

@@ -275,3 +275,23 @@ async fn commit_during_a_bulk_drop_under_600_000_holds() {
     }
     println!("longest_latency={longest_latency:?}");
 }
+
+/// See journal/bugs/memory-limit-is-exceeded.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the node exceeds its memory limit")]
+async fn refuse_collections_that_exceed_memory_limit() {
+    const LIMIT_BYTES: u64 = 512 << 20;
+    let cluster = TestCluster::start_with(1, |options| {
+        options.store_arguments.push(format!("--memory-limit={LIMIT_BYTES}B"));
+    });
+    let client = connect(&cluster).await;
+    for batch in 0..100 {
+        let create_spec = |index| CollectionSpec::table(format!("t{batch}/{index:0>240}"));
+        match client.create_collections(&Vec::from_iter((0..10_000).map(create_spec))).await {
+            Err(error) if error.message.contains("memory-limit") => return,
+            result => result.unwrap(),
+        };
+        let peak_bytes = read_memory_field(cluster.nodes[0].pid(), "VmHWM:").unwrap();
+        assert!(peak_bytes <= LIMIT_BYTES, "the node exceeds its memory limit: batch={batch}");
+    }
+}

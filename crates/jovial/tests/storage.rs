@@ -21,7 +21,9 @@ const BATCH_BYTES: u64 = ROW_BYTES as u64 * BATCH_ROW_COUNT as u64;
 /// Makes checkpoints frequent, so that a few megabytes reach batch files.
 fn start_cluster(directory: Option<&Path>) -> TestCluster {
     TestCluster::start_with(3, |options| {
-        options.store_arguments.extend(["--memory-limit".into(), "64MiB".into()]);
+        options
+            .store_arguments
+            .extend(["--memory-limit=64MiB".into(), "--allow-low-memory-limit".into()]);
         options.directory = directory.map_or(options.directory.clone(), Path::to_owned);
     })
 }
@@ -131,7 +133,7 @@ fn wait_for_checkpoint(
 }
 
 /// Restarts the nodes, each with one flipped bit in the row of its element of `keys`.
-fn restart_with_damaged_rows(cluster: &mut TestCluster, keys: [u32; 3]) {
+fn restart_with_damaged_rows(cluster: &mut TestCluster, keys: impl IntoIterator<Item = u32>) {
     cluster.nodes.iter_mut().for_each(|node| node.kill());
     for (index, key) in keys.into_iter().enumerate() {
         // The key, and the length of its value as a varint.
@@ -200,6 +202,39 @@ async fn repair_replicas_that_each_have_another_damaged_row() {
             && (0..3).flat_map(list_replicas).all(|replica| !replica.is_corrupt)
     });
     assert_batches(&lease, &table, ReadTime::Latest, 11).await;
+}
+
+/// Damages one row on each of the first nodes and the manifest on the others, and reads every row.
+async fn read_after_damage_to_rows_and_manifests(keys: &[u32], timeout: Duration) {
+    let mut cluster = start_cluster(None);
+    let (lease, table) = create_table(&cluster, "acme/orders").await;
+    commit_batch(&lease, &table, 0, 1).await.unwrap();
+    wait_for_checkpoint(&cluster, &table, &[0, 1, 2], 1);
+    cluster.nodes.iter_mut().for_each(|node| node.kill());
+    for index in keys.len()..3 {
+        let manifest = format!("data/group-{}.manifest", table.partition());
+        let path = cluster.get_data_directory(index).join(manifest);
+        let mut bytes = std::fs::read(&path).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        std::fs::write(path, bytes).unwrap();
+    }
+    restart_with_damaged_rows(&mut cluster, keys.iter().copied());
+    let client = lease.client().with_timeout(timeout);
+    let result = client.read(&[ReadTarget::all(&table)], ReadTime::Latest).await;
+    result.expect("the partition is not repaired");
+    assert_batches(&lease, &table, ReadTime::Latest, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repair_two_replicas_with_damaged_rows_and_one_with_damaged_manifest() {
+    read_after_damage_to_rows_and_manifests(&[250, 750], TIMEOUT).await;
+}
+
+/// See journal/bugs/every-replica-damaged.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the partition is not repaired")]
+async fn repair_one_replica_with_damaged_row_and_two_with_damaged_manifests() {
+    read_after_damage_to_rows_and_manifests(&[250], Duration::from_secs(20)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -285,7 +320,9 @@ async fn refuse_new_rows_on_a_full_disk_and_resume_after_a_drop() {
 #[tokio::test(flavor = "multi_thread")]
 async fn report_refusal_of_writes_while_checkpoints_fail() {
     let cluster = TestCluster::start_with(1, |options| {
-        options.store_arguments.extend(["--memory-limit".into(), "64MiB".into()]);
+        options
+            .store_arguments
+            .extend(["--memory-limit=64MiB".into(), "--allow-low-memory-limit".into()]);
     });
     let (lease, table) = create_table(&cluster, "acme/orders").await;
     let directory = cluster.get_data_directory(0).join("data");

@@ -1,0 +1,25 @@
+# A node exceeds its memory limit (partly open)
+
+**Found by** a review of the known issues.
+
+**Symptoms.** The peak resident memory in MiB of three nodes, in a release build before the fixes:
+
+| Load | Limit of 64 MiB | 256 MiB | 512 MiB | 1 GiB |
+|---|---|---|---|---|
+| Eight commits of 100 MB at once, a node's catch-up, 16 listens and 32 reads of 100 tables | 107 | 138 | | 404 |
+| Then 100,000 more tables | 185 | 184 | | 436 |
+| An overload of 20,000 table writes a second, with rows of 2 to 8 KB | | 423 | 499 | 1,123 |
+
+**Causes and fixes.**
+
+| Cause | Fix | Cost | Test |
+|---|---|---|---|
+| An idle connection kept up to 1.5 MiB of empty buffers, which no budget counted. 150 listeners that had each read 240 KB took 47 MiB | Empty buffers of 16 KiB or more are freed. The listeners take 10 MiB | An allocation for each larger burst | `free_large_buffer_once_it_is_written`, `free_large_buffer_while_waiting_for_next_frame` |
+| Some buffers do not scale with the limit | A limit below 512 MiB is refused. Tests that need frequent checkpoints pass a hidden option | A node with a lower limit does not start | `refuse_bad_settings` |
+
+**Still open.**
+
+- The overload takes a node to 519 MiB under 512 MiB, and to 1,130 MiB under 1 GiB. Returning freed memory after 64 ms was tried with
+  1 GiB: the node shrank afterwards, but still peaked at 1,034 MiB, so the allocator is unchanged.
+- The catalog accepts 2,000,000 collections whatever the limit. `refuse_collections_that_exceed_memory_limit` is expected to fail. No fix
+  was tried: a replica cannot refuse committed state, so the catalog would have to know every node's limit, also after a removal or a restart.
