@@ -6,4 +6,5 @@ appeared below "This node does not answer", and a long name made the page 4,453 
 **Cause.** Only a failed request changed the page, and lines joined any two points.
 
 **Fix.** After 5 s without a report the page says so and dims its figures. Lines break there, the message names the actual failure, and text wraps.
-Checked in Chromium by pausing a node. No automatic test covers the timing.
+
+**Test.** `show_unknown_health_in_browser_once_node_hangs`. None covers the charts or the wrapping.

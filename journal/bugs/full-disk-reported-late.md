@@ -4,4 +4,4 @@
 - **Symptom:** The node had handed over its leaderships, and its status had no reason yet.
 - **Cause:** The replicas followed the disk's level at once, and a check every 250 ms set the reason.
 - **Fix:** The status and the load report read the level themselves.
-- **Test:** `give_up_leaderships_while_one_disk_is_full` checks the reason, but does not force that order.
+- **Test:** `report_unfit_reason_in_first_status_that_shows_full_disk`.

@@ -4,4 +4,4 @@
 - **Symptom:** Some HTTP/2 clients fail on a response that precedes the end of their request.
 - **Cause:** A refused connection, such as [a worker's](service-roles-use-session.md), answered each call without reading it.
 - **Fix:** It first discards the body, for at most 250 ms.
-- **Test:** None forces that order. `test_deny_service_role_every_call` covers the refusal.
+- **Test:** `refuse_call_only_after_its_body_has_ended`.

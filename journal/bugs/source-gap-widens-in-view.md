@@ -9,3 +9,6 @@
 - **Cost:** A view still skips the times between two gaps of one backlog. Each gap takes a rebuild of its state, so it might
   otherwise never catch up.
 - **Test:** `skip_only_the_gap_that_source_left_during_outage_of_worker`.
+- **Open:** Skipping the times between two gaps breaks the promise that a worker's crash loses no timestamp. They are refused, never wrong.
+  `compute_time_between_two_gaps_of_one_backlog` is expected to fail. No fix was tried: stopping at every gap needs a listen that
+  crosses a gap, so that the view keeps its state.

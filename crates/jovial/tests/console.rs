@@ -364,12 +364,8 @@ async fn refuse_foreign_host_without_tls() {
     }
 }
 
-#[test]
-#[ignore = "needs chromium on the PATH"]
-fn render_names_as_text_in_browser() {
-    let (cluster, address) = start_cluster(1, false);
-    let hold = cluster.spawn(&["hold", "acquire", MARKUP_NAME]);
-    hold.read_line();
+/// Returns the document at `url` after `duration_ms` of Chromium's virtual time.
+fn render_page(cluster: &TestCluster, url: &str, duration_ms: u32) -> String {
     let mut browser = std::process::Command::new("chromium");
     browser.args([
         "--headless",
@@ -380,8 +376,38 @@ fn render_names_as_text_in_browser() {
     browser.args(["--disable-quic", "--disable-component-update", "--disable-sync"]);
     browser.args(nix::unistd::geteuid().is_root().then_some("--no-sandbox"));
     browser.arg(format!("--user-data-dir={}", cluster.directory().join("browser").display()));
-    browser.args(["--virtual-time-budget=3000", "--dump-dom", &format!("http://{address}/")]);
-    let page = String::from_utf8(browser.output().unwrap().stdout).unwrap();
+    browser.args([&format!("--virtual-time-budget={duration_ms}"), "--dump-dom", url]);
+    String::from_utf8(browser.output().unwrap().stdout).unwrap()
+}
+
+#[tokio::test]
+#[ignore = "needs chromium on the PATH"]
+async fn show_unknown_health_in_browser_once_node_hangs() {
+    let (cluster, address) = start_cluster(1, false);
+    let overview = wait_for_body(&address, "/api/overview", r#""healthy""#).await;
+    let script = wait_for_body(&address, "/console.js", "fetch").await;
+    // Virtual time stops during a real request, so `fetch` is replaced: only its first call returns.
+    let inline_script = format!(
+        r#">const responses = [{{ ok: true, json: async () => ({overview}) }}];
+        window.fetch = async () => responses.pop() ?? new Promise(() => {{}});
+        {script}"#
+    );
+    let document = wait_for_body(&address, "/", "console.js").await;
+    let path = cluster.directory().join("console.html");
+    std::fs::write(&path, document.replace(r#"src="console.js">"#, &inline_script)).unwrap();
+    for (duration_ms, expected) in [(3000, ">healthy</strong>"), (6000, ">unknown</strong>")] {
+        let page = render_page(&cluster, &format!("file://{}", path.display()), duration_ms);
+        assert!(page.contains(expected), "duration_ms={duration_ms}: {page}");
+    }
+}
+
+#[test]
+#[ignore = "needs chromium on the PATH"]
+fn render_names_as_text_in_browser() {
+    let (cluster, address) = start_cluster(1, false);
+    let hold = cluster.spawn(&["hold", "acquire", MARKUP_NAME]);
+    hold.read_line();
+    let page = render_page(&cluster, &format!("http://{address}/"), 3000);
     assert!(page.contains(">healthy<") && page.contains(&cluster.addresses()[0]), "{page}");
     assert_eq!(page.matches("acme/&lt;img src=x&gt;").count(), 2, "{page}");
     assert!(!page.contains("<img"), "{page}");

@@ -503,6 +503,23 @@ async fn refuse_renewal_of_hold_on_dropped_table() {
     assert!(status.message().contains("was dropped"), "{status}");
 }
 
+/// See journal/bugs/session-cannot-read-held-dropped-table.md.
+#[tokio::test]
+#[should_panic(expected = "the held table is not found")]
+async fn read_dropped_table_at_its_held_timestamp() {
+    let (mut fleet, _) = start_store().await;
+    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    let names = vec!["t/table".to_owned()];
+    let request = api::AcquireHoldRequest { collections: names.clone(), ..Default::default() };
+    let timestamp = Some(session.acquire_hold(request).await.unwrap().into_inner().timestamp);
+    session.drop_collections(api::DropCollectionsRequest { names }).await.unwrap();
+    let targets = vec![api::Target { collection: "t/table".into(), ..Default::default() }];
+    let result = session.read(api::ReadRequest { targets, timestamp, ..Default::default() }).await;
+    let code = result.as_ref().err().map(|status| format!("{:?}", status.code()));
+    assert_ne!(code.as_deref(), Some("NotFound"), "the held table is not found");
+    result.unwrap();
+}
+
 #[tokio::test]
 async fn count_large_rows_of_unread_listens() {
     let (mut fleet, _) = start_store().await;

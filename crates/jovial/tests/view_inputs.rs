@@ -536,6 +536,39 @@ async fn skip_only_the_gap_that_source_left_during_outage_of_worker() {
     }
 }
 
+/// See journal/bugs/source-gap-widens-in-view.md.
+#[tokio::test]
+#[should_panic(expected = "the view skipped the time between the gaps")]
+async fn compute_time_between_two_gaps_of_one_backlog() {
+    let mut fixture = Fixture::start().await;
+    let worker = fixture.start_cluster();
+    let writer = fixture.load_source("t/source", "first", fixture.get_timestamp().await).await;
+    fixture.fleet.client.set_retention(writer.source(), HOUR).await.unwrap();
+    let view = fixture.create_view("t/view", "union", &["t/source"]).await;
+    let upper = fixture.get_timestamp().await.max(writer.upper()).next();
+    writer.compare_and_append(writer.upper(), upper, Vec::new()).await.unwrap();
+    fixture.read_values(&view, ReadTime::At(upper.previous())).await.unwrap();
+    fixture.fleet.cluster.services[worker].kill();
+    let gap_ends = [1, 3].map(|offset_ms| upper + Duration::from_millis(offset_ms));
+    for gap_end in gap_ends {
+        let mut append = writer.begin_append();
+        append.set_readable_from(gap_end);
+        append
+            .compare_and_append(writer.upper(), gap_end + Duration::from_millis(1))
+            .await
+            .unwrap();
+    }
+    wait_until(async || fixture.get_timestamp().await > writer.upper()).await;
+    fixture.fleet.spawn_worker("c1").unwrap();
+
+    let [between_gaps, after_gaps] = gap_ends.map(ReadTime::At);
+    assert_eq!(fixture.read_values(&view, after_gaps).await.unwrap(), ["first"]);
+    assert_eq!(fixture.read_values(writer.source(), between_gaps).await.unwrap(), ["first"]);
+    let result = fixture.read_values(&view, between_gaps).await.map_err(|error| error.kind);
+    assert_ne!(result, Err(ErrorKind::Compacted), "the view skipped the time between the gaps");
+    assert_eq!(result.unwrap(), ["first"]);
+}
+
 #[tokio::test]
 async fn refuse_view_while_its_unwritten_source_has_got_offsets() {
     let mut fixture = Fixture::start().await;

@@ -191,3 +191,22 @@ impl ResponseAccount {
         Bytes::from_owner(TrackedFrame { bytes, _guard })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn refuse_call_only_after_its_body_has_ended() {
+        let (sender, chunks) = futures::channel::mpsc::unbounded::<std::io::Result<Bytes>>();
+        let request = Request::new(Body::from_stream(chunks));
+        let mut refusal = pin!(refuse_call(request, jovial_client::Error::invalid("refused")));
+        sender.unbounded_send(Ok("first chunk".into())).unwrap();
+        // The test never yields to the runtime, so the timeout cannot fire.
+        assert!(refusal.as_mut().now_or_never().is_none());
+        drop(sender);
+        assert!(refusal.now_or_never().unwrap().status().is_client_error());
+    }
+}

@@ -44,6 +44,24 @@ async fn give_up_leaderships_while_one_disk_is_full() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn report_unfit_reason_in_first_status_that_shows_full_disk() {
+    let store = Store::start().await;
+    let get_status = || store.cluster.get_node_status(0).unwrap();
+    for _ in 0..5 {
+        store.set_fault(0, Fault::IsDiskFull, 1);
+        wait_until("the status to show the full disk", async || {
+            let status = get_status();
+            let is_full = status.write_refusal.is_some_and(|it| it.contains("nearly full"));
+            assert!(!is_full || status.unfit_reason.is_some(), "unfit_reason is missing");
+            is_full
+        })
+        .await;
+        store.set_fault(0, Fault::IsDiskFull, 0);
+        wait_until("the node to be fit", async || get_status().unfit_reason.is_none()).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn refuse_rows_and_serve_drops_while_two_disks_are_full() {
     let store = Store::start().await;
     let tables = store.create_table_pair("t").await;
