@@ -18,6 +18,7 @@ use jovial_client::{
 };
 use serde::de::DeserializeOwned;
 
+use crate::creation_hold::CreationHold;
 use crate::definition::{
     DefinitionRecord, decode_records, encode_record, get_assignments_table_spec,
     get_views_table_spec, validate_cluster_name,
@@ -43,7 +44,7 @@ pub struct ViewSpec {
 }
 
 /// Creates views, all or none. A view is readable from the end of this call, once a worker has
-/// computed it.
+/// computed it. Until then, and for at most 20 s, a background task holds the inputs under `lease`.
 ///
 /// A cancelled or crashed call leaves complete views, or hidden sources that a repeat replaces
 /// and [`drop_view`] removes.
@@ -67,9 +68,11 @@ pub async fn create_views(
     let mut upstream: Vec<_> = existing.into_iter().map(|view| view.output).collect();
     upstream
         .retain(|output| distinct_inputs.binary_search_by_key(&output.id, Collection::id).is_ok());
-    let created_at = client.get_timestamp().await?;
+    let hold = CreationHold::acquire(lease, &distinct_inputs).await?;
+    let created_at = hold.created_at;
     let sources: Vec<_> = specs.iter().map(|spec| CollectionSpec::source(&spec.name)).collect();
     let outputs = client.create_hidden_collections(&sources).await?;
+    hold.release_in_background(outputs.clone());
 
     let mut definitions = Vec::new();
     for ((spec, inputs), output) in specs.iter().zip(&inputs).zip(&outputs) {

@@ -15,6 +15,7 @@
 
 mod catalog;
 mod controller;
+mod creation_hold;
 mod definition;
 pub mod metrics;
 mod mirror;

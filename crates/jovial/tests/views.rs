@@ -4,8 +4,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use jovial_client::{
-    Collection, CollectionSpec, Epoch, ErrorKind, HoldMode, LeaseId, ListenStart, ReadTarget,
-    ReadTime, Result, Row, Timestamp,
+    Collection, CollectionSpec, Epoch, ErrorKind, HoldMode, LeaseId, LeaseOptions, ListenStart,
+    OwnerKind, ReadTarget, ReadTime, Result, Row, Timestamp,
 };
 use jovial_cluster::Signal;
 use jovial_services::{
@@ -226,6 +226,56 @@ async fn release_holds_of_hung_controller() {
     fixture.assert_history(&[fixture.commit_row().await]).await;
     fixture.fleet.spawn_controller("c1", &[]).unwrap();
     fixture.wait_for_epoch(Epoch(2)).await;
+}
+
+/// `should_close_lease` selects a creator that exits after the call, as the CLI does.
+async fn assert_new_view_outlasts_controller_pause(should_close_lease: bool) {
+    let mut fixture = Fixture::start().await;
+    let controller = fixture.fleet.spawn_controller("c1", &[]).unwrap();
+    fixture.fleet.spawn_worker("c1").unwrap();
+    fixture.read_count(&fixture.view, ReadTime::Latest).await.unwrap();
+    let client = fixture.fleet.client.clone();
+    let specs = ["t/new_input", "t/unheld"]
+        .map(|name| CollectionSpec::table(name).with_retention(Duration::ZERO));
+    let tables = client.create_collections(&specs).await.unwrap();
+    let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "creator")).await.unwrap();
+
+    fixture.send_signal(controller, Signal::SIGSTOP);
+    let (name, inputs) = ("t/new_view".into(), vec!["t/new_input".into()]);
+    let spec = ViewSpec { name, cluster: "c1".into(), plan: "count".into(), inputs };
+    create_views(&lease, &OperatorWorkload, &[spec]).await.unwrap();
+    if should_close_lease {
+        lease.close().await.unwrap();
+    }
+    let view = client.resolve_collection("t/new_view").await.unwrap();
+    client.set_retention(&view, 10 * TIMEOUT).await.unwrap();
+    fixture.input = tables[0].clone();
+    let committed_at = fixture.commit_row().await;
+    // The margin covers the tables' partitions, which advance their sinces independently.
+    let expected_since = committed_at + Duration::from_secs(3);
+    let get_since = async || client.describe_collection(&tables[1]).await.unwrap().since;
+    wait_until("compaction", async || get_since().await > expected_since).await;
+    fixture.send_signal(controller, Signal::SIGCONT);
+
+    assert_eq!(fixture.read_count(&view, ReadTime::At(committed_at)).await.unwrap(), ["1"]);
+}
+
+#[tokio::test]
+async fn keep_first_timestamps_of_view_while_controller_is_paused() {
+    assert_new_view_outlasts_controller_pause(false).await;
+}
+
+#[tokio::test]
+async fn keep_first_timestamps_of_view_after_its_creator_closes_lease() {
+    assert_new_view_outlasts_controller_pause(true).await;
+}
+
+#[tokio::test]
+async fn release_creation_hold_if_cluster_has_no_controller() {
+    let mut fixture = Fixture::start().await;
+    fixture.wait_for_compaction(fixture.commit_row().await).await;
+    fixture.start_cluster().await;
+    assert_eq!(fixture.read_count(&fixture.view, ReadTime::Latest).await.unwrap(), ["1"]);
 }
 
 #[tokio::test]
