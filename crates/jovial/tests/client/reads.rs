@@ -305,6 +305,27 @@ async fn hold_targets_while_read_waits_for_source() {
 }
 
 #[tokio::test]
+async fn hold_only_target_while_read_waits_for_it() {
+    let fixture = Fixture::start().await;
+    let spec = CollectionSpec::source("a/source").with_retention(Duration::ZERO);
+    let sources = [fixture.create(spec).await];
+    let writer = fixture.lease.open_writer(&sources[0]).await.unwrap();
+    let timestamp = fixture.client.get_timestamp().await.unwrap();
+    let advance_source = async {
+        while fixture.client.list_holds(&sources).await?.is_empty() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        // Like a view's first append, this leaves a gap, which the read's hold must allow.
+        let mut append = writer.begin_append();
+        append.set_readable_from(timestamp);
+        Ok(append.compare_and_append(Timestamp::MIN, timestamp.next()).await?)
+    };
+    let targets = [ReadTarget::all(&sources[0])];
+    let read = fixture.client.read(&targets, ReadTime::At(timestamp));
+    tokio::try_join!(read, advance_source).unwrap();
+}
+
+#[tokio::test]
 async fn read_freshest_below_gap_and_wait_for_source_below_since() {
     let fixture = Fixture::start().await;
     let source =
