@@ -62,6 +62,9 @@ pub struct Collection {
     /// `last_write` before the first write under the rules of version 3, or `None` until that write.
     #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub last_legacy_write: Option<Timestamp>,
+    /// The start of a lost interval in which the table returned from another partition, until it is accepted.
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    pub outdated_at: Option<Timestamp>,
 }
 
 /// A move of a collection to `destination`.
@@ -101,6 +104,7 @@ impl Collection {
             is_derived: false,
             shared_commits: BTreeMap::new(),
             last_legacy_write: None,
+            outdated_at: None,
         }
     }
 

@@ -33,7 +33,8 @@ impl Collection {
         let timestamp = self.shared_commits.get(&interval.partition).copied();
         let legacy = Some(self.get_last_legacy_write())
             .filter(|it| self.kind == CollectionKind::Table && *it > Timestamp::MIN);
-        timestamp.or(legacy).filter(|it| (interval.start..interval.end).contains(it))
+        let mut candidates = timestamp.or(legacy).into_iter().chain(self.outdated_at);
+        candidates.find(|it| (interval.start..interval.end).contains(it))
     }
 }
 
@@ -73,12 +74,14 @@ impl Partition {
         }
     }
 
-    /// Any commit of the imported `state` may have written the other tables of `origin` too. If the
-    /// origin still had it after losing an interval, both parts shared that loss.
-    pub(super) fn record_origin(&self, state: &mut Collection, origin: GroupId) {
+    /// A commit of the imported `state` up to `timestamp` may have written the other tables of `origin` too.
+    pub(super) fn record_origin(
+        &self,
+        state: &mut Collection,
+        origin: GroupId,
+        timestamp: Timestamp,
+    ) {
         if self.rules >= Rules::Version3 {
-            let interval = self.loss_check.find_interval(origin, state.last_write);
-            let timestamp = interval.map_or(state.last_write, |it| it.start.previous());
             self.loss_check.record_shared_commit(state, origin, timestamp);
         }
     }
@@ -176,10 +179,42 @@ impl Partition {
         }
         match update {
             LossUpdate::None => {}
-            LossUpdate::Record(intervals) => self.loss_check.recorded.extend(intervals),
+            LossUpdate::Record(intervals) => self.record_intervals(intervals, effects),
             LossUpdate::Resume(_) => self.resume_after_loss(effects),
             LossUpdate::Accept(names) => self.accept_partial_tables(names),
         }
+    }
+
+    /// An unfinished import may have pages of the lost history, and its origin may not know of the move.
+    fn record_intervals(&mut self, intervals: &[LostInterval], effects: &mut Vec<Effect>) {
+        let added = intervals.iter().filter(|it| self.loss_check.recorded.insert(**it));
+        let origins = BTreeSet::from_iter(added.map(|it| it.partition));
+        let imports = self.iter_unfinished_imports().filter(|(_, it)| origins.contains(&it.origin));
+        for (id, move_id) in Vec::from_iter(imports.map(|(id, it)| (*id, it.move_id))) {
+            self.fail_move(id, move_id, "its origin had a forced recovery", effects);
+        }
+    }
+
+    /// Makes the table `id` partial if a forced recovery has brought back a copy from before the move
+    /// `arrival`. It lacks its commits elsewhere, whose other parts do not name this partition.
+    pub(super) fn mark_outdated_copy(&mut self, id: CollectionId, arrival: Option<u32>) {
+        if let Some(&(start, _)) = self.lost_intervals.last()
+            && let Some(state) = self.collections.get_mut(&id)
+            && state.kind == CollectionKind::Table
+            // Stored version 1 has neither a name nor a `move_count`.
+            && !state.name.is_empty()
+            && Some(state.move_count) < arrival
+        {
+            state.outdated_at = Some(start);
+        }
+    }
+
+    /// Returns the latest commit that the leaving `state` may share with the tables that stay. If this
+    /// partition still has it after losing an interval, both parts shared that loss.
+    pub(super) fn get_last_local_commit(&self, state: &Collection) -> Timestamp {
+        self.lost_intervals.iter().rfold(state.last_write, |timestamp, &(start, end)| {
+            if (start..end).contains(&timestamp) { start.previous() } else { timestamp }
+        })
     }
 
     fn resume_after_loss(&mut self, effects: &mut Vec<Effect>) {
@@ -207,6 +242,7 @@ impl Partition {
         for (id, interval) in Vec::from_iter(named.map(|(id, _, interval)| (id, interval))) {
             let state = self.collections.get_mut(&id).expect("a partial table exists");
             state.shared_commits.insert(interval.partition, timestamp);
+            state.outdated_at = None;
         }
     }
 

@@ -99,6 +99,9 @@ pub struct MovedCollection {
     /// refuse could take effect on a partition that the collection returns to.
     pub watermarks: Vec<(LeaseId, u64)>,
     pub jumps: TimelineJumps,
+    /// The latest commit that may also have written a table which stays at the origin.
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
+    pub last_origin_commit: Timestamp,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -283,12 +286,17 @@ impl Partition {
                 closed: self.closed,
                 watermarks: self.attempts.list_watermarks(),
                 jumps: self.jumps.clone(),
+                last_origin_commit: self.get_last_local_commit(&self.collections[&collection]),
             }
         })
     }
 
     pub(super) fn import_page(&mut self, imported: &ImportPage, effects: &mut Vec<Effect>) {
         let ImportPage { collection, move_id, page_index, .. } = *imported;
+        // A recovered catalog would adopt a complete copy, although its pages may be of two histories.
+        if self.rules >= Rules::Version3 && self.failed_moves.contains_key(&collection) {
+            return;
+        }
         let is_next_page = |import: &&mut Import| {
             (import.move_id, import.progress.page_count) == (move_id, page_index)
                 && !self.collections.contains_key(&collection)
@@ -345,7 +353,7 @@ impl Partition {
         }
         let mut state =
             Collection { export: None, has_unconsolidated_updates: true, ..moved.state.clone() };
-        self.record_origin(&mut state, self.imports[&collection].origin);
+        self.record_origin(&mut state, self.imports[&collection].origin, moved.last_origin_commit);
         self.collections.insert(collection, state);
         self.index_dropped_table(collection);
         for set in &moved.holds {

@@ -162,6 +162,7 @@ impl Partition {
             let state = self.create_collection(placement);
             self.collections.insert(collection, state);
         }
+        self.mark_outdated_copy(collection, placement.arrival);
         let exported_move = self.collections[&collection].export.map(|export| export.move_id);
         if self.rules >= Rules::Version3
             && exported_move.is_some()

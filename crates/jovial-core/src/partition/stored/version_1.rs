@@ -149,6 +149,7 @@ impl From<ImportPage> for current::ImportPage {
             closed,
             watermarks: Vec::new(),
             jumps: current::TimelineJumps::default(),
+            last_origin_commit: Timestamp::MIN,
         });
         Self { collection, move_id, page_index, page, moved }
     }

@@ -408,6 +408,61 @@ fn refuse_a_partial_table_that_arrives_after_its_interval_was_recorded() {
 }
 
 #[test]
+fn fail_an_unfinished_import_whose_origin_has_lost_an_interval() {
+    for (origin, expected_count) in [(2, 0), (3, 1)] {
+        let mut fixture = Fixture::default();
+        let role = PlacementRole::Destination { move_id: 0, origin: GroupId(origin) };
+        fixture.place(TABLE, false, role);
+        fixture.apply(600, Command::UpdateLosses(LossUpdate::Record(vec![LOST_INTERVAL])));
+        assert_eq!(fixture.partition.failed_moves().len(), expected_count);
+        let page =
+            ImportPage { collection: TABLE, move_id: 0, page_index: 0, page: None, moved: None };
+        fixture.apply(700, Command::Import(Box::new(page)));
+        assert_eq!(
+            fixture.partition.imports()[&TABLE].progress.page_count == 0,
+            expected_count == 1
+        );
+    }
+}
+
+impl Fixture {
+    /// Applies all steps of a forced recovery as partition 2, and returns the lost intervals.
+    fn complete_forced_recovery(&mut self) -> Vec<LostInterval> {
+        let term = 1 + FORCED_TERM_INCREMENT;
+        self.apply(200, Command::BeginCheckedTerm { term });
+        let intervals = self.partition.list_lost_intervals(GroupId(2), term).unwrap();
+        self.apply(300, Command::UpdateLosses(LossUpdate::Record(intervals.clone())));
+        self.apply(400, Command::UpdateLosses(LossUpdate::Resume(intervals.clone())));
+        intervals
+    }
+}
+
+#[test]
+fn refuse_a_copy_from_before_the_table_left_and_returned() {
+    for (arrival, expected) in [(None, true), (Some(1), false)] {
+        let mut fixture = Fixture::new();
+        fixture.complete_forced_recovery();
+        let placement = Placement { arrival, move_count: 2, ..create_placement(TABLE) };
+        fixture.apply_placement(500, TABLE, placement.clone());
+        assert_eq!(fixture.partition.check_atomicity(TABLE, Timestamp(500)).is_ok(), expected);
+        fixture.apply(600, Command::UpdateLosses(LossUpdate::Accept(vec!["tenant/1".into()])));
+        fixture.apply_placement(700, TABLE, placement);
+        assert!(fixture.partition.check_atomicity(TABLE, Timestamp(700)).is_ok());
+    }
+}
+
+#[test]
+fn keep_a_table_readable_that_moves_to_a_partition_without_the_lost_interval() {
+    let (mut origin, mut destination) = (Fixture::new(), Fixture::default());
+    origin.confirmed = Some(Timestamp(90));
+    origin.apply(100, Command::Transaction(create_write(1, "a")));
+    let intervals = origin.complete_forced_recovery();
+    origin.move_table(&mut destination, 0);
+    destination.apply(600, Command::UpdateLosses(LossUpdate::Record(intervals)));
+    assert!(destination.partition.check_atomicity(TABLE, Timestamp(600)).is_ok());
+}
+
+#[test]
 fn resume_only_after_the_latest_loss_and_with_a_gap_until_then() {
     let (mut fixture, term) = (Fixture::new(), 1 + 2 * FORCED_TERM_INCREMENT);
     fixture.apply(100, Command::BeginTerm { term: 1 });
