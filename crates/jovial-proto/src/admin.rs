@@ -132,6 +132,8 @@ pub struct NodeStatus {
     pub has_timeline_estimate: bool,
     /// The highest of the timeline's ceiling and of its partitions' closed timestamps.
     pub highest_timestamp: Timestamp,
+    /// Its partitions that were rebuilt, and wait for the end of `jovial recover quorum`.
+    pub suspended_partitions: Vec<GroupId>,
     /// Why the node refuses new rows, if it does.
     pub write_refusal: Option<String>,
     /// Why the node gives up its leaderships, if it does.

@@ -159,6 +159,7 @@ async fn add_replicas(member: &Member, status: &mut NodeStatus) {
     status.has_timeline_estimate =
         member.planes.inspect(|plane: &mut DataPlane| plane.link().has_timeline_estimate()).await;
     status.highest_timestamp = member.planes.inspect(get_highest_timestamp).await;
+    status.suspended_partitions = member.planes.inspect(list_suspended_partitions).await;
     let replicas: Vec<_> = member.list_replicas().await.into_iter().map(convert_replica).collect();
     let topology = member.topology.borrow();
     let mut assigned =
@@ -169,6 +170,9 @@ async fn add_replicas(member: &Member, status: &mut NodeStatus) {
             None => Some(format!("it has no replica of group {group} yet")),
             Some(ReplicaStatus { leader: None, .. }) => {
                 Some(format!("group {group} has no leader"))
+            }
+            Some(_) if status.suspended_partitions.contains(&group) => {
+                Some(format!("partition {group} waits for the end of `jovial recover quorum`"))
             }
             Some(replica) if !replica.voters.contains(&node) => {
                 Some(format!("its replica of group {group} is not a voter yet"))
@@ -186,6 +190,11 @@ async fn add_replicas(member: &Member, status: &mut NodeStatus) {
     status.led_groups = led.map(|replica| replica.group).collect();
     status.replicas = replicas;
     status.has_listed_replicas = true;
+}
+
+fn list_suspended_partitions(plane: &mut DataPlane) -> Vec<GroupId> {
+    let partitions = plane.list_partition_stats().into_iter();
+    partitions.filter(|stats| stats.is_suspended).map(|stats| stats.partition).collect()
 }
 
 fn get_highest_timestamp(plane: &mut DataPlane) -> Timestamp {

@@ -7,6 +7,8 @@ use std::path::PathBuf;
 
 use common::{Finished, TestCluster, wait_until};
 use jovial_proto::admin::{AdminRequest, AdminResponse, LossUpdate, ReplicaStatus};
+use jovial_proto::control::{CatalogRequest, ControlRequest, ControlResponse};
+use jovial_proto::{Request, Response};
 use jovial_types::{GroupId, NodeId};
 
 /// Waits until node `index` has applied all that the nodes `others` have now, in the groups of both.
@@ -317,6 +319,13 @@ fn refuse_a_rebuilt_partition_until_an_interrupted_recovery_is_repeated() {
     let (cluster, partition, survivor) = lose_part_of_a_transaction();
     force_sole_voter(&cluster, survivor, partition);
     assert_read_is_unavailable(&cluster, &["acme/orders"], "repeat that command");
+    wait_until("the status to show the suspension", || {
+        let status = cluster.run_with_input(&["status"], "").get_lines();
+        status.iter().any(|it| {
+            it["health"] == "unavailable"
+                && it["attention"].to_string().contains("repeat that command")
+        })
+    });
     assert_eq!(cluster.read_keys("acme/items"), ["a"]);
     cluster.run(&["recover", "quorum", "--accept-risk"]);
     assert_eq!(cluster.read_keys("acme/orders"), [""; 0]);
@@ -456,6 +465,19 @@ fn refuse_a_node_of_another_cluster_at_a_lost_address() {
     assert!(finished.expect_error("invalid").contains("must be node 3 of cluster"));
 }
 
+fn is_move_replicated(cluster: &TestCluster, name: &str) -> bool {
+    let request = ControlRequest::Catalog(CatalogRequest::ResolveNames(vec![name.to_owned()]));
+    let (admin, addresses) = (cluster.admin(), cluster.addresses());
+    let cluster_id = cluster.get_node_status(0).unwrap().cluster_id;
+    let response = admin.send_cluster_request(cluster_id, &addresses[0], Request::Control(request));
+    match tokio::runtime::Runtime::new().unwrap().block_on(response) {
+        Ok(Ok(Response::Control(ControlResponse::Collections { collections, .. }))) => {
+            collections.iter().flatten().all(|entry| entry.former_owner.is_none())
+        }
+        _ => false,
+    }
+}
+
 #[test]
 fn acknowledge_no_write_on_the_last_disk_alone() {
     let mut cluster = TestCluster::start(5);
@@ -463,6 +485,8 @@ fn acknowledge_no_write_on_the_last_disk_alone() {
     cluster.commit_row("acme/orders", "a", "1");
     let (group, voters) = find_partition(&cluster);
     create_table_with_other_majority(&cluster, &voters);
+    // Otherwise the next move would wait for a killed voter, and fail for that reason.
+    wait_until("the move to be on every voter", || is_move_replicated(&cluster, "acme/items"));
     wait_until_caught_up(&cluster, voters[0], &voters);
     voters[1..].iter().for_each(|index| cluster.nodes[*index].kill());
     force_sole_voter(&cluster, voters[0], group);

@@ -124,6 +124,8 @@ pub struct GroupReport {
     pub corrupt_voters: Vec<NodeId>,
     /// The other voters that answer, which are behind the leader or do not hear it.
     pub lagging_voters: Vec<NodeId>,
+    /// The partition was rebuilt, and waits for the end of `jovial recover quorum`.
+    pub is_suspended: bool,
     /// How many more voters can fail. `None` if the group is unavailable.
     pub failures_survivable: Option<usize>,
 }
@@ -373,7 +375,12 @@ impl GroupReport {
                 leader.is_some() && (replica.is_catching_up() || replica.is_lagging)
             });
         let majority = voters.len() / 2 + 1;
+        let is_suspended = answers.iter().any(|(entry, status)| {
+            leader.is_some_and(|(node, _)| *node == entry.id)
+                && status.as_ref().is_ok_and(|it| it.suspended_partitions.contains(&id))
+        });
         let is_serving = leader.is_some()
+            && !is_suspended
             && !healthy_voters.is_empty()
             && healthy_voters.len() + corrupt_voters.len() >= majority;
         Self {
@@ -389,6 +396,7 @@ impl GroupReport {
             recovering_voters,
             corrupt_voters,
             lagging_voters,
+            is_suspended,
         }
     }
 
@@ -409,6 +417,11 @@ impl GroupReport {
         let lagging = join_values(&self.lagging_voters);
         let corrupt = join_values(&self.corrupt_voters);
         Some(match self.failures_survivable {
+            None if self.is_suspended => {
+                "unavailable until the end of `jovial recover quorum --accept-risk`: repeat that \
+                 command if it has ended"
+                    .into()
+            }
             None if self.healthy_voters.is_empty() && !corrupt.is_empty() => format!(
                 "unavailable, because its data is corrupt on node {corrupt}: if this lasts, start its \
                  other nodes, or drop and restore the collections that the nodes' logs name"

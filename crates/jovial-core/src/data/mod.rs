@@ -61,6 +61,8 @@ const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 pub struct PartitionStats {
     pub partition: GroupId,
     pub is_leader: bool,
+    /// It was rebuilt, and refuses its clients until the end of `jovial recover quorum`.
+    pub is_suspended: bool,
     pub closed: Timestamp,
     pub collection_count: usize,
     /// The frozen copies that moves have left here, in order of id. They count toward no quota.
@@ -163,6 +165,9 @@ impl DataPlane {
         let summarize = |(id, replica): (&GroupId, &PartitionReplica)| PartitionStats {
             partition: *id,
             is_leader: replica.leader.is_some(),
+            is_suspended: replica
+                .state
+                .is_suspended(replica.leader.as_ref().map_or(0, |it| it.term)),
             closed: replica.state.closed(),
             collection_count: replica.state.collections().len(),
             exported_copies: replica.state.list_exported_copies(),
