@@ -9,7 +9,9 @@ use std::sync::{LazyLock, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use nix::errno::Errno;
 pub use nix::sys::signal::Signal;
+use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
 use serde::Serialize;
 
@@ -51,11 +53,15 @@ impl Process {
         self.child.try_wait().expect("the process is a child of this one")
     }
 
-    /// Does nothing if the process has exited.
+    /// Does nothing if the process has exited. After SIGSTOP, waits until all its threads have stopped.
     pub fn send_signal(&mut self, signal: Signal) {
         if self.get_exit_status().is_none() {
             let pid = Pid::from_raw(self.pid().cast_signed());
             nix::sys::signal::kill(pid, signal).expect("the pid of an unreaped child is valid");
+            if signal == Signal::SIGSTOP {
+                let flags = WaitPidFlag::WSTOPPED | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT;
+                while waitid(Id::Pid(pid), flags) == Err(Errno::EINTR) {}
+            }
         }
     }
 
