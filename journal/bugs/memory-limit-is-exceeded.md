@@ -15,11 +15,12 @@
 | Cause | Fix | Cost | Test |
 |---|---|---|---|
 | An idle connection kept up to 1.5 MiB of empty buffers, which no budget counted. 150 listeners that had each read 240 KB took 47 MiB | Empty buffers of 16 KiB or more are freed. The listeners take 10 MiB | An allocation for each larger burst | `free_large_buffer_once_it_is_written`, `free_large_buffer_while_waiting_for_next_frame` |
-| Some buffers do not scale with the limit | A limit below 512 MiB is refused. Tests that need frequent checkpoints pass a hidden option | A node with a lower limit does not start | `refuse_bad_settings` |
 
 **Still open.**
 
 - The overload takes a node to 519 MiB under 512 MiB, and to 1,130 MiB under 1 GiB. Returning freed memory after 64 ms was tried with
   1 GiB: the node shrank afterwards, but still peaked at 1,034 MiB, so the allocator is unchanged.
+- Some buffers do not scale with the limit. Refusing a limit below 512 MiB was tried and undone: lightly loaded nodes that keep a lower one
+  would not start after the upgrade.
 - The catalog accepts 2,000,000 collections whatever the limit. `refuse_collections_that_exceed_memory_limit` is expected to fail. No fix
   was tried: a replica cannot refuse committed state, so the catalog would have to know every node's limit, also after a removal or a restart.

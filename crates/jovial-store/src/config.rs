@@ -9,9 +9,7 @@ use jovial_link::WriteBudget;
 use jovial_proto::control::NodeAddress;
 use serde::Deserialize;
 
-/// Below this, the buffers that do not scale with the limit take a loaded node far past it.
-const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(512);
-const MIN_TEST_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
+const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
 
 /// The keys of a configuration file, which are also the options of `jovial store`.
 #[derive(Clone, Debug, Deserialize)]
@@ -35,8 +33,6 @@ pub struct StoreConfig {
     /// The resident memory of the process. Caches, memtables, Raft logs, requests and responses get
     /// fixed shares. Replicated state, connections and the allocator use the rest, without a budget.
     pub memory_limit: ByteSize,
-    /// Accepts a `memory_limit` that the node cannot keep, for tests that need frequent checkpoints.
-    pub allow_low_memory_limit: bool,
     /// The bytes per second of all outgoing snapshots together.
     pub snapshot_rate: ByteSize,
     /// How long a node may be silent before its replicas are rebuilt on others.
@@ -74,7 +70,6 @@ impl Default for StoreConfig {
             zone: String::new(),
             marker_dir: jovial_log::DEFAULT_MARKER_DIRECTORY.into(),
             memory_limit: ByteSize::gib(1),
-            allow_low_memory_limit: false,
             snapshot_rate: ByteSize::mib(64),
             rebuild_delay: jovial_core::catalog::DEFAULT_REBUILD_DELAY,
             relay_packet_rate: 750 * core_count.min(16) as u32,
@@ -114,11 +109,9 @@ impl StoreConfig {
                 .is_ok_and(|address: std::net::SocketAddr| address.ip().is_unspecified()),
             "other machines cannot connect to {advertised}: pass --advertise HOST:PORT"
         );
-        let min_memory_limit =
-            if self.allow_low_memory_limit { MIN_TEST_MEMORY_LIMIT } else { MIN_MEMORY_LIMIT };
         ensure!(
-            self.memory_limit >= min_memory_limit,
-            "memory-limit is too low: memory-limit={}, minimum={min_memory_limit}",
+            self.memory_limit >= MIN_MEMORY_LIMIT,
+            "memory-limit is too low: memory-limit={}, minimum={MIN_MEMORY_LIMIT}",
             self.memory_limit
         );
         ensure!(self.snapshot_rate.0 > 0, "snapshot-rate must be above 0");

@@ -42,7 +42,6 @@ impl Node {
         // The least memory, so that few entries make the authority and the catalog checkpoint.
         let arguments = ["store", "--advertise", ADDRESS, "--memory-limit", "64MiB"];
         let mut command = node.create_command(&arguments);
-        command.args((executable == EXECUTABLE).then_some("--allow-low-memory-limit"));
         command.args(["--listen", &node.port.get_address()]).arg("--marker-dir").arg(directory);
         command.arg("--data-dir").arg(directory.join("node"));
         node.process = Some(Running::spawn(command));

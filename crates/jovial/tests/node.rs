@@ -75,8 +75,7 @@ fn refuse_bad_settings() {
         ("0.0.0.0:1", &["--advertise", "localhost:1"][..], "without TLS"),
         ("0.0.0.0:1", &[], "--advertise"),
         ("localhost", &[], "HOST:PORT"),
-        (&address, &["--memory-limit", "511MiB"], "too low"),
-        (&address, &["--memory-limit", "1MiB", "--allow-low-memory-limit"], "too low"),
+        (&address, &["--memory-limit", "1MiB"], "too low"),
         (&address, &["--snapshot-rate", "fast"], "snapshot-rate"),
         (&address, &["--config", config.to_str().unwrap()], "memory-limt"),
     ] {

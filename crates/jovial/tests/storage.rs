@@ -21,9 +21,7 @@ const BATCH_BYTES: u64 = ROW_BYTES as u64 * BATCH_ROW_COUNT as u64;
 /// Makes checkpoints frequent, so that a few megabytes reach batch files.
 fn start_cluster(directory: Option<&Path>) -> TestCluster {
     TestCluster::start_with(3, |options| {
-        options
-            .store_arguments
-            .extend(["--memory-limit=64MiB".into(), "--allow-low-memory-limit".into()]);
+        options.store_arguments.extend(["--memory-limit".into(), "64MiB".into()]);
         options.directory = directory.map_or(options.directory.clone(), Path::to_owned);
     })
 }
@@ -320,9 +318,7 @@ async fn refuse_new_rows_on_a_full_disk_and_resume_after_a_drop() {
 #[tokio::test(flavor = "multi_thread")]
 async fn report_refusal_of_writes_while_checkpoints_fail() {
     let cluster = TestCluster::start_with(1, |options| {
-        options
-            .store_arguments
-            .extend(["--memory-limit=64MiB".into(), "--allow-low-memory-limit".into()]);
+        options.store_arguments.extend(["--memory-limit".into(), "64MiB".into()]);
     });
     let (lease, table) = create_table(&cluster, "acme/orders").await;
     let directory = cluster.get_data_directory(0).join("data");

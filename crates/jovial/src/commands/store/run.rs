@@ -41,12 +41,9 @@ pub struct StoreArgs {
     /// A directory that survives a restart of the process, and not a reboot [default: /dev/shm]
     #[arg(long, value_name = "DIR")]
     marker_dir: Option<PathBuf>,
-    /// The target for the node's resident memory, at least 512MiB [default: 1GiB]
+    /// The target for the node's resident memory [default: 1GiB]
     #[arg(long, value_name = "SIZE")]
     memory_limit: Option<String>,
-    /// Accept a --memory-limit down to 64MiB, which the node does not keep. For tests
-    #[arg(long, hide = true)]
-    allow_low_memory_limit: bool,
     /// The bytes per second of all outgoing snapshots together [default: 64MiB]
     #[arg(long, value_name = "SIZE")]
     snapshot_rate: Option<String>,
