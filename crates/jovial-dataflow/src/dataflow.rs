@@ -75,17 +75,6 @@ impl OperatorDataflow {
         Ok(())
     }
 
-    /// Reserves memory for the caller's input buffers. Call it while no input is pending. Returns
-    /// `true` for `lasting_bytes` until the dataflow is dropped, or `false` for `batch_bytes` until
-    /// [`Self::advance_to`] leaves no input pending. Fails like [`Self::check_insertions`].
-    pub fn reserve_input_buffers(
-        &mut self,
-        lasting_bytes: usize,
-        batch_bytes: usize,
-    ) -> Result<bool> {
-        self.memory.reserve_input_buffers(lasting_bytes, batch_bytes)
-    }
-
     /// Adds updates to one input. `timestamp` must be at or above the last `upper` passed to
     /// [`Self::advance_to`]. If they exceed the budget, [`Self::check_insertions`] fails from then on.
     pub fn insert_rows(&mut self, input_index: usize, timestamp: Timestamp, rows: &Rows) {

@@ -134,8 +134,7 @@ fn push_product(
         )));
     }
     *remaining_bytes -= byte_count;
-    output.memory.acquire_bytes(max_row_bytes)?;
-    let mut value = Vec::with_capacity(max_row_bytes + 1);
+    let mut value = Vec::new();
     for mut index in 0..row_count {
         let (mut retracted_count, mut count) = (CheckedInteger::new(-1), CheckedInteger::new(1));
         value.clear();
@@ -151,6 +150,5 @@ fn push_product(
         count.to_count().ok_or_else(|| output.describe_overflow(key))?;
         output.push_row(key, &value, count + retracted_count)?;
     }
-    output.memory.release_bytes(max_row_bytes);
     Ok(())
 }

@@ -10,24 +10,19 @@
 //! An output stays until it is appended, which takes any time under a write rate. So a tenant whose
 //! outputs have 1/8 of that memory is *backlogged*: its dataflows do not become first, and other
 //! tenants' pass them. A batch within an account's equal part of the shared 1/16 is exempt.
-//!
-//! Input buffers come from a *pool* of 1/8 of the budget, which the caller leaves room for outside
-//! it. Nobody needs the pool: the first of the queue may have input buffers without it.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use jovial_types::{Error, ErrorKind, Result};
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex};
 
 /// An account takes from the shared budget in multiples of this.
 const RESERVATION_UNIT_BYTES: usize = 4 << 10;
 /// The most that an append takes for copies of its output: the rows of a request, its chunks and
 /// their frames, in buffers that double. The caller leaves room for one append outside the budget.
 const MAX_APPEND_BUFFER_BYTES: usize = 16 << 20;
-/// The caller leaves room for this much of the input buffers of the queue's first account.
-const UNCOUNTED_INPUT_BUFFER_BYTES: usize = 24 << 20;
 
 /// Returns the memory of an entry in a half-full B-tree node, with buffers of `payload_bytes`.
 pub(crate) fn estimate_entry_bytes(payload_bytes: usize) -> usize {
@@ -54,8 +49,6 @@ struct Ledger {
     tenants: BTreeMap<Arc<str>, TenantUsage>,
     /// What the appends of all outputs may take. It delays dataflows, but never fails one.
     append_buffer_bytes: usize,
-    /// What input buffers have taken from the pool.
-    pool_bytes: usize,
 }
 
 #[derive(Default, PartialEq)]
@@ -143,12 +136,6 @@ pub(crate) struct MemoryAccount {
     /// At most the reserved bytes.
     used_bytes: Cell<usize>,
     usage: Cell<Usage>,
-    /// What the account has from the pool until it is dropped.
-    lasting_pool_bytes: usize,
-    /// What the input buffers of the current batch have from the pool.
-    batch_pool_bytes: Cell<usize>,
-    /// What they have of `used_bytes`.
-    batch_buffer_bytes: Cell<usize>,
     pub is_running: bool,
 }
 
@@ -161,62 +148,7 @@ impl MemoryAccount {
             ledger.last_account_id += 1;
             ledger.last_account_id
         };
-        Self {
-            budget,
-            id,
-            tenant,
-            used_bytes: 0.into(),
-            usage: Cell::default(),
-            lasting_pool_bytes: 0,
-            batch_pool_bytes: 0.into(),
-            batch_buffer_bytes: 0.into(),
-            is_running: false,
-        }
-    }
-
-    /// Returns `true` if `lasting_bytes` fit in half of the pool. Otherwise blocks until `batch_bytes`
-    /// fit in the pool or the account is first, and then fails like [`Self::acquire_bytes`].
-    pub fn reserve_input_buffers(
-        &mut self,
-        lasting_bytes: usize,
-        batch_bytes: usize,
-    ) -> Result<bool> {
-        let limit_bytes = self.budget.limit_bytes;
-        let mut ledger = self.budget.ledger.lock();
-        if ledger.pool_bytes + lasting_bytes <= limit_bytes / 16 {
-            ledger.pool_bytes += lasting_bytes;
-            self.lasting_pool_bytes += lasting_bytes;
-            return Ok(true);
-        }
-        while ledger.pool_bytes + batch_bytes > limit_bytes / 8 {
-            if self.try_become_first(&mut ledger) {
-                drop(ledger);
-                let counted_bytes = batch_bytes.saturating_sub(UNCOUNTED_INPUT_BUFFER_BYTES);
-                self.acquire_bytes(counted_bytes)?;
-                self.batch_buffer_bytes.set(self.batch_buffer_bytes.get() + counted_bytes);
-                return Ok(false);
-            }
-            self.wait_in_queue(&mut ledger);
-        }
-        ledger.pool_bytes += batch_bytes;
-        self.batch_pool_bytes.set(self.batch_pool_bytes.get() + batch_bytes);
-        Ok(false)
-    }
-
-    fn try_become_first(&self, ledger: &mut Ledger) -> bool {
-        if ledger.select_first_account(self.budget.limit_bytes) {
-            self.budget.released.notify_all();
-        }
-        ledger.first_account_id == Some(self.id)
-    }
-
-    /// Joins the queue, or else waits for a change of the ledger.
-    fn wait_in_queue(&self, ledger: &mut MutexGuard<'_, Ledger>) {
-        if ledger.queue.iter().any(|(id, _)| *id == self.id) {
-            self.budget.released.wait(ledger);
-        } else {
-            ledger.queue.push_back((self.id, Arc::clone(&self.tenant)));
-        }
+        Self { budget, id, tenant, used_bytes: 0.into(), usage: Cell::default(), is_running: false }
     }
 
     /// Blocks while the temporary memory of other dataflows leaves no room for `byte_count`.
@@ -240,7 +172,10 @@ impl MemoryAccount {
         let headroom = reserved_bytes.min(limit_bytes / 16) * if self.is_running { 1 } else { 2 };
         let mut ledger = self.budget.ledger.lock();
         loop {
-            let is_first = self.try_become_first(&mut ledger);
+            if ledger.select_first_account(limit_bytes) {
+                self.budget.released.notify_all();
+            }
+            let is_first = ledger.first_account_id == Some(self.id);
             if is_first && self.usage.get().shared_bytes > 0 {
                 ledger.replace_usage(&self.usage, Usage { shared_bytes: 0, ..usage });
                 self.budget.released.notify_all();
@@ -278,7 +213,11 @@ impl MemoryAccount {
                 ledger.replace_usage(&self.usage, Usage { reserved_bytes, shared_bytes, ..usage });
                 return Ok(());
             }
-            self.wait_in_queue(&mut ledger);
+            if ledger.queue.iter().any(|(id, _)| *id == self.id) {
+                self.budget.released.wait(&mut ledger);
+            } else {
+                ledger.queue.push_back((self.id, Arc::clone(&self.tenant)));
+            }
         }
     }
 
@@ -307,7 +246,6 @@ impl MemoryAccount {
 
     /// Declares the acquired bytes to be state, and returns the rest of the reservation.
     pub fn complete_batch(&self) {
-        self.release_bytes(self.batch_buffer_bytes.take());
         let state_bytes = self.used_bytes.get();
         self.leave_queue(Usage { reserved_bytes: state_bytes, state_bytes, shared_bytes: 0 });
     }
@@ -321,7 +259,6 @@ impl MemoryAccount {
     fn leave_queue(&self, usage: Usage) {
         let mut ledger = self.budget.ledger.lock();
         ledger.replace_usage(&self.usage, usage);
-        ledger.pool_bytes -= self.batch_pool_bytes.take();
         ledger.queue.retain(|(id, _)| *id != self.id);
         ledger.first_account_id.take_if(|id| *id == self.id);
         self.budget.released.notify_all();
@@ -332,7 +269,6 @@ impl Drop for MemoryAccount {
     fn drop(&mut self) {
         self.leave_queue(Usage::default());
         let mut ledger = self.budget.ledger.lock();
-        ledger.pool_bytes -= self.lasting_pool_bytes;
         ledger.account_count -= 1;
         ledger.update_tenant(&self.tenant, |it| it.account_count -= 1);
         self.budget.released.notify_all();

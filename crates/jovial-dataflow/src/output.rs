@@ -11,39 +11,31 @@ use crate::memory::MemoryAccount;
 const BATCH_BYTES: usize = 256 << 10;
 
 pub(crate) struct Output<'a> {
-    pub memory: &'a MemoryAccount,
+    memory: &'a MemoryAccount,
     /// The timestamp of the rows in `builder`.
     pub timestamp: Timestamp,
     builder: RowsBuilder,
     batches: Vec<(Timestamp, Rows)>,
     /// What `batches` have acquired from `memory`.
     acquired_bytes: usize,
-    /// What `builder` has acquired.
-    builder_bytes: usize,
 }
 
 impl<'a> Output<'a> {
     pub fn new(memory: &'a MemoryAccount) -> Self {
-        let (timestamp, builder, batches, acquired_bytes, builder_bytes) = Default::default();
-        Self { memory, timestamp, builder, batches, acquired_bytes, builder_bytes }
+        let (timestamp, builder, batches, acquired_bytes) = Default::default();
+        Self { memory, timestamp, builder, batches, acquired_bytes }
     }
 
     pub fn push_row(&mut self, key: &[u8], value: &[u8], diff: CheckedInteger) -> Result<()> {
         match diff.to_count().ok_or_else(|| self.describe_overflow(key))? {
             0 => {}
-            diff => {
-                let capacity = 2 * (key.len() + value.len());
-                self.memory.acquire_bytes(capacity)?;
-                self.builder_bytes += capacity;
-                self.builder.push(key, value, diff);
-            }
+            diff => self.builder.push(key, value, diff),
         }
         if self.builder.byte_count() >= BATCH_BYTES { self.finish_batch() } else { Ok(()) }
     }
 
     pub fn finish_batch(&mut self) -> Result<()> {
         let rows = std::mem::take(&mut self.builder).finish();
-        self.memory.release_bytes(std::mem::take(&mut self.builder_bytes));
         // A buffer doubles when it grows.
         let capacity = 2 * rows.byte_count();
         self.memory.acquire_bytes(capacity)?;

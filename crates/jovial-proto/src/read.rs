@@ -80,9 +80,6 @@ pub struct QueryOptions {
     /// Reads a source that is ahead of the timeline only up to the present, as a table is read. No
     /// drop or forced recovery can then replace a timestamp that the read has returned.
     pub stops_at_present: bool,
-    /// A partition omits the rows of a result that has more bytes, or several pages, and the read
-    /// fails with `Overloaded`. See [`ReadPage::omit_large_result`].
-    pub max_result_bytes: Option<u32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,37 +108,12 @@ pub struct ReadPage {
     pub next: Option<Cursor>,
 }
 
-impl ReadPage {
-    /// Applies [`QueryOptions::max_result_bytes`]. The page for a larger result has no rows, and a
-    /// cursor with the timestamp of its first row. The read cannot continue from that cursor.
-    pub fn omit_large_result(self, options: &QueryOptions) -> Self {
-        let Some(max_bytes) = options.max_result_bytes else { return self };
-        let byte_count: usize = self.chunks.iter().map(ReadChunk::get_memory_bytes).sum();
-        let timestamp = match (self.chunks.first(), &self.next) {
-            (Some(chunk), next) if next.is_some() || byte_count > max_bytes as usize => {
-                chunk.timestamp
-            }
-            (None, Some(cursor)) => cursor.timestamp,
-            _ => return self,
-        };
-        let cursor = Cursor { timestamp, target_index: 0, key: Bytes::new(), value: Bytes::new() };
-        Self { timestamp: self.timestamp, chunks: Vec::new(), next: Some(cursor) }
-    }
-}
-
 /// Rows of one target. In a snapshot, `timestamp` is that of the read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadChunk {
     pub target_index: u32,
     pub timestamp: Timestamp,
     pub rows: Rows,
-}
-
-impl ReadChunk {
-    /// Returns the size of the decoded chunk.
-    pub fn get_memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.rows.byte_count()
-    }
 }
 
 /// Returns the highest timestamp in `since..upper` that is in none of `gaps`. If there is none,

@@ -51,17 +51,6 @@ pub trait Dataflow {
     /// Not called while the inputs have no updates.
     fn advance_to(&mut self, upper: Timestamp) -> Vec<(Timestamp, Rows)>;
 
-    /// Called between batches, before the worker fetches more than 64 KiB of input at once. Returns
-    /// `true` if the view's input buffers may take `lasting_bytes` from now on, or `false` if they may
-    /// take `batch_bytes` until no input is pending. Errors are like those of [`Self::check_output`].
-    fn reserve_input_buffers(
-        &mut self,
-        _lasting_bytes: usize,
-        _batch_bytes: usize,
-    ) -> Result<bool> {
-        Ok(true)
-    }
-
     /// Called after each [`Self::advance_to`]. An error means that the output cannot be computed,
     /// as after an overflow. The worker then discards that output and the dataflow, and refuses
     /// reads of the view until a new dataflow succeeds at a later timestamp. After `overloaded`,

@@ -14,7 +14,7 @@ static MEMORY_BUDGET: LazyLock<Arc<MemoryBudget>> =
 
 /// No operator is recursive.
 const STACK_BYTES: usize = 256 << 10;
-/// What a view takes besides its dataflow: its thread's stack and heap, and its small input pages.
+/// What a view takes besides its dataflow: its thread's stack and heap, and its listen's buffers.
 const VIEW_OVERHEAD_BYTES: usize = 1 << 20;
 
 /// The workload whose plans are `count`, `sum`, `union` and `join`. All its dataflows in a process
@@ -62,10 +62,6 @@ impl Dataflow for OperatorAdapter {
             self.error = Some(error);
             Vec::new()
         })
-    }
-
-    fn reserve_input_buffers(&mut self, lasting_bytes: usize, batch_bytes: usize) -> Result<bool> {
-        self.dataflow.reserve_input_buffers(lasting_bytes, batch_bytes)
     }
 
     fn check_output(&self) -> Result<()> {

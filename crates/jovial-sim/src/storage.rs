@@ -213,7 +213,7 @@ impl Engine {
             page.next = Some(position);
         }
         page.next = page.next.filter(|_| rows.peek().is_some());
-        Ok(page.omit_large_result(&query.options))
+        Ok(page)
     }
 }
 

@@ -93,7 +93,7 @@ impl PinnedRead {
             None => read_contents(data, &self.query, &mut page),
             Some(_) => read_updates(data, &self.query, &mut page),
         };
-        result.map(|()| page.finish().omit_large_result(&self.query.options)).map_err(|error| {
+        result.map(|()| page.finish()).map_err(|error| {
             if let StorageError::CountOverflow { .. } = error {
                 return Error::invalid(error.to_string());
             }

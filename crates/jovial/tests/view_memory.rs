@@ -9,8 +9,7 @@ use std::time::Duration;
 
 use common::Running;
 use jovial_client::{
-    Collection, CollectionSpec, ErrorKind, GroupId, LeaseId, QueryOptions, Quota, ReadTarget,
-    ReadTime, Timestamp,
+    Collection, CollectionSpec, ErrorKind, GroupId, LeaseId, Quota, ReadTarget, ReadTime, Timestamp,
 };
 use jovial_proto::control::CatalogMutation;
 use jovial_services::{OperatorWorkload, ViewSpec, create_views, list_assignments};
@@ -352,59 +351,4 @@ async fn keep_worker_alive_when_rows_have_many_sizes() {
         }
     };
     run_while_alive(&mut worker, add_rows).await;
-}
-
-#[tokio::test]
-async fn keep_worker_alive_when_many_views_read_large_rows_at_once() {
-    let fixture = Fixture::start().await;
-    let mut worker = fixture.spawn_worker(LIMIT_MIB);
-    let table = fixture.create_collection(CollectionSpec::table("t/table")).await;
-    let other_table = fixture.create_collection(CollectionSpec::table("other/table")).await;
-    let views = fixture.create_views("t/view", 50, "count", &[&table, &other_table]).await;
-    fixture.assert_counts(&views, ReadTime::Latest, 0).await;
-    let mut transaction = fixture.fleet.lease.begin_transaction();
-    for (key, table) in (0..20u32).zip([&table, &other_table].into_iter().cycle()) {
-        transaction.write(table, &key.to_be_bytes(), &vec![0; 1_000_000], 1);
-        transaction.stage().await.unwrap();
-    }
-    let time = ReadTime::At(transaction.commit().await.unwrap());
-    run_while_alive(&mut worker, fixture.assert_counts(&views, time, 1)).await;
-
-    drop(worker);
-    let time = ReadTime::At(fixture.commit_keys(&table, 1..2).await);
-    let mut replacement = fixture.spawn_worker(LIMIT_MIB);
-    run_while_alive(&mut replacement, fixture.assert_counts(&views, time, 1)).await;
-}
-
-#[tokio::test]
-async fn keep_worker_alive_when_many_views_retract_at_once() {
-    let fixture = Fixture::start().await;
-    let (client, mut worker) = (&fixture.fleet.client, fixture.spawn_worker(LIMIT_MIB));
-    let table = fixture.create_collection(CollectionSpec::table("t/table")).await;
-    let views = fixture.create_views("views/view", 60, "union", &[&table]).await;
-    fixture.assert_counts(&views, ReadTime::Latest, 0).await;
-    fixture.commit_values(&table, 1..6, &vec![0; 1_000_000]).await;
-    fixture.commit_keys(&table, 0..1).await;
-    fixture.assert_counts(&views, ReadTime::Latest, 1).await;
-    // The retractions keep their buffers while the write rate refuses them.
-    let quota = Quota { write_bytes_per_sec: Some(1), storage_bytes: None };
-    client.set_quota("views", quota).await.unwrap();
-    let mut transaction = fixture.fleet.lease.begin_transaction();
-    transaction.write(&table, &0u32.to_be_bytes(), b"1", i64::MAX);
-    transaction.commit().await.unwrap();
-    let options = QueryOptions { can_read_gaps: true, ..QueryOptions::default() };
-    let wait_for_retractions = async {
-        wait_until(async || {
-            let descriptions = client.describe_collections(&views).await.unwrap();
-            descriptions.iter().filter(|it| it.gaps.is_empty()).count() <= 1
-        })
-        .await;
-        client.set_quota("views", Quota::default()).await.unwrap();
-        for view in &views {
-            let targets = [ReadTarget::key(view, &0u32.to_be_bytes()[..])];
-            let read_key = || client.read_with(&targets, ReadTime::Latest, options);
-            wait_until(async || read_key().await.unwrap().rows(0).count() == 0).await;
-        }
-    };
-    run_while_alive(&mut worker, wait_for_retractions).await;
 }

@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::pager::{Pager, request_page};
 use super::time::list_sources;
-use super::{ReadTarget, Scan, build_large_result_error, build_stopped_error, list_collections};
+use super::{ReadTarget, Scan, build_stopped_error, list_collections};
 use crate::backoff::{Backoff, is_transient};
 use crate::{Client, Collection, HoldMode, Lease, ReadHold};
 
@@ -72,12 +72,6 @@ pub struct ListenOptions {
     /// so that the upper never passes its drop or a forced recovery. A listen with a table among its
     /// targets always does so. `false` by default.
     pub stops_at_present: bool,
-    /// Limits the buffers to about 9 times this for each partition. The listen then delivers only
-    /// complete timestamps, and fails with `Overloaded` before a snapshot or a poll that has more.
-    pub max_result_bytes: Option<u32>,
-    /// Whether pages are requested ahead of [`Listen::next_batch`], which is the default. The buffers
-    /// then have up to five pages for each partition, and otherwise one.
-    pub prefetches: bool,
 }
 
 impl Default for ListenOptions {
@@ -88,8 +82,6 @@ impl Default for ListenOptions {
             is_held: true,
             history_version: None,
             stops_at_present: false,
-            max_result_bytes: None,
-            prefetches: true,
         }
     }
 }
@@ -124,8 +116,6 @@ pub struct Listen {
     history_version: Option<u64>,
     /// The `upper` of the previous batch.
     upper: Timestamp,
-    /// The number of batches that were returned, unless the listen prefetches.
-    batch_count: Option<u64>,
     hold: Option<ReadHold>,
     hold_delay: Duration,
     /// The uppers that the hold has yet to move to, and when each was consumed.
@@ -141,8 +131,6 @@ struct Controls {
     min_poll_interval: Duration,
     /// Progress through this timestamp is reported without waiting for the progress interval.
     required_timestamp: Timestamp,
-    /// No request is sent while this many batches are delivered.
-    max_batch_count: u64,
 }
 
 impl Lease {
@@ -210,7 +198,6 @@ impl Lease {
             history_version,
             is_listen: true,
             stops_at_present: options.stops_at_present || sources.len() < collections.len(),
-            max_result_bytes: options.max_result_bytes,
             ..QueryOptions::default()
         };
         let feeds = Pager::partition_targets(targets, Some(start_timestamp), query_options)?
@@ -224,7 +211,6 @@ impl Lease {
         let (controls, control_receiver) = watch::channel(Controls {
             min_poll_interval: options.min_poll_interval,
             required_timestamp: Timestamp::MIN,
-            max_batch_count: if options.prefetches { u64::MAX } else { 1 },
         });
         let mut merger = Merger {
             client: client.clone(),
@@ -233,8 +219,6 @@ impl Lease {
             controls: control_receiver,
             next_poll_at: Instant::now(),
             upper: start_timestamp.next(),
-            batch_count: 0,
-            options,
             sender,
         };
         let task = client.router().runtime().spawn(async move {
@@ -248,7 +232,6 @@ impl Lease {
             start_timestamp,
             history_version,
             upper: start_timestamp,
-            batch_count: (!options.prefetches).then_some(0),
             hold,
             hold_delay: Duration::ZERO,
             delayed_uppers: VecDeque::new(),
@@ -340,9 +323,6 @@ impl Listen {
                 hold.downgrade_all(upper.previous());
             }
         }
-        if let Some(batch_count) = self.batch_count {
-            self.controls.send_modify(|controls| controls.max_batch_count = batch_count + 1);
-        }
         let batch = tokio::select! {
             biased;
             batch = self.batches.recv() => batch,
@@ -351,7 +331,6 @@ impl Listen {
         self.lease.get_lease_token()?;
         let batch = batch.ok_or_else(build_stopped_error)??;
         self.upper = batch.upper;
-        self.batch_count = self.batch_count.map(|count| count + 1);
         Ok(batch)
     }
 }
@@ -366,7 +345,7 @@ struct Feed {
     has_waited_for_sources: bool,
     /// Set while requests fail.
     backoff: Option<Backoff>,
-    /// The `Compacted` or `Overloaded` that ends the listen once the others reach this feed's upper.
+    /// The `Compacted` that ends the listen once the other feeds have reached this one's upper.
     error: Option<Error>,
 }
 
@@ -401,11 +380,7 @@ impl Feed {
         self.pager.fetched_through().unwrap_or_default().next()
     }
 
-    fn is_full(&self, max_result_bytes: Option<u32>) -> bool {
-        if let Some(max_bytes) = max_result_bytes {
-            return self.chunks.iter().map(ReadChunk::get_memory_bytes).sum::<usize>()
-                > max_bytes as usize;
-        }
+    fn is_full(&self) -> bool {
         self.chunks.iter().map(|chunk| chunk.rows.byte_count()).sum::<usize>() >= PAGE_BYTES
     }
 }
@@ -420,34 +395,10 @@ struct Merger {
     next_poll_at: Instant,
     /// The `upper` of the previous batch.
     upper: Timestamp,
-    batch_count: u64,
-    options: ListenOptions,
     sender: mpsc::Sender<Result<ListenBatch>>,
 }
 
 impl Merger {
-    /// Returns when the next batch may be fetched.
-    async fn deliver_batch(&mut self, batch: ListenBatch) -> Result<()> {
-        self.sender.send(Ok(batch)).await.map_err(|_| build_stopped_error())?;
-        self.batch_count += 1;
-        let controls = self.controls.wait_for(|it| it.max_batch_count > self.batch_count).await;
-        controls.map(drop).map_err(|_| build_stopped_error())
-    }
-
-    async fn deliver_snapshot(&mut self, mut scan: Scan) -> Result<()> {
-        loop {
-            let first = scan.next_chunk().await?;
-            let updates = first.into_iter().chain(scan.chunks.drain(..)).collect();
-            let is_complete = scan.later_pages.is_none();
-            // The snapshot stands for every earlier update, so no upper is reached before its end.
-            let upper = if is_complete { scan.timestamp.next() } else { Timestamp::MIN };
-            self.deliver_batch(ListenBatch { updates, upper }).await?;
-            if is_complete {
-                return Ok(());
-            }
-        }
-    }
-
     /// Starts to read `targets` at `timestamp`, without a deadline.
     async fn start_snapshot(
         &mut self,
@@ -484,7 +435,7 @@ impl Merger {
                     scan = self.start_snapshot(targets, start_timestamp, options) => scan?,
                     error = wait_for_offsets(&client, &sources), if may_wait_in_vain => return Err(error),
                 };
-                self.deliver_snapshot(scan).await?;
+                deliver_snapshot(scan, &self.sender).await?;
             }
             ListenStart::After(Timestamp::MIN) => {
                 let mut scan = self.start_snapshot(targets, start_timestamp, options).await?;
@@ -498,11 +449,11 @@ impl Merger {
         }
         loop {
             let batch = self.take_batch();
-            if self.options.prefetches || batch.is_none() {
-                (0..self.feeds.len()).for_each(|index| self.ensure_request(index));
+            for index in 0..self.feeds.len() {
+                self.ensure_request(index);
             }
             if let Some(batch) = batch {
-                self.deliver_batch(batch).await?;
+                self.sender.send(Ok(batch)).await.map_err(|_| build_stopped_error())?;
                 continue;
             }
             let is_reached = |feed: &Feed| feed.get_upper() <= self.upper;
@@ -537,9 +488,6 @@ impl Merger {
             Ok(Some(page)) => {
                 feed.backoff = None;
                 feed.chunks.extend(feed.pager.apply_page(page));
-                let exceeded_bytes =
-                    self.options.max_result_bytes.filter(|_| feed.pager.has_more_pages());
-                feed.error = exceeded_bytes.map(build_large_result_error);
             }
             Ok(None) => {
                 feed.backoff.get_or_insert_default();
@@ -566,10 +514,6 @@ impl Merger {
     fn take_batch(&mut self) -> Option<ListenBatch> {
         let upper = self.feeds.iter().map(Feed::get_upper).min()?;
         let has_progress = std::mem::replace(&mut self.upper, upper) < upper;
-        // Another feed may end the listen at this timestamp, and its consumer then resumes there.
-        if !has_progress && self.options.max_result_bytes.is_some() {
-            return None;
-        }
         let last_timestamp = if has_progress { upper.previous() } else { upper };
         let mut updates = Vec::new();
         for feed in &mut self.feeds {
@@ -593,18 +537,14 @@ impl Merger {
             Some((first.timestamp, feed.chunks.back()?.timestamp))
         });
         let required = self.controls.borrow().required_timestamp;
-        let is_omitted =
-            |feed: &&Feed| feed.error.as_ref().is_some_and(|it| it.kind == ErrorKind::Overloaded);
-        let timestamps =
-            self.feeds.iter().filter(is_omitted).map(Feed::get_upper).chain([required]);
-        let ranges = ranges.chain(timestamps.filter(|it| *it >= upper).map(|it| (it, it)));
+        let ranges = ranges.chain((required >= upper).then_some((required, required)));
         ranges.reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)))
     }
 
     fn ensure_request(&mut self, index: usize) {
         let blocked = self.find_blocked_updates(self.feeds[index].get_upper());
         let feed = &mut self.feeds[index];
-        let is_paused = feed.is_full(self.options.max_result_bytes) || feed.error.is_some();
+        let is_paused = feed.is_full() || feed.error.is_some();
         let is_replaceable = |request: &PendingRequest| match request.kind {
             RequestKind::Read => false,
             RequestKind::LongPoll => blocked.is_some(),
@@ -671,6 +611,23 @@ async fn wait_for_offsets(client: &Client, sources: &[Collection]) -> Error {
                 "source {source} has offsets, so a listen must start at one of them or at the \
                  freshest, and not at the latest time: upper={upper}"
             ));
+        }
+    }
+}
+
+async fn deliver_snapshot(
+    mut scan: Scan,
+    sender: &mpsc::Sender<Result<ListenBatch>>,
+) -> Result<()> {
+    loop {
+        let first = scan.next_chunk().await?;
+        let updates = first.into_iter().chain(scan.chunks.drain(..)).collect();
+        let is_complete = scan.later_pages.is_none();
+        // The snapshot stands for every earlier update, so no upper is reached before its end.
+        let upper = if is_complete { scan.timestamp.next() } else { Timestamp::MIN };
+        sender.send(Ok(ListenBatch { updates, upper })).await.map_err(|_| build_stopped_error())?;
+        if is_complete {
+            return Ok(());
         }
     }
 }

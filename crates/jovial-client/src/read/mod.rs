@@ -142,13 +142,6 @@ impl Scan {
     }
 }
 
-fn build_large_result_error(max_bytes: u32) -> Error {
-    Error::new(
-        ErrorKind::Overloaded,
-        format!("the result is too large: max_result_bytes={max_bytes}"),
-    )
-}
-
 fn build_stopped_error() -> Error {
     Error::new(ErrorKind::Unavailable, "the client's runtime has stopped")
 }
@@ -293,10 +286,6 @@ impl Client {
             pages = self.fetch_first_pages(targets, after, time, options, deadline) => pages,
             never = hold_while_waiting => never,
         }?;
-        if let Some(max_bytes) = options.max_result_bytes.filter(|_| !unfinished.is_empty()) {
-            let error = Some(build_large_result_error(max_bytes));
-            return Ok(Scan { timestamp, chunks: VecDeque::new(), later_pages: None, error });
-        }
         let later_pages = (!unfinished.is_empty()).then(|| {
             let (sender, receiver) = mpsc::channel(1);
             let hold_at = (!is_held && early_hold.is_none()).then_some(after.unwrap_or(timestamp));

@@ -14,7 +14,6 @@ use crate::{Caller, Monotonic};
 const FLOOR_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "a box would add an allocation to each request")]
 pub enum Waiter {
     Request(Caller, DataRequest),
     /// With the node that asks for the vote.

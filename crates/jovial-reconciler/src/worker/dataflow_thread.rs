@@ -11,25 +11,16 @@ use crate::{ViewDefinition, Workload};
 
 pub(super) type Updates = Vec<(Timestamp, Rows)>;
 
-enum Command {
-    ProcessBatch(ListenBatch, oneshot::Sender<Result<Updates>>),
-    ReserveInputBuffers {
-        lasting_bytes: usize,
-        batch_bytes: usize,
-        reply: oneshot::Sender<Result<bool>>,
-    },
-}
-
 /// Dropping it ends the thread after the current batch.
 pub(super) struct DataflowThread {
-    commands: mpsc::Sender<Command>,
+    batches: mpsc::Sender<(ListenBatch, oneshot::Sender<Result<Updates>>)>,
     /// The highest timestamp of an input update whose output has not been returned.
     pending_timestamp: Option<Timestamp>,
 }
 
 impl DataflowThread {
     pub async fn start(workload: Arc<dyn Workload>, view: ViewDefinition) -> Result<Self> {
-        let (commands, mut receiver) = mpsc::channel(1);
+        let (batches, mut receiver) = mpsc::channel::<(ListenBatch, oneshot::Sender<_>)>(1);
         let (build_sender, build_result) = oneshot::channel();
         let builder = Arc::clone(&workload);
         let run = move || async move {
@@ -39,43 +30,24 @@ impl DataflowThread {
             };
             let _ = build_sender.send(Ok(()));
             let mut upper = Timestamp::MIN;
-            while let Some(command) = receiver.recv().await {
-                let (batch, reply) = match command {
-                    Command::ProcessBatch(batch, reply) => (batch, reply),
-                    Command::ReserveInputBuffers { lasting_bytes, batch_bytes, reply } => {
-                        let result = dataflow.reserve_input_buffers(lasting_bytes, batch_bytes);
-                        let _ = reply.send(result.map_err(convert_dataflow_error));
-                        continue;
-                    }
-                };
-                for chunk in batch.updates {
+            while let Some((batch, reply)) = receiver.recv().await {
+                for chunk in &batch.updates {
                     dataflow.insert_rows(chunk.target_index as usize, chunk.timestamp, &chunk.rows);
                     METRICS.input_bytes.inc_by(chunk.rows.byte_count() as u64);
                 }
                 let has_advanced = batch.upper > upper;
                 upper = batch.upper;
                 let updates = if has_advanced { dataflow.advance_to(upper) } else { vec![] };
-                let result = dataflow.check_output().map_err(convert_dataflow_error);
+                let result = dataflow.check_output().map_err(|error| match error.kind {
+                    ErrorKind::Overloaded => error,
+                    _ => Error::invalid(error.message),
+                });
                 let _ = reply.send(result.map(|()| updates));
             }
         };
         workload.spawn_dataflow(Box::new(move || Box::pin(run()))).map_err(describe_failure)?;
         build_result.await.map_err(describe_failure)??;
-        Ok(Self { commands, pending_timestamp: None })
-    }
-
-    /// See [`Dataflow::reserve_input_buffers`](crate::Dataflow::reserve_input_buffers).
-    pub async fn reserve_input_buffers(
-        &mut self,
-        lasting_bytes: usize,
-        batch_bytes: usize,
-    ) -> Result<bool> {
-        // The next progress ends the reservation, so it must reach the thread even without updates.
-        self.pending_timestamp.get_or_insert(Timestamp::MIN);
-        let (reply, result) = oneshot::channel();
-        let command = Command::ReserveInputBuffers { lasting_bytes, batch_bytes, reply };
-        self.commands.send(command).await.map_err(describe_failure)?;
-        result.await.map_err(describe_failure)?
+        Ok(Self { batches, pending_timestamp: None })
     }
 
     /// Returns `batch.upper` and the new output updates below it. Progress alone does not wake the
@@ -88,15 +60,8 @@ impl DataflowThread {
         };
         self.pending_timestamp = (timestamp >= upper).then_some(timestamp);
         let (reply, updates) = oneshot::channel();
-        self.commands.send(Command::ProcessBatch(batch, reply)).await.map_err(describe_failure)?;
+        self.batches.send((batch, reply)).await.map_err(describe_failure)?;
         Ok((updates.await.map_err(describe_failure)??, upper))
-    }
-}
-
-fn convert_dataflow_error(error: Error) -> Error {
-    match error.kind {
-        ErrorKind::Overloaded => error,
-        _ => Error::invalid(error.message),
     }
 }
 

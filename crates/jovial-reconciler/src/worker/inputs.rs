@@ -1,9 +1,5 @@
 //! The listen to the inputs of a view, and its pace.
-//!
-//! All views of a worker may get input at once, so a listen begins with small buffers. When it ends
-//! before a larger result, the view reserves memory, and continues with another listen.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -14,7 +10,6 @@ use jovial_client::{
 };
 use tokio::time::Instant;
 
-use super::dataflow_thread::DataflowThread;
 use crate::retry_transient;
 
 /// How often the upper of a view advances while its inputs have no updates and no read waits.
@@ -28,29 +23,10 @@ const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(250);
 /// Below the default retention, so the hold costs little and does not delay compaction.
 const DOWNGRADE_INTERVAL: Duration = Duration::from_secs(3);
 
-/// The most that a view fetches from all partitions at once without a reservation.
-pub(super) const SMALL_RESULT_BYTES: u32 = 64 << 10;
-/// A page that ends with the largest row, and the copies of that row in its cursor.
-const PAGE_BUFFER_BYTES: usize = 4 << 20;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum BufferReservation {
-    None,
-    /// It ends with the next progress.
-    Batch,
-    Lasting,
-}
-
 pub(super) struct ViewInputs {
     client: Client,
-    lease: Lease,
-    targets: Vec<ReadTarget>,
-    options: ListenOptions,
     snapshot_timestamp: Timestamp,
     listen: Listen,
-    reservation: BufferReservation,
-    /// The highest timestamp that progress was requested through.
-    required_timestamp: Timestamp,
     /// The sources that may be behind another input.
     sources: Vec<Collection>,
     /// The uppers of `sources` are known to be above this.
@@ -88,7 +64,6 @@ impl ViewInputs {
             is_held: false,
             // An upper ahead of the present could not be taken back after a drop or a recovery.
             stops_at_present: true,
-            max_result_bytes: Some(SMALL_RESULT_BYTES / count_partitions(&targets) as u32),
             ..ListenOptions::default()
         };
         let may_lag =
@@ -98,11 +73,6 @@ impl ViewInputs {
             passed_timestamp: None,
             listen: lease.listen_with(&targets, start, options).await?,
             client: lease.client().clone(),
-            lease: lease.clone(),
-            targets,
-            options,
-            reservation: BufferReservation::None,
-            required_timestamp: Timestamp::MIN,
             awaited_timestamps: follow_readers(lease.client().clone(), output.clone()),
             snapshot_timestamp,
             complete_upper: None,
@@ -116,38 +86,19 @@ impl ViewInputs {
         self.snapshot_timestamp
     }
 
-    /// Returns the next batch. The caller must have finished with the previous one. A batch whose
-    /// reservation would end at `split_point` ends there too.
-    pub async fn next_batch(
-        &mut self,
-        dataflow: &mut DataflowThread,
-        split_point: Timestamp,
-    ) -> Result<ListenBatch> {
+    /// Returns the next batch. The caller must have finished with the previous one.
+    pub async fn next_batch(&mut self) -> Result<ListenBatch> {
         if let Some(upper) = self.complete_upper
             && self.downgraded_at.elapsed() >= DOWNGRADE_INTERVAL
         {
             self.downgraded_at = Instant::now();
             self.hold.downgrade_all(upper.previous());
         }
-        let mut batch = loop {
-            let result = tokio::select! {
+        let batch = loop {
+            tokio::select! {
                 biased;
-                result = self.listen.next_batch() => result,
-                Some(timestamp) = self.awaited_timestamps.next(),
-                    if self.reservation != BufferReservation::Batch =>
-                {
-                    self.request_progress(timestamp?);
-                    continue;
-                }
-            };
-            match result {
-                Err(error)
-                    if error.kind == ErrorKind::Overloaded
-                        && self.reservation == BufferReservation::None =>
-                {
-                    self.reserve_buffers(dataflow).await?;
-                }
-                result => break result?,
+                batch = self.listen.next_batch() => break batch?,
+                Some(timestamp) = self.awaited_timestamps.next() => self.request_progress(timestamp?),
             }
         };
         if let Some(chunk) = batch.updates.last().filter(|chunk| chunk.timestamp >= batch.upper) {
@@ -156,46 +107,7 @@ impl ViewInputs {
         let is_complete = batch.upper > self.snapshot_timestamp
             && batch.updates.last().is_none_or(|chunk| chunk.timestamp < batch.upper);
         self.complete_upper = is_complete.then_some(batch.upper);
-        if is_complete && self.reservation == BufferReservation::Batch {
-            batch.updates.retain(|chunk| chunk.timestamp < split_point);
-            batch.upper = batch.upper.min(split_point);
-            self.complete_upper = Some(batch.upper);
-            self.replace_listen(BufferReservation::None).await?;
-        }
         Ok(batch)
-    }
-
-    /// Continues after a listen without a reservation has ended before a large result.
-    async fn reserve_buffers(&mut self, dataflow: &mut DataflowThread) -> Result<()> {
-        if let Some(upper) = self.complete_upper {
-            self.wait_for_sources(upper).await?;
-        }
-        // A snapshot has two more pages. Prefetched pages share the copies of one cursor.
-        let partition_count = count_partitions(&self.targets);
-        let batch_bytes = (partition_count + 2) * PAGE_BUFFER_BYTES;
-        let lasting_bytes = (3 * partition_count + 1) * PAGE_BUFFER_BYTES;
-        let reservation = match dataflow.reserve_input_buffers(lasting_bytes, batch_bytes).await? {
-            true => BufferReservation::Lasting,
-            false => BufferReservation::Batch,
-        };
-        self.replace_listen(reservation).await
-    }
-
-    /// The previous batch, if there is one, must be complete.
-    async fn replace_listen(&mut self, reservation: BufferReservation) -> Result<()> {
-        let snapshot = ListenStart::Snapshot(ReadTime::At(self.snapshot_timestamp));
-        let start = self.complete_upper.map_or(snapshot, ListenStart::From);
-        let mut options = self.options;
-        options.max_result_bytes.take_if(|_| reservation != BufferReservation::None);
-        options.prefetches = reservation != BufferReservation::Batch;
-        let open_listen = || self.lease.listen_with(&self.targets, start, options);
-        self.listen = retry_transient("listen to the inputs", open_listen).await?;
-        self.reservation = reservation;
-        // A timestamp in the future would delay the batch, and so the views that wait for its memory.
-        if reservation != BufferReservation::Batch {
-            self.listen.request_progress(self.required_timestamp);
-        }
-        Ok(())
     }
 
     /// Waits until every source has passed `timestamp`. With a part of that timestamp, the dataflow
@@ -218,11 +130,9 @@ impl ViewInputs {
     }
 
     /// Going on to the present also serves the reads that have arrived since.
-    fn request_progress(&mut self, awaited: Timestamp) {
+    fn request_progress(&self, awaited: Timestamp) {
         if self.complete_upper.is_none_or(|upper| upper <= awaited) {
-            let timestamp = awaited.max(self.client.estimate_timestamp());
-            self.required_timestamp = self.required_timestamp.max(timestamp);
-            self.listen.request_progress(timestamp);
+            self.listen.request_progress(awaited.max(self.client.estimate_timestamp()));
         }
     }
 
@@ -231,10 +141,6 @@ impl ViewInputs {
         let interval = self.append_latency * BATCH_INTERVAL_PER_APPEND_LATENCY;
         self.listen.set_min_poll_interval(interval.min(MAX_BATCH_INTERVAL));
     }
-}
-
-fn count_partitions(targets: &[ReadTarget]) -> usize {
-    BTreeSet::from_iter(targets.iter().map(|target| target.collection.partition())).len()
 }
 
 /// If `timestamp` is in a past gap of one of `inputs`, returns the end of their last past gap. Each

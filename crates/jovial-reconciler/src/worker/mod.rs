@@ -7,7 +7,6 @@
 mod dataflow_thread;
 mod inputs;
 mod output;
-mod permits;
 mod split_points;
 mod view;
 
@@ -19,7 +18,6 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
-use self::permits::Permits;
 use crate::definition::{get_assignments_table_spec, validate_cluster_name};
 use crate::mirror::follow_table;
 use crate::retry::serve_under_leases;
@@ -38,13 +36,13 @@ pub async fn run_worker(
 ) -> Result<()> {
     validate_cluster_name(&options.cluster)?;
     let table_name = &get_assignments_table_spec(&options.cluster).name;
-    let (workload, permits) = (&workload, &Arc::new(Permits::new()));
+    let workload = &workload;
     let serve = |lease: Lease| async move {
         let mut highest_epoch = Epoch::default();
         let mut tasks = ViewTasks::default();
         let follow = follow_table(&lease, table_name, |mut assignments| {
             refuse_old_epochs(&mut assignments, &mut highest_epoch);
-            tasks.apply_assignments(assignments, &lease, workload, permits);
+            tasks.apply_assignments(assignments, &lease, workload);
         });
         shutdown.run_until_cancelled(follow).await.transpose().map(|_| ())
     };
@@ -76,7 +74,6 @@ impl ViewTasks {
         assignments: Vec<Assignment>,
         lease: &Lease,
         workload: &Arc<dyn Workload>,
-        permits: &Arc<Permits>,
     ) {
         let mut previous = std::mem::take(&mut self.tasks);
         for assignment in assignments {
@@ -87,13 +84,7 @@ impl ViewTasks {
             } else if assignment.worker == lease.id() {
                 let (sender, receiver) = watch::channel(assignment);
                 let (workload, token) = (Arc::clone(workload), self.resumptions.token());
-                let task = view::maintain_view(
-                    lease.clone(),
-                    workload,
-                    Arc::clone(permits),
-                    receiver,
-                    token,
-                );
+                let task = view::maintain_view(lease.clone(), workload, receiver, token);
                 self.tasks.insert(output, (sender, AbortOnDropHandle::new(tokio::spawn(task))));
             }
         }

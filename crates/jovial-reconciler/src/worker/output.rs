@@ -3,24 +3,19 @@
 //! At every readable timestamp, the output equals the view's function of its inputs. Updates that
 //! another worker has already appended are therefore skipped.
 
-use std::sync::Arc;
-
 use jovial_client::{
     AppendBatch, AppendError, Collection, CollectionDescription, CollectionId, Error, ErrorKind,
     Lease, LeaseOptions, OwnerKind, QueryOptions, ReadTarget, ReadTime, Result, Rows, Timestamp,
-    WriteHandle, split_collection_name,
+    WriteHandle,
 };
 
 use super::dataflow_thread::Updates;
-use super::inputs::SMALL_RESULT_BYTES;
-use super::permits::{Permits, RetractionPermit};
 use crate::list_assignments;
 use crate::metrics::METRICS;
 use crate::retry::{RETRY_DELAY, is_transient};
 
 pub(super) struct ViewOutput {
     lease: Lease,
-    permits: Arc<Permits>,
     writer: WriteHandle,
     upper: Timestamp,
     /// Whether `skip_through` has failed to retract the contents.
@@ -73,24 +68,16 @@ impl ViewOutput {
     /// A worker that is paused in here cannot supersede its successor. It reads the generation,
     /// then the assignment, and then opens by compare-and-set. If the successor opened before the
     /// first step, the second sees the new assignment; otherwise the third fails.
-    pub async fn open(
-        lease: &Lease,
-        permits: &Arc<Permits>,
-        cluster: &str,
-        source: &Collection,
-    ) -> Result<Self> {
+    pub async fn open(lease: &Lease, cluster: &str, source: &Collection) -> Result<Self> {
         let description = lease.client().describe_collection(source).await?;
         let generation = description.writer.map_or(0, |(generation, _)| generation);
-        let permit = permits.assignment_reads.acquire().await;
         let assignments = list_assignments(lease.client(), cluster).await?;
         if !assignments.iter().any(|a| a.view.output.id == source.id() && a.worker == lease.id()) {
             return Err(Error::new(ErrorKind::Fenced, "the view is assigned to another worker"));
         }
-        drop((assignments, permit));
         let writer = lease.open_writer_if(source, generation).await?.mark_derived();
         Ok(Self {
             lease: lease.clone(),
-            permits: Arc::clone(permits),
             upper: writer.upper(),
             writer,
             is_retraction_refused: false,
@@ -141,13 +128,7 @@ impl ViewOutput {
         timestamp: Timestamp,
         contents: &[(Timestamp, Rows)],
     ) -> Result<()> {
-        let (mut batch, _permit) = match self.retract_contents(timestamp, None).await {
-            Err(error) if error.kind == ErrorKind::Overloaded => {
-                let permit = self.permits.acquire_retraction(self.get_tenant()?).await;
-                (self.retract_contents(timestamp, Some(&permit)).await?, Some(permit))
-            }
-            result => (result?, None),
-        };
+        let mut batch = self.retract_contents(timestamp).await?;
         for (_, rows) in contents {
             write_rows(&mut batch, timestamp, rows, 1).await?;
         }
@@ -160,44 +141,28 @@ impl ViewOutput {
     /// Marks the timestamps from the upper through `timestamp` as never computed, and empties the
     /// output. If a storage quota refuses that, the rows stay inside the gap, where nobody reads
     /// them, for a later `ViewOutput` to retract: the gap must not wait, as it releases the inputs.
-    /// Without a [`RetractionPermit`], large contents stay until a later call.
     pub async fn skip_through(&mut self, timestamp: Timestamp) -> Result<()> {
         if self.upper > timestamp {
             return Ok(());
         }
-        let mut has_gap = false;
         if !self.is_retraction_refused {
-            match self.append_gap_with_retraction(timestamp).await {
+            match async {
+                self.append_gap(self.retract_contents(timestamp).await?, timestamp).await
+            }
+            .await
+            {
                 Err(error) if error.kind == ErrorKind::Invalid => {
                     tracing::warn!(%error, "cannot retract the rows of the view");
                     self.is_retraction_refused = true;
                 }
-                result => has_gap = result?,
+                result => result?,
             }
         }
-        if !has_gap {
+        if self.is_retraction_refused {
             self.append_gap(self.writer.begin_append(), timestamp).await?;
         }
         self.upper = timestamp.next();
         Ok(())
-    }
-
-    fn get_tenant(&self) -> Result<&str> {
-        Ok(split_collection_name(self.writer.source().name())?.0)
-    }
-
-    /// Returns `false`, and appends nothing, if the contents need a permit and none is available.
-    async fn append_gap_with_retraction(&self, timestamp: Timestamp) -> Result<bool> {
-        let (batch, _permit) = match self.retract_contents(timestamp, None).await {
-            Err(error) if error.kind == ErrorKind::Overloaded => {
-                let Some(permit) = self.permits.try_acquire_retraction(self.get_tenant()?) else {
-                    return Ok(false);
-                };
-                (self.retract_contents(timestamp, Some(&permit)).await?, Some(permit))
-            }
-            result => (result?, None),
-        };
-        self.append_gap(batch, timestamp).await.map(|()| true)
     }
 
     async fn append_gap(&self, mut batch: AppendBatch<'_>, timestamp: Timestamp) -> Result<()> {
@@ -205,13 +170,8 @@ impl ViewOutput {
         Ok(batch.compare_and_append(self.upper, timestamp.next()).await?)
     }
 
-    /// Begins an append that empties the output at `timestamp`. Without a `permit`, it fails with
-    /// `overloaded` if the contents are large.
-    async fn retract_contents(
-        &self,
-        timestamp: Timestamp,
-        permit: Option<&RetractionPermit>,
-    ) -> Result<AppendBatch<'_>> {
+    /// Begins an append that empties the output at `timestamp`.
+    async fn retract_contents(&self, timestamp: Timestamp) -> Result<AppendBatch<'_>> {
         let (client, source) = (self.lease.client(), self.writer.source());
         let mut batch = self.writer.begin_append();
         if self.upper > Timestamp::MIN {
@@ -219,7 +179,6 @@ impl ViewOutput {
             let options = QueryOptions {
                 can_read_gaps: true,
                 history_version: Some(u64::MAX),
-                max_result_bytes: permit.is_none().then_some(SMALL_RESULT_BYTES),
                 ..QueryOptions::default()
             };
             let time = ReadTime::At(self.upper.previous());

@@ -36,11 +36,6 @@ impl SplitPoints {
         parts
     }
 
-    /// Returns the first split point above `previous_upper`, or `Timestamp::MAX`.
-    pub fn get_next_point(&self, previous_upper: Timestamp) -> Timestamp {
-        self.points.range(previous_upper.next()..).next().copied().unwrap_or(Timestamp::MAX)
-    }
-
     /// Remembers where `batch`, which follows `previous_upper`, can be divided.
     pub fn begin_batch(&mut self, previous_upper: Timestamp, batch: &ListenBatch) {
         let timestamps = batch.updates.iter().map(|chunk| chunk.timestamp);

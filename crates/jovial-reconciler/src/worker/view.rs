@@ -25,7 +25,6 @@ use tracing::Instrument;
 use super::dataflow_thread::DataflowThread;
 use super::inputs::{PROGRESS_INTERVAL, ViewInputs, find_gap_end};
 use super::output::{ViewOutput, has_contents, is_maintained_by_other_worker, release_writer};
-use super::permits::Permits;
 use super::split_points::SplitPoints;
 use crate::catalog::{check_inputs, select_live_ids};
 use crate::metrics::{GaugeShare, METRICS};
@@ -39,7 +38,6 @@ const DROP_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 struct ViewTask {
     lease: Lease,
     workload: Arc<dyn Workload>,
-    permits: Arc<Permits>,
     assignment: watch::Receiver<Assignment>,
     /// The output's upper when the latest run started.
     initial_upper: Option<Timestamp>,
@@ -58,7 +56,6 @@ struct ViewTask {
 pub(super) async fn maintain_view(
     lease: Lease,
     workload: Arc<dyn Workload>,
-    permits: Arc<Permits>,
     assignment: watch::Receiver<Assignment>,
     resumption_token: TaskTrackerToken,
 ) {
@@ -66,7 +63,6 @@ pub(super) async fn maintain_view(
     let task = ViewTask {
         lease,
         workload,
-        permits,
         assignment,
         initial_upper: None,
         unresumable_upper: None,
@@ -141,8 +137,7 @@ impl ViewTask {
             tracing::info!("leaving the view to its previous worker");
             return Ok(());
         }
-        let mut output =
-            ViewOutput::open(&self.lease, &self.permits, &view.cluster, &source).await?;
+        let mut output = ViewOutput::open(&self.lease, &view.cluster, &source).await?;
         loop {
             let present = client.get_timestamp().await?;
             output.skip_through(present).await?;
@@ -191,16 +186,14 @@ impl ViewTask {
         let mut inputs = ViewInputs::open(&self.lease, &collections, timestamp, &source).await?;
         let snapshot_timestamp = inputs.snapshot_timestamp();
         let (updates, mut upper) = loop {
-            let batch = inputs.next_batch(&mut dataflow, Timestamp::MAX).await?;
-            let (updates, upper) = dataflow.process_batch(batch).await?;
+            let (updates, upper) = dataflow.process_batch(inputs.next_batch().await?).await?;
             if upper > snapshot_timestamp {
                 break (updates, upper);
             }
         };
         drop(resumption_token);
 
-        let mut output =
-            ViewOutput::open(&self.lease, &self.permits, &view.cluster, &source).await?;
+        let mut output = ViewOutput::open(&self.lease, &view.cluster, &source).await?;
         if output.upper() <= snapshot_timestamp {
             tracing::info!(upper = %output.upper(), %snapshot_timestamp, "computed from a snapshot");
             let contents = updates.partition_point(|update| update.0 == snapshot_timestamp);
@@ -214,9 +207,7 @@ impl ViewTask {
         output.append_updates(updates, upper).await?;
         self.is_recomputing = false;
         loop {
-            let batch =
-                inputs.next_batch(&mut dataflow, self.split_points.get_next_point(upper)).await?;
-            for batch in self.split_points.split_batch(upper, batch) {
+            for batch in self.split_points.split_batch(upper, inputs.next_batch().await?) {
                 self.split_points.begin_batch(upper, &batch);
                 let updates;
                 (updates, upper) = dataflow.process_batch(batch).await?;

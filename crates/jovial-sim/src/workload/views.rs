@@ -47,10 +47,6 @@ impl Workload for Union {
 struct UnionDataflow(Vec<(Timestamp, Rows)>);
 
 impl Dataflow for UnionDataflow {
-    fn reserve_input_buffers(&mut self, _: usize, _: usize) -> Result<bool> {
-        Ok(false)
-    }
-
     fn insert_rows(&mut self, _: usize, timestamp: Timestamp, rows: &Rows) {
         self.0.push((timestamp, rows.clone()));
     }
