@@ -66,7 +66,11 @@ impl Client {
                 timestamp >= state.stable_upper
                     && timestamp < state.upper.max(Timestamp::TIMELINE_START)
             };
-            if let Some(timestamp) = timestamps.iter().find(|it| is_ambiguous(**it)) {
+            for timestamp in timestamps.iter().copied() {
+                // The time may have passed since the first check, and a writer may have followed it.
+                if !is_ambiguous(timestamp) || !self.is_off_timeline(timestamp).await? {
+                    continue;
+                }
                 let message = format!(
                     "source {source} was created again, restored or recovered, so a read at an offset \
                      or ahead of the present needs its history version: timestamp={timestamp}, \

@@ -132,6 +132,11 @@ impl Partition {
         self.holds.describe_sets(collection).iter().map(|set| set.sinces[0].1).collect()
     }
 
+    /// Lists the times that the holds on `collection` have after a change of leader.
+    pub fn list_logged_held_times(&self, collection: CollectionId) -> Vec<Timestamp> {
+        self.holds.iter_logged_times(collection).collect()
+    }
+
     pub fn has_hold_at(&self, collection: CollectionId, timestamp: Timestamp) -> bool {
         self.list_held_times(collection).contains(&timestamp)
     }
@@ -255,9 +260,12 @@ impl HoldTable {
     }
 
     /// Returns the holds on `collection`.
+    fn iter_logged_times(&self, collection: CollectionId) -> impl Iterator<Item = Timestamp> {
+        self.sets.values().filter_map(move |set| Some(set.sinces[set.find_index(collection)?].1))
+    }
+
     pub fn has_logged_hold_at(&self, collection: CollectionId, timestamp: Timestamp) -> bool {
-        let get_time = |set: &HoldSet| Some(set.sinces[set.find_index(collection)?].1);
-        self.sets.values().any(|set| get_time(set) == Some(timestamp))
+        self.iter_logged_times(collection).any(|time| time == timestamp)
     }
 
     pub fn describe_sets(&self, collection: CollectionId) -> Vec<HoldDescription> {

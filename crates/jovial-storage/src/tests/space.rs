@@ -246,6 +246,7 @@ fn offer_snapshot(sender: &TestEngine, receiver: &TestEngine, is_optional: bool)
 #[test]
 fn merge_away_a_dropped_table_below_half_of_the_reserve() {
     let mut node = TestEngine::new();
+    node.disk.lock().is_punch_unsupported = true;
     let (collection, timestamp) = (CollectionId(2), Timestamp(10));
     let rows = (0..100).map(|_| Row { key: b"key", value: b"value", diff: 1 }).collect();
     node.execute(StorageCommand::Write { collection, timestamp, rows });

@@ -316,3 +316,18 @@ async fn refuse_offset_of_replaced_source_that_is_marked_derived() {
     let result = fixture.read_keys(writer.source(), ReadTime::At(Timestamp(9))).await;
     assert_error_kind(result, ErrorKind::Compacted);
 }
+
+#[tokio::test]
+async fn read_just_ahead_of_replaced_source_that_follows_the_timeline() {
+    let fixture = Fixture::start().await;
+    drop_source(&fixture, load_source(&fixture, "old", Timestamp(10)).await).await;
+    let writer = load_source(&fixture, "new", Timestamp(10)).await;
+    let timestamp = fixture.client.get_timestamp().await.unwrap() + Duration::from_secs(2);
+    // The read learns that its time is ahead, and continues only after the writer has passed it.
+    let mut read = Box::pin(fixture.read_keys(writer.source(), ReadTime::At(timestamp)));
+    assert!(futures::poll!(&mut read).is_pending());
+    let has_passed = async || fixture.client.get_timestamp().await.unwrap() > timestamp;
+    wait_until("the read's time to pass", has_passed).await;
+    writer.compare_and_append(Timestamp(10), timestamp.next(), Vec::new()).await.unwrap();
+    assert_eq!(read.await.unwrap(), ["new"]);
+}

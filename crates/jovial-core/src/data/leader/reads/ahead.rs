@@ -61,7 +61,10 @@ impl AheadReads {
         self.fully_observed.insert(id);
         if state.get_ahead_interval().is_some() {
             // A held time stays readable after the drop.
-            let held = partition.list_held_times(id).into_iter();
+            let held = partition
+                .list_held_times(id)
+                .into_iter()
+                .chain(partition.list_logged_held_times(id));
             if let Some(time) = held.filter(|time| *time != Timestamp::MAX.previous()).max() {
                 self.raise_end(id, time);
             }
