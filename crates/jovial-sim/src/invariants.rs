@@ -148,7 +148,7 @@ impl Invariants {
         for (id, step) in commands.flat_map(|entry| list_transaction_steps(&entry.data)) {
             match step {
                 TransactionStep::Prepare { tables, .. } => {
-                    self.prepared_tables.insert((write.group, id), tables);
+                    self.prepared_tables.entry((write.group, id)).or_default().extend(tables);
                 }
                 TransactionStep::Commit(timestamp) => {
                     let uppers = self.uppers_at_last_vote.get(&id).unwrap_or(&self.revealed_uppers);

@@ -165,6 +165,13 @@ impl AttemptTable {
 }
 
 impl Partition {
+    /// Returns whether `id` has a vote or a result, possibly forgotten, so that a resend writes nothing.
+    pub fn has_result(&self, id: TransactionId) -> bool {
+        let attempts = self.attempts.leases.get(&id.lease);
+        attempts.is_some_and(|it| id.sequence < it.watermark || it.search(id.sequence).is_ok())
+            || self.undecided().contains_key(&id)
+    }
+
     /// Applies the `CancelAttempt` `id`. For a transaction, a cancellation is a vote against it.
     pub(super) fn cancel_attempt(
         &mut self,

@@ -184,6 +184,13 @@ impl Transaction {
         TransactionId { digest: self.digest, ..(&self.attempt).into() }
     }
 
+    /// Reduces a resend to a query of its attempt's result. Its `conflict` aborts an attempt that has
+    /// no result, so it never commits or votes yes without the writes.
+    pub fn strip_writes(&mut self) {
+        (self.part.writes, self.part.staged_writes) = Default::default();
+        (self.is_conditional, self.conflict) = (true, Some(Box::new(Refusal::Aborted)));
+    }
+
     /// Returns whether this share's stamp must be above a floor. The commit is at the highest
     /// proposal, so one participant suffices, which is the same in every copy of the attempt. A
     /// precondition needs one too, since the stamp must be above its read timestamp.

@@ -159,9 +159,7 @@ async fn read_latest_after_failover_while_every_sync_takes_600_ms() {
     store.assert_keys(&tables[..1], &[1]).await;
 }
 
-/// Shows an open bug: journal/bugs/resends-saturate-links.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the attempt was logged more than once")]
 async fn log_concurrent_sends_of_one_attempt_once() {
     const KEY: u64 = 0x8f3a_61c7_d2b9_4e05;
     let store = Store::start().await;

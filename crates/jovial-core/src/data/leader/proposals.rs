@@ -7,6 +7,7 @@ use bytes::Bytes;
 use jovial_proto::data::DataResponse;
 use jovial_proto::{CollectionTimes, Refusal, Rejection};
 use jovial_types::{CollectionId, Error, ErrorKind, GroupId, NodeId, Timestamp};
+use rustc_hash::FxHashSet;
 
 use super::Context;
 use super::closing::{CLOSING_MARGIN, StartBarrier, get_revealed_closed};
@@ -164,6 +165,8 @@ pub struct Proposals {
     is_compaction_due: bool,
     awaiting_decision: Vec<Proposal>,
     in_flight: VecDeque<InFlight>,
+    /// The transactions whose rows are in `in_flight` or in the entry that is being built.
+    in_flight_writers: FxHashSet<TransactionId>,
     reservations: ReservationQueue<Responder>,
     /// The reservations that no commit will use, with the callers that said so.
     released_turns: Vec<(ReservationId, Caller)>,
@@ -200,6 +203,7 @@ impl Proposals {
             is_compaction_due: false,
             awaiting_decision: Vec::new(),
             in_flight: VecDeque::new(),
+            in_flight_writers: FxHashSet::default(),
             reservations: ReservationQueue::default(),
             released_turns: Vec::new(),
             blocked_writers: BlockedWriters::default(),
@@ -406,15 +410,48 @@ impl Proposals {
         partition: &Partition,
         batch: &[Command],
     ) -> bool {
+        transaction.participants.is_empty()
+            && transaction.conflict.is_none()
+            && !self.is_guarded(transaction, partition, batch)
+    }
+
+    /// Returns whether another transaction, undecided or proposed, guards a key that `transaction` writes.
+    fn is_guarded(
+        &self,
+        transaction: &Transaction,
+        partition: &Partition,
+        batch: &[Command],
+    ) -> bool {
         let proposed = self.iter_proposed(batch).filter_map(|command| match command {
             Command::Transaction(other) if !other.participants.is_empty() => Some(other),
             _ => None,
         });
         let undecided = partition.undecided().values().map(|undecided| &undecided.transaction);
-        let mut guards = undecided.chain(proposed).map(|it| RangeSet::from_preconditions(&it.part));
-        transaction.participants.is_empty()
-            && transaction.conflict.is_none()
-            && guards.all(|guard| guard.find_written_table(&transaction.part).is_none())
+        let others = undecided.chain(proposed).filter(|other| other.id() != transaction.id());
+        let mut guards = others.map(|other| RangeSet::from_preconditions(&other.part));
+        guards.any(|guard| guard.find_written_table(&transaction.part).is_some())
+    }
+
+    /// Strips the writes of `transaction` if an earlier command determines its result, and otherwise
+    /// adds it to `in_flight_writers`. A guard may block a copy in flight, which then has no result.
+    fn deduplicate_writes(
+        &mut self,
+        transaction: &mut Transaction,
+        partition: &Partition,
+        batch: &[Command],
+    ) {
+        if transaction.part.writes.is_empty() {
+            return;
+        }
+        let id = transaction.id();
+        if partition.has_result(id)
+            || self.in_flight_writers.contains(&id)
+                && !self.is_guarded(transaction, partition, batch)
+        {
+            transaction.strip_writes();
+        } else {
+            self.in_flight_writers.insert(id);
+        }
     }
 
     /// Returns the next proposal that need not wait for a turn to end.
@@ -471,7 +508,10 @@ impl Proposals {
         while byte_count < MAX_ENTRY_BYTES {
             let Some(mut proposal) = self.take_proposal(context, partition) else { break };
             if let Command::Transaction(transaction) = &mut proposal.command {
-                if transaction.is_conditional {
+                // A stripped transaction that is queued again must keep its `conflict`.
+                if transaction.is_conditional
+                    && transaction.conflict.as_deref() != Some(&Refusal::Aborted)
+                {
                     transaction.conflict =
                         self.find_conflict(transaction, partition, &commands).err().map(Box::new);
                 }
@@ -487,6 +527,9 @@ impl Proposals {
                 if must_abort {
                     let (id, expiry) = (transaction.id(), transaction.attempt.lease_token.expiry);
                     proposal.command = Command::ForceVote { id, expiry };
+                } else if !proposal.ignores_reservations {
+                    // One that has waited keeps its writes, by which `blocked_writers` identifies it.
+                    self.deduplicate_writes(transaction, partition, &commands);
                 }
             }
             if let Command::Decide { id, decision: Decision::Commit(_) } = &proposal.command
@@ -589,6 +632,11 @@ impl Proposals {
         assert_eq!(oldest.index, index, "a leader's entries commit in order");
         self.has_begun = true;
         self.in_flight_bytes -= oldest.byte_count;
+        for command in &oldest.entry.commands {
+            if let Command::Transaction(transaction) = command {
+                self.in_flight_writers.remove(&transaction.id());
+            }
+        }
         (oldest.entry, oldest.responders)
     }
 

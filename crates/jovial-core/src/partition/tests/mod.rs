@@ -219,6 +219,28 @@ fn duplicate_has_the_first_outcome_even_after_expiry() {
 }
 
 #[test]
+fn answer_stripped_resend_with_first_result_or_abort() {
+    let aborted_vote = Applied::Vote(Vote::No(Rejection::Refused(Refusal::Aborted)));
+    for (transaction, expected_abort) in [
+        (create_write(1, "a"), refused_with(Refusal::Aborted)),
+        (distribute(create_write(1, "a")), aborted_vote),
+    ] {
+        let mut stripped = transaction.clone();
+        stripped.strip_writes();
+        let apply_pair = |pair: [&Transaction; 2]| {
+            let commands = pair.map(|it| Command::Transaction(it.clone())).into();
+            let (entry, mut results) =
+                (Entry::new(Timestamp(100), Timestamp::MIN, commands), Vec::new());
+            Fixture::new().partition.apply_entry(&entry, &mut Vec::new(), |it| results.push(it));
+            assert_eq!(results[0], results[1]);
+            results.remove(0)
+        };
+        assert_ne!(apply_pair([&transaction, &stripped]), expected_abort);
+        assert_eq!(apply_pair([&stripped, &transaction]), expected_abort);
+    }
+}
+
+#[test]
 fn stamp_at_the_expiry_is_refused() {
     let mut fixture = Fixture::new();
     assert_eq!(fixture.apply(999, Command::Transaction(create_write(1, "a"))), committed_at(999));
