@@ -3,13 +3,25 @@
 - **Found by:** a tester of the network
 - **Symptom:** With 2 MB/s from every node, a transaction of 3.6 MB on three partitions needs 10 MB of traffic. It caused 86 to 125 MB, ended
   as `indeterminate`, and stalled other tenants for 15 to 25 s. Nothing is lost or answered wrongly.
-- **Fixed causes:** The coordinator repeated each `Prepare` every 400 ms and gave up after 3 s, and recovery aborted the transaction while its
-  parts were in transit. On busy links a large `Prepare` is now [sent once](narrow-link-stops-large-transactions.md), awaited for 10 s and
-  recovered after 4 s. That leaves 24 to 72 MB and stalls of 4 to 11 s, and one such transaction in three still times out.
-- **Cost:** If its gateway fails while links are busy, a large transaction blocks reads of its tables for 4 s instead of 300 ms.
-- **Open causes:** The gateway's service check waits behind the transaction, so the client sends it again through the next gateway. A leader
-  logs and replicates every copy of an attempt.
-- **Attempt:** Keeping such a commit on its gateway for 3 s left 33 to 52 MB and as many timeouts, and was dropped. With every link at
-  250 kB/s it cut the longest commit from 10 s to 5.5 s, in one run.
-- **Tests:** `delay_recovery_only_of_large_transaction_on_busy_link`, `send_large_prepare_once_while_links_are_busy` and
-  `report_lost_requests_once_after_loss_on_link_to_leader`. `grey::log_concurrent_sends_of_one_attempt_once` is expected to fail.
+- **Fixed causes:**
+  1. The coordinator repeated each `Prepare` every 400 ms and gave up after 3 s, and recovery aborted the transaction while its parts were in
+     transit. On busy links a large `Prepare` is now [sent once](narrow-link-stops-large-transactions.md), awaited for 10 s and recovered after 4 s.
+  2. A leader logged and replicated every copy of an attempt. It now logs a copy without its writes if the attempt has a result or is in flight.
+     That copy carries a refusal, so it cannot commit by itself. Copies that wait for a guard or a turn keep their writes.
+  3. A leader dropped a `Prepare` whose floor read had queued behind the other parts for 1 s. A large one now waits for 4 s.
+- **Cost:** If its gateway fails while links are busy, a large transaction blocks reads of its tables for 4 s instead of 300 ms. A leader that
+  cannot reach the timeline keeps a large `Prepare` in memory for 3 s more, and later requests of the same gateway queue behind it.
+- **Open causes:** A coordinator repeats its requests at the first answer to a probe after a loss or a change of leader, even those that it sent
+  later. The gateway's service check waits behind the transaction, so the client sends it again through the next gateway. Resent appends and
+  staged rows are still logged in full.
+- **Attempt:** Keeping such a commit on its gateway for 3 s or 9 s, before fix 3, prevented no timeouts. It delays failover, and was dropped.
+- **Tests:** `delay_recovery_only_of_large_transaction_on_busy_link`, `send_large_prepare_once_while_links_are_busy`,
+  `report_lost_requests_once_after_loss_on_link_to_leader`, `grey::log_concurrent_sends_of_one_attempt_once`,
+  `answer_stripped_resend_with_first_result_or_abort` and `extend_floor_timeout_only_of_large_prepare`.
+  `repeat_no_request_that_follows_loss` is expected to fail.
+
+| Fixes | Build | Transactions | Timed out | Traffic | With a stall over 5 s | Longest stall |
+|---|---|---|---|---|---|---|
+| 1 | release | 12 | 6 | 26 to 62 MB | 7 | 9.1 s |
+| 1 and 2 | dev | 34 | 8 | 16 to 39 MB | 4 | 6.3 s |
+| All | dev | 18 | 0 | 15 to 31 MB | 1 | 5.2 s |

@@ -105,7 +105,27 @@ impl Router {
 
 #[cfg(test)]
 mod tests {
+    use jovial_types::{LeaseId, Timestamp};
+
     use super::*;
+    use crate::partition::TransactionId;
+    use crate::transaction::Coordinator;
+
+    /// Shows an open bug: journal/bugs/resends-saturate-links.md.
+    #[test]
+    #[should_panic(expected = "a request that followed the loss was repeated")]
+    fn repeat_no_request_that_follows_loss() {
+        let (mut router, mut coordinator) = (Router::default(), Coordinator::default());
+        let (now, partition, leader) = (Monotonic::ZERO, GroupId(2), NodeId(1));
+        router.handle_is_leader(partition, (1, leader), None);
+        router.record_loss(leader);
+        let id = TransactionId { lease: LeaseId(1), sequence: 1, digest: 0 };
+        coordinator.start_settlement(now, id, Timestamp(1), &[partition], &mut Vec::new());
+        let has_lost_requests = router.handle_is_leader(partition, (1, leader), None).unwrap();
+        let mut actions = Vec::new();
+        coordinator.handle_leader_found(now, partition, has_lost_requests, false, &mut actions);
+        assert!(actions.is_empty(), "a request that followed the loss was repeated");
+    }
 
     #[test]
     fn report_lost_requests_once_after_loss_on_link_to_leader() {
