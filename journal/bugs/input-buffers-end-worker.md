@@ -8,3 +8,5 @@
   snapshot deadlocked a worker, and a row of 4 KB failed a view of 32 partitions.
 - **Also reverted.** `a5dbd2e` let only two views at a time retract large contents. Two throttled tenants then blocked a third, and no abort from
   retractions had been seen.
+- **Test.** `keep_worker_alive_when_many_views_buffer_large_rows` is expected to fail. A lagging source keeps the pages in the buffers, so the
+  abort does not depend on timing.

@@ -2,6 +2,7 @@
 
 mod common;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
 use std::process::Command;
@@ -14,6 +15,7 @@ use jovial_client::{
 use jovial_proto::control::CatalogMutation;
 use jovial_services::{OperatorWorkload, ViewSpec, create_views, list_assignments};
 use jovial_services_bench::Fleet;
+use tempfile::NamedTempFile;
 
 const TIMEOUT: Duration = Duration::from_secs(180);
 /// It gives the views a budget of 96 MiB.
@@ -45,6 +47,13 @@ impl Fixture {
 
     fn spawn_worker(&self, limit_mib: usize) -> Running {
         Running::spawn(self.build_worker_command("-d", limit_mib))
+    }
+
+    fn spawn_worker_with_log(&self, limit_mib: usize) -> (Running, NamedTempFile) {
+        let log = NamedTempFile::new().unwrap();
+        let mut command = self.build_worker_command("-d", limit_mib);
+        command.stderr(log.reopen().unwrap());
+        (Running::spawn(command), log)
     }
 
     /// `limit_option` is an option of `ulimit`. The lease is long, so that load does not end it.
@@ -191,10 +200,7 @@ async fn keep_view_on_its_worker_while_joining_worker_cannot_load_it() {
     let first_lease = fixture.get_writer(&views[0]).await;
 
     // Its budget is 30 MiB. A second failure shows that it has handled the first.
-    let log = tempfile::NamedTempFile::new().unwrap();
-    let mut command = fixture.build_worker_command("-d", 160);
-    command.stderr(log.reopen().unwrap());
-    let _joining = Running::spawn(command);
+    let (_joining, log) = fixture.spawn_worker_with_log(160);
     let read_log = || std::fs::read_to_string(log.path()).unwrap();
     wait_until(async || read_log().matches("does not fit").count() >= 2).await;
     let timestamp = fixture.commit_keys(&table, 0..1).await;
@@ -308,10 +314,8 @@ async fn advance_view_while_appends_of_other_tenant_wait_for_its_write_rate() {
 #[tokio::test]
 async fn resume_appends_when_write_rate_is_removed() {
     let fixture = Fixture::start().await;
-    let (client, log) = (&fixture.fleet.client, tempfile::NamedTempFile::new().unwrap());
-    let mut command = fixture.build_worker_command("-d", LIMIT_MIB);
-    command.stderr(log.reopen().unwrap());
-    let _worker = Running::spawn(command);
+    let client = &fixture.fleet.client;
+    let (_worker, log) = fixture.spawn_worker_with_log(LIMIT_MIB);
     // A leader that knows the table then knows the quota too.
     let quota = Quota { write_bytes_per_sec: Some(1), storage_bytes: None };
     client.set_quota("t", quota).await.unwrap();
@@ -351,4 +355,94 @@ async fn keep_worker_alive_when_rows_have_many_sizes() {
         }
     };
     run_while_alive(&mut worker, add_rows).await;
+}
+
+/// Panics with `abort_message` if `worker` fails to allocate memory before `check` completes.
+async fn assert_no_allocation_failure(
+    worker: &mut Running,
+    log: &NamedTempFile,
+    abort_message: &str,
+    check: impl Future<Output = ()>,
+) {
+    tokio::select! {
+        () = check => return,
+        () = wait_until(async || worker.child.try_wait().unwrap().is_some()) => {}
+    }
+    let log = std::fs::read_to_string(log.path()).unwrap();
+    assert!(!log.contains("memory allocation of"), "{abort_message}");
+    panic!("the worker has exited: {log}");
+}
+
+/// See journal/bugs/input-buffers-end-worker.md.
+#[tokio::test]
+#[should_panic(expected = "the input buffers aborted the worker")]
+async fn keep_worker_alive_when_many_views_buffer_large_rows() {
+    let fixture = Fixture::start().await;
+    let (mut worker, log) = fixture.spawn_worker_with_log(LIMIT_MIB);
+    let source = fixture.create_collection(CollectionSpec::source("t/source")).await;
+    let mut tables = Vec::new();
+    for index in 0..8 {
+        let spec = CollectionSpec::table(format!("tenant{index}/table"));
+        tables.push(fixture.create_collection(spec).await);
+    }
+    let inputs = Vec::from_iter(tables.iter().chain([&source]));
+    let partitions = BTreeSet::from_iter(inputs.iter().map(|input| input.partition()));
+    assert_eq!(partitions.len(), inputs.len());
+    let writer = fixture.fleet.lease.open_writer(&source).await.unwrap();
+    let advance_source = async || {
+        let timestamp = fixture.fleet.client.get_timestamp().await.unwrap();
+        writer.compare_and_append(writer.upper(), timestamp.next(), Vec::new()).await.unwrap();
+        ReadTime::At(timestamp)
+    };
+    advance_source().await;
+    let views = fixture.create_views("t/view", 50, "count", &inputs).await;
+    fixture.commit_keys(&tables[0], 1..2).await;
+    fixture.assert_counts(&views, advance_source().await, 0).await;
+
+    // While the source lags, each view buffers one row per table: 400 MB, whatever the schedule.
+    let add_rows = async {
+        for table in &tables {
+            fixture.commit_values(table, 0..1, &vec![0; 1_000_000]).await;
+        }
+        tokio::time::sleep(TIMEOUT / 2).await;
+        fixture.assert_counts(&views, advance_source().await, 1).await;
+    };
+    let abort_message = "the input buffers aborted the worker";
+    assert_no_allocation_failure(&mut worker, &log, abort_message, add_rows).await;
+}
+
+/// See journal/bugs/heap-fragmentation-ends-worker.md.
+#[cfg(target_env = "gnu")]
+#[tokio::test]
+#[should_panic(expected = "heap fragmentation aborted the worker")]
+async fn keep_worker_alive_when_larger_rows_replace_most_rows() {
+    const COMMIT_COUNT: u32 = 42;
+    const COMMIT_BYTES: u32 = 1_000_000;
+    let fixture = Fixture::start().await;
+    let (mut worker, log) = fixture.spawn_worker_with_log(1024);
+    let table = fixture.create_collection(CollectionSpec::table("t/table")).await;
+    let empty_table = fixture.create_collection(CollectionSpec::table("t/empty_table")).await;
+    // One thread stores ten copies of each row, so their order in the heap is the same in each run.
+    let inputs = Vec::from_iter([&table; 10].into_iter().chain([&empty_table]));
+    let views = fixture.create_views("t/view", 1, "join", &inputs).await;
+    fixture.assert_counts(&views, ReadTime::Latest, 0).await;
+    let update_rows = async |value_bytes: u32, diff, is_selected: fn(&u32) -> bool| {
+        let (value, row_count) = (vec![0; value_bytes as usize], COMMIT_BYTES / value_bytes);
+        for index in 0..COMMIT_COUNT {
+            let mut transaction = fixture.fleet.lease.begin_transaction();
+            for key in (index * row_count..(index + 1) * row_count).filter(is_selected) {
+                transaction.write(&table, &key.to_be_bytes(), &value, diff);
+            }
+            let time = ReadTime::At(transaction.commit().await.unwrap());
+            fixture.assert_counts(&views, time, 0).await;
+        }
+    };
+    // Each size takes 420 MB, and exceeds the free blocks between the remaining rows of the last.
+    run_while_alive(&mut worker, update_rows(2000, 1, |_| true)).await;
+    run_while_alive(&mut worker, update_rows(2000, -1, |key| key % 20 != 0)).await;
+    run_while_alive(&mut worker, update_rows(50_000, 1, |_| true)).await;
+    run_while_alive(&mut worker, update_rows(50_000, -1, |key| key % 10 != 0)).await;
+    let add_rows = update_rows(1_000_000, 1, |_| true);
+    let abort_message = "heap fragmentation aborted the worker";
+    assert_no_allocation_failure(&mut worker, &log, abort_message, add_rows).await;
 }
