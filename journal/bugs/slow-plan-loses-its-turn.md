@@ -20,8 +20,8 @@ turn. Python does so after a slow plan, and calls `ReleaseReservation` when the 
 for each partition.
 
 **What remains.** A plan of over 4.5 s can starve: it cannot be told from a stuck one, which must not block a key for over 5 s.
-As before, each further request that a session's paused caller has in the key's queue gets a turn of 250 ms, and a pause of 750 ms if blind
-writes waited. With one turn of 4.75 s and three such requests, blind writes waited 4.8 s and another `read_then_write` 8.1 s.
+See also [plan-on-two-partitions-starves.md](plan-on-two-partitions-starves.md) and
+[paused-caller-keeps-queued-turns.md](paused-caller-keeps-queued-turns.md).
 
 **Tests.** `keep_turn_while_a_slow_plan_runs`, `grant_turn_with_requested_extension`, `bound_wait_for_paused_owner_of_extended_turn`,
 `test_keep_turn_while_slow_plan_runs` and `test_release_extended_turn_of_failed_plan`. `test_commit_plan_that_outlasts_longest_turn` is expected to fail.

@@ -7,7 +7,8 @@
 //! A transaction with several participants does not wait, because its other votes would hold back
 //! their tables and the reads of other turns. It is aborted, and its client tries again. The ranges
 //! then have no turn for as long as that turn took, and longer for an old transaction, so that a retry
-//! finds no turn on any of its partitions.
+//! finds no turn on any of its partitions. Those pauses are too short to outlast a long turn on another
+//! partition, so a long turn does not refuse a transaction that is older than itself.
 //!
 //! A turn lasts until its commit has a final result, so it covers the retries after an abort. The
 //! commit of a reservation gives way only to older ones, on all partitions, so the oldest succeeds.
@@ -101,6 +102,13 @@ impl Turn {
     fn blocks(&self, transaction: &Transaction) -> bool {
         get_reservation_id(transaction).is_none_or(|id| self.reservation.precedes(id))
             && self.reservation.is_written_by(&transaction.part)
+    }
+
+    /// Returns whether this turn is extended or renewed, and has met a write with several
+    /// participants that was already being retried when it began.
+    fn is_preempted(&self, now: Monotonic) -> bool {
+        (self.is_extended || now >= self.started_at + TURN_TIMEOUT)
+            && self.write_started_at.is_some_and(|it| it + TURN_TIMEOUT < self.started_at)
     }
 
     /// Makes those of `writes` that this turn blocks wait until its end. Later turns do not prolong
@@ -388,7 +396,8 @@ impl<R> ReservationQueue<R> {
         }
     }
 
-    /// Makes a transaction that must yield wait, or returns the command that votes no on it.
+    /// Makes a transaction that must yield wait, or returns the command to propose now: a no vote, or
+    /// the transaction itself if it preempts the turns. It must follow `align_pauses`.
     pub fn yield_write(
         &mut self,
         now: Monotonic,
@@ -397,8 +406,15 @@ impl<R> ReservationQueue<R> {
     ) -> Option<(Command, R)> {
         self.extend_turn(now, &transaction);
         if !transaction.participants.is_empty() {
-            let blockers = self.active.iter_mut().filter(|turn| turn.blocks(&transaction));
-            blockers.for_each(|turn| turn.has_refused_write = true);
+            let mut is_admitted = true;
+            for turn in self.active.iter_mut().filter(|turn| turn.blocks(&transaction)) {
+                if transaction.part.reservation.is_some() || !turn.is_preempted(now) {
+                    (turn.has_refused_write, is_admitted) = (true, false);
+                }
+            }
+            if is_admitted {
+                return Some((Command::Transaction(transaction), responder));
+            }
             let (id, expiry) = (transaction.id(), transaction.attempt.lease_token.expiry);
             return Some((Command::ForceVote { id, expiry }, responder));
         }

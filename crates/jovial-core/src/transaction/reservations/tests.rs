@@ -242,3 +242,102 @@ fn admit_write_whose_partitions_all_have_turns() {
         assert!(is_admitted, "turn_ms={turn_ms}");
     }
 }
+
+/// Returns whether the queue admits a write to several partitions that began at `started_at`.
+fn try_share(queue: &mut Queue, now: Monotonic, started_at: Monotonic) -> bool {
+    let share =
+        Transaction { participants: vec![GroupId(2), GroupId(3)], ..build_write(8, &["a"]) };
+    let share = Transaction { part: TransactionPart { reservation: None, ..share.part }, ..share };
+    if !queue.must_yield(&share) {
+        return true;
+    }
+    queue.align_pauses(&share, started_at);
+    matches!(queue.yield_write(now, share, "share"), Some((Command::Transaction(_), _)))
+}
+
+#[test]
+fn admit_write_whose_partitions_all_have_extended_turns() {
+    // The owner of a plan of 60 s is paused, so its turn runs out.
+    for plan_durations_ms in [[3500, 3000, 2500, 2000, 1500, 1000], [4400; 6], [60_000; 6]] {
+        for first_attempt_ms in (5000..15_000).step_by(700) {
+            // Each queue has the end of its current plan, and that plan's owner.
+            let mut partitions = plan_durations_ms.map(|_| (Queue::default(), u64::MAX, 10));
+            let started_at = START + Duration::from_millis(first_attempt_ms);
+            let is_admitted = (0..first_attempt_ms + 7000).step_by(10).any(|now_ms| {
+                let now = START + Duration::from_millis(now_ms);
+                let is_retry = now_ms >= first_attempt_ms && (now_ms - first_attempt_ms) % 400 == 0;
+                let mut is_admitted = is_retry;
+                for (index, (queue, end_ms, owner)) in partitions.iter_mut().enumerate() {
+                    if now_ms == 800 * index as u64 {
+                        request_turn(queue, *owner + 1, "a");
+                    }
+                    if now_ms == *end_ms {
+                        queue.finish_turn(now, &build_write(*owner, &[]));
+                    }
+                    release_writes(queue, now);
+                    if let [granted] = grant_turns(queue, now)[..] {
+                        (*owner, *end_ms) = (granted, now_ms + plan_durations_ms[index]);
+                        queue.extend_turn_for_plan(now, (LeaseId(granted), 1), Duration::MAX);
+                        request_turn(queue, granted + 1, "a");
+                    }
+                    is_admitted &= is_retry && try_share(queue, now, started_at);
+                }
+                is_admitted
+            });
+            assert!(is_admitted, "{plan_durations_ms:?}, first_attempt_ms={first_attempt_ms}");
+        }
+    }
+}
+
+#[test]
+fn keep_extended_turn_against_write_that_is_not_older() {
+    let (mut queue, granted_at) = (Queue::default(), START + 4 * TURN_TIMEOUT);
+    request_turn(&mut queue, 1, "a");
+    assert_eq!(grant_turns(&mut queue, granted_at), [1]);
+    queue.extend_turn_for_plan(granted_at, (LeaseId(1), 1), Duration::MAX);
+    let now = granted_at + 16 * TURN_TIMEOUT;
+    let first_attempts = [now, START + 3 * TURN_TIMEOUT, START];
+    assert_eq!(first_attempts.map(|it| try_share(&mut queue, now, it)), [false, false, true]);
+}
+
+#[test]
+#[should_panic(expected = "the turn ended before the plan")]
+fn keep_turn_for_plan_after_wait_for_second_partition() {
+    let (mut queue, id) = (start_turns(&["a"]), (LeaseId(1), 1));
+    // The owner renews this turn while another plan runs on its second partition.
+    let plan_duration = 12 * TURN_TIMEOUT;
+    (1..=24).for_each(|index| queue.renew_turn(START + index * TURN_TIMEOUT / 2, id));
+    let plan_started_at = START + plan_duration;
+    queue.extend_turn_for_plan(plan_started_at, id, 4 * plan_duration);
+    queue.yield_write(plan_started_at, build_write(9, &["a"]), "write");
+    let released = release_writes(&mut queue, plan_started_at + plan_duration);
+    assert!(released.is_empty(), "the turn ended before the plan");
+}
+
+#[test]
+#[should_panic(expected = "the paused caller blocked the key")]
+fn bound_wait_for_queued_turns_of_paused_caller() {
+    let request_session_turn = |queue: &mut Queue, number| {
+        let (id, owner) = ((LeaseId(1), number), (None, ConnectionId(number)));
+        let ranges = RangeSet::from_iter([(TABLE, KeyRange::single("a"))]);
+        let reservation = Reservation { id, owner, ranges, extension: None };
+        queue.request_turn(reservation, Caller::new(owner.1, 1));
+    };
+    // Requests 1 to 4 belong to the paused caller, and request 5 to another.
+    let mut queue = Queue::default();
+    (1..=5).for_each(|number| request_session_turn(&mut queue, number));
+    assert_eq!(grant_turns(&mut queue, START), [1]);
+    queue.extend_turn_for_plan(START, (LeaseId(1), 1), Duration::MAX);
+    queue.yield_write(START, build_write(9, &["a"]), "write");
+    while let Some(now) = queue.get_deadline() {
+        assert!(now <= START + MAX_TURN_DURATION, "the paused caller blocked the key");
+        release_writes(&mut queue, now);
+        if grant_turns(&mut queue, now) == [5] {
+            break;
+        }
+        // The session still runs, and sends the cancelled requests again.
+        for caller in queue.take_cancelled() {
+            request_session_turn(&mut queue, caller.connection.0);
+        }
+    }
+}

@@ -1,0 +1,9 @@
+# A paused session caller's queued requests block a key's turns (open)
+
+- **Found by** a review of the fix of [slow-plan-loses-its-turn.md](slow-plan-loses-its-turn.md). The bug is older.
+- **Symptom:** a paused caller had one turn of 4.75 s and three queued requests. Blind writes waited 4.8 s, and another `read_then_write` 8.1 s.
+- **Cause:** when a turn runs out, the leader cancels its lease's other requests. That lease is the session's, which still runs and requests them
+  again with their old priority. If blind writes waited, they are queued again before the pause of 750 ms ends, so each gets a turn and a pause.
+- **Why it is open:** the leader cannot distinguish a session's callers, so dropping those priorities would starve the ones that run. A fix
+  must track expired turns for each caller in the session. It was not attempted.
+- **Test:** `test_bound_wait_for_queued_turns_of_paused_caller` is expected to fail.
