@@ -214,6 +214,19 @@ fn resume_above_the_given_timestamp() {
 }
 
 #[test]
+fn fail_a_repeated_recovery_whose_timeline_is_below_the_given_timestamp() {
+    let mut cluster = create_stopped_cluster();
+    restart_node(&mut cluster, 2);
+    wipe_nodes(&mut cluster, &[0, 1]);
+    // A crash of the survivor loses the bound, which leaves the same state as this.
+    cluster.run(&["recover", "quorum", "--accept-risk"]);
+    let min_timestamp = cluster.get_node_status(2).unwrap().wall_clock.0 + 3_600_000_000;
+    let argument = format!("--min-timestamp={min_timestamp}");
+    let finished = cluster.run_with_input(&["recover", "quorum", "--accept-risk", &argument], "");
+    assert!(finished.expect_error("conflict").contains("not above --min-timestamp"));
+}
+
+#[test]
 fn fence_leases_when_only_partitions_are_rebuilt() {
     let mut cluster = TestCluster::start(5);
     cluster.run(&["collection", "create", "acme/orders"]);

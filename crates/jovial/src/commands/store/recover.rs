@@ -165,6 +165,9 @@ async fn rebuild_groups(
             )
         });
         if plan.survivors.is_empty() {
+            if min_timestamp > Timestamp::MIN && !plan.unrecoverable.contains(&GroupId::AUTHORITY) {
+                check_timeline(&client, min_timestamp).await?;
+            }
             let partitions = topology.partitions().iter().map(|placement| placement.group);
             let partitions =
                 Vec::from_iter(partitions.filter(|it| !plan.unrecoverable.contains(it)));
@@ -223,6 +226,20 @@ async fn rebuild_groups(
             "some groups still have no leader after {MAX_PLAN_COUNT} attempts: see `jovial status`"
         )
     ))
+}
+
+/// Fails unless the timeline is above `min_timestamp`. A crash of the survivor can lose that bound.
+async fn check_timeline(client: &Client, min_timestamp: Timestamp) -> Result<()> {
+    let timestamp = client.get_timestamp().await?;
+    if timestamp <= min_timestamp {
+        let message = format!(
+            "the timeline runs, and is not above --min-timestamp: timestamp={timestamp}, \
+             min_timestamp={min_timestamp}. Keep the clients stopped, and repeat this command once the \
+             nodes' clocks have passed that time"
+        );
+        bail!(Error::new(ErrorKind::Conflict, message));
+    }
+    Ok(())
 }
 
 /// Finds and refuses the tables that may have a transaction whose part in another partition was lost.

@@ -96,7 +96,10 @@ impl AheadReads {
 mod tests {
     use std::time::Duration;
 
+    use jovial_proto::LeaseToken;
     use jovial_proto::control::Predecessor;
+    use jovial_proto::data::{Append, Attempt, Mutation};
+    use jovial_types::LeaseId;
 
     use super::*;
     use crate::partition::{Command, Effect, Entry, Placement, PlacementRole};
@@ -133,5 +136,43 @@ mod tests {
         }
         assert!(!partition.collections().contains_key(&SOURCE));
         assert!(reads.fully_observed.contains(&SOURCE));
+    }
+
+    #[test]
+    fn report_logged_hold_that_an_unlogged_downgrade_hides() {
+        let mut partition = Partition::default();
+        let mut reads = AheadReads::new(&partition);
+        let (lease, held) = (LeaseId(1), Timestamp(1000));
+        let build_sinces = |time| [(SOURCE, time)].into_iter().collect();
+        let mut apply_command = |command| {
+            let entry = Entry::new(Timestamp(10), partition.closed(), vec![command]);
+            partition.apply_entry(&entry, &mut Vec::new(), drop);
+        };
+        apply_command(build_placement_command(false));
+        let close = Append {
+            collection: SOURCE,
+            generation: 1,
+            new_upper: Timestamp::MAX,
+            ..Append::default()
+        };
+        let mutations = [
+            Mutation::OpenWriters(vec![(SOURCE, None)]),
+            Mutation::Append(close),
+            Mutation::AcquireHolds { hold: 1, sinces: build_sinces(held), is_exact: true },
+        ];
+        let lease_token = LeaseToken { lease, expiry: Timestamp::MAX, signature: [0; 16] };
+        for (sequence, mutation) in (1..).zip(mutations) {
+            apply_command(Command::Mutate(
+                Attempt { lease_token, sequence, watermark: 0 },
+                mutation,
+            ));
+        }
+        partition.downgrade_unlogged((lease, 1), &build_sinces(Timestamp::MAX.previous()));
+        let entry =
+            Entry::new(Timestamp(20), partition.closed(), vec![build_placement_command(true)]);
+        partition.apply_entry(&entry, &mut Vec::new(), drop);
+        reads.handle_placement(&partition, SOURCE);
+        let intervals = reads.list_intervals(&partition, Timestamp(20));
+        assert_eq!(intervals.first().map(|(_, interval)| interval.end), Some(held.next()));
     }
 }

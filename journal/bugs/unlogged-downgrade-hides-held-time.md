@@ -1,0 +1,8 @@
+# After a failover, a dropped source answered for its successor's time
+
+- **Found by:** a tester of [an earlier fix](downgrade-passes-drop-of-source.md)
+- **Symptom:** A hold at a future time was downgraded to the last timestamp. After a drop, a re-creation and the leader's death, reads at that time
+  returned the old rows and then the new ones.
+- **Cause:** The leader reported only the times after unlogged downgrades, and its successor had the logged ones.
+- **Fix:** It reports both.
+- **Test:** `report_logged_hold_that_an_unlogged_downgrade_hides`
