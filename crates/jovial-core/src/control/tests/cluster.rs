@@ -46,7 +46,7 @@ pub struct Cluster {
     bootstrap: Bootstrap,
     inputs: Vec<(NodeId, PlaneKind, Input)>,
     snapshots: Vec<Checkpoint>,
-    replies: BTreeMap<u64, Result<Response, Rejection>>,
+    pub replies: BTreeMap<u64, Result<Response, Rejection>>,
     last_id: u64,
 }
 

@@ -430,18 +430,8 @@ fn resume_above_a_clock_step_that_only_the_lost_disks_saw() {
 impl Cluster {
     /// Returns the highest of the ids, or `None` if the catalog does not answer within 5 s.
     fn try_create_tables(&mut self, count: usize) -> Option<CollectionId> {
-        let create_table = |index| NewCollection {
-            name: format!("t/{index}"),
-            kind: CollectionKind::Table,
-            retention: DEFAULT_RETENTION,
-        };
-        let collections = (0..count).map(create_table).collect();
-        let request = ControlRequest::Catalog(CatalogRequest::Mutate {
-            token: create_catalog_token(u64::MAX, count as u64),
-            mutation: CatalogMutation::CreateCollections { collections, allow_existing: false },
-        });
         (0..50).find_map(|_| {
-            let key = self.send(request.clone());
+            let key = self.send(build_create_request(count));
             self.run_for(SECOND / 10);
             match self.take_reply(key)? {
                 Ok(ControlResponse::Collections { collections, .. }) => {
@@ -473,6 +463,19 @@ impl Cluster {
     }
 }
 
+fn build_create_request(count: usize) -> ControlRequest {
+    let create_table = |index| NewCollection {
+        name: format!("t/{index}"),
+        kind: CollectionKind::Table,
+        retention: DEFAULT_RETENTION,
+    };
+    let collections = (0..count).map(create_table).collect();
+    ControlRequest::Catalog(CatalogRequest::Mutate {
+        token: create_catalog_token(u64::MAX, count as u64),
+        mutation: CatalogMutation::CreateCollections { collections, allow_existing: false },
+    })
+}
+
 #[test]
 fn reissue_no_id_that_followed_a_vouch_which_the_survivor_missed() {
     let mut cluster = Cluster::start(3);
@@ -501,10 +504,16 @@ fn reissue_no_id_that_only_the_lost_disks_saw() {
     cluster.run_for(3 * SECOND);
     assert!(cluster.get_process(NodeId(1)).plane.host_mut().force_sole_voter(GroupId::CATALOG));
     cluster.get_process(NodeId(1)).leads_all_partitions = true;
-    let lost = cluster.try_create_tables(1000);
+    assert_eq!(cluster.try_create_tables(1000), None);
+    let key = cluster.send(build_create_request(1000));
+    cluster.run_for(SECOND / 10);
+    let reply = cluster.replies.remove(&key);
+    let Some(Err(jovial_proto::Rejection::NotReady { reason })) = reply else {
+        panic!("reply={reply:?}")
+    };
+    assert!(reason.contains("issues no id until nodes [3] have a copy"), "reason={reason}");
     cluster.recover_from_last_node();
-    let created = cluster.try_create_tables(1);
-    assert!(created > lost, "created={created:?}, lost={lost:?}");
+    assert!(cluster.try_create_tables(1).is_some());
 }
 
 #[test]
