@@ -340,7 +340,8 @@ impl DataPlane {
             }
         }
         self.check_forwarded_requests(now.monotonic);
-        self.admission.check_timeouts(now.monotonic, self.link.timeline().get_min_round_trip());
+        let round_trip = self.link.timeline().get_min_round_trip();
+        self.admission.check_timeouts(now.monotonic, self.link.catalog(), round_trip);
         self.watches.expire(now.monotonic);
         self.votes.expire(now.monotonic);
         self.outbox.expire_waiting(now.monotonic);

@@ -57,12 +57,13 @@ impl DataPlane {
     }
 
     /// Tells the other nodes what this one has charged to tenants' write rates, if that is due.
-    fn send_write_charges(&mut self, now: Now) {
+    fn send_write_charges(&mut self, now: Now, outputs: &mut Vec<Output>) {
         let Some(charges) = self.admission.quotas.take_charges(now.monotonic) else { return };
         let sent_at = self.link.timeline().current_timestamp(now);
         for node in self.link.catalog().topology().nodes.iter().filter(|it| it.id != self.node) {
             let message = DataMessage::WriteCharges { sent_at, charges: charges.clone() };
-            self.outbox.send(Outgoing::Message(node.id, message));
+            let message = PeerMessage::Data(message);
+            outputs.push(Output::Send { to: node.id, plane: PlaneKind::Data, message });
         }
     }
 
@@ -244,7 +245,7 @@ impl DataPlane {
 
     /// Sends everything that may be sent. Returns whether any of it was for this node.
     pub(super) fn flush_outbox(&mut self, now: Now, outputs: &mut Vec<Output>) -> bool {
-        self.send_write_charges(now);
+        self.send_write_charges(now, outputs);
         for action in std::mem::take(&mut self.coordinator_actions) {
             match action {
                 CoordinatorAction::Send(partition, request) => {
@@ -262,6 +263,8 @@ impl DataPlane {
         let mut has_local_work = false;
         for outgoing in self.outbox.take_ready(self.link.timeline().published()) {
             self.record_answer(now.monotonic, &outgoing);
+            // A charge that this answer makes due must precede the client's next write.
+            self.send_write_charges(now, outputs);
             let (to, message) = match outgoing {
                 Outgoing::Reply(Caller { gateway: Some(gateway), request_id, .. }, result) => {
                     (gateway, DataMessage::Reply { request_id, result })

@@ -201,7 +201,9 @@ impl DataPlane {
     /// Ends the admission of the request or the part that `outgoing` answers.
     pub(super) fn record_answer(&mut self, now: Monotonic, outgoing: &Outgoing) {
         match outgoing {
-            Outgoing::Reply(caller, _) => {
+            Outgoing::Reply(caller, result) => {
+                let may_have_effect = matches!(result, Ok(_) | Err(Rejection::Unknown));
+                self.admission.quotas.settle_charges(now, *caller, may_have_effect);
                 self.admission.release_request(*caller);
                 self.deferral.record_reply(now, *caller);
             }

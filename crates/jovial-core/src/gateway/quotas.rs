@@ -1,8 +1,9 @@
 //! Tenants' quotas.
 //!
-//! A write is charged to the write rate once, by its leader or its coordinator. That node tells all
-//! others, which add the charge to their own account of the tenant. So no node reserves a share of
-//! the rate, and what several nodes admit before they hear of each other delays the next writes.
+//! A write is charged to the write rate once, by its leader or its coordinator. If the answer shows
+//! that it had no effect, that node refunds the charge. Otherwise it tells all others, which add the
+//! charge to their own account of the tenant. So no node reserves a share of the rate, and what
+//! several nodes admit before they hear of each other delays the next writes.
 //! A write that is admitted ahead of refused ones lets smaller ones follow, so they do not starve.
 //!
 //! A tenant over its storage quota may still retract rows, settle idempotency keys and maintain its
@@ -23,9 +24,9 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::access_set::{Touch, WrittenRows};
-use crate::Monotonic;
 use crate::catalog::{CatalogView, strip_tenant};
 use crate::partition::KEY_TABLE_SUFFIX;
+use crate::{Caller, Monotonic};
 
 /// A tenant may write this far ahead of its rate.
 const BURST: Duration = Duration::from_secs(1);
@@ -54,9 +55,9 @@ pub type TenantBytes = BTreeMap<GroupId, Vec<(TenantId, u64)>>;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum WriteRole {
     /// It leads the only partition of the request.
-    Leader,
+    Leader(Caller),
     /// It charges the write rate for all parts of a transaction, which thus pass it together.
-    Coordinator,
+    Coordinator(Caller),
     /// It leads one of those parts.
     Participant,
 }
@@ -75,11 +76,21 @@ pub struct WriteCharge {
     write_rate: u64,
 }
 
+/// What an unanswered request has added to one tenant's `Usage`.
+struct PendingCharge {
+    tenant: TenantId,
+    admitted_at: Monotonic,
+    cost: Duration,
+    maintenance_cost: Duration,
+    has_used_whole_burst: bool,
+}
+
 #[derive(Default)]
 pub struct Quotas {
     catalog_version: u64,
     /// The tenants that have a quota in `catalog_version`.
     usage: FxHashMap<TenantId, Usage>,
+    pending_charges: FxHashMap<Caller, Vec<PendingCharge>>,
     /// The charges that the other nodes have not been sent: the time of the first, and their cost.
     unsent_charges: BTreeMap<TenantId, (Monotonic, Duration)>,
     send_at: Option<Monotonic>,
@@ -231,11 +242,15 @@ impl Quotas {
             };
             self.usage = limited.map(carry_usage).collect();
             self.peer_paid_until.retain(|(tenant, _), _| self.usage.contains_key(tenant));
+            for charges in self.pending_charges.values_mut() {
+                charges.retain(|charge| self.usage.contains_key(&charge.tenant));
+            }
         }
         !self.usage.is_empty()
     }
 
-    fn apply_debt_factors(&mut self, now: Monotonic) {
+    /// Shortens the debts at `now` by the raises that `follow_catalog` has found.
+    pub fn apply_debt_factors(&mut self, now: Monotonic) {
         while let Some((tenant, factor)) = self.debt_factors.pop_first() {
             let Some(usage) = self.usage.get_mut(&tenant) else { continue };
             let peers =
@@ -246,6 +261,12 @@ impl Quotas {
             }
             if let Some((_, cost)) = self.unsent_charges.get_mut(&tenant) {
                 *cost = cost.mul_f64(factor);
+            }
+            for charge in
+                self.pending_charges.values_mut().flatten().filter(|it| it.tenant == tenant)
+            {
+                charge.cost = charge.cost.mul_f64(factor);
+                charge.maintenance_cost = charge.maintenance_cost.mul_f64(factor);
             }
         }
     }
@@ -267,6 +288,7 @@ impl Quotas {
     }
 
     /// Charges the rows of one request to their tenants, or refuses it and charges nothing.
+    /// `settle_charges` must follow for the caller in `role`.
     pub fn charge_rows(
         &mut self,
         now: Monotonic,
@@ -289,7 +311,7 @@ impl Quotas {
             {
                 let allowances = match role {
                     // The leaders of the parts keep the accounts.
-                    WriteRole::Coordinator => Allowances::UNLIMITED,
+                    WriteRole::Coordinator(_) => Allowances::UNLIMITED,
                     _ => usage.allowances.unwrap_or_else(|| {
                         Allowances::new(sum_tenant_bytes(tenant.id, tenant_bytes))
                     }),
@@ -297,7 +319,7 @@ impl Quotas {
                 let remaining = allowances.subtract_rows(&collection.name, touch);
                 if remaining.is_none() {
                     return Err(build_storage_error(tenant, limit, touch.rows.is_derived()));
-                } else if role != WriteRole::Coordinator {
+                } else if !matches!(role, WriteRole::Coordinator(_)) {
                     usage.allowances = remaining;
                 }
             }
@@ -308,7 +330,8 @@ impl Quotas {
                 Some(rate @ 1..) => Duration::from_secs_f64(touch.row_bytes as f64 / rate as f64),
                 _ => Duration::ZERO,
             };
-            if role == WriteRole::Leader && is_key_maintenance(&collection.name, touches) {
+            if matches!(role, WriteRole::Leader(_)) && is_key_maintenance(&collection.name, touches)
+            {
                 check_rate(tenant, usage.maintenance_paid_until, now + KEY_MAINTENANCE_BURST)?;
                 usage.maintenance_paid_until =
                     now.max(usage.maintenance_paid_until) + cost / KEY_MAINTENANCE_RATE_FACTOR;
@@ -323,17 +346,49 @@ impl Quotas {
             })?;
         }
         for (tenant, usage) in charged {
-            let paid_until = usage.paid_until;
-            let start = self.usage.insert(tenant, usage).map_or(now, |it| it.paid_until.max(now));
-            if paid_until > start {
-                self.unsent_charges.entry(tenant).or_insert((now, Duration::ZERO)).1 +=
-                    paid_until - start;
-                let has_used_whole_burst = start == now && paid_until >= now + BURST;
-                let send_at = if has_used_whole_burst { now } else { now + CHARGE_DELAY };
-                self.send_at = Some(self.send_at.map_or(send_at, |it| it.min(send_at)));
+            let previous = self.usage.insert(tenant, usage.clone()).unwrap_or_default();
+            let cost = usage.paid_until.saturating_sub(previous.paid_until.max(now));
+            let maintenance_cost = usage
+                .maintenance_paid_until
+                .saturating_sub(previous.maintenance_paid_until.max(now));
+            if let WriteRole::Leader(caller) | WriteRole::Coordinator(caller) = role
+                && !(cost + maintenance_cost).is_zero()
+            {
+                self.pending_charges.entry(caller).or_default().push(PendingCharge {
+                    tenant,
+                    admitted_at: now,
+                    cost,
+                    maintenance_cost,
+                    has_used_whole_burst: previous.paid_until <= now && cost >= BURST,
+                });
             }
         }
         Ok(())
+    }
+
+    /// Queues the charges of `caller` for the other nodes if its request `may_have_effect`, and
+    /// otherwise refunds them.
+    pub fn settle_charges(&mut self, now: Monotonic, caller: Caller, may_have_effect: bool) {
+        self.apply_debt_factors(now);
+        for charge in self.pending_charges.remove(&caller).into_iter().flatten() {
+            let PendingCharge { tenant, admitted_at, cost, .. } = charge;
+            let Some(usage) = self.usage.get_mut(&tenant) else { continue };
+            if !may_have_effect {
+                // The time in flight may have paid for this charge, and must not pay for another too.
+                let elapsed = now.saturating_sub(admitted_at);
+                for (paid_until, cost) in [
+                    (&mut usage.paid_until, cost),
+                    (&mut usage.maintenance_paid_until, charge.maintenance_cost),
+                ] {
+                    *paid_until = paid_until.saturating_sub(cost.saturating_sub(elapsed));
+                }
+            } else if !cost.is_zero() {
+                let unsent = self.unsent_charges.entry(tenant).or_insert((now, Duration::ZERO));
+                *unsent = (unsent.0.min(admitted_at), unsent.1 + cost);
+                let send_at = if charge.has_used_whole_burst { now } else { now + CHARGE_DELAY };
+                self.send_at = Some(self.send_at.map_or(send_at, |it| it.min(send_at)));
+            }
+        }
     }
 
     /// Returns when `take_charges` has a result.

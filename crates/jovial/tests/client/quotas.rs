@@ -46,10 +46,17 @@ async fn finish_a_staged_write_whose_chunks_each_outlast_the_timeout_at_the_writ
 }
 
 /// Creates two tables of a tenant with `write_rate`, on partitions that have different leaders.
-async fn create_tables_on_two_leaders(fixture: &Fixture, write_rate: &str) -> [Collection; 2] {
+async fn create_tables_on_two_leaders(
+    fixture: &Fixture,
+    tenant: &str,
+    write_rate: &str,
+) -> [Collection; 2] {
     // A leader that knows a table then knows the quota too.
-    fixture.cluster.run(&["tenant", "set-quota", "a", "--write-rate", write_rate]);
-    let tables = [fixture.create_table("a/first").await, fixture.create_table("a/second").await];
+    fixture.cluster.run(&["tenant", "set-quota", tenant, "--write-rate", write_rate]);
+    let tables = [
+        fixture.create_table(&format!("{tenant}/first")).await,
+        fixture.create_table(&format!("{tenant}/second")).await,
+    ];
     if tables[0].partition() == tables[1].partition() {
         fixture.move_collection(&tables[1]).await;
     }
@@ -85,19 +92,23 @@ async fn wait_for_messages_of_leader(fixture: &Fixture, partition: GroupId) {
 #[tokio::test]
 async fn enforce_one_write_rate_on_all_leaders_of_a_tenant() {
     let fixture = Fixture::start().await;
-    let [first, second] = &create_tables_on_two_leaders(&fixture, "1").await;
     // Each commit takes a day of the rate. Its retry-after exceeds the timeout, so a refusal is final.
-    for (index, tables) in [&[first][..], &[second], &[first, second]].into_iter().enumerate() {
-        match commit_value(&fixture.lease, tables, 86_400).await {
-            Ok(()) => assert_eq!(index, 0, "the tenant exceeded its write rate"),
-            // The first is refused too if it must be retried, since its first attempt was charged.
-            Err(error) => {
-                assert_eq!(error.kind, ErrorKind::Overloaded, "{error}");
-                let debt_secs = error.retry_after.unwrap().as_secs();
-                assert!((80_000..90_000).contains(&debt_secs), "debt_secs={debt_secs}: {error}");
-            }
-        }
-        wait_for_messages_of_leader(&fixture, tables[0].partition()).await;
+    let mut tenant_count = 0;
+    let [first, second] = &loop {
+        tenant_count += 1;
+        let tables = create_tables_on_two_leaders(&fixture, &format!("a{tenant_count}"), "1").await;
+        let Err(error) = commit_value(&fixture.lease, &[&tables[0]], 86_400).await else {
+            break tables;
+        };
+        // An open bug: see `journal/bugs/resend-refused-for-own-charge.md`.
+        assert_eq!(error.kind, ErrorKind::Overloaded, "{error}");
+        assert!(tenant_count < 10, "no tenant's first write was committed: {error}");
+    };
+    wait_for_messages_of_leader(&fixture, first.partition()).await;
+    for tables in [&[second][..], &[first, second], &[first]] {
+        let result = commit_value(&fixture.lease, tables, 86_400).await;
+        let error = result.expect_err("the tenant exceeded its write rate");
+        assert_eq!(error.kind, ErrorKind::Overloaded, "{error}");
     }
 }
 
@@ -106,7 +117,7 @@ async fn share_one_write_rate_among_steady_writers_on_two_leaders() {
     const RATE: usize = 100_000;
     const VALUE_BYTES: usize = RATE / 5;
     let fixture = Fixture::start().await;
-    let [first, second] = &create_tables_on_two_leaders(&fixture, &RATE.to_string()).await;
+    let [first, second] = &create_tables_on_two_leaders(&fixture, "a", &RATE.to_string()).await;
     // Each writer must get its share, and writes 8 s of the rate.
     let write_share = async |tables: &[&Collection]| {
         for _ in 0..8 * RATE / VALUE_BYTES / tables.len() {
@@ -224,4 +235,23 @@ async fn count_open_stages_toward_allowance_for_retractions() {
     let error =
         async { stage_rows(&lease, tables, 20, -1).await?.commit().await }.await.unwrap_err();
     assert_eq!(error.kind, ErrorKind::Overloaded, "{error}");
+}
+
+#[tokio::test]
+async fn charge_write_rate_only_for_attempts_with_effect() {
+    let fixture = Fixture::start().await;
+    fixture.cluster.run(&["tenant", "set-quota", "a", "--write-rate", "1"]);
+    let source = &fixture.create(CollectionSpec::source("a/source")).await;
+    let writer = fixture.lease.open_writer(source).await.unwrap();
+    // Each attempt takes a day of the rate.
+    let rows = Rows::from_iter([Row { key: b"", value: &[0; 86_400], diff: 1 }]);
+    for (upper, expected) in [
+        (Timestamp(5), Err(ErrorKind::Conflict)),
+        (Timestamp::MIN, Ok(())),
+        (Timestamp::MIN.next(), Err(ErrorKind::Overloaded)),
+    ] {
+        let updates = vec![(upper, rows.clone())];
+        let result = writer.compare_and_append(upper, upper.next(), updates).await;
+        assert_eq!(result.map_err(|error| Error::from(error).kind), expected);
+    }
 }

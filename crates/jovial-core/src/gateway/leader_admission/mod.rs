@@ -87,11 +87,15 @@ impl LeaderAdmission {
         if !is_deferrable && self.must_check_rows(catalog) {
             let mut touches = Vec::new();
             AccessSet(request).try_visit(|touch| collect_rows(&mut touches, touch))?;
-            let role = coordinated.map_or(WriteRole::Leader, |_| WriteRole::Coordinator);
+            let role =
+                coordinated.map_or(WriteRole::Leader(caller), |_| WriteRole::Coordinator(caller));
             self.check_rows(now, catalog, &touches, role)?;
         }
         self.coordinated.extend(coordinated.map(|id| (id, caller)));
-        self.requests.insert(caller, permit);
+        if self.requests.insert(caller, permit).is_some() {
+            // The request id was reused, so an answer does not tell which request had no effect.
+            self.quotas.settle_charges(now, caller, true);
+        }
         Ok(())
     }
 
@@ -164,7 +168,7 @@ impl LeaderAdmission {
         role: WriteRole,
     ) -> Result<()> {
         match &self.storage_refusal {
-            Some(error) if !touches.is_empty() && role != WriteRole::Coordinator => {
+            Some(error) if !touches.is_empty() && !matches!(role, WriteRole::Coordinator(_)) => {
                 Err(error.clone())
             }
             _ => self.quotas.charge_rows(now, catalog, &self.tenant_bytes, touches, role),
@@ -185,7 +189,10 @@ impl LeaderAdmission {
     }
 
     /// `round_trip` is the network's, without queueing.
-    pub fn check_timeouts(&mut self, now: Monotonic, round_trip: Duration) {
+    pub fn check_timeouts(&mut self, now: Monotonic, catalog: &CatalogView, round_trip: Duration) {
+        // A raised write rate also applies to an idle tenant's debt.
+        self.quotas.follow_catalog(catalog);
+        self.quotas.apply_debt_factors(now);
         self.admission.set_round_trip(round_trip);
         self.coordinated.retain(|_, caller| self.requests.contains_key(caller));
         let expired =

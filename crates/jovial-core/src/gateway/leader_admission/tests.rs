@@ -194,7 +194,7 @@ fn admit_part_after_its_coordinator_has_stopped_counting() {
     let later = NOW + PART_TIMEOUT;
     admission.admit_part(later, &catalog, &shares[2]).unwrap();
     admission.release_request(Caller::new(ConnectionId(1), 1));
-    admission.check_timeouts(later, Duration::ZERO);
+    admission.check_timeouts(later, &catalog, Duration::ZERO);
     assert_eq!((admission.coordinated.len(), admission.parts.len()), (0, 1));
 }
 
@@ -236,6 +236,7 @@ fn measure_shares_of_rate(periods_ms: &[u64], value_bytes: usize, copy_count: us
             if elapsed_ms % period_ms == 0
                 && admission.admit_request(now, &catalog, create_caller(1), &request).is_ok()
             {
+                admission.quotas.settle_charges(now, create_caller(1), true);
                 *byte_count += value_bytes;
             }
             let Some(charges) = admission.quotas.take_charges(now) else { continue };
@@ -278,6 +279,7 @@ fn add_no_debt_for_old_charges_that_arrive_together() {
     let [mut sender, mut receiver] =
         [(); 2].map(|()| LeaderAdmission::new(AdmissionLimits::default()));
     assert!(admit_commit(&mut sender, &catalog, create_share(1, ORDERS, 500, 1)));
+    sender.quotas.settle_charges(NOW, create_caller(1), true);
     let charges = sender.quotas.take_charges(sender.quotas.get_send_time().unwrap()).unwrap();
     receiver.quotas.follow_catalog(&catalog);
     (0..100).for_each(|_| receiver.quotas.add_charges(NOW, NodeId(1), &charges));
@@ -354,17 +356,106 @@ fn bound_retractions_of_absent_rows_although_they_are_measured() {
     }
 }
 
+fn build_catalog(version: u64, write_bytes_per_sec: Option<u64>) -> CatalogView {
+    let quota = Quota { write_bytes_per_sec, storage_bytes: Some(u64::MAX) };
+    let mut catalog = create_catalog(quota);
+    let tenant = catalog.get_tenant(TenantId(1)).unwrap().clone();
+    let tenants = vec![TenantEntry { is_over_storage_quota: false, ..tenant }];
+    let delta = CatalogDelta { base_version: 1, version, tenants, ..CatalogDelta::default() };
+    assert!(catalog.apply_delta(&delta));
+    catalog
+}
+
+fn admit_commit_after(
+    admission: &mut LeaderAdmission,
+    catalog: &CatalogView,
+    elapsed_secs: u64,
+    sequence: u64,
+    value_bytes: usize,
+) -> bool {
+    let share = create_share(sequence, ORDERS, value_bytes, 1);
+    let request = DataRequest::Commit { attempt: share.attempt, parts: vec![share.part] };
+    let now = NOW + Duration::from_secs(elapsed_secs);
+    admission.admit_request(now, catalog, create_caller(sequence), &request).is_ok()
+}
+
+#[test]
+fn refund_aborted_transaction_without_charging_other_nodes() {
+    let catalog = build_catalog(2, Some(1000));
+    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    for (sequence, may_have_effect) in [(1, false), (2, false), (3, true)] {
+        admit_transaction(&mut admission, &catalog, &create_shares(sequence, 2, 10_000)).unwrap();
+        assert_eq!(admission.quotas.get_send_time(), None);
+        assert!(!admit_commit_after(&mut admission, &catalog, 0, 9, 10_000));
+        admission.quotas.settle_charges(
+            NOW,
+            Caller::new(ConnectionId(1), sequence),
+            may_have_effect,
+        );
+        assert_eq!(admission.quotas.take_charges(NOW).is_some(), may_have_effect);
+    }
+    assert!(!admit_commit_after(&mut admission, &catalog, 18, 9, 10_000));
+}
+
+#[test]
+fn refund_no_debt_of_another_write() {
+    // The first charge is paid for by time, by a raise, or by a removal of the rate.
+    for (elapsed_secs, later_rates) in
+        [(100, &[][..]), (1, &[Some(100_000)]), (0, &[None, Some(1000)])]
+    {
+        let mut catalog = build_catalog(2, Some(1000));
+        let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+        assert!(admit_commit_after(&mut admission, &catalog, 0, 1, 100_000));
+        for (version, rate) in (3..).zip(later_rates) {
+            catalog = build_catalog(version, *rate);
+            admission.check_timeouts(NOW, &catalog, Duration::ZERO);
+        }
+        assert!(admit_commit_after(&mut admission, &catalog, elapsed_secs, 2, 100_000));
+        admission.quotas.settle_charges(
+            NOW + Duration::from_secs(elapsed_secs),
+            create_caller(1),
+            false,
+        );
+        let is_admitted = admit_commit_after(&mut admission, &catalog, elapsed_secs, 3, 100_000);
+        assert!(!is_admitted, "later_rates={later_rates:?}");
+    }
+}
+
+#[test]
+fn refund_nothing_for_reused_request_id() {
+    let catalog = build_catalog(2, Some(1000));
+    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    assert!(admit_commit_after(&mut admission, &catalog, 0, 1, 1));
+    assert!(admit_commit_after(&mut admission, &catalog, 0, 1, 100_000));
+    admission.quotas.settle_charges(NOW, create_caller(1), false);
+    assert!(!admit_commit_after(&mut admission, &catalog, 0, 2, 100_000));
+}
+
+/// An open bug: see `journal/bugs/resend-refused-for-own-charge.md`.
+#[test]
+#[should_panic(expected = "the resend was refused for the charge of its own attempt")]
+fn admit_resend_of_attempt_with_unknown_outcome() {
+    let catalog = build_catalog(2, Some(1000));
+    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    assert!(admit_commit_after(&mut admission, &catalog, 0, 1, 100_000));
+    admission.quotas.settle_charges(NOW, create_caller(1), true);
+    admission.release_request(create_caller(1));
+    let is_admitted = admit_commit_after(&mut admission, &catalog, 0, 1, 100_000);
+    assert!(is_admitted, "the resend was refused for the charge of its own attempt");
+}
+
+#[test]
+fn apply_raised_write_rate_while_tenant_is_idle() {
+    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    assert!(admit_commit_after(&mut admission, &build_catalog(2, Some(1000)), 0, 1, 1_000_000));
+    let catalog = build_catalog(3, Some(100_000));
+    admission.check_timeouts(NOW, &catalog, Duration::ZERO);
+    assert!(!admit_commit_after(&mut admission, &catalog, 8, 2, 1));
+    assert!(admit_commit_after(&mut admission, &catalog, 10, 2, 1));
+}
+
 #[test]
 fn pay_debt_at_raised_write_rate() {
-    let build_catalog = |version, write_bytes_per_sec| {
-        let quota = Quota { write_bytes_per_sec, storage_bytes: Some(u64::MAX) };
-        let mut catalog = create_catalog(quota);
-        let tenant = catalog.get_tenant(TenantId(1)).unwrap().clone();
-        let tenants = vec![TenantEntry { is_over_storage_quota: false, ..tenant }];
-        let delta = CatalogDelta { base_version: 1, version, tenants, ..CatalogDelta::default() };
-        assert!(catalog.apply_delta(&delta));
-        catalog
-    };
     // The debt is 1,000 s at the first rate. The last node receives the charge after the changes.
     for (later_rates, expected) in [
         (&[Some(1 << 30)][..], [true; 3]),
@@ -375,6 +466,7 @@ fn pay_debt_at_raised_write_rate() {
         let mut catalog = build_catalog(2, Some(1000));
         let mut nodes = [(); 3].map(|()| LeaderAdmission::new(AdmissionLimits::default()));
         assert!(admit_commit(&mut nodes[0], &catalog, create_share(1, ORDERS, 1_000_000, 1)));
+        nodes[0].quotas.settle_charges(NOW, create_caller(1), true);
         let charges = nodes[0].quotas.take_charges(NOW).unwrap();
         nodes[1].quotas.follow_catalog(&catalog);
         nodes[1].quotas.add_charges(NOW, NodeId(0), &charges);
