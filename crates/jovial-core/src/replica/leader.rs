@@ -147,10 +147,16 @@ impl Leader {
         })
     }
 
-    /// Returns whether `node` would take much longer than this leader to reach a majority.
+    /// Returns whether `node` would take much longer to reach a majority than this leader, or than a quorum
+    /// of active followers, which would make it step down again.
     pub fn is_slower(&self, core: &RaftCore, node: NodeId) -> bool {
         let round_trip = self.followers.get(&node).and_then(|it| it.quorum_round_trip);
-        is_much_longer(round_trip, core.quorum_round_trip, SLOW_LEADER_MARGIN / 2)
+        let is_faster = |other| is_much_longer(round_trip, other, SLOW_LEADER_MARGIN / 2);
+        let is_faster_follower = |_, progress: Option<&Progress>| {
+            progress.is_some_and(|it| it.is_active() && is_faster(it.quorum_round_trip))
+        };
+        is_faster(core.quorum_round_trip)
+            || core.get_quorum().is_reached(self.list_supporters(core, is_faster_follower))
     }
 
     /// Returns whether followers that reach each other much sooner than this leader does are a quorum.

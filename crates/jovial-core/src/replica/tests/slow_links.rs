@@ -1,9 +1,10 @@
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use jovial_types::NodeId;
 
 use super::cluster::Cluster;
 use crate::replica::ReplicaMessage;
+use crate::replica::message::Body;
 
 /// Delays the messages to and from one node, or the nodes of one zone, in order.
 struct SlowNode {
@@ -40,6 +41,47 @@ impl SlowNode {
             cluster.run_for(1);
         }
     }
+}
+
+/// Delays the messages of each link separately, in order.
+#[derive(Default)]
+struct LinkQueues {
+    /// The messages with their arrival times in milliseconds, by sender and recipient.
+    queues: BTreeMap<(u32, u32), VecDeque<(u128, ReplicaMessage)>>,
+    /// A link has the longer one-way delay of its two nodes.
+    node_delay_millis: BTreeMap<u32, u128>,
+    /// The bandwidth of each link for the data of entries.
+    bytes_per_millisecond: Option<usize>,
+}
+
+impl LinkQueues {
+    fn run_for(&mut self, cluster: &mut Cluster, millis: u32) {
+        for _ in 0..millis {
+            let now = cluster.now.as_millis();
+            for (from, to, message) in cluster.network.drain(..) {
+                let delay = self.node_delay_millis.get(&from).max(self.node_delay_millis.get(&to));
+                let transfer_millis =
+                    self.bytes_per_millisecond.map_or(0, |rate| count_entry_bytes(&message) / rate);
+                let queue = self.queues.entry((from, to)).or_default();
+                let start = queue.back().map_or(0, |it| it.0).max(now + delay.unwrap_or(&0));
+                queue.push_back((start + transfer_millis as u128, message));
+            }
+            for (&(from, to), queue) in &mut self.queues {
+                while let Some((_, message)) = queue.pop_front_if(|it| it.0 <= now) {
+                    cluster.network.push((from, to, message));
+                }
+            }
+            cluster.run_for(1);
+        }
+    }
+}
+
+fn count_entry_bytes(message: &ReplicaMessage) -> usize {
+    let entries = message.messages.iter().flat_map(|it| match &it.body {
+        Body::Append(append) => &append.entries[..],
+        _ => &[],
+    });
+    entries.map(|entry| entry.data.len()).sum()
 }
 
 #[test]
@@ -85,6 +127,54 @@ fn change_leader_at_most_once_at_any_distance_of_its_zone() {
             );
         }
     }
+}
+
+#[test]
+fn keep_leadership_from_distant_voter_if_its_successor_is_at_a_medium_distance() {
+    for (distant_millis, medium_millis) in [(160, 65), (135, 42)] {
+        for medium_node in 2..=5 {
+            let mut cluster = Cluster::start(&[1, 2, 3, 4, 5]);
+            let expected_term = cluster.get_status(1).term + 1;
+            let mut links = LinkQueues::default();
+            for delay in 1..=distant_millis {
+                links.node_delay_millis =
+                    [(1, delay), (medium_node, delay.min(medium_millis))].into();
+                links.run_for(&mut cluster, 5);
+            }
+            links.run_for(&mut cluster, 20_000);
+            assert_eq!(
+                cluster.get_status(1).term,
+                expected_term,
+                "distant_millis={distant_millis}, medium_node={medium_node}"
+            );
+
+            links.node_delay_millis.remove(&1);
+            links.run_for(&mut cluster, 10_000);
+            assert_eq!(cluster.find_leader(), Some(1));
+        }
+    }
+}
+
+/// Shows an open bug: a leader's round trips include the queueing behind its own appends.
+#[test]
+#[should_panic(expected = "steady writes on equal links changed the term")]
+fn keep_leader_whose_small_appends_saturate_its_links() {
+    let mut cluster = Cluster::start(&[1, 2, 3]);
+    let expected_term = cluster.get_status(2).term;
+    let mut links = LinkQueues { bytes_per_millisecond: Some(2000), ..LinkQueues::default() };
+    let (data, mut proposal_count) = (&*"x".repeat(50_000).leak(), 0);
+    for elapsed_millis in 0..20_000 {
+        let concurrency = (elapsed_millis / 200).min(16);
+        let leader = cluster.get_node(1);
+        if leader.is_ready && proposal_count < leader.commands.len() + concurrency {
+            cluster.propose(data);
+            proposal_count += 1;
+        }
+        links.run_for(&mut cluster, 1);
+    }
+    assert!(proposal_count > 100, "proposal_count={proposal_count}");
+    let term = cluster.get_status(2).term;
+    assert_eq!(term, expected_term, "steady writes on equal links changed the term");
 }
 
 #[test]

@@ -1,0 +1,11 @@
+# Steady writes on narrow links depose one leader after another (open)
+
+- **Found by:** a tester of slow links
+- **Symptom:** With three nodes, every link at 2 MB/s and 16 clients that commit 50 KB to one table, the four partitions of its leader's
+  node had 8 to 34 term changes in 20 s. Commits stalled for under 2 s, and none failed. Release 0.4.0 keeps its leaders under that load.
+- **Cause:** Round trips are ignored only behind messages of 64 KiB or more. Smaller appends queue for 400 ms on the leader's links while
+  the link between the followers is idle, so the leader counts as [slow](leader-below-slow-threshold.md). The load follows the leadership.
+- **Why it is open:** Two small changes were considered, and neither was implemented, because each keeps a leader that is really slow.
+  Ignoring round trips behind any backlog hides a loaded leader whose own links are narrow. The former threshold of 500 ms brings back
+  stalls of over 5 s. A fix has to compare the links' bandwidths before the leader steps down, as is done for stalled links.
+- **Test:** `keep_leader_whose_small_appends_saturate_its_links` is expected to fail.
