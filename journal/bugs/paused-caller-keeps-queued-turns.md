@@ -6,4 +6,4 @@
   again with their old priority. If blind writes waited, they are queued again before the pause of 750 ms ends, so each gets a turn and a pause.
 - **Why it is open:** the leader cannot distinguish a session's callers, so dropping those priorities would starve the ones that run. A fix
   must track expired turns for each caller in the session. It was not attempted.
-- **Test:** `test_bound_wait_for_queued_turns_of_paused_caller` is expected to fail.
+- **Test:** `bound_wait_for_queued_turns_of_paused_caller` is expected to fail.

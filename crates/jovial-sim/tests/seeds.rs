@@ -104,6 +104,7 @@ fn commit_while_all_links_of_one_node_are_slow() {
 }
 
 #[test]
+#[cfg_attr(not(tokio_unstable), ignore = "needs a seeded Tokio: run `cargo sim-test`")]
 fn commit_while_one_node_has_low_bandwidth() {
     assert_commits_are_prompt(Fault::LowBandwidth);
 }
@@ -128,6 +129,7 @@ fn keep_promises_of_moves_on_slow_networks() {
 }
 
 #[test]
+#[cfg_attr(not(tokio_unstable), ignore = "needs a seeded Tokio: run `cargo sim-test`")]
 fn commit_on_slow_networks_with_short_timeouts_and_low_limits() {
     assert_commits_on_slow_networks(5, |seed, scenario| {
         scenario.call_timeout = std::time::Duration::from_millis([300, 1000, 2500][seed % 3]);
