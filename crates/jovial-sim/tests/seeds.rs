@@ -138,6 +138,21 @@ fn commit_on_slow_networks_with_short_timeouts_and_low_limits() {
     });
 }
 
+/// An open bug: see `journal/bugs/short-timeouts-fail-beside-slow-node.md`. One seed in nine shows it.
+#[test]
+#[should_panic(expected = "a commit waited for 5 s")]
+fn commit_beside_a_slow_node_with_a_timeout_of_300_ms() {
+    let selection =
+        Selection { profile: Some(Profile::SingleFault), fault: Some(Fault::SlowNetwork) };
+    for seed in 0..150 {
+        let summary = run_modified_seed(seed, selection, |scenario| {
+            scenario.call_timeout = std::time::Duration::from_millis(300);
+            (scenario.admission_limit, scenario.log_memory_bytes) = (16, 32 << 10);
+        });
+        assert!(summary.longest_commit_wait.as_secs() < 5, "a commit waited for 5 s: seed={seed}");
+    }
+}
+
 #[test]
 fn keep_replicas_identical() {
     assert_covered(&run_seeds(Profile::Replica, None, 150), "snapshots");

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use common::{Finished, TestCluster, wait_until};
-use jovial_client::{Client, ClientConfig};
 use jovial_proto::admin::{AdminRequest, AdminResponse, LossUpdate, ReplicaStatus};
 use jovial_proto::control::{CatalogRequest, ControlRequest, ControlResponse};
 use jovial_proto::{Request, Response};
@@ -153,17 +152,6 @@ fn create_table_with_other_majority(cluster: &TestCluster, indexes: &[usize]) {
     let (other, _) =
         others.find(|(_, it)| it.iter().filter(|it| !indexes.contains(it)).count() == 2).unwrap();
     cluster.run(&["collection", "move", "acme/items", "--to", &other.to_string()]);
-}
-
-/// Waits until every voter has the latest move of `name`, since a further move waits for that.
-fn wait_for_replicated_move(cluster: &TestCluster, name: &str) {
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let client = runtime.block_on(Client::connect(ClientConfig::new(cluster.addresses()))).unwrap();
-    let id = runtime.block_on(client.resolve_collections(&[name])).unwrap()[0].id();
-    wait_until("every voter to have the moved collection", || {
-        let entries = runtime.block_on(client.get_catalog_entries(&[id])).unwrap();
-        entries[0].as_ref().unwrap().former_owner.is_none()
-    });
 }
 
 fn wipe_nodes(cluster: &mut TestCluster, indexes: &[usize]) {
@@ -510,7 +498,6 @@ fn acknowledge_no_write_on_the_last_disk_alone() {
     cluster.commit_row("acme/orders", "a", "1");
     let (group, voters) = find_partition(&cluster);
     create_table_with_other_majority(&cluster, &voters);
-    wait_for_replicated_move(&cluster, "acme/items");
     // Otherwise the next move would wait for a killed voter, and fail for that reason.
     wait_until("the move to be on every voter", || is_move_replicated(&cluster, "acme/items"));
     wait_until_caught_up(&cluster, voters[0], &voters);

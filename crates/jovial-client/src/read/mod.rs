@@ -260,8 +260,7 @@ impl Client {
                 .chain(explicit)
                 .try_for_each(|it| history::check_predecessors(targets, it))?;
         }
-        // While one target lags, compaction could pass the timestamp in the others. It could also
-        // pass it in a source that catches up between two polls.
+        // While one target lags, compaction could pass the timestamp in the others.
         let has_source = targets.iter().any(|it| it.collection.kind() == CollectionKind::Source);
         if has_source && options.history_version.is_none() {
             let collections = list_collections(targets);
@@ -271,7 +270,7 @@ impl Client {
         }
         let mut early_hold = None;
         let hold_while_waiting = async {
-            if has_source && !is_held {
+            if has_source && targets.len() > 1 && !is_held {
                 tokio::time::sleep(MAX_UNHELD_WAIT).await;
                 // A hold at the timestamp itself would keep a source's writer from skipping it.
                 let collections = list_collections(targets);

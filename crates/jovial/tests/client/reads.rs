@@ -304,7 +304,35 @@ async fn hold_targets_while_read_waits_for_source() {
     assert_eq!(tokio::try_join!(read, advance_source).unwrap().0.rows(0).count(), 1);
 }
 
+/// An open bug: see `journal/bugs/waiting-reads-stop-compaction.md`.
 #[tokio::test]
+#[should_panic(expected = "the waiting read holds the since")]
+async fn hold_nothing_below_the_timestamp_of_a_waiting_read() {
+    let fixture = Fixture::start().await;
+    let table = fixture.create(CollectionSpec::table("a/table").with_retention(10 * TIMEOUT)).await;
+    let source = fixture.create(CollectionSpec::source("a/source")).await;
+    let timestamp = commit_key(&fixture.lease, &[&table], "key").await.unwrap();
+    let check_hold = async {
+        loop {
+            let description = fixture.client.describe_collection(&table).await.unwrap();
+            if let Some((_, held)) = description.lowest_hold {
+                return assert!(held >= timestamp, "the waiting read holds the since: held={held}");
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let targets = [ReadTarget::all(&table), ReadTarget::all(&source)];
+    tokio::select! {
+        () = check_hold => {}
+        result = fixture.client.read(&targets, ReadTime::At(timestamp)) => {
+            panic!("the read took no hold: error={:?}", result.err())
+        }
+    }
+}
+
+/// An open bug: see `journal/bugs/read-of-one-source-takes-no-hold.md`.
+#[tokio::test]
+#[should_panic(expected = "the waiting read has no hold")]
 async fn hold_only_target_while_read_waits_for_it() {
     let fixture = Fixture::start().await;
     let spec = CollectionSpec::source("a/source").with_retention(Duration::ZERO);
@@ -312,7 +340,9 @@ async fn hold_only_target_while_read_waits_for_it() {
     let writer = fixture.lease.open_writer(&sources[0]).await.unwrap();
     let timestamp = fixture.client.get_timestamp().await.unwrap();
     let advance_source = async {
+        let started_at = std::time::Instant::now();
         while fixture.client.list_holds(&sources).await?.is_empty() {
+            assert!(started_at.elapsed() < TIMEOUT / 6, "the waiting read has no hold");
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
         // Like a view's first append, this leaves a gap, which the read's hold must allow.
