@@ -62,9 +62,11 @@ impl Client {
         let descriptions = self.describe_collections(collections).await?;
         for (source, state) in collections.iter().zip(&descriptions) {
             // A time above the upper is not answered yet, and the writer may follow the timeline.
+            // That never reaches the last timestamp, which no predecessor's interval covers.
             let is_ambiguous = |timestamp: Timestamp| {
                 timestamp >= state.stable_upper
-                    && timestamp < state.upper.max(Timestamp::TIMELINE_START)
+                    && (timestamp < state.upper.max(Timestamp::TIMELINE_START)
+                        || timestamp == Timestamp::MAX.previous())
             };
             for timestamp in timestamps.iter().copied() {
                 // The time may have passed since the first check, and a writer may have followed it.

@@ -331,3 +331,13 @@ async fn read_just_ahead_of_replaced_source_that_follows_the_timeline() {
     writer.compare_and_append(Timestamp(10), timestamp.next(), Vec::new()).await.unwrap();
     assert_eq!(read.await.unwrap(), ["new"]);
 }
+
+#[tokio::test]
+async fn refuse_last_timestamp_of_replaced_source_before_it_is_closed() {
+    let fixture = Fixture::start().await;
+    drop_source(&fixture, load_source(&fixture, "old", Timestamp::MAX).await).await;
+    let writer = load_source(&fixture, "new", Timestamp(10)).await;
+    // A read that passed this check would be answered if the writer closed the source just then.
+    let result = fixture.read_keys(writer.source(), ReadTime::At(Timestamp::MAX.previous())).await;
+    assert_error_kind(result, ErrorKind::Compacted);
+}

@@ -109,6 +109,8 @@ async fn enforce_one_write_rate_on_all_leaders_of_a_tenant() {
         let result = commit_value(&fixture.lease, tables, 86_400).await;
         let error = result.expect_err("the tenant exceeded its write rate");
         assert_eq!(error.kind, ErrorKind::Overloaded, "{error}");
+        let debt_secs = error.retry_after.unwrap().as_secs();
+        assert!((80_000..90_000).contains(&debt_secs), "debt_secs={debt_secs}: {error}");
     }
 }
 
