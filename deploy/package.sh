@@ -17,7 +17,7 @@ for shell in bash zsh fish; do
   "$binary" completions "$shell" > "$staging_directory/package/completions/jovial.$shell"
 done
 cp -r LICENSE README.md CHANGELOG.md deploy docs proto workloads "$staging_directory/package"
-tar -c --exclude '.*' --exclude __pycache__ --exclude dist clients | tar -x -C "$staging_directory/package"
+tar -c --exclude '.*' --exclude __pycache__ --exclude dist clients journal/performance-0.3.0.md | tar -x -C "$staging_directory/package"
 mv "$staging_directory/package" "$staging_directory/$name"
 mkdir -p "$output_directory"
 tar -C "$staging_directory" -czf "$output_directory/$name.tar.gz" "$name"
