@@ -1,8 +1,12 @@
-# Overlapping reads that wait for a source stop compaction (open)
+# Overlapping reads that waited for a source stopped compaction
 
 - **Found by** a tester of the fix for [a read of one source](read-of-one-source-takes-no-hold.md).
-- **Symptom.** Three callers repeated latest reads of a source that lagged by 1.5 s. After 60 s its since was 58 s behind. With that fix reverted,
-  only reads of several targets take this hold.
-- **Cause.** A waiting read holds the current since, so each hold inherits the since that the previous one kept.
-- **Not tried.** A `Skippable` hold at the read's own timestamp, which a latest read would have to choose first.
-- **Test.** `hold_nothing_below_the_timestamp_of_a_waiting_read` is expected to fail.
+- **Symptom.** Three callers repeated latest reads of a source that lagged by 1.5 s. After 60 s its since was 58 s behind.
+- **Cause.** A waiting read held the current since, so each hold inherited the since that the previous one kept.
+- **Fix.** It takes a `Skippable` hold at its own timestamp, or where its updates start. Two cases differ:
+  - A read at a future time holds the present. A hold at that time would let it [reach a dropped source](waiting-read-reaches-dropped-source.md).
+  - A `Freshest` read waits at the highest since, which would be inherited too. It uses the since that the retention alone would give.
+- **Cost.** One request for a timestamp before the hold, and a second hold if the read then has several pages. A `Freshest` read of a
+  held collection may wait longer for a source that is below that hold.
+- **Tests.** `hold_nothing_below_the_timestamp_of_a_waiting_read` and `inherit_no_earlier_hold_in_a_waiting_read`. What the hold must not change is in
+  `refuse_waiting_read_after_the_drop_of_its_closed_source` and `let_writer_skip_the_timestamp_of_a_waiting_read`.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use jovial_proto::read::{QueryOptions, ReadChunk, ReadTime};
 use jovial_types::{CollectionKind, Error, ErrorKind, KeyRange, Result, Row, Rows, Timestamp};
-use tokio::sync::mpsc;
+use tokio::sync::{SetOnce, mpsc};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -260,7 +260,6 @@ impl Client {
                 .chain(explicit)
                 .try_for_each(|it| history::check_predecessors(targets, it))?;
         }
-        // While one target lags, compaction could pass the timestamp in the others.
         let has_source = targets.iter().any(|it| it.collection.kind() == CollectionKind::Source);
         if has_source && options.history_version.is_none() {
             let collections = list_collections(targets);
@@ -268,26 +267,27 @@ impl Client {
             options.history_version =
                 Box::pin(self.choose_read_version(&collections, after, time)).await?;
         }
-        let mut early_hold = None;
+        // While one target lags, compaction could pass the timestamp in the others. It could also
+        // pass it in a source that catches up between two polls.
+        let (mut early_hold, chosen_timestamp) = (None, SetOnce::new());
         let hold_while_waiting = async {
-            if has_source && targets.len() > 1 && !is_held {
+            if has_source && !is_held {
                 tokio::time::sleep(MAX_UNHELD_WAIT).await;
-                // A hold at the timestamp itself would keep a source's writer from skipping it.
-                let collections = list_collections(targets);
+                let start = after.map_or(time, ReadTime::At);
                 early_hold =
-                    Box::pin(self.hold_for_read(&collections, Timestamp::MIN, HoldMode::AtLeast))
-                        .await;
+                    Box::pin(self.hold_for_waiting_read(targets, start, &chosen_timestamp)).await;
             }
             std::future::pending().await
         };
+        let chosen = &chosen_timestamp;
         let (timestamp, chunks, unfinished) = tokio::select! {
             biased;
-            pages = self.fetch_first_pages(targets, after, time, options, deadline) => pages,
+            pages = self.fetch_first_pages(targets, after, time, chosen, options, deadline) => pages,
             never = hold_while_waiting => never,
         }?;
         let later_pages = (!unfinished.is_empty()).then(|| {
             let (sender, receiver) = mpsc::channel(1);
-            let hold_at = (!is_held && early_hold.is_none()).then_some(after.unwrap_or(timestamp));
+            let hold_at = (!is_held).then_some(after.unwrap_or(timestamp));
             let pages = self.clone().fetch_later_pages(unfinished, timestamp, hold_at, sender);
             let task = async move {
                 let _hold = early_hold;
@@ -296,6 +296,28 @@ impl Client {
             (receiver, AbortOnDropHandle::new(self.router().runtime().spawn(task)))
         });
         Ok(Scan { timestamp, chunks, later_pages, error: None })
+    }
+
+    /// Holds `targets` at `start`, the lowest time that a read needs. A hold at their sinces would
+    /// inherit that of an overlapping read, and so stop compaction.
+    async fn hold_for_waiting_read(
+        &self,
+        targets: &[ReadTarget],
+        start: ReadTime,
+        chosen_timestamp: &SetOnce<Timestamp>,
+    ) -> Option<ReadHold> {
+        let collections = list_collections(targets);
+        let timestamp = match start {
+            ReadTime::At(timestamp) => timestamp,
+            // A partition that picks the timestamp itself reports it only with the first page.
+            ReadTime::Freshest if !chosen_timestamp.initialized() => {
+                retry_transient(|| self.choose_freshest_read_timestamp(&collections)).await.ok()?
+            }
+            ReadTime::Latest | ReadTime::Freshest => *chosen_timestamp.wait().await,
+        };
+        // A hold ahead of the present would let a source answer for a time after its drop.
+        let present = retry_transient(|| self.get_timestamp()).await.ok()?;
+        self.hold_for_read(&collections, timestamp.min(present), HoldMode::Skippable).await
     }
 
     /// Returns `None` if the hold is refused. Each page is then still exact or refused.
@@ -312,11 +334,13 @@ impl Client {
     }
 
     /// Returns the timestamp, the first page of every partition, and the pagers that have more.
+    /// Sets `chosen_timestamp` as soon as the timestamp is known.
     async fn fetch_first_pages(
         &self,
         targets: &[ReadTarget],
         after: Option<Timestamp>,
         mut time: ReadTime,
+        chosen_timestamp: &SetOnce<Timestamp>,
         options: QueryOptions,
         deadline: Instant,
     ) -> Result<(Timestamp, VecDeque<ReadChunk>, Vec<Pager>)> {
@@ -346,7 +370,7 @@ impl Client {
                 ReadTime::At(timestamp) => timestamp,
                 ReadTime::Latest => self.get_timestamp_within(deadline).await?,
                 ReadTime::Freshest => {
-                    self.choose_timestamp(&list_collections(targets), time, deadline).await?
+                    self.choose_freshest_read_timestamp(&list_collections(targets)).await?
                 }
             };
             let after = after.unwrap_or_default();
@@ -356,6 +380,7 @@ impl Client {
                 )));
             }
             let timestamp = timestamp.max(after);
+            let _ = chosen_timestamp.set(timestamp);
             let first_pages: Vec<_> = unstarted
                 .into_iter()
                 .map(|pager| pager.advance(self, timestamp, deadline))

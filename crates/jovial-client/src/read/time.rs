@@ -41,6 +41,30 @@ impl Client {
         }
     }
 
+    /// Resolves `Freshest` for a read. One that must wait ignores the history that only holds keep,
+    /// or else overlapping reads would each hold the same since while a source is stalled.
+    pub(super) async fn choose_freshest_read_timestamp(
+        &self,
+        collections: &[Collection],
+    ) -> Result<Timestamp> {
+        if collections.is_empty() {
+            return self.get_timestamp().await;
+        }
+        let mut descriptions = self.describe_live_collections(collections).await?;
+        let timestamp = find_freshest_timestamp(&descriptions);
+        let is_lagging = |(collection, state): (&Collection, &CollectionDescription)| {
+            collection.kind() == CollectionKind::Source && state.upper <= timestamp
+        };
+        if !collections.iter().zip(&descriptions).any(is_lagging) {
+            return Ok(timestamp);
+        }
+        for state in descriptions.iter_mut().filter(|state| state.lowest_hold.is_some()) {
+            let last_readable = state.upper.previous().min(state.closed);
+            state.since = state.since.max(last_readable - state.retention);
+        }
+        Ok(find_freshest_timestamp(&descriptions))
+    }
+
     /// Fails with `NotFound` if one of `collections` is dropped.
     pub(crate) async fn describe_live_collections(
         &self,

@@ -304,9 +304,7 @@ async fn hold_targets_while_read_waits_for_source() {
     assert_eq!(tokio::try_join!(read, advance_source).unwrap().0.rows(0).count(), 1);
 }
 
-/// An open bug: see `journal/bugs/waiting-reads-stop-compaction.md`.
 #[tokio::test]
-#[should_panic(expected = "the waiting read holds the since")]
 async fn hold_nothing_below_the_timestamp_of_a_waiting_read() {
     let fixture = Fixture::start().await;
     let table = fixture.create(CollectionSpec::table("a/table").with_retention(10 * TIMEOUT)).await;
@@ -330,9 +328,7 @@ async fn hold_nothing_below_the_timestamp_of_a_waiting_read() {
     }
 }
 
-/// An open bug: see `journal/bugs/read-of-one-source-takes-no-hold.md`.
 #[tokio::test]
-#[should_panic(expected = "the waiting read has no hold")]
 async fn hold_only_target_while_read_waits_for_it() {
     let fixture = Fixture::start().await;
     let spec = CollectionSpec::source("a/source").with_retention(Duration::ZERO);
@@ -353,6 +349,90 @@ async fn hold_only_target_while_read_waits_for_it() {
     let targets = [ReadTarget::all(&sources[0])];
     let read = fixture.client.read(&targets, ReadTime::At(timestamp));
     tokio::try_join!(read, advance_source).unwrap();
+}
+
+/// Returns the timestamp at which `table` is held, once a lease other than the fixture's holds it.
+async fn wait_for_reader_hold(fixture: &Fixture, table: &Collection) -> Timestamp {
+    loop {
+        let sets = fixture.client.list_holds(std::slice::from_ref(table)).await.unwrap();
+        if let Some(set) = sets.iter().find(|set| set.lease != fixture.lease.id()) {
+            return set.sinces[0].1;
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+#[tokio::test]
+async fn inherit_no_earlier_hold_in_a_waiting_read() {
+    let fixture = Fixture::start().await;
+    let table = fixture.create_table("a/table").await;
+    let source = fixture.create(CollectionSpec::source("a/source")).await;
+    let tables = std::slice::from_ref(&table);
+    let (earlier, _hold) = fixture.lease.hold_timestamp(tables, ReadTime::Latest).await.unwrap();
+    fixture.client.set_retention(&table, Duration::ZERO).await.unwrap();
+    wait_until("the retention to pass the hold", async || {
+        let state = fixture.client.describe_collection(&table).await.unwrap();
+        state.retention.is_zero() && state.upper.previous().min(state.closed) > earlier
+    })
+    .await;
+    let reader = fixture.connect().await;
+    let _lease = reader.open_lease(LeaseOptions::new(OwnerKind::Client, "reader")).await.unwrap();
+    let targets = [ReadTarget::all(&table), ReadTarget::all(&source)];
+    for is_separate in [false, true] {
+        if is_separate {
+            fixture.move_collection(&source).await;
+        }
+        for time in [ReadTime::Latest, ReadTime::Freshest] {
+            tokio::select! {
+                held = wait_for_reader_hold(&fixture, &table) => {
+                    assert!(held > earlier, "time={time:?}, is_separate={is_separate}")
+                }
+                result = reader.read(&targets, time) => {
+                    panic!("the read took no hold: error={:?}", result.err())
+                }
+            }
+            wait_until("the release", async || fixture.count_holds().await == 1).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn refuse_waiting_read_after_the_drop_of_its_closed_source() {
+    let fixture = Fixture::start().await;
+    let specs = ["a/closed", "a/lagging"].map(CollectionSpec::source);
+    let sources = fixture.client.create_collections(&specs).await.unwrap();
+    let close_source = async |source| {
+        let writer = fixture.lease.open_writer(source).await.unwrap();
+        writer.compare_and_append(Timestamp::MIN, Timestamp::MAX, Vec::new()).await.unwrap();
+    };
+    close_source(&sources[0]).await;
+    let future = ReadTime::At(fixture.client.get_timestamp().await.unwrap() + TIMEOUT);
+    let drop_source = async {
+        wait_until("the read's hold", async || fixture.count_holds().await > 0).await;
+        fixture.client.drop_collections(&sources[..1]).await.unwrap();
+        close_source(&sources[1]).await;
+    };
+    let targets = Vec::from_iter(sources.iter().map(ReadTarget::all));
+    let (result, ()) = tokio::join!(fixture.client.read(&targets, future), drop_source);
+    assert_error_kind(result, ErrorKind::NotFound);
+}
+
+#[tokio::test]
+async fn let_writer_skip_the_timestamp_of_a_waiting_read() {
+    let fixture = Fixture::start().await;
+    let source = fixture.create(CollectionSpec::source("a/source")).await;
+    let writer = fixture.lease.open_writer(&source).await.unwrap();
+    let upper = fixture.client.get_timestamp().await.unwrap();
+    writer.compare_and_append(Timestamp::MIN, upper, Vec::new()).await.unwrap();
+    let skip_timestamp = async {
+        wait_until("the read's hold", async || fixture.count_holds().await > 0).await;
+        let mut append = writer.begin_append();
+        append.set_readable_from(upper.next());
+        append.compare_and_append(upper, upper.next()).await.unwrap();
+    };
+    let (result, ()) =
+        tokio::join!(fixture.read_keys(&source, ReadTime::At(upper)), skip_timestamp);
+    assert_error_kind(result, ErrorKind::Compacted);
 }
 
 #[tokio::test]
