@@ -420,6 +420,34 @@ def test_answer_call_beside_throttled_streams(cluster: Cluster, table: str) -> N
             stream.cancel()
 
 
+@pytest.mark.parametrize("row_count", [2000, 6000])
+def test_retry_stream_at_write_rate(cluster: Cluster, table: str, row_count: int) -> None:
+    def set_write_rate(rate: str) -> None:
+        command = [str(BINARY), "tenant", "set-quota", table.partition("/")[0], "--write-rate"]
+        subprocess.check_call([*command, rate, "--store", ",".join(cluster.store)])
+
+    def try_commit(timeout: float, row_count: int) -> bool:
+        with (
+            contextlib.suppress(jovial.OverloadedError),
+            jovial.Client(cluster.sessions, timeout=timeout) as client,
+            client.transaction() as transaction,
+        ):
+            for index in range(row_count):
+                transaction.write(table, str(index), LARGE_VALUE)
+            transaction.commit()
+            return True
+        return False
+
+    # 2,000 rows take 200 s of the rate, which is between the two timeouts.
+    set_write_rate(str(2000 * len(LARGE_VALUE) // 200))
+    wait_until(lambda: not try_commit(30, 2000))
+    with ThreadPoolExecutor() as executor:
+        commit = executor.submit(try_commit, 600, row_count)
+        wait([commit], timeout=2)
+        set_write_rate("none")
+        assert commit.result()
+
+
 def test_guard_iterator_of_targets(client: jovial.Client, table: str) -> None:
     def write_after_other(snapshot: jovial.Snapshot, transaction: jovial.Transaction) -> int:
         if not snapshot.rows:
