@@ -6,6 +6,6 @@
 - **Fix:** an extended or renewed turn does not refuse a write without a reservation whose first attempt was over 250 ms before the turn's start.
   As on one partition, the write waits only for the long turns that it found. No commit then failed, and the slowest took 4.1 s, or 5.2 s when
   half of the turns' owners stalled for 12 s.
-- **Cost:** the plan of such a turn conflicts, so slow plans can starve beside repeated writes to hot keys of several partitions: 4 of 147 calls failed.
+- **Cost:** the plan of such a turn conflicts, so [slow plans starved](blind-writes-starve-slow-plan.md) beside repeated writes to hot keys of several partitions: 4 of 147 calls failed.
   With one hot key, none did.
 - **Tests:** `admit_write_whose_partitions_all_have_extended_turns`, which includes paused owners, and `keep_extended_turn_against_write_that_is_not_older`.

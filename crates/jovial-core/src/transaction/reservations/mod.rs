@@ -8,7 +8,9 @@
 //! their tables and the reads of other turns. It is aborted, and its client tries again. The ranges
 //! then have no turn for as long as that turn took, and longer for an old transaction, so that a retry
 //! finds no turn on any of its partitions. Those pauses are too short to outlast a long turn on another
-//! partition, so a long turn does not refuse a transaction that is older than itself.
+//! partition, so a long turn does not refuse a transaction that is older than itself. After such a
+//! preemption, the turn's transaction makes all writes wait that began after its first request, for up
+//! to `MAX_TURN_DURATION`. If all turns did so, most writes would reach that limit and preempt them.
 //!
 //! A turn lasts until its commit has a final result, so it covers the retries after an abort. The
 //! commit of a reservation gives way only to older ones, on all partitions, so the oldest succeeds.
@@ -17,7 +19,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use jovial_proto::data::TransactionPart;
-use jovial_types::{CollectionId, LeaseId, NodeId};
+use jovial_types::{CollectionId, LeaseId, NodeId, Timestamp};
 
 use crate::partition::{Command, RangeSet, Transaction};
 use crate::{Caller, ConnectionId, Monotonic};
@@ -39,6 +41,9 @@ const COOLDOWN: Duration = Duration::from_millis(750);
 /// Over twice a client's longest retry delay.
 const MAX_ALIGNMENT_MS: u64 = 1024;
 
+/// How many preempted turns a queue remembers.
+const MAX_PREEMPTED_COUNT: usize = 1024;
+
 /// Rounds the time from `origin` to `ends_at` up to a power of two milliseconds, or to a multiple of
 /// `MAX_ALIGNMENT_MS`. A write that began at `origin` is retried several times between two such ends.
 fn align_pause_end(ends_at: Monotonic, origin: Monotonic) -> Monotonic {
@@ -53,6 +58,14 @@ pub type ReservationId = (LeaseId, u64);
 /// The lower one goes first. A client's numbers begin with the time of the transaction's first request.
 fn get_priority((lease, number): ReservationId) -> (u64, LeaseId) {
     (number, lease)
+}
+
+/// The low bits of a reservation's number. The others are the milliseconds of its first request.
+const SEQUENCE_BITS: u32 = 20;
+
+/// Returns the lease and the time of the first request, which all turns of a transaction share.
+fn get_first_request((lease, number): ReservationId) -> (LeaseId, Timestamp) {
+    (lease, Timestamp((number >> SEQUENCE_BITS) * 1000))
 }
 
 pub(super) fn get_reservation_id(transaction: &Transaction) -> Option<ReservationId> {
@@ -111,6 +124,21 @@ impl Turn {
             && self.write_started_at.is_some_and(|it| it + TURN_TIMEOUT < self.started_at)
     }
 
+    /// Returns whether this turn's transaction is older than `write` and has another turn in `preempted`.
+    /// That protection ends once a write has been retried for `MAX_TURN_DURATION`.
+    fn is_protected_from(
+        &self,
+        now: Monotonic,
+        write: &Transaction,
+        preempted: &VecDeque<ReservationId>,
+    ) -> bool {
+        let id = self.reservation.id;
+        let first_request = get_first_request(id);
+        first_request.1 <= write.part.started_at
+            && self.write_started_at.is_some_and(|it| now < it + MAX_TURN_DURATION)
+            && preempted.iter().any(|it| *it != id && get_first_request(*it) == first_request)
+    }
+
     /// Makes those of `writes` that this turn blocks wait until its end. Later turns do not prolong
     /// a write's wait, so it is bounded.
     fn postpone_writes<R>(&self, writes: &mut [WaitingWrite<R>]) {
@@ -145,6 +173,8 @@ pub struct ReservationQueue<R> {
     active: Vec<Turn>,
     /// Past turns that delayed writes, with the time until which they keep others from starting.
     pauses: Vec<(Reservation, Monotonic)>,
+    /// The latest turns that admitted a write, in that order.
+    preempted: VecDeque<ReservationId>,
     /// In order of priority.
     requests: VecDeque<TurnRequest>,
     /// The callers whose requests were removed because their lease let a turn run out.
@@ -162,6 +192,7 @@ impl<R> Default for ReservationQueue<R> {
         Self {
             active,
             pauses,
+            preempted: VecDeque::new(),
             requests,
             cancelled,
             writes,
@@ -408,11 +439,15 @@ impl<R> ReservationQueue<R> {
         if !transaction.participants.is_empty() {
             let mut is_admitted = true;
             for turn in self.active.iter_mut().filter(|turn| turn.blocks(&transaction)) {
-                if transaction.part.reservation.is_some() || !turn.is_preempted(now) {
+                if transaction.part.reservation.is_some()
+                    || !turn.is_preempted(now)
+                    || turn.is_protected_from(now, &transaction, &self.preempted)
+                {
                     (turn.has_refused_write, is_admitted) = (true, false);
                 }
             }
             if is_admitted {
+                self.record_preemptions(&transaction);
                 return Some((Command::Transaction(transaction), responder));
             }
             let (id, expiry) = (transaction.id(), transaction.attempt.lease_token.expiry);
@@ -423,6 +458,15 @@ impl<R> ReservationQueue<R> {
         self.check_writes_at = Some(self.check_writes_at.map_or(deadline, |it| it.min(deadline)));
         self.writes.push(WaitingWrite { transaction, responder, started_at: now, deadline });
         None
+    }
+
+    fn record_preemptions(&mut self, write: &Transaction) {
+        for turn in self.active.iter().filter(|turn| turn.blocks(write)) {
+            if !self.preempted.contains(&turn.reservation.id) {
+                self.preempted.push_back(turn.reservation.id);
+            }
+        }
+        self.preempted.drain(..self.preempted.len().saturating_sub(MAX_PREEMPTED_COUNT));
     }
 
     /// Ends the turns that have run out. Returns the writes that wait no longer, which must be

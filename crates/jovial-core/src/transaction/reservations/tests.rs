@@ -247,7 +247,9 @@ fn admit_write_whose_partitions_all_have_turns() {
 fn try_share(queue: &mut Queue, now: Monotonic, started_at: Monotonic) -> bool {
     let share =
         Transaction { participants: vec![GroupId(2), GroupId(3)], ..build_write(8, &["a"]) };
-    let share = Transaction { part: TransactionPart { reservation: None, ..share.part }, ..share };
+    let timestamp = Timestamp((started_at - START).as_micros() as u64);
+    let part = TransactionPart { reservation: None, started_at: timestamp, ..share.part };
+    let share = Transaction { part, ..share };
     if !queue.must_yield(&share) {
         return true;
     }
@@ -298,6 +300,50 @@ fn keep_extended_turn_against_write_that_is_not_older() {
     let now = granted_at + 16 * TURN_TIMEOUT;
     let first_attempts = [now, START + 3 * TURN_TIMEOUT, START];
     assert_eq!(first_attempts.map(|it| try_share(&mut queue, now, it)), [false, false, true]);
+}
+
+/// Runs an extended turn at `now_ms`, and returns whether a write that began at `write_ms` preempts it.
+fn try_preemption(queue: &mut Queue, now_ms: u64, first_request_ms: u64, write_ms: u64) -> bool {
+    let [now, write_started_at] = [now_ms, write_ms].map(|it| START + Duration::from_millis(it));
+    let id = (LeaseId(1), first_request_ms << SEQUENCE_BITS | now_ms);
+    let (owner, extension) = ((None, ConnectionId(1)), Some(Duration::MAX));
+    let ranges = RangeSet::from_iter([(TABLE, KeyRange::single("a"))]);
+    queue.request_turn(Reservation { id, owner, ranges, extension }, Caller::new(owner.1, 1));
+    release_writes(queue, now);
+    assert_eq!(grant_turns(queue, now), [1]);
+    let is_admitted = try_share(queue, now, write_started_at);
+    // The write is retried if another partition refuses it.
+    assert_eq!(try_share(queue, now, write_started_at), is_admitted);
+    queue.release_turn(now, id);
+    is_admitted
+}
+
+#[test]
+fn protect_preempted_transaction_from_younger_writes() {
+    let mut queue = Queue::default();
+    for (now_ms, first_request_ms, write_ms, expected) in [
+        (1500, 500, 1000, true),
+        (3000, 500, 2000, false),
+        // The write is older than the transaction.
+        (4500, 500, 400, true),
+        // Another transaction has not been preempted.
+        (6000, 600, 5000, true),
+        (7500, 500, 3000, false),
+        // The write has been retried for `MAX_TURN_DURATION`.
+        (9000, 500, 4000, true),
+    ] {
+        let is_preempted = try_preemption(&mut queue, now_ms, first_request_ms, write_ms);
+        assert_eq!(is_preempted, expected, "now_ms={now_ms}");
+    }
+}
+
+/// An open bug: see `journal/bugs/blind-writes-starve-slow-plan.md`.
+#[test]
+#[should_panic(expected = "every turn was preempted")]
+fn keep_some_turn_against_writes_that_other_partitions_delay() {
+    let mut queue = Queue::default();
+    let is_preempted = |now_ms| try_preemption(&mut queue, now_ms, 500, now_ms - 5000);
+    assert!(!(6000..60_000).step_by(6000).all(is_preempted), "every turn was preempted");
 }
 
 #[test]
