@@ -5,7 +5,7 @@
 - **Cause.** Each attempt was charged at its admission, and nothing refunded an abort.
 - **Fix.** A charge stays on the admitting node until the answer. If that shows no effect, the node refunds it, less the time in flight, which
   may already have paid for it. Otherwise the node sends it to the others, so no refund crosses the network.
-  [A resend is still charged again](resend-refused-for-own-charge.md).
+  [A resend was still charged again](resend-refused-for-own-charge.md).
 - **Cost.** Other nodes learn of a write one commit latency later, and never if its node crashes before the answer. Only admission control
   limits the log space of failed attempts.
 - **Tests.** `charge_write_rate_only_for_attempts_with_effect` and `refund_aborted_transaction_without_charging_other_nodes`.

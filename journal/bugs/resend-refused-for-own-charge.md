@@ -1,10 +1,11 @@
-# A resend can be refused for the write rate that its own attempt consumed (open)
+# A resend was refused for the write rate that its own attempt had consumed
 
 - **Found by** a review of the fix of [aborted-attempt-consumes-write-rate.md](aborted-attempt-consumes-write-rate.md).
-- **Symptom.** A write larger than the burst can end as `overloaded` without effect, although its tenant wrote nothing else. With that fix, no commit
-  of `enforce_one_write_rate_on_all_leaders_of_a_tenant` succeeded in 1 of 48 runs, 16 at once on two cores, against 4 before. That run was not
-  traced, so its cause is inferred. The test now takes a new tenant until a first commit succeeds.
-- **Cause.** A send that is unanswered, or whose outcome is unknown, may commit, so it stays charged. Its resend counts as a new write.
-- **Attempt.** The refund cannot cover it: a tenant would exceed its rate by every such send that commits. Charges would have to name their
-  attempts between nodes, so that a new leader admits the resend without a charge, and every node refunds its abort once.
-- **Test.** `admit_resend_of_attempt_with_unknown_outcome` is expected to fail.
+- **Symptom.** A write larger than the burst could end as `overloaded` without effect, although its tenant wrote nothing else.
+- **Cause.** A send that is unanswered, or whose outcome is unknown, may commit, so it stays charged. Its resend counted as a new write.
+- **Fix.** A charge of 100 ms of the rate or more names its attempt, with a hash of the request, also between nodes. Each node counts an attempt
+  once and admits its resends. It refunds the charge only if none of the sends may have had an effect. A smaller write is still charged for
+  each send, which delays it by less than 100 ms. [A later abort is not refunded](abort-after-unknown-outcome-stays-charged.md).
+- **Cost.** One more hash of each such request, and up to 24 KiB on each node for each tenant with a write rate.
+- **Tests.** `admit_resend_of_attempt_with_unknown_outcome`, `count_attempt_once_that_two_leaders_admit` and
+  `refund_attempt_only_if_none_of_its_sends_has_effect`.

@@ -5,6 +5,7 @@
 //! charge to their own account of the tenant. So no node reserves a share of the rate, and what
 //! several nodes admit before they hear of each other delays the next writes.
 //! A write that is admitted ahead of refused ones lets smaller ones follow, so they do not starve.
+//! The charge of a large write names its attempt, so each node counts all its sends as one.
 //!
 //! A tenant over its storage quota may still retract rows, settle idempotency keys and maintain its
 //! views. A retraction of an absent row is a new row, and any writer may claim to maintain a view, so
@@ -15,17 +16,19 @@
 //! Sessions rewrite and expire idempotency keys in large batches, which must not stop the tenant's
 //! writes. Any writer may claim to do that too, so it has a rate of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use jovial_proto::control::TenantEntry;
+use jovial_proto::data::DataRequest;
 use jovial_types::{Error, GroupId, NodeId, Result, TenantId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3Default;
 
 use super::access_set::{Touch, WrittenRows};
 use crate::catalog::{CatalogView, strip_tenant};
-use crate::partition::KEY_TABLE_SUFFIX;
+use crate::partition::{KEY_TABLE_SUFFIX, TransactionId};
 use crate::{Caller, Monotonic};
 
 /// A tenant may write this far ahead of its rate.
@@ -33,6 +36,10 @@ const BURST: Duration = Duration::from_secs(1);
 /// How long a node collects charges before it sends them. When a tenant may write again, every node
 /// thus has this long to admit a write, and the busiest one cannot starve the others.
 const CHARGE_DELAY: Duration = Duration::from_millis(100);
+/// A charge of at least this cost names its attempt. The resend of a smaller write is charged again.
+const MIN_NAMED_COST: Duration = Duration::from_millis(100);
+/// How many named attempts a node remembers for each tenant, which is over 100 s of its rate.
+const MAX_SETTLED_ATTEMPTS: usize = 1024;
 const SPACE_RETRY_AFTER: Duration = Duration::from_secs(5);
 /// Each allowance is this plus twice the bytes that the tenant had on this node's leaders.
 const MIN_ALLOWANCE_BYTES: u64 = 1 << 20;
@@ -52,20 +59,21 @@ const KEY_MAINTENANCE_BURST: Duration = Duration::from_secs(60);
 pub type TenantBytes = BTreeMap<GroupId, Vec<(TenantId, u64)>>;
 
 /// What a node does with the rows that it admits.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum WriteRole {
+#[derive(Clone, Copy)]
+pub enum WriteRole<'a> {
     /// It leads the only partition of the request.
-    Leader(Caller),
+    Leader(Caller, &'a DataRequest),
     /// It charges the write rate for all parts of a transaction, which thus pass it together.
-    Coordinator(Caller),
+    Coordinator(Caller, &'a DataRequest),
     /// It leads one of those parts.
     Participant,
 }
 
-/// What the sender has admitted of one tenant since its previous message.
+/// What the sender has admitted of one tenant since its previous message: one attempt, or all small writes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct WriteCharge {
     tenant: TenantId,
+    attempt: Option<TransactionId>,
     /// The time that the rows take at the write rate.
     cost: Duration,
     /// The time since the first of them.
@@ -76,13 +84,22 @@ pub struct WriteCharge {
     write_rate: u64,
 }
 
-/// What an unanswered request has added to one tenant's `Usage`.
+/// What an unanswered request has added to one tenant's `Usage`. Those with the same `attempt` have
+/// added it once.
+#[derive(Clone, Copy)]
 struct PendingCharge {
     tenant: TenantId,
+    attempt: Option<TransactionId>,
     admitted_at: Monotonic,
     cost: Duration,
     maintenance_cost: Duration,
     has_used_whole_burst: bool,
+}
+
+impl PendingCharge {
+    fn is_for_attempt(&self, tenant: TenantId, attempt: TransactionId) -> bool {
+        (self.tenant, self.attempt) == (tenant, Some(attempt))
+    }
 }
 
 #[derive(Default)]
@@ -91,8 +108,10 @@ pub struct Quotas {
     /// The tenants that have a quota in `catalog_version`.
     usage: FxHashMap<TenantId, Usage>,
     pending_charges: FxHashMap<Caller, Vec<PendingCharge>>,
+    /// The latest attempts whose charges can no longer be refunded.
+    settled_attempts: FxHashMap<TenantId, VecDeque<TransactionId>>,
     /// The charges that the other nodes have not been sent: the time of the first, and their cost.
-    unsent_charges: BTreeMap<TenantId, (Monotonic, Duration)>,
+    unsent_charges: BTreeMap<(TenantId, Option<TransactionId>), (Monotonic, Duration)>,
     send_at: Option<Monotonic>,
     /// Like `Usage::paid_until`, for the charges of one other node alone.
     peer_paid_until: BTreeMap<(TenantId, NodeId), Monotonic>,
@@ -208,6 +227,18 @@ fn is_key_maintenance(table_name: &str, touches: &[Touch<'_>]) -> bool {
         if strip_tenant(table_name) == KEY_TABLE_SUFFIX && rows.iter().any(|row| row.diff < 0))
 }
 
+/// Returns an id that only the sends of one attempt share. At most one of them takes effect.
+fn compute_attempt_id(request: &DataRequest) -> Option<TransactionId> {
+    match request {
+        DataRequest::Commit { attempt, parts } => Some(TransactionId::from_commit(attempt, parts)),
+        DataRequest::Mutate { partition, attempt, mutation } => {
+            let hasher = postcard::to_io(&(partition, mutation), Xxh3Default::new()).ok()?;
+            Some(TransactionId { digest: hasher.digest(), ..attempt.into() })
+        }
+        _ => None,
+    }
+}
+
 /// Converts a debt in time at `old_rate` to one at `new_rate`. A lower rate does not lengthen it.
 fn compute_debt_factor(old_rate: u64, new_rate: u64) -> f64 {
     if new_rate > old_rate { old_rate as f64 / new_rate as f64 } else { 1.0 }
@@ -242,6 +273,7 @@ impl Quotas {
             };
             self.usage = limited.map(carry_usage).collect();
             self.peer_paid_until.retain(|(tenant, _), _| self.usage.contains_key(tenant));
+            self.settled_attempts.retain(|tenant, _| self.usage.contains_key(tenant));
             for charges in self.pending_charges.values_mut() {
                 charges.retain(|charge| self.usage.contains_key(&charge.tenant));
             }
@@ -259,7 +291,7 @@ impl Quotas {
             for paid_until in peers.map(|(_, time)| time).chain(own).filter(|it| **it > now) {
                 *paid_until = now + (*paid_until - now).mul_f64(factor);
             }
-            if let Some((_, cost)) = self.unsent_charges.get_mut(&tenant) {
+            for (_, (_, cost)) in self.unsent_charges.iter_mut().filter(|(it, _)| it.0 == tenant) {
                 *cost = cost.mul_f64(factor);
             }
             for charge in
@@ -295,7 +327,7 @@ impl Quotas {
         catalog: &CatalogView,
         tenant_bytes: &TenantBytes,
         touches: &[Touch<'_>],
-        role: WriteRole,
+        role: WriteRole<'_>,
     ) -> Result<()> {
         self.apply_debt_factors(now);
         let (mut charged, mut costs) = (BTreeMap::new(), BTreeMap::new());
@@ -311,7 +343,7 @@ impl Quotas {
             {
                 let allowances = match role {
                     // The leaders of the parts keep the accounts.
-                    WriteRole::Coordinator(_) => Allowances::UNLIMITED,
+                    WriteRole::Coordinator(..) => Allowances::UNLIMITED,
                     _ => usage.allowances.unwrap_or_else(|| {
                         Allowances::new(sum_tenant_bytes(tenant.id, tenant_bytes))
                     }),
@@ -319,18 +351,19 @@ impl Quotas {
                 let remaining = allowances.subtract_rows(&collection.name, touch);
                 if remaining.is_none() {
                     return Err(build_storage_error(tenant, limit, touch.rows.is_derived()));
-                } else if !matches!(role, WriteRole::Coordinator(_)) {
+                } else if !matches!(role, WriteRole::Coordinator(..)) {
                     usage.allowances = remaining;
                 }
             }
-            if role == WriteRole::Participant {
+            if matches!(role, WriteRole::Participant) {
                 continue;
             }
             let cost = match tenant.quota.write_bytes_per_sec {
                 Some(rate @ 1..) => Duration::from_secs_f64(touch.row_bytes as f64 / rate as f64),
                 _ => Duration::ZERO,
             };
-            if matches!(role, WriteRole::Leader(_)) && is_key_maintenance(&collection.name, touches)
+            if matches!(role, WriteRole::Leader(..))
+                && is_key_maintenance(&collection.name, touches)
             {
                 check_rate(tenant, usage.maintenance_paid_until, now + KEY_MAINTENANCE_BURST)?;
                 usage.maintenance_paid_until =
@@ -339,11 +372,29 @@ impl Quotas {
             }
             costs.entry(tenant.id).or_insert((tenant, Duration::ZERO)).1 += cost;
         }
+        let (mut attempt, mut attempts, mut shared_charges) = (None, BTreeMap::new(), Vec::new());
         for (id, (tenant, cost)) in costs {
+            if let WriteRole::Leader(caller, request) | WriteRole::Coordinator(caller, request) =
+                role
+                && cost >= MIN_NAMED_COST
+                && let Some(attempt) = *attempt.get_or_insert_with(|| compute_attempt_id(request))
+            {
+                if self.settled_attempts.get(&id).is_some_and(|it| it.contains(&attempt)) {
+                    continue;
+                }
+                if let Some(charge) = self.find_pending_charge(id, attempt) {
+                    shared_charges.push((caller, charge));
+                    continue;
+                }
+                attempts.insert(id, attempt);
+            }
             let usage = charged.get_mut(&id).expect("a tenant with a cost has been charged");
             usage.admit_write(now, tenant, cost).inspect_err(|_| {
                 self.usage.entry(id).and_modify(|usage| usage.has_refused_write = true);
             })?;
+        }
+        for (caller, charge) in shared_charges {
+            self.pending_charges.entry(caller).or_default().push(charge);
         }
         for (tenant, usage) in charged {
             let previous = self.usage.insert(tenant, usage.clone()).unwrap_or_default();
@@ -351,11 +402,12 @@ impl Quotas {
             let maintenance_cost = usage
                 .maintenance_paid_until
                 .saturating_sub(previous.maintenance_paid_until.max(now));
-            if let WriteRole::Leader(caller) | WriteRole::Coordinator(caller) = role
+            if let WriteRole::Leader(caller, _) | WriteRole::Coordinator(caller, _) = role
                 && !(cost + maintenance_cost).is_zero()
             {
                 self.pending_charges.entry(caller).or_default().push(PendingCharge {
                     tenant,
+                    attempt: attempts.get(&tenant).copied(),
                     admitted_at: now,
                     cost,
                     maintenance_cost,
@@ -366,12 +418,47 @@ impl Quotas {
         Ok(())
     }
 
+    fn find_pending_charge(
+        &self,
+        tenant: TenantId,
+        attempt: TransactionId,
+    ) -> Option<PendingCharge> {
+        self.pending_charges
+            .values()
+            .flatten()
+            .find(|it| it.is_for_attempt(tenant, attempt))
+            .copied()
+    }
+
+    /// Makes the charge of `attempt` final. Returns whether this node had counted it already.
+    fn settle_attempt(&mut self, tenant: TenantId, attempt: TransactionId) -> bool {
+        let settled = self.settled_attempts.entry(tenant).or_default();
+        if settled.contains(&attempt) {
+            return true;
+        }
+        settled.truncate(MAX_SETTLED_ATTEMPTS - 1);
+        settled.push_front(attempt);
+        let is_pending = self.find_pending_charge(tenant, attempt).is_some();
+        for charges in self.pending_charges.values_mut() {
+            charges.retain(|charge| !charge.is_for_attempt(tenant, attempt));
+        }
+        is_pending
+    }
+
     /// Queues the charges of `caller` for the other nodes if its request `may_have_effect`, and
     /// otherwise refunds them.
     pub fn settle_charges(&mut self, now: Monotonic, caller: Caller, may_have_effect: bool) {
         self.apply_debt_factors(now);
         for charge in self.pending_charges.remove(&caller).into_iter().flatten() {
-            let PendingCharge { tenant, admitted_at, cost, .. } = charge;
+            let PendingCharge { tenant, attempt, admitted_at, cost, .. } = charge;
+            if let Some(attempt) = attempt {
+                if may_have_effect {
+                    self.settle_attempt(tenant, attempt);
+                } else if self.find_pending_charge(tenant, attempt).is_some() {
+                    // Another send of the attempt may still take effect.
+                    continue;
+                }
+            }
             let Some(usage) = self.usage.get_mut(&tenant) else { continue };
             if !may_have_effect {
                 // The time in flight may have paid for this charge, and must not pay for another too.
@@ -383,7 +470,8 @@ impl Quotas {
                     *paid_until = paid_until.saturating_sub(cost.saturating_sub(elapsed));
                 }
             } else if !cost.is_zero() {
-                let unsent = self.unsent_charges.entry(tenant).or_insert((now, Duration::ZERO));
+                let unsent =
+                    self.unsent_charges.entry((tenant, attempt)).or_insert((now, Duration::ZERO));
                 *unsent = (unsent.0.min(admitted_at), unsent.1 + cost);
                 let send_at = if charge.has_used_whole_burst { now } else { now + CHARGE_DELAY };
                 self.send_at = Some(self.send_at.map_or(send_at, |it| it.min(send_at)));
@@ -400,20 +488,25 @@ impl Quotas {
     pub fn take_charges(&mut self, now: Monotonic) -> Option<Vec<WriteCharge>> {
         self.send_at.take_if(|send_at| *send_at <= now)?;
         self.apply_debt_factors(now);
-        let build_charge = |(tenant, (first_at, cost))| {
+        let build_charge = |((tenant, attempt), (first_at, cost))| {
             let Usage { paid_until, write_rate, .. } = *self.usage.get(&tenant)?;
             let debt = paid_until.saturating_sub(now);
-            Some(WriteCharge { tenant, cost, age: now.saturating_sub(first_at), debt, write_rate })
+            let age = now.saturating_sub(first_at);
+            Some(WriteCharge { tenant, attempt, cost, age, debt, write_rate })
         };
-        Some(
-            std::mem::take(&mut self.unsent_charges).into_iter().filter_map(build_charge).collect(),
-        )
+        let unsent = std::mem::take(&mut self.unsent_charges);
+        let mut charges: Vec<_> = unsent.into_iter().filter_map(build_charge).collect();
+        charges.sort_by_key(|charge| std::cmp::Reverse(charge.age));
+        Some(charges)
     }
 
     /// Adds the `charges` that the node `from` sent at `sent_at`.
     pub fn add_charges(&mut self, sent_at: Monotonic, from: NodeId, charges: &[WriteCharge]) {
         self.apply_debt_factors(sent_at);
         for charge in charges {
+            if charge.attempt.is_some_and(|attempt| self.settle_attempt(charge.tenant, attempt)) {
+                continue;
+            }
             let Some(usage) = self.usage.get_mut(&charge.tenant) else { continue };
             let first_at = sent_at.saturating_sub(charge.age);
             let peer_paid_until = self.peer_paid_until.entry((charge.tenant, from)).or_default();

@@ -93,17 +93,8 @@ async fn wait_for_messages_of_leader(fixture: &Fixture, partition: GroupId) {
 async fn enforce_one_write_rate_on_all_leaders_of_a_tenant() {
     let fixture = Fixture::start().await;
     // Each commit takes a day of the rate. Its retry-after exceeds the timeout, so a refusal is final.
-    let mut tenant_count = 0;
-    let [first, second] = &loop {
-        tenant_count += 1;
-        let tables = create_tables_on_two_leaders(&fixture, &format!("a{tenant_count}"), "1").await;
-        let Err(error) = commit_value(&fixture.lease, &[&tables[0]], 86_400).await else {
-            break tables;
-        };
-        // An open bug: see `journal/bugs/resend-refused-for-own-charge.md`.
-        assert_eq!(error.kind, ErrorKind::Overloaded, "{error}");
-        assert!(tenant_count < 10, "no tenant's first write was committed: {error}");
-    };
+    let [first, second] = &create_tables_on_two_leaders(&fixture, "a", "1").await;
+    commit_value(&fixture.lease, &[first], 86_400).await.unwrap();
     wait_for_messages_of_leader(&fixture, first.partition()).await;
     for tables in [&[second][..], &[first, second], &[first]] {
         let result = commit_value(&fixture.lease, tables, 86_400).await;

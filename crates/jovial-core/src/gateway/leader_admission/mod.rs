@@ -87,8 +87,10 @@ impl LeaderAdmission {
         if !is_deferrable && self.must_check_rows(catalog) {
             let mut touches = Vec::new();
             AccessSet(request).try_visit(|touch| collect_rows(&mut touches, touch))?;
-            let role =
-                coordinated.map_or(WriteRole::Leader(caller), |_| WriteRole::Coordinator(caller));
+            let role = match coordinated {
+                Some(_) => WriteRole::Coordinator(caller, request),
+                None => WriteRole::Leader(caller, request),
+            };
             self.check_rows(now, catalog, &touches, role)?;
         }
         self.coordinated.extend(coordinated.map(|id| (id, caller)));
@@ -165,10 +167,10 @@ impl LeaderAdmission {
         now: Monotonic,
         catalog: &CatalogView,
         touches: &[Touch<'_>],
-        role: WriteRole,
+        role: WriteRole<'_>,
     ) -> Result<()> {
         match &self.storage_refusal {
-            Some(error) if !touches.is_empty() && !matches!(role, WriteRole::Coordinator(_)) => {
+            Some(error) if !touches.is_empty() && !matches!(role, WriteRole::Coordinator(..)) => {
                 Err(error.clone())
             }
             _ => self.quotas.charge_rows(now, catalog, &self.tenant_bytes, touches, role),

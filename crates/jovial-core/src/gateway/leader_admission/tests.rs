@@ -210,15 +210,24 @@ fn refuse_part_over_write_rate_after_part_without_rows() {
 }
 
 #[test]
-fn refuse_resent_transaction_over_write_rate() {
+fn admit_only_resent_transaction_over_write_rate() {
     let catalog = create_catalog(Quota { write_bytes_per_sec: Some(1000), storage_bytes: None });
     let mut admission = LeaderAdmission::new(AdmissionLimits::default());
     let shares = create_shares(1, 2, 2000);
     admit_transaction(&mut admission, &catalog, &shares).unwrap();
     admission.release_request(Caller::new(ConnectionId(1), 1));
     shares.iter().for_each(|share| admission.release_part(share.part.partition, share.id()));
-    let error = admit_transaction(&mut admission, &catalog, &shares).unwrap_err();
+    admit_transaction(&mut admission, &catalog, &shares).unwrap();
+    let error =
+        admit_transaction(&mut admission, &catalog, &create_shares(2, 2, 2000)).unwrap_err();
     assert!(error.to_string().contains("write quota"), "{error}");
+}
+
+/// Makes `request` a new attempt, and not a resend.
+fn advance_sequence(request: &mut DataRequest) {
+    if let DataRequest::Commit { attempt, .. } = request {
+        attempt.sequence += 1;
+    }
 }
 
 /// Runs 100 s in which node `index` is offered a write of `value_bytes` every `periods_ms[index]`,
@@ -228,11 +237,12 @@ fn measure_shares_of_rate(periods_ms: &[u64], value_bytes: usize, copy_count: us
     let create_node = |_| (LeaderAdmission::new(AdmissionLimits::default()), 0);
     let mut nodes: Vec<_> = periods_ms.iter().map(create_node).collect();
     let share = create_share(1, ORDERS, value_bytes, 1);
-    let request = DataRequest::Commit { attempt: share.attempt, parts: vec![share.part] };
+    let mut request = DataRequest::Commit { attempt: share.attempt, parts: vec![share.part] };
     for elapsed_ms in 0..100_000 {
         let now = NOW + Duration::from_millis(elapsed_ms);
         for (index, period_ms) in periods_ms.iter().enumerate() {
             let (admission, byte_count) = &mut nodes[index];
+            advance_sequence(&mut request);
             if elapsed_ms % period_ms == 0
                 && admission.admit_request(now, &catalog, create_caller(1), &request).is_ok()
             {
@@ -321,6 +331,7 @@ fn admit_small_writes_beside_large_ones_at_write_rate() {
         for elapsed_ms in 0..100_000 {
             let now = NOW + Duration::from_millis(elapsed_ms);
             for (request, value_bytes, period_ms, admitted_ms) in &mut writers {
+                advance_sequence(request);
                 if elapsed_ms % *period_ms == 0
                     && admission.admit_request(now, &catalog, create_caller(1), request).is_ok()
                 {
@@ -431,9 +442,7 @@ fn refund_nothing_for_reused_request_id() {
     assert!(!admit_commit_after(&mut admission, &catalog, 0, 2, 100_000));
 }
 
-/// An open bug: see `journal/bugs/resend-refused-for-own-charge.md`.
 #[test]
-#[should_panic(expected = "the resend was refused for the charge of its own attempt")]
 fn admit_resend_of_attempt_with_unknown_outcome() {
     let catalog = build_catalog(2, Some(1000));
     let mut admission = LeaderAdmission::new(AdmissionLimits::default());
@@ -442,6 +451,75 @@ fn admit_resend_of_attempt_with_unknown_outcome() {
     admission.release_request(create_caller(1));
     let is_admitted = admit_commit_after(&mut admission, &catalog, 0, 1, 100_000);
     assert!(is_admitted, "the resend was refused for the charge of its own attempt");
+    assert!(!admit_commit_after(&mut admission, &catalog, 0, 1, 100_001));
+    assert!(!admit_commit_after(&mut admission, &catalog, 98, 2, 100_000));
+    assert!(admit_commit_after(&mut admission, &catalog, 100, 2, 100_000));
+}
+
+/// Admits a send of one attempt that takes 100 s of a write rate of 1,000.
+fn admit_send(admission: &mut LeaderAdmission, catalog: &CatalogView, caller: Caller) {
+    let share = create_share(1, ORDERS, 100_000, 1);
+    let request = DataRequest::Commit { attempt: share.attempt, parts: vec![share.part] };
+    admission.admit_request(NOW, catalog, caller, &request).unwrap();
+}
+
+#[test]
+fn refund_attempt_only_if_none_of_its_sends_has_effect() {
+    let catalog = build_catalog(2, Some(1000));
+    for effects in [[false, false], [false, true], [true, false], [true, true]] {
+        let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+        (1..=2).for_each(|index| admit_send(&mut admission, &catalog, create_caller(index)));
+        for (index, may_have_effect) in (1..).zip(effects) {
+            admission.quotas.settle_charges(NOW, create_caller(index), may_have_effect);
+        }
+        let has_effect = effects.contains(&true);
+        let charge_count = admission.quotas.take_charges(NOW).map_or(0, |it| it.len());
+        assert_eq!(charge_count, usize::from(has_effect), "effects={effects:?}");
+        assert_eq!(admit_commit_after(&mut admission, &catalog, 98, 3, 1), !has_effect);
+        assert!(admit_commit_after(&mut admission, &catalog, 100, 4, 1), "effects={effects:?}");
+    }
+}
+
+#[test]
+fn count_attempt_once_that_two_leaders_admit() {
+    let catalog = build_catalog(2, Some(1000));
+    // The first step of a node admits a send, the second answers it, and the third sends the charge.
+    for steps in [[0, 0, 0, 1, 1, 1], [0, 1, 0, 0, 1, 1], [0, 1, 0, 1, 0, 1]] {
+        let mut nodes = [(); 3].map(|()| LeaderAdmission::new(AdmissionLimits::default()));
+        nodes.iter_mut().for_each(|node| assert!(node.quotas.follow_catalog(&catalog)));
+        let mut step_counts = [0; 2];
+        for index in steps {
+            step_counts[index] += 1;
+            match step_counts[index] {
+                1 => admit_send(&mut nodes[index], &catalog, create_caller(1)),
+                2 => nodes[index].quotas.settle_charges(NOW, create_caller(1), true),
+                _ => {
+                    let charges = nodes[index].quotas.take_charges(NOW).unwrap_or_default();
+                    for other in [1 - index, 2] {
+                        nodes[other].quotas.add_charges(NOW, NodeId(index as u32), &charges);
+                    }
+                }
+            }
+        }
+        for node in &mut nodes {
+            let results = [98, 100].map(|secs| admit_commit_after(node, &catalog, secs, 2, 1));
+            assert_eq!(results, [false, true], "steps={steps:?}");
+        }
+    }
+}
+
+/// An open bug: see `journal/bugs/abort-after-unknown-outcome-stays-charged.md`.
+#[test]
+#[should_panic(expected = "the retry was refused for the charge of its aborted attempt")]
+fn admit_retry_of_attempt_that_is_aborted_after_unknown_outcome() {
+    let catalog = build_catalog(2, Some(1000));
+    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    for (index, may_have_effect) in [(1, true), (2, false)] {
+        admit_send(&mut admission, &catalog, create_caller(index));
+        admission.quotas.settle_charges(NOW, create_caller(index), may_have_effect);
+    }
+    let is_admitted = admit_commit_after(&mut admission, &catalog, 0, 3, 100_000);
+    assert!(is_admitted, "the retry was refused for the charge of its aborted attempt");
 }
 
 #[test]
