@@ -187,11 +187,13 @@ pub(crate) async fn read_import_progress(
     Ok((imports, has_other_rows))
 }
 
-/// Records `imports`, from [`read_import_progress`], for `table`, which is not published yet.
-/// `progress_tables` are those that the restore has loaded itself.
+/// Records `imports`, from [`read_import_progress`], for `table`. If it `is_visible`, an import
+/// may have advanced since the backup, so existing progress is kept. `progress_tables` are those
+/// that the restore has loaded itself.
 pub(crate) async fn restore_import_progress(
     lease: &Lease,
     table: &Collection,
+    is_visible: bool,
     imports: &BTreeMap<String, u64>,
     progress_tables: &[&Collection],
 ) -> jovial_client::Result<()> {
@@ -204,6 +206,9 @@ pub(crate) async fn restore_import_progress(
         let key = format!("{}/{import_id}", table.id());
         let targets = [ReadTarget::key(&progress_table, key.as_bytes())];
         let replace = |snapshot: &Snapshot, transaction: &mut Transaction| {
+            if is_visible && snapshot.rows(0).next().is_some() {
+                return Ok(());
+            }
             replace_progress(snapshot, transaction, &progress_table, key.as_bytes(), *row_count)
         };
         retry_overloaded(async || lease.read_then_write(&targets, replace).await).await?;

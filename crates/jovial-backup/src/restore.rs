@@ -128,14 +128,16 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
             .await?;
         let hidden = destinations.iter().map(|it| &it.collection);
         let progress_tables = Vec::from_iter(hidden.filter(|it| is_progress_table(it)));
-        futures::stream::iter(destinations.iter().map(Ok))
-            .try_for_each_concurrent(CONCURRENCY, |Destination { record, collection, .. }| {
-                restore_import_progress(&leadership, collection, &record.imports, &progress_tables)
+        let loaded = destinations.iter().map(|it| (it.record, &it.collection));
+        let restored = Vec::from_iter(restore.iter_visible_pairs().chain(loaded));
+        futures::stream::iter(restored.iter().map(Ok))
+            .try_for_each_concurrent(CONCURRENCY, |(record, table)| {
+                let (imports, is_visible) =
+                    (&record.imports, restore.visible.contains_key(&record.name));
+                restore_import_progress(&leadership, table, is_visible, imports, &progress_tables)
             })
             .await?;
 
-        let loaded = destinations.iter().map(|it| (it.record, &it.collection));
-        let restored = Vec::from_iter(restore.iter_visible_pairs().chain(loaded));
         if restore.iter_undefined_views().next().is_some() {
             progress.update(&restored, true).await?;
         }
@@ -240,8 +242,11 @@ impl<'a> Restore<'a> {
             };
             let Some(difference) = difference else { return Ok(()) };
             let message = format!(
-                "collection {collection} exists and differs from the backup in {difference}; \
-                 drop it, or restore its tenant under another name"
+                "collection {collection} exists and differs from the backup in {difference}, so \
+                 nothing was restored. To keep it, restore its tenant with `--tenant TENANT \
+                 --as TEMPORARY`. To copy some of those collections to TENANT, drop the others \
+                 from TEMPORARY except `_imports`, back TEMPORARY up, and restore that backup with \
+                 `--tenant TEMPORARY --as TENANT`"
             );
             Err(Error::new(ErrorKind::AlreadyExists, message).into())
         };
@@ -328,33 +333,32 @@ impl<'a> Restore<'a> {
         Ok((prefix == actual).then_some(actual.row_count))
     }
 
-    /// Returns the times at which an unrelated collection may have answered for the name of a
-    /// source. The store itself refuses the earlier times of a table.
-    async fn find_predecessor_interval(
-        &self,
-        destination: &Destination<'_>,
-    ) -> Result<Option<(Timestamp, Timestamp)>> {
+    /// Returns whether a collection other than the saved one may have had the name of `destination`.
+    async fn has_unrelated_predecessor(&self, destination: &Destination<'_>) -> Result<bool> {
         let Destination { record, collection, .. } = destination;
         let is_own_history = !record.is_renamed
             && self.backup.manifest.cluster_id == Some(self.client().get_cluster_id());
-        if is_own_history || record.kind == CollectionKind::Table {
-            return Ok(None);
+        if is_own_history {
+            return Ok(false);
         }
-        // Unless it is recent, a predecessor of a source's own name is in the cluster of the backup.
+        // Unless it is recent, a predecessor of a record's own name is in the cluster of the backup.
         let is_unused = |predecessor: Predecessor| {
             predecessor == Predecessor::None || !(record.is_renamed || predecessor.is_recent())
         };
         let entries = self.client().get_catalog_entries(&[collection.id()]).await?;
-        if entries.iter().flatten().any(|entry| is_unused(entry.predecessor)) {
-            return Ok(None);
-        }
-        Ok(Some((Timestamp::TIMELINE_START, self.client().get_timestamp().await?)))
+        Ok(!entries.iter().flatten().any(|entry| is_unused(entry.predecessor)))
     }
 
     async fn restore_collection(&self, destination: &Destination<'_>) -> Result<()> {
         let Destination { collection, present_row_count, .. } = destination;
         let record = &mut destination.record.clone();
-        record.later_gaps.extend(self.find_predecessor_interval(destination).await?);
+        // The store itself refuses the earlier times of a table.
+        if record.kind == CollectionKind::Source
+            && self.has_unrelated_predecessor(destination).await?
+        {
+            let present = self.client().get_timestamp().await?;
+            record.later_gaps.push((Timestamp::TIMELINE_START, present));
+        }
         load_rows(self.lease, self.backup, record, collection, *present_row_count).await?;
         let expected = record.compute_final_checksum();
         let actual = compute_contents(self.lease, record, collection).await?.checksum;
@@ -364,9 +368,14 @@ impl<'a> Restore<'a> {
         );
         // The next version is above every one that the lost history may have used.
         if record.metadata_version > 0 {
-            let (version, metadata) = (record.metadata_version, &record.metadata);
+            // The saved version may have identified other metadata of a predecessor.
+            let version = if self.has_unrelated_predecessor(destination).await? {
+                self.client().describe_collection(collection).await?.history_version + 1
+            } else {
+                record.metadata_version
+            };
             retry_overloaded(async || {
-                self.lease.restore_metadata(collection, version, metadata.clone()).await
+                self.lease.restore_metadata(collection, version, record.metadata.clone()).await
             })
             .await?;
         }

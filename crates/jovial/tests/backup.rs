@@ -1228,3 +1228,102 @@ async fn grant_an_exact_hold_above_the_upper_of_a_restored_source() {
     let sinces = [(copy, client.get_timestamp().await.unwrap())];
     lease.acquire_holds(&sinces, HoldMode::Exact).await.unwrap();
 }
+
+fn get_metadata_version(cluster: &TestCluster, name: &str) -> u64 {
+    cluster.run(&["collection", "show", name])[0]["metadata_version"].as_u64().unwrap()
+}
+
+#[test]
+fn assign_a_new_metadata_version_to_a_collection_that_is_restored_under_a_used_name() {
+    let (origin, other, files) = (TestCluster::start(1), TestCluster::start(1), Files::new());
+    let backup = files.get_path("backup");
+    for kind in ["table", "source"] {
+        let name = format!("acme/{kind}");
+        origin.run(&["collection", "create", &name, "--kind", kind]);
+        origin.run(&["collection", "set-metadata", &name, "cents"]);
+    }
+    origin.run(&["backup", &backup]);
+    for (cluster, tenant) in [(&origin, "staging"), (&other, "acme")] {
+        let names = ["table", "source"].map(|kind| format!("{tenant}/{kind}"));
+        for name in &names {
+            cluster.run(&["collection", "create", name]);
+            cluster.run(&["collection", "set-metadata", name, "dollars"]);
+            cluster.run(&["collection", "drop", name]);
+        }
+        cluster.run(&["restore", &backup, "--tenant", "acme", "--as", tenant]);
+        for name in &names {
+            let version = get_metadata_version(cluster, name);
+            assert_eq!(cluster.run(&["collection", "show", name])[0]["metadata"], "cents");
+            let stale = ["collection", "set-metadata", name, "tax", "--expected-version", "1"];
+            cluster.run_with_input(&stale, "").expect_error("conflict");
+            cluster.run(&["collection", "set-metadata", name, "tax"]);
+            assert!(get_metadata_version(cluster, name) > version);
+        }
+    }
+
+    // The collection's own name and an unused one keep the saved version.
+    origin.run(&["collection", "drop", "acme/table"]);
+    for tenant in ["acme", "unused"] {
+        origin.run(&["restore", &backup, "--tenant", "acme", "--as", tenant]);
+        assert_eq!(get_metadata_version(&origin, &format!("{tenant}/table")), 1);
+    }
+}
+
+#[test]
+fn restore_the_missing_import_progress_of_a_skipped_table() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let (rows, backup) = (files.write_rows("rows", 4), files.get_path("backup"));
+    cluster.run(&["import", "acme/orders", &rows]);
+    cluster.run(&["backup", &backup]);
+    cluster.run(&["collection", "drop", "acme/_imports"]);
+    for _ in 0..2 {
+        cluster.run(&["restore", &backup]);
+        assert_eq!(cluster.run(&["import", "acme/orders", &rows])[0]["skipped_row_count"], 4);
+    }
+}
+
+#[test]
+fn keep_the_later_import_progress_of_a_skipped_table() {
+    let (old, new, files) = (TestCluster::start(1), TestCluster::start(1), Files::new());
+    let (rows, backup) = (files.write_rows("rows", 4), files.get_path("backup"));
+    old.run(&["import", "sales/orders", &rows]);
+    let import_id = old.read_keys("sales/_imports")[0].split_once('/').unwrap().1.to_owned();
+    old.run(&["collection", "create", "acme/orders", "acme/_imports"]);
+    let table_id = &old.run(&["collection", "show", "acme/orders"])[0]["id"];
+    old.commit_row("acme/_imports", &format!("{table_id}/{import_id}"), "1");
+    // The view lacks its input, so the restore stays unfinished, and a repeat skips a changed table.
+    create_view(&old, "acme/all", "sales/orders");
+    old.run(&["backup", &backup]);
+    for expected_count in [1, 4] {
+        new.run_with_input(&["restore", &backup, "--tenant", "acme"], "")
+            .expect_error("indeterminate");
+        let summary = new.run(&["import", "acme/orders", &rows]);
+        assert_eq!(summary[0]["skipped_row_count"], expected_count);
+    }
+}
+
+#[test]
+fn restore_one_table_beside_a_changed_one_as_the_error_advises() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let [backup, subset] = ["backup", "subset"].map(|name| files.get_path(name));
+    let rows = files.write_rows("rows", 4);
+    cluster.run(&["collection", "create", "acme/orders", "acme/items", "--retention", "1h"]);
+    let contents = get_contents(&cluster.run(&["import", "acme/orders", &rows]));
+    cluster.run(&["collection", "set-metadata", "acme/orders", "cents"]);
+    cluster.run(&["backup", &backup]);
+    cluster.commit_row("acme/items", "later", "");
+    cluster.run(&["collection", "drop", "acme/orders"]);
+    let message = cluster.run_with_input(&["restore", &backup], "").expect_error("already_exists");
+    assert!(message.contains("--as TEMPORARY") && !message.contains("drop it"), "{message}");
+
+    cluster.run(&["restore", &backup, "--tenant", "acme", "--as", "temporary"]);
+    cluster.run(&["collection", "drop", "temporary/items"]);
+    cluster.run(&["backup", &subset, "--tenant", "temporary"]);
+    cluster.run(&["restore", &subset, "--tenant", "temporary", "--as", "acme"]);
+    assert_eq!(cluster.read_keys("acme/items"), ["later"]);
+    assert_eq!(cluster.run(&["import", "acme/orders", &rows])[0]["skipped_row_count"], 4);
+    assert_eq!(get_contents(&cluster.run(&["checksum", "acme/orders"])), contents);
+    let orders = &cluster.run(&["collection", "show", "acme/orders"])[0];
+    assert_eq!(orders["metadata"], "cents");
+    assert_eq!(orders["retention_secs"].as_f64(), Some(3600.0));
+}
