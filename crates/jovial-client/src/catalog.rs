@@ -379,6 +379,63 @@ impl Client {
         }
     }
 
+    /// Resolves each of `names` to the dropped collection that had it at `timestamp` and is still held
+    /// there, or else as [`Self::resolve_current_collections`] does. Returns `None` if none is dropped.
+    ///
+    /// An offset does not tell the sources of one name apart, so it needs the `history_version`.
+    pub async fn resolve_dropped_collections(
+        &self,
+        names: &[impl AsRef<str> + Sync],
+        timestamp: Timestamp,
+        history_version: Option<u64>,
+    ) -> Result<Option<Vec<Collection>>> {
+        // A version is a timestamp, and that of a successor is above the drop.
+        let is_selected = |state: &CollectionDescription, dropped_at: Timestamp| {
+            let was_published = state.created_at < Timestamp::MAX;
+            was_published
+                && state
+                    .lowest_hold
+                    .is_some_and(|(_, held)| (held..=dropped_at).contains(&timestamp))
+                && match history_version {
+                    Some(version) => (state.history_version..=dropped_at.0).contains(&version),
+                    None => timestamp >= state.created_at.max(Timestamp::TIMELINE_START),
+                }
+        };
+        let names = || names.iter().map(AsRef::as_ref);
+        let distinct_names = BTreeSet::from_iter(names()).into_iter();
+        let mut lookups =
+            Vec::from_iter(distinct_names.map(|name| (name.to_owned(), CollectionId(u32::MAX))));
+        let mut resolved = BTreeMap::new();
+        while !lookups.is_empty() {
+            let batch = lookups.split_off(lookups.len().saturating_sub(BATCH_SIZE));
+            let cache_version = self.shared.names.get_version();
+            let request = CatalogRequest::ResolveDroppedNames(batch);
+            let entries = self.query_entries(request, self.get_deadline()).await?;
+            let dropped = Vec::from_iter(
+                entries.iter().flatten().map(|it| self.shared.names.adopt(it, cache_version)),
+            );
+            let descriptions = self.fetch_descriptions(&dropped, Timestamp::MAX).await?;
+            for (collection, state) in dropped.into_iter().zip(descriptions) {
+                let name = collection.name().to_owned();
+                match state {
+                    Some(state) if state.dropped_at.is_some_and(|it| is_selected(&state, it)) => {
+                        resolved.insert(name, collection);
+                    }
+                    Some(state) if state.created_at <= timestamp => {}
+                    _ => lookups.push((name, collection.id())),
+                }
+            }
+        }
+        if resolved.is_empty() {
+            return Ok(None);
+        }
+        let live_names = Vec::from_iter(names().filter(|name| !resolved.contains_key(*name)));
+        for collection in self.resolve_current_collections(&live_names).await? {
+            resolved.insert(collection.name().to_owned(), collection);
+        }
+        Ok(Some(names().map(|name| resolved[name].clone()).collect()))
+    }
+
     /// Like [`Self::find_collections`], but fails with `NotFound` if one does not exist.
     pub async fn resolve_collection_ids(&self, ids: &[CollectionId]) -> Result<Vec<Collection>> {
         let require = |(collection, id): (Option<Collection>, &CollectionId)| {
@@ -546,6 +603,22 @@ impl Client {
         collections: &[Collection],
         metadata_at: Timestamp,
     ) -> Result<Vec<CollectionDescription>> {
+        let descriptions = self.fetch_descriptions(collections, metadata_at).await?;
+        let descriptions = require_all(collections, descriptions)?;
+        for (collection, description) in collections.iter().zip(&descriptions) {
+            if description.is_dropped {
+                self.shared.names.evict(collection);
+            }
+        }
+        Ok(descriptions)
+    }
+
+    /// Returns `None` for each of `collections` that no longer exists.
+    async fn fetch_descriptions(
+        &self,
+        collections: &[Collection],
+        metadata_at: Timestamp,
+    ) -> Result<Vec<Option<CollectionDescription>>> {
         let deadline = self.get_deadline();
         let describe = |partition, indexes: Vec<usize>| async move {
             let ids = BTreeSet::from_iter(indexes.iter().map(|index| collections[*index].id()));
@@ -578,14 +651,7 @@ impl Client {
                 .map(|index| described[&collections[index].id()].clone())
                 .collect())
         };
-        let descriptions = self.call_partitions(collections, deadline, describe).await?;
-        let descriptions = require_all(collections, descriptions)?;
-        for (collection, description) in collections.iter().zip(&descriptions) {
-            if description.is_dropped {
-                self.shared.names.evict(collection);
-            }
-        }
-        Ok(descriptions)
+        self.call_partitions(collections, deadline, describe).await
     }
 }
 

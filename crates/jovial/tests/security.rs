@@ -209,6 +209,10 @@ fn list_collection_requests(lease_token: LeaseToken, entry: &CollectionEntry) ->
             include_sinces: false,
         }),
         wrap_catalog(CatalogRequest::ResolveNames(vec![entry.name.to_string()])),
+        wrap_catalog(CatalogRequest::ResolveDroppedNames(vec![(
+            entry.name.to_string(),
+            collection,
+        )])),
         wrap_catalog(CatalogRequest::ListCollections {
             tenant: tenant.clone(),
             after: None,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use jovial_api as api;
-use jovial_client::{Collection, CollectionSpec, ReadTarget, ReadTime};
+use jovial_client::{Collection, CollectionSpec, HoldMode, ReadTarget, ReadTime, Timestamp};
 use jovial_cluster::Signal;
 use jovial_services_bench::{Fleet, SessionStub};
 use tokio::task::JoinSet;
@@ -503,9 +503,7 @@ async fn refuse_renewal_of_hold_on_dropped_table() {
     assert!(status.message().contains("was dropped"), "{status}");
 }
 
-/// See journal/bugs/session-cannot-read-held-dropped-table.md.
 #[tokio::test]
-#[should_panic(expected = "the held table is not found")]
 async fn read_dropped_table_at_its_held_timestamp() {
     let (mut fleet, _) = start_store().await;
     let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
@@ -518,6 +516,94 @@ async fn read_dropped_table_at_its_held_timestamp() {
     let code = result.as_ref().err().map(|status| format!("{:?}", status.code()));
     assert_ne!(code.as_deref(), Some("NotFound"), "the held table is not found");
     result.unwrap();
+}
+
+/// Returns the keys of `names` joined by commas, or the kind of the error.
+async fn read_keys(
+    session: &mut SessionStub,
+    names: &[&str],
+    timestamp: Timestamp,
+    history_version: Option<u64>,
+) -> String {
+    let build_target =
+        |name: &&str| api::Target { collection: (*name).into(), ..Default::default() };
+    let (targets, timestamp) = (names.iter().map(build_target).collect(), Some(timestamp.0));
+    let request = api::ReadRequest { targets, timestamp, history_version, ..Default::default() };
+    match session.read(request).await {
+        Ok(response) => {
+            let rows = response.into_inner().message().await.unwrap().unwrap().rows;
+            Vec::from_iter(rows.iter().map(|row| String::from_utf8_lossy(&row.key))).join(",")
+        }
+        Err(status) => status.metadata().get("jovial-error-kind").unwrap().to_str().unwrap().into(),
+    }
+}
+
+#[tokio::test]
+async fn read_the_table_that_had_the_name_at_the_timestamp() {
+    let (mut fleet, live_table) = start_store().await;
+    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    session.commit(create_commit("live", 1)).await.unwrap();
+    let (mut timestamps, mut holds) = (Vec::new(), Vec::new());
+    for key in ["first", "released", "third", "current"] {
+        let specs = [CollectionSpec::table("t/reused")];
+        let table = fleet.client.create_collections(&specs).await.unwrap().remove(0);
+        let mut request = create_commit(key, 1);
+        request.writes[0].table = "t/reused".into();
+        session.commit(request).await.unwrap();
+        let tables = [table, live_table.clone()];
+        let (timestamp, hold) =
+            fleet.lease.hold_timestamp(&tables, ReadTime::Latest).await.unwrap();
+        holds.push(hold);
+        if key != "current" {
+            fleet.client.drop_collections(&tables[..1]).await.unwrap();
+        }
+        let request = create_commit(&format!("after-{key}"), 1);
+        let after_drop = session.commit(request).await.unwrap().into_inner().timestamp;
+        timestamps.push((key, timestamp, Timestamp(after_drop)));
+    }
+    holds.remove(1).release().await.unwrap();
+
+    let refusals = ["not_found", "compacted"];
+    for &(key, timestamp, after_drop) in &timestamps {
+        let keys = read_keys(&mut session, &["t/reused"], timestamp, None).await;
+        assert!(
+            if key == "released" { refusals.contains(&&*keys) } else { keys == key },
+            "key={key}, keys={keys}"
+        );
+        let keys = read_keys(&mut session, &["t/reused"], after_drop, None).await;
+        assert!(key == "current" || refusals.contains(&&*keys), "key={key}, keys={keys}");
+    }
+    let first = timestamps[0].1;
+    assert_eq!(read_keys(&mut session, &["t/reused", "t/table"], first, None).await, "first,live");
+    assert_eq!(read_keys(&mut session, &["t/reused", "t/missing"], first, None).await, "not_found");
+}
+
+#[tokio::test]
+async fn read_held_offset_of_dropped_source_only_with_its_history_version() {
+    let (mut fleet, _) = start_store().await;
+    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    let (names, offset) = (["t/source"], Timestamp(5));
+    let (mut versions, mut holds) = (Vec::new(), Vec::new());
+    for key in ["first", "second", "released"] {
+        let specs = names.map(CollectionSpec::source);
+        let sources = fleet.client.create_collections(&specs).await.unwrap();
+        let sinces = [(sources[0].clone(), offset)];
+        holds.push(fleet.lease.acquire_holds(&sinces, HoldMode::Skippable).await.unwrap());
+        let writer = fleet.lease.open_writer(&sources[0]).await.unwrap();
+        let mut append = writer.begin_append();
+        append.write(offset, key.as_bytes(), b"value", 1);
+        append.compare_and_append(Timestamp::MIN, offset.next()).await.unwrap();
+        let state = fleet.client.describe_collection(&sources[0]).await.unwrap();
+        versions.push(Some(state.history_version));
+        fleet.client.drop_collections(&sources).await.unwrap();
+    }
+    holds.remove(2).release().await.unwrap();
+    versions.push(None);
+    for (version, expected) in
+        versions.into_iter().zip(["first", "second", "not_found", "not_found"])
+    {
+        assert_eq!(read_keys(&mut session, &names, offset, version).await, expected);
+    }
 }
 
 #[tokio::test]

@@ -15,6 +15,7 @@ pub fn check_response(request: &Request, response: &Response) -> Result<()> {
             Response::Control(ControlResponse::Collections { collections, .. }),
         ) => match request {
             CatalogRequest::ResolveNames(names) => collections.len() == names.len(),
+            CatalogRequest::ResolveDroppedNames(names) => collections.len() == names.len(),
             CatalogRequest::ResolveIds(ids) => collections.len() == ids.len(),
             _ => true,
         },

@@ -464,6 +464,14 @@ fn answer_query(
             let partitions = reports.list_partitions_with_pending_drops(dropped);
             state.describe_entries(entries, partitions)
         }
+        CatalogRequest::ResolveDroppedNames(names) => {
+            let entries = Vec::from_iter(
+                names.iter().map(|(name, below)| view.find_dropped_collection(name, *below)),
+            );
+            let partitions =
+                reports.list_partitions_with_pending_drops(entries.iter().copied().flatten());
+            state.describe_entries(entries, partitions)
+        }
         CatalogRequest::ResolveIds(ids) => {
             let entries = ids.iter().map(|&id| view.get_collection(id));
             let partitions = reports.list_partitions_with_pending_drops(entries.clone().flatten());
@@ -634,6 +642,10 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
         CatalogRequest::ResolveNames(names) => {
             check_count(names.len())?;
             names.iter().try_for_each(check_name)
+        }
+        CatalogRequest::ResolveDroppedNames(names) => {
+            check_count(names.len())?;
+            names.iter().try_for_each(|(name, _)| check_name(name))
         }
         CatalogRequest::ResolveIds(collections) => check_count(collections.len()),
         CatalogRequest::ListCollections { after: Some(after), .. }

@@ -148,6 +148,17 @@ impl CatalogView {
         self.dropped_ids.range(range).map(|(_, collection)| &self.collections[collection])
     }
 
+    /// Returns the last of [`Self::iter_dropped`] whose id is less than `below`.
+    pub(super) fn find_dropped_collection(
+        &self,
+        name: &str,
+        below: CollectionId,
+    ) -> Option<&CollectionEntry> {
+        let name = Arc::<str>::from(name);
+        let range = (name.clone(), CollectionId(0))..(name, below);
+        self.dropped_ids.range(range).next_back().map(|(_, id)| &self.collections[id])
+    }
+
     /// Iterates over the dropped collections of `tenant`, or of all, until they are removed.
     pub(super) fn iter_tenant_dropped(
         &self,

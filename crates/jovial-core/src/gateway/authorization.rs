@@ -289,6 +289,9 @@ fn authorize_catalog(
             require(can_read_all(role), principal, || "list other tenants' collections".into())
         }
         CatalogRequest::ResolveNames(names) => authorize_names(principal, names),
+        CatalogRequest::ResolveDroppedNames(names) => names
+            .iter()
+            .try_for_each(|(name, _)| authorize_names(principal, std::slice::from_ref(name))),
         // See `redact_response`.
         CatalogRequest::ResolveIds(_) => Ok(()),
         CatalogRequest::ListCollections { tenant, .. }

@@ -159,6 +159,7 @@ pub fn estimate_control_memory(request: &ControlRequest, request_bytes: usize) -
     let ControlRequest::Catalog(request) = request else { return 0 };
     let entry_count = match request {
         CatalogRequest::ResolveNames(names) => names.len(),
+        CatalogRequest::ResolveDroppedNames(names) => names.len(),
         CatalogRequest::ResolveIds(ids) => ids.len(),
         CatalogRequest::ListCollections { limit, .. } => LISTING_ENTRY_COUNT.min(*limit as usize),
         _ => 0,

@@ -57,6 +57,9 @@ pub enum CatalogRequest {
     /// Returns `AheadIntervals`: up to [`super::MAX_LISTED_ENTRIES`] of `tenant` (or of any), in
     /// order of tenant and name hash, above `after`.
     ListAheadIntervals { tenant: Option<String>, after: Option<(String, u64)> },
+    /// Returns `Collections`: for each name and id, the latest dropped collection that had the name,
+    /// has a lower id, and is not removed yet.
+    ResolveDroppedNames(Vec<(String, CollectionId)>),
 }
 
 /// A change to the catalog. It applies to all of its collections or to none.

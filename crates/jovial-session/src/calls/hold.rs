@@ -55,7 +55,7 @@ impl Session {
         }
     }
 
-    /// A read names its collections, so it cannot reach one that is held and dropped.
+    /// Also reports a drop, after which the caller cannot acquire the hold through another session.
     async fn check_readable(&self, caller: &Caller, hold: &ReadHold) -> Result<()> {
         let (collections, timestamps): (Vec<_>, Vec<_>) = hold.list_sinces().into_iter().unzip();
         let _permit =

@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt};
 use jovial_api as api;
 use jovial_client::{
-    Collection, CollectionKind, Error, ListenOptions, ListenStart, QueryOptions, ReadChunk,
-    ReadTarget, ReadTime, Reservation, Result, Timestamp,
+    Collection, CollectionKind, Error, ErrorKind, ListenOptions, ListenStart, QueryOptions,
+    ReadChunk, ReadTarget, ReadTime, Reservation, Result, Timestamp,
 };
 
 use super::page::{Page, PageBuilder};
@@ -44,7 +44,59 @@ impl Session {
         caller: &Caller,
         request: api::ReadRequest,
     ) -> Result<ResponseStream<api::ReadResponse>> {
-        retry_stale_names(|| self.start_read(caller, &request)).await.map_err(translate_fenced)
+        let time = to_read_time(request.timestamp, request.freshness)?;
+        let names = list_names(&request.targets)?;
+        caller.authorize_collections(&names)?;
+        let mut result = retry_stale_names(|| async {
+            let collections =
+                self.resolve_read_names(&names, time, request.history_version).await?;
+            self.start_read(caller, &request, collections, time).await
+        })
+        .await;
+        // A drop frees the name, and a successor refuses the times before its creation.
+        if let Some(kind @ (ErrorKind::NotFound | ErrorKind::Compacted)) =
+            result.as_ref().err().map(|error| error.kind)
+            && let ReadTime::At(timestamp) = time
+            && !request.reserve
+        {
+            let _permit =
+                self.read_state.take_units(caller, names.len() * TARGET_OVERHEAD_BYTES)?;
+            let version = request.history_version;
+            if (kind == ErrorKind::NotFound || !self.check_created_by(&names, timestamp).await)
+                && let Some(collections) =
+                    Box::pin(self.client.resolve_dropped_collections(&names, timestamp, version))
+                        .await?
+            {
+                result = Box::pin(self.start_read(caller, &request, collections, time)).await;
+            }
+        }
+        result.map_err(translate_fenced)
+    }
+
+    async fn resolve_read_names(
+        &self,
+        names: &[&String],
+        time: ReadTime,
+        history_version: Option<u64>,
+    ) -> Result<Vec<Collection>> {
+        let collections = self.client.resolve_collections(names).await?;
+        // The store refuses a dropped source only at a time between its drop and the present.
+        let timeline = Timestamp::TIMELINE_START..=self.client.estimate_timestamp();
+        if let ReadTime::At(timestamp) = time
+            && (history_version.is_some() || !timeline.contains(&timestamp))
+            && collections.iter().any(|collection| collection.kind() == CollectionKind::Source)
+        {
+            return self.client.resolve_current_collections(names).await;
+        }
+        Ok(collections)
+    }
+
+    /// Returns whether each of `names` is known to have had its collection at `timestamp` already.
+    /// Names that are cached need no request to the catalog.
+    async fn check_created_by(&self, names: &[&String], timestamp: Timestamp) -> bool {
+        let Ok(collections) = self.client.resolve_collections(names).await else { return false };
+        let descriptions = self.client.describe_collections(&collections).await;
+        descriptions.is_ok_and(|states| states.iter().all(|state| state.created_at <= timestamp))
     }
 
     /// Answers a read of one page at once. A longer one has a hold, and so needs a task.
@@ -52,19 +104,9 @@ impl Session {
         &self,
         caller: &Caller,
         request: &api::ReadRequest,
+        collections: Vec<Collection>,
+        time: ReadTime,
     ) -> Result<ResponseStream<api::ReadResponse>> {
-        let time = to_read_time(request.timestamp, request.freshness)?;
-        let names = list_names(&request.targets)?;
-        caller.authorize_collections(&names)?;
-        let mut collections = self.client.resolve_collections(&names).await?;
-        // The store refuses a dropped source only at a time between its drop and the present.
-        let timeline = Timestamp::TIMELINE_START..=self.client.estimate_timestamp();
-        if let ReadTime::At(timestamp) = time
-            && (request.history_version.is_some() || !timeline.contains(&timestamp))
-            && collections.iter().any(|collection| collection.kind() == CollectionKind::Source)
-        {
-            collections = self.client.resolve_current_collections(&names).await?;
-        }
         let targets = to_read_targets(&request.targets, collections)?;
         let permit = self.take_target_memory(caller, &targets)?;
         let page_bytes = count_page_bytes(&targets);
