@@ -391,20 +391,36 @@ impl Client {
     ) -> Result<Option<Vec<Collection>>> {
         // A version is a timestamp, and that of a successor is above the drop.
         let is_selected = |state: &CollectionDescription, dropped_at: Timestamp| {
-            let was_published = state.created_at < Timestamp::MAX;
-            was_published
-                && state
-                    .lowest_hold
-                    .is_some_and(|(_, held)| (held..=dropped_at).contains(&timestamp))
+            state.lowest_hold.is_some_and(|(_, held)| (held..=dropped_at).contains(&timestamp))
                 && match history_version {
                     Some(version) => (state.history_version..=dropped_at.0).contains(&version),
                     None => timestamp >= state.created_at.max(Timestamp::TIMELINE_START),
                 }
         };
         let names = || names.iter().map(AsRef::as_ref);
-        let distinct_names = BTreeSet::from_iter(names()).into_iter();
+        let mut resolved =
+            self.find_dropped_collections(names().collect(), timestamp, is_selected).await?;
+        if resolved.is_empty() {
+            return Ok(None);
+        }
+        let live_names = Vec::from_iter(names().filter(|name| !resolved.contains_key(*name)));
+        for collection in self.resolve_current_collections(&live_names).await? {
+            resolved.insert(collection.name().to_owned(), collection);
+        }
+        Ok(Some(names().map(|name| resolved[name].clone()).collect()))
+    }
+
+    /// Returns by name the latest dropped collection that `is_selected` accepts, given its description
+    /// and the time of its drop. Skips the predecessors of one that existed at `min_timestamp`.
+    pub(crate) async fn find_dropped_collections(
+        &self,
+        names: BTreeSet<&str>,
+        min_timestamp: Timestamp,
+        is_selected: impl Fn(&CollectionDescription, Timestamp) -> bool,
+    ) -> Result<BTreeMap<String, Collection>> {
+        names.iter().try_for_each(|name| split_collection_name(name).map(drop))?;
         let mut lookups =
-            Vec::from_iter(distinct_names.map(|name| (name.to_owned(), CollectionId(u32::MAX))));
+            Vec::from_iter(names.into_iter().map(|name| (name.to_owned(), CollectionId(u32::MAX))));
         let mut resolved = BTreeMap::new();
         while !lookups.is_empty() {
             let batch = lookups.split_off(lookups.len().saturating_sub(BATCH_SIZE));
@@ -418,22 +434,19 @@ impl Client {
             for (collection, state) in dropped.into_iter().zip(descriptions) {
                 let name = collection.name().to_owned();
                 match state {
+                    // It was hidden, and never had the name.
+                    Some(state) if state.created_at == Timestamp::MAX => {
+                        lookups.push((name, collection.id()))
+                    }
                     Some(state) if state.dropped_at.is_some_and(|it| is_selected(&state, it)) => {
                         resolved.insert(name, collection);
                     }
-                    Some(state) if state.created_at <= timestamp => {}
+                    Some(state) if state.created_at <= min_timestamp => {}
                     _ => lookups.push((name, collection.id())),
                 }
             }
         }
-        if resolved.is_empty() {
-            return Ok(None);
-        }
-        let live_names = Vec::from_iter(names().filter(|name| !resolved.contains_key(*name)));
-        for collection in self.resolve_current_collections(&live_names).await? {
-            resolved.insert(collection.name().to_owned(), collection);
-        }
-        Ok(Some(names().map(|name| resolved[name].clone()).collect()))
+        Ok(resolved)
     }
 
     /// Like [`Self::find_collections`], but fails with `NotFound` if one does not exist.

@@ -12,7 +12,9 @@ use jovial_proto::control::{
 use jovial_proto::data::{DataRequest, DataResponse, HoldDescription};
 use jovial_proto::{Rejection, Request, Response};
 use jovial_types::limits::MAX_TRANSACTION_COLLECTIONS;
-use jovial_types::{CollectionId, Epoch, Error, ErrorKind, GroupId, LeaseId, NodeId, Result};
+use jovial_types::{
+    CollectionId, Epoch, Error, ErrorKind, GroupId, LeaseId, NodeId, Result, Timestamp,
+};
 
 use crate::backoff::Backoff;
 use crate::collection::group_by_partition;
@@ -162,17 +164,16 @@ impl Client {
     }
 
     /// Like [`Self::resolve_collection`], but if `name` does not exist, returns the latest dropped
-    /// collection of that name that is still held. That lists every hold.
+    /// collection of that name that is still held.
     pub async fn resolve_held_collection(&self, name: &str) -> Result<Collection> {
         let not_found = match self.resolve_collection(name).await {
             Err(error) if error.kind == ErrorKind::NotFound => error,
             result => return result,
         };
-        let Ok(holds) = self.list_holds(&[]).await else { return Err(not_found) };
-        let ids: BTreeSet<_> =
-            holds.iter().flat_map(|set| set.sinces.iter().map(|(id, _)| *id)).collect();
-        let held = self.find_collections(&Vec::from_iter(ids)).await?.into_iter().flatten();
-        held.filter(|collection| collection.name() == name).max().ok_or(not_found)
+        let held = self.find_dropped_collections([name].into(), Timestamp::MIN, |state, _| {
+            state.lowest_hold.is_some()
+        });
+        held.await?.remove(name).ok_or(not_found)
     }
 
     /// Returns those of `leases` whose holds are not released yet, or all such leases if it is empty.

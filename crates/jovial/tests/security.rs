@@ -302,6 +302,29 @@ async fn hide_other_tenants_from_tenant() {
     }
 }
 
+#[test]
+fn let_tenant_read_its_held_table_after_a_drop() {
+    let cluster = start_cluster();
+    let role = "tenant:acme".parse().unwrap();
+    let directory = cluster.issue_credential("shop", &role).unwrap().unwrap();
+    let credential = ["--tls-dir", directory.to_str().unwrap()];
+    cluster.commit_row("acme/orders", "old", "v");
+    let holder = cluster.spawn(&["hold", "acquire", "acme/orders"]);
+    let time = ["--at", &holder.read_line()["since"].to_string()];
+    let run_commands = |file_name: &str| {
+        let file = directory.with_file_name(file_name);
+        let export = ["export", "acme/orders", file.to_str().unwrap()];
+        [&["read", "acme/orders"][..], &["checksum", "acme/orders"], &export]
+            .map(|arguments| cluster.run(&[arguments, &time, &credential].concat()))
+    };
+    let expected = run_commands("live");
+    cluster.run(&["collection", "drop", "acme/orders"]);
+    assert_eq!(run_commands("dropped"), expected);
+    cluster.run(&["collection", "create", "acme/orders"]);
+    cluster.commit_row("acme/orders", "new", "v");
+    assert_eq!(run_commands("replaced"), expected);
+}
+
 #[tokio::test]
 async fn limit_writes_of_services() {
     let cluster = start_cluster();

@@ -12,7 +12,9 @@ use jovial_backup::{
 use jovial_client::{Client, ReadTime, Timestamp};
 use serde_json::json;
 
-use super::client::{build_lease_options, parse_timestamp, run_with_client};
+use super::client::{
+    build_lease_options, parse_timestamp, resolve_collections_at, run_with_client,
+};
 use crate::options::GlobalOptions;
 use crate::output::{Output, escape_control_characters};
 use crate::runtime::block_on;
@@ -188,7 +190,10 @@ impl ImportArguments {
 
 impl ExportArguments {
     async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let collection = client.resolve_collection(&self.name).await?;
+        let collection =
+            resolve_collections_at(client, &[self.name], self.time.at, self.time.history_version)
+                .await?
+                .remove(0);
         let lease = client.open_lease(build_lease_options("export")).await?;
         let time = self.time.get_read_time();
         let summary =
@@ -201,7 +206,9 @@ impl ExportArguments {
 
 impl ChecksumArguments {
     async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let collections = client.resolve_collections(&self.names).await?;
+        let collections =
+            resolve_collections_at(client, &self.names, self.time.at, self.time.history_version)
+                .await?;
         let lease = client.open_lease(build_lease_options("checksum")).await?;
         let mut history_version = self.time.history_version;
         // A timestamp that the command picks belongs to the present history.

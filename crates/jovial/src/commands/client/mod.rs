@@ -185,6 +185,22 @@ async fn resolve_distinct(
     client.resolve_collections(names).await.map(remove_duplicates)
 }
 
+/// At a given `timestamp`, a name may stand for a dropped collection that is held there.
+pub async fn resolve_collections_at(
+    client: &Client,
+    names: &[String],
+    timestamp: Option<Timestamp>,
+    history_version: Option<u64>,
+) -> jovial_client::Result<Vec<Collection>> {
+    if let Some(timestamp) = timestamp
+        && let Some(collections) =
+            client.resolve_dropped_collections(names, timestamp, history_version).await?
+    {
+        return Ok(collections);
+    }
+    client.resolve_collections(names).await
+}
+
 fn remove_duplicates(mut collections: Vec<Collection>) -> Vec<Collection> {
     let mut seen = std::collections::HashSet::new();
     collections.retain(|collection| seen.insert(collection.id()));

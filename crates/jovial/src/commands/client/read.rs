@@ -38,11 +38,12 @@ struct TargetArguments {
 }
 
 impl TargetArguments {
-    /// With `is_historical`, a name may be that of a dropped collection that is still held.
+    /// With a `timestamp`, a name may be that of a dropped collection that is still held.
     async fn resolve_targets(
         self,
         client: &Client,
-        is_historical: bool,
+        timestamp: Option<Timestamp>,
+        history_version: Option<u64>,
     ) -> jovial_client::Result<Vec<ReadTarget>> {
         let range = match self.key {
             Some(key) => KeyRange::single(key),
@@ -51,8 +52,11 @@ impl TargetArguments {
                 end: self.to.map(Bytes::from),
             },
         };
-        let collections = match super::resolve_distinct(client, &self.names).await {
-            Err(error) if is_historical && error.kind == ErrorKind::NotFound => {
+        let resolved =
+            super::resolve_collections_at(client, &self.names, timestamp, history_version).await;
+        let collections = match resolved.map(super::remove_duplicates) {
+            // An offset, or a time after a source's drop, is in the lifetime of no collection.
+            Err(error) if timestamp.is_some() && error.kind == ErrorKind::NotFound => {
                 let mut collections = Vec::new();
                 for name in &self.names {
                     collections.push(client.resolve_held_collection(name).await?);
@@ -142,7 +146,8 @@ pub struct ReadArguments {
 
 impl ReadArguments {
     pub async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
-        let targets = self.targets.resolve_targets(client, self.time.at.is_some()).await?;
+        let targets =
+            self.targets.resolve_targets(client, self.time.at, self.time.history_version).await?;
         let options =
             QueryOptions { history_version: self.time.history_version, ..QueryOptions::default() };
         let mut scan = client.scan_with(&targets, self.time.get_read_time(), options).await?;
@@ -224,7 +229,7 @@ struct Progress {
 impl ListenArguments {
     pub async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         let mut stop = pin!(catch_stop_signals()?);
-        let targets = self.targets.resolve_targets(client, false).await?;
+        let targets = self.targets.resolve_targets(client, None, None).await?;
         let lease = client.open_lease(super::build_lease_options("listen")).await?;
         let start = match self.after {
             None => ListenStart::Snapshot(self.time.get_read_time()),
