@@ -115,8 +115,8 @@ pub struct Quotas {
     send_at: Option<Monotonic>,
     /// Like `Usage::paid_until`, for the charges of one other node alone.
     peer_paid_until: BTreeMap<(TenantId, NodeId), Monotonic>,
-    /// The factors by which raised write rates have yet to shorten their tenants' debts.
-    debt_factors: BTreeMap<TenantId, f64>,
+    /// The old and new write rates that have yet to be applied to their tenants' debts.
+    rate_changes: Vec<(TenantId, u64, u64)>,
 }
 
 #[derive(Clone, Default)]
@@ -127,6 +127,8 @@ struct Usage {
     paid_until: Monotonic,
     /// The same for the maintenance of its idempotency keys.
     maintenance_paid_until: Monotonic,
+    /// The first parts of the debt, which a reduction has left at higher rates: their ends and rates.
+    debt_segments: Vec<(Monotonic, u64)>,
     /// Whether this node has refused a write since it last admitted one within the rate.
     has_refused_write: bool,
     /// The cost that small writes may still add while the tenant is over its rate.
@@ -136,6 +138,21 @@ struct Usage {
 }
 
 impl Usage {
+    /// Shortens each part of the debt whose rate is below `new_rate`.
+    fn convert_debt(&mut self, now: Monotonic, old_rate: u64, new_rate: u64) {
+        let old_end = std::mem::replace(&mut self.paid_until, now);
+        let (segments, mut start) = (std::mem::take(&mut self.debt_segments), now);
+        for (end, rate) in segments.into_iter().chain([(old_end, old_rate)]) {
+            let end = end.min(old_end).max(start);
+            let duration = (end - start).mul_f64(compute_debt_factor(rate, new_rate));
+            (start, self.paid_until) = (end, self.paid_until + duration);
+            if rate > new_rate && !duration.is_zero() {
+                self.debt_segments.push((self.paid_until, rate));
+            }
+        }
+        self.paid_until = self.paid_until.min(old_end);
+    }
+
     /// Admits a request of `cost` and adds it to `paid_until`, or returns the rate's refusal.
     fn admit_write(&mut self, now: Monotonic, tenant: &TenantEntry, cost: Duration) -> Result<()> {
         match check_rate(tenant, self.paid_until, now + BURST) {
@@ -266,8 +283,8 @@ impl Quotas {
                 usage.allowances.take_if(|_| !tenant.is_over_storage_quota);
                 let rate = tenant.quota.write_bytes_per_sec.unwrap_or(u64::MAX);
                 if rate > 0 && rate != usage.write_rate {
-                    *self.debt_factors.entry(tenant.id).or_insert(1.0) *=
-                        compute_debt_factor(std::mem::replace(&mut usage.write_rate, rate), rate);
+                    let old_rate = std::mem::replace(&mut usage.write_rate, rate);
+                    self.rate_changes.push((tenant.id, old_rate, rate));
                 }
                 (tenant.id, usage)
             };
@@ -283,11 +300,13 @@ impl Quotas {
 
     /// Shortens the debts at `now` by the raises that `follow_catalog` has found.
     pub fn apply_debt_factors(&mut self, now: Monotonic) {
-        while let Some((tenant, factor)) = self.debt_factors.pop_first() {
+        for (tenant, old_rate, new_rate) in std::mem::take(&mut self.rate_changes) {
             let Some(usage) = self.usage.get_mut(&tenant) else { continue };
+            usage.convert_debt(now, old_rate, new_rate);
+            let factor = compute_debt_factor(old_rate, new_rate);
             let peers =
                 self.peer_paid_until.range_mut((tenant, NodeId(0))..=(tenant, NodeId(u32::MAX)));
-            let own = [&mut usage.paid_until, &mut usage.maintenance_paid_until];
+            let own = [&mut usage.maintenance_paid_until];
             for paid_until in peers.map(|(_, time)| time).chain(own).filter(|it| **it > now) {
                 *paid_until = now + (*paid_until - now).mul_f64(factor);
             }

@@ -533,6 +533,29 @@ fn apply_raised_write_rate_while_tenant_is_idle() {
 }
 
 #[test]
+fn keep_debt_when_write_rate_is_lowered_and_raised() {
+    // Each step sets a rate and writes that many bytes.
+    for (steps, debt_secs) in [
+        (&[(1000, 100_000), (10, 0), (1000, 0)][..], 100),
+        (&[(1000, 100_000), (100, 0), (10, 0), (500, 0), (10, 0), (1000, 0)], 100),
+        (&[(1000, 100_000), (10, 0), (2000, 0), (4000, 0)], 25),
+        (&[(1000, 100), (10, 100_000), (1000, 0)], 100),
+    ] {
+        let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+        let mut catalog = CatalogView::default();
+        for (version, (rate, value_bytes)) in (2..).zip(steps) {
+            catalog = build_catalog(version, Some(*rate));
+            admission.check_timeouts(NOW, &catalog, Duration::ZERO);
+            if *value_bytes > 0 {
+                assert!(admit_commit_after(&mut admission, &catalog, 0, version, *value_bytes));
+            }
+        }
+        let admit = |secs| admit_commit_after(&mut admission, &catalog, secs, 1, 1);
+        assert_eq!([debt_secs - 2, debt_secs].map(admit), [false, true], "steps={steps:?}");
+    }
+}
+
+#[test]
 fn pay_debt_at_raised_write_rate() {
     // The debt is 1,000 s at the first rate. The last node receives the charge after the changes.
     for (later_rates, expected) in [
