@@ -69,9 +69,11 @@ impl ArchiveQueue {
 
 #[derive(Default)]
 struct GroupArchive {
-    /// Frames of consecutive entries, by the index of their first entry.
-    frames: BTreeMap<u64, (Arc<StoredFile>, FrameHandle)>,
+    /// Frames of consecutive entries, by the index of their first entry, each with the `byte_count` before it.
+    frames: BTreeMap<u64, (Arc<StoredFile>, FrameHandle, u64)>,
     byte_count: u64,
+    /// That of the latest `ArchiveTask::Store`.
+    is_required: bool,
 }
 
 /// The archives of all groups.
@@ -91,7 +93,7 @@ impl Archives {
             ArchiveTask::FreeSpace if !self.0.contains_key(&group) => return,
             ArchiveTask::FreeSpace => Err(StorageError::Aborted("the disk is nearly full".into())),
             ArchiveTask::Load { first_index } => (self.0.entry(group).or_default())
-                .load(first_index)
+                .load(shared, group, first_index)
                 .map(|entries| (shared.on_event)(StorageEvent::ArchiveLoaded { group, entries })),
             ArchiveTask::Discard => return drop(self.0.remove(&group)),
         };
@@ -104,6 +106,18 @@ impl Archives {
 }
 
 impl GroupArchive {
+    /// Fails if a follower that lacks `archive_bytes` of entries should get a snapshot instead.
+    fn check_size(&self, shared: &Shared, group: GroupId, archive_bytes: u64) -> Result<()> {
+        let data_bytes = shared.get_group(group).state.lock().version.disk_bytes();
+        let limit_bytes = MAX_SIZE_RATIO * data_bytes + shared.store.tuning.memtable_limit_bytes;
+        if !self.is_required && archive_bytes > limit_bytes {
+            return Err(StorageError::Aborted(format!(
+                "a snapshot is smaller: archive_bytes={archive_bytes}, data_bytes={data_bytes}"
+            )));
+        }
+        Ok(())
+    }
+
     fn store(
         &mut self,
         shared: &Shared,
@@ -112,16 +126,8 @@ impl GroupArchive {
         is_required: bool,
     ) -> Result<()> {
         let tuning = &shared.store.tuning;
-        let data_bytes = shared.get_group(group).state.lock().version.disk_bytes();
-        self.byte_count += count_bytes(entries);
-        if !is_required
-            && self.byte_count > MAX_SIZE_RATIO * data_bytes + tuning.memtable_limit_bytes
-        {
-            return Err(StorageError::Aborted(format!(
-                "a snapshot is smaller: archive_bytes={}, data_bytes={data_bytes}",
-                self.byte_count
-            )));
-        }
+        self.is_required = is_required;
+        self.check_size(shared, group, self.byte_count + count_bytes(entries))?;
         // An archive must not be the reason for refusing writes.
         let space = policy::measure_space(&shared.store)?;
         let required_bytes = shared.metrics.working_bytes.load(Relaxed)
@@ -142,16 +148,20 @@ impl GroupArchive {
             let (frame, rest) =
                 entries.split_at(entries.iter().take_while(is_within_frame).count());
             let payload = postcard::to_stdvec(frame).expect("entries are serializable");
-            self.frames.insert(first.index, (writer.file.clone(), writer.append_frame(&payload)?));
+            let handle = writer.append_frame(&payload)?;
+            self.frames.insert(first.index, (writer.file.clone(), handle, self.byte_count));
+            self.byte_count += count_bytes(frame);
             entries = rest;
         }
         writer.flush()
     }
 
     /// Returns the entries from `first_index` to the end of its frame.
-    fn load(&self, first_index: u64) -> Result<Vec<Entry>> {
+    fn load(&self, shared: &Shared, group: GroupId, first_index: u64) -> Result<Vec<Entry>> {
         let mut entries = Vec::<Entry>::new();
-        if let Some((_, (file, handle))) = self.frames.range(..=first_index).next_back() {
+        if let Some((_, (file, handle, offset))) = self.frames.range(..=first_index).next_back() {
+            // A drop may have shrunk the group since the entries were stored.
+            self.check_size(shared, group, self.byte_count - offset)?;
             entries = postcard::from_bytes(&file.read_frame(*handle)?)
                 .map_err(|error| file.describe_corruption(error.to_string()))?;
         }

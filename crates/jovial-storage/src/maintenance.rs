@@ -250,19 +250,25 @@ impl GroupHistory {
         let group = self.group.clone();
         crate::snapshot::expire_incoming_snapshot(&group, now);
         let mut state = group.state.lock();
-        if now >= self.next_flush_retry {
+        let is_retry_due = now >= self.next_flush_retry;
+        if is_retry_due {
             self.next_flush_retry = now + REVIEW_INTERVAL;
             shared.schedule_flush(&group, &mut state);
         }
+        let is_intact = !state.is_corrupt && state.replacement_events.is_empty();
+        let generation = state.generation;
+        drop(state);
         if usage.compaction_count >= COMPACTION_THREAD_COUNT {
+            // Until that checkpoint, the running merges and every snapshot copy the dropped rows.
+            if is_retry_due && is_intact && self.has_large_pending_drop(shared, now) {
+                self.request_checkpoint(shared, now);
+            }
             return None;
         }
         self.next_review = now + REVIEW_INTERVAL;
-        if state.is_corrupt || !state.replacement_events.is_empty() {
+        if !is_intact {
             return None;
         }
-        let generation = state.generation;
-        drop(state);
 
         let is_admitted = |(_, byte_count): &(_, u64)| usage.admits_compaction(*byte_count, space);
         let full_merge = self.plan_full_merge(shared, now).filter(is_admitted);
@@ -283,6 +289,32 @@ impl GroupHistory {
         })
     }
 
+    fn get_activity(&self, shared: &Shared, now: Instant) -> GroupActivity {
+        GroupActivity {
+            is_eager: self.is_idle(shared, now) || shared.metrics.is_disk_nearly_full(),
+            time_since_full_merge: now.duration_since(self.last_full_merge),
+        }
+    }
+
+    fn is_idle(&self, shared: &Shared, now: Instant) -> bool {
+        now >= self.last_write + shared.store.tuning.idle_delay
+    }
+
+    /// Returns whether drops that no checkpoint has yet would justify a full merge. Drops are not
+    /// writes, so they alone would never fill the memtable or the log.
+    fn has_large_pending_drop(&mut self, shared: &Shared, now: Instant) -> bool {
+        let state = self.group.state.lock();
+        if !state.active.edits.has_dropped_collection() {
+            return false;
+        }
+        let (version, edits) = (state.version.clone(), state.active.edits.clone());
+        drop(state);
+        let dropped_bytes = policy::measure_dropped_bytes(&version, &edits);
+        let mut estimate = self.durable_estimate.get_or_compute(&version, &version.sinces);
+        estimate.garbage_bytes += dropped_bytes;
+        dropped_bytes > 0 && estimate.justifies_full_merge(self.get_activity(shared, now))
+    }
+
     /// Returns all files and the size of their merge, if it would free enough space. Requests a
     /// checkpoint if the commands that allow that are not durable.
     fn plan_full_merge(&mut self, shared: &Shared, now: Instant) -> Option<(Vec<FileId>, u64)> {
@@ -293,25 +325,14 @@ impl GroupHistory {
         let edits = &state.active.edits;
         // The pending checkpoint may fail until a later one, which has the drop, frees space.
         let waits_for_flush = state.pending_checkpoint.is_some() && !edits.has_dropped_collection();
-        let edits = edits.has_dropped_collection().then(|| edits.clone());
         drop(state);
 
-        let is_idle = now >= self.last_write + shared.store.tuning.idle_delay;
-        let is_eager = is_idle || shared.metrics.is_disk_nearly_full();
-        let time_since_full_merge = now.duration_since(self.last_full_merge);
-        let activity = GroupActivity { is_eager, time_since_full_merge };
+        let activity = self.get_activity(shared, now);
         let estimate = self.durable_estimate.get_or_compute(&version, &version.sinces);
         let is_justified = estimate.justifies_full_merge(activity);
-        // Drops are not writes, so they alone would never fill the memtable or the log.
-        let frees_much_space = edits.is_some_and(|edits| {
-            let dropped_bytes = policy::measure_dropped_bytes(&version, &edits);
-            let garbage_bytes = estimate.garbage_bytes + dropped_bytes;
-            let estimate = SpaceEstimate { garbage_bytes, ..estimate };
-            dropped_bytes > 0 && estimate.justifies_full_merge(activity)
-        });
-        let needs_checkpoint = (is_idle && has_commands)
-            || (is_eager && has_edits)
-            || frees_much_space
+        let needs_checkpoint = (self.is_idle(shared, now) && has_commands)
+            || (activity.is_eager && has_edits)
+            || self.has_large_pending_drop(shared, now)
             || (!is_justified
                 && !is_compacting
                 && self

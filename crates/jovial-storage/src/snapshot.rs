@@ -121,10 +121,29 @@ impl SnapshotSource {
 
     /// Returns the next chunk, or `None` after the last. Blocks on I/O.
     pub fn read_chunk(&mut self) -> Result<Option<SnapshotChunk>> {
+        self.check_remaining_size()?;
         let chunk = self.read_batch_chunk().inspect_err(|error| {
             self.shared.report_corruption(&self.group, self.generation, error);
         })?;
         Ok(chunk.or_else(|| self.read_manifest_chunk()))
+    }
+
+    /// Fails if a new snapshot would have less than half of the unsent bytes, as after a drop. The
+    /// dropped rows could fill the receiver's disk. Each restart halves the size, so one transfer ends.
+    fn check_remaining_size(&self) -> Result<()> {
+        let files = self.version.batches.iter().zip(&self.offsets);
+        let remaining_bytes: u64 =
+            files.map(|(batch, offsets)| batch.file.size().saturating_sub(offsets.0)).sum();
+        let state = self.group.state.lock();
+        let current_bytes: u64 = state.version.batches.iter().map(|batch| batch.file.size()).sum();
+        let can_restart = state.generation == self.generation && !state.is_corrupt;
+        let limit_bytes = 2 * current_bytes + self.shared.store.tuning.snapshot_chunk_bytes;
+        if can_restart && remaining_bytes > limit_bytes {
+            return Err(StorageError::Aborted(format!(
+                "a newer snapshot is smaller: remaining_bytes={remaining_bytes}, current_bytes={current_bytes}"
+            )));
+        }
+        Ok(())
     }
 
     fn read_batch_chunk(&mut self) -> Result<Option<SnapshotChunk>> {

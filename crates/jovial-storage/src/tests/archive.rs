@@ -5,7 +5,7 @@ use std::ops::Range;
 use jovial_core::replica::{Entry, EntryKind};
 use jovial_core::storage::{StorageCommand, StorageEvent};
 
-use super::harness::{TestEngine, get_default_tuning};
+use super::harness::{TABLE, TestEngine, get_default_tuning};
 use super::simulated_disk::SimulatedDisk;
 use crate::archive::Archives;
 use crate::file_system::Directory;
@@ -88,6 +88,21 @@ fn drop_archive_that_outgrows_a_snapshot() {
     let event = fixture.run(build_archive_command(60..120));
     assert!(matches!(event, Some(StorageEvent::ArchiveLost { .. })), "{event:?}");
     assert_eq!(fixture.count_files(), 0);
+}
+
+#[test]
+fn drop_archive_that_exceeds_a_snapshot_after_a_drop() {
+    let mut fixture = Fixture::new();
+    fixture.node.write_keys(0..2000, 10, 1);
+    fixture.node.write_checkpoint(1);
+    for indexes in [1..60, 60..120, 120..180] {
+        fixture.run(build_archive_command(indexes));
+    }
+    assert!(fixture.load(1).is_some());
+    fixture.node.execute(StorageCommand::DropCollection { collection: TABLE });
+    fixture.node.write_checkpoint(2);
+    assert!(fixture.load(150).is_some(), "the remaining entries are within the limit");
+    assert!(fixture.load(10).is_none());
 }
 
 #[test]

@@ -9,7 +9,9 @@ use super::harness::{
 };
 use super::simulated_disk::SimulatedDisk;
 use crate::WritePressure;
+use crate::error::StorageError;
 use crate::file_system::Directory;
+use crate::maintenance::COMPACTION_THREAD_COUNT;
 use crate::options::Tuning;
 
 fn advance_since(node: &TestEngine, since: u64) {
@@ -389,4 +391,39 @@ fn measure_flushed_and_frozen_rows_of_a_stage_from_its_commit() {
     assert_eq!(count_measured_rows(), [(TABLE, 2)]);
     node.execute(StorageCommand::DropCollection { collection: TABLE });
     assert_eq!(count_measured_rows(), []);
+}
+
+#[test]
+fn checkpoint_a_large_drop_while_every_compaction_thread_is_busy() {
+    let mut node = TestEngine::new();
+    let _compactions = Vec::from_iter((0..COMPACTION_THREAD_COUNT).map(|_| {
+        node.write_keys(0..1000, 10, 1);
+        node.write_checkpoint(1);
+        node.begin_compaction(|| true).unwrap()
+    }));
+    node.execute(StorageCommand::DropCollection { collection: TABLE });
+    node.run_background(1);
+    assert_eq!(node.engine.open_snapshot(GROUP).unwrap().offer().files, []);
+}
+
+#[test]
+fn abort_a_snapshot_transfer_whose_rows_were_dropped() {
+    let node = create_replica(50_000);
+    let mut source = node.engine.open_snapshot(GROUP).unwrap();
+    source.read_chunk().unwrap();
+    node.compact_all().unwrap();
+    source.read_chunk().expect("the merged files are as large as their inputs");
+    node.execute(StorageCommand::DropCollection { collection: TABLE });
+    node.write_checkpoint(2);
+    assert!(matches!(source.read_chunk(), Err(StorageError::Aborted(_))));
+    assert!(!node.take_corruption());
+}
+
+#[test]
+fn finish_a_snapshot_transfer_whose_sender_has_lost_its_replica() {
+    let node = create_replica(50_000);
+    let mut source = node.engine.open_snapshot(GROUP).unwrap();
+    node.execute(StorageCommand::DestroyGroup);
+    node.run_flushes();
+    while source.read_chunk().unwrap().is_some() {}
 }
