@@ -134,6 +134,10 @@ pub struct NodeStatus {
     pub highest_timestamp: Timestamp,
     /// Its partitions that were rebuilt, and wait for the end of `jovial recover quorum`.
     pub suspended_partitions: Vec<GroupId>,
+    /// The number of tables that wait for `jovial recover accept` in the partitions that it leads.
+    pub partial_table_count: usize,
+    /// The names of the first few of those.
+    pub partial_tables: Vec<String>,
     /// Why the node refuses new rows, if it does.
     pub write_refusal: Option<String>,
     /// Why the node gives up its leaderships, if it does.

@@ -346,6 +346,60 @@ fn refuse_a_rebuilt_partition_until_an_interrupted_recovery_is_repeated() {
 }
 
 #[test]
+fn explain_a_table_of_a_suspended_partition() {
+    let (cluster, partition, survivor) = lose_part_of_a_transaction();
+    force_sole_voter(&cluster, survivor, partition);
+    wait_until("the explanation to name the recovery", || {
+        let lines = cluster.run_with_input(&["explain", "acme/orders"], "").get_lines();
+        lines.iter().any(|it| it["upper_reason"].to_string().contains("repeat that command"))
+    });
+}
+
+#[test]
+fn list_a_partial_table_in_the_status_until_it_is_accepted() {
+    let (cluster, ..) = lose_part_of_a_transaction();
+    let is_listed = || {
+        let status = cluster.run(&["status"]).remove(0);
+        let mut problems = status["attention"].as_array().unwrap().iter();
+        problems.any(|it| it.as_str().unwrap().ends_with("`jovial recover accept`: acme/items"))
+    };
+    cluster.run(&["recover", "quorum", "--accept-risk"]);
+    wait_until("the status to list the table", is_listed);
+    cluster.run(&["recover", "accept", "acme/items", "--accept-risk"]);
+    assert!(!is_listed());
+}
+
+#[test]
+fn name_a_table_once_whose_survivor_missed_its_move_and_return() {
+    let mut cluster = TestCluster::prepare(5, |_| {});
+    cluster.start_nodes(|_| vec!["--rebuild-delay=2s".to_owned()]).unwrap();
+    cluster.run(&["collection", "create", "acme/orders"]);
+    wait_until_groups_have_started(&cluster);
+    let (origin, indexes) = find_partition(&cluster);
+    let survivor = indexes[0];
+    wait_until_caught_up(&cluster, survivor, &indexes);
+    let other = list_voter_indexes(&cluster).into_keys().find(|it| *it != origin).unwrap();
+    cluster.nodes[survivor].kill();
+    // A move is on every voter only once the stopped one has been replaced.
+    for partition in [other, origin] {
+        move_orders(&cluster, partition).expect_success();
+        wait_until("the move to be on every voter", || is_move_replicated(&cluster, "acme/orders"));
+    }
+    let mut lost = Vec::from_iter((0..5).filter(|index| *index != survivor));
+    lost.iter().for_each(|index| wait_until_caught_up(&cluster, *index, &lost));
+    lost.retain(|index| {
+        cluster.get_node_status(*index).unwrap().replicas.iter().any(|it| it.group == origin)
+    });
+
+    lost.iter().for_each(|index| cluster.nodes[*index].kill());
+    restart_node(&mut cluster, survivor);
+    wipe_nodes(&mut cluster, &lost);
+    let lines = cluster.run(&["recover", "quorum", "--accept-risk"]);
+    let named = lines.iter().filter(|it| it["table"] == "acme/orders");
+    assert_eq!(Vec::from_iter(named.map(|it| it["lost_partition"].clone())), [origin.0]);
+}
+
+#[test]
 fn undo_a_move_whose_import_only_lost_disks_had() {
     let mut cluster = create_cluster_with_replicated_row();
     let (origin, _) = find_partition(&cluster);
@@ -481,8 +535,9 @@ fn refuse_a_node_of_another_cluster_at_a_lost_address() {
 fn is_move_replicated(cluster: &TestCluster, name: &str) -> bool {
     let request = ControlRequest::Catalog(CatalogRequest::ResolveNames(vec![name.to_owned()]));
     let (admin, addresses) = (cluster.admin(), cluster.addresses());
-    let cluster_id = cluster.get_node_status(0).unwrap().cluster_id;
-    let response = admin.send_cluster_request(cluster_id, &addresses[0], Request::Control(request));
+    let node = (0..addresses.len()).find_map(|it| cluster.get_node_status(it).ok()).unwrap();
+    let response =
+        admin.send_cluster_request(node.cluster_id, &node.address, Request::Control(request));
     match tokio::runtime::Runtime::new().unwrap().block_on(response) {
         Ok(Ok(Response::Control(ControlResponse::Collections { collections, .. }))) => {
             collections.iter().flatten().all(|entry| entry.former_owner.is_none())

@@ -200,6 +200,7 @@ impl StatusReport {
             Some(_) => Availability::Degraded,
         };
         let mut attention = list_group_problems(&groups);
+        attention.extend(describe_partial_tables(answers));
         attention.extend(answers.iter().flat_map(list_node_problems));
         Self {
             health,
@@ -296,6 +297,22 @@ impl StatusReport {
         holds.truncate(MAX_LISTED_ITEMS);
         self.lowest_holds = holds;
     }
+}
+
+fn describe_partial_tables(answers: &[NodeAnswer]) -> Option<String> {
+    let statuses = answers.iter().filter_map(|(_, status)| status.as_ref().ok());
+    let table_count: usize = statuses.clone().map(|status| status.partial_table_count).sum();
+    let names = Vec::from_iter(statuses.flat_map(|it| &it.partial_tables).take(MAX_LISTED_ITEMS));
+    let suffix = match table_count.saturating_sub(names.len()) {
+        0 => String::new(),
+        count => format!(", and {count} more, which `jovial recover quorum` lists"),
+    };
+    (table_count > 0).then(|| {
+        format!(
+            "tables that may have a partial transaction are refused until `jovial recover accept`: {}{suffix}",
+            join_values(names)
+        )
+    })
 }
 
 impl NodeReport {

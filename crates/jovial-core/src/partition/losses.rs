@@ -106,11 +106,14 @@ impl Partition {
 
     #[inline]
     pub(super) fn check_suspension(&self) -> Result<(), Refusal> {
-        if self.loss_check.suspended_at.is_none() {
-            return Ok(());
-        }
-        let message = "the partition was rebuilt, and waits for the end of `jovial recover quorum --accept-risk`: repeat that command if it has ended";
-        Err(refuse(ErrorKind::Unavailable, message.to_owned()))
+        let reason = self.get_suspension_reason();
+        reason.map_or(Ok(()), |reason| Err(refuse(ErrorKind::Unavailable, reason.to_owned())))
+    }
+
+    #[inline]
+    pub fn get_suspension_reason(&self) -> Option<&'static str> {
+        let reason = "the partition was rebuilt, and waits for the end of `jovial recover quorum --accept-risk`: repeat that command if it has ended";
+        self.loss_check.suspended_at.map(|_| reason)
     }
 
     /// Returns whether the leader of `term` must refuse its clients.
@@ -150,6 +153,15 @@ impl Partition {
     ) -> impl Iterator<Item = (CollectionId, &Collection, LostInterval)> {
         self.collections.iter().flat_map(|(id, state)| {
             self.loss_check.iter_intervals(state).map(move |interval| (*id, state, interval))
+        })
+    }
+
+    /// Iterates over the names of the served tables that wait for `LossUpdate::Accept`.
+    pub fn iter_partial_table_names(&self) -> impl Iterator<Item = &str> {
+        let candidates = (!self.loss_check.recorded.is_empty()).then(|| self.collections.iter());
+        candidates.into_iter().flatten().filter_map(|(id, state)| {
+            self.loss_check.iter_intervals(state).next()?;
+            (!state.is_dropped() && !self.is_frozen(*id)).then_some(&*state.name)
         })
     }
 
@@ -266,10 +278,16 @@ impl Partition {
             }) {
                 return None;
             }
+            let is_own = self.lost_intervals.contains(&(interval.start, interval.end));
             let live = self.collections.iter().filter(|(_, state)| !state.is_dropped());
             commits.extend(live.filter_map(|(_, state)| {
                 let timestamp = state.find_shared_commit(&interval)?;
-                Some(SharedCommit { table: state.name.to_string(), timestamp, interval })
+                // `outdated_at` may be in the intervals of other partitions too, which lost no part of the table.
+                (is_own || state.outdated_at != Some(timestamp)).then(|| SharedCommit {
+                    table: state.name.to_string(),
+                    timestamp,
+                    interval,
+                })
             }));
         }
         Some(commits)

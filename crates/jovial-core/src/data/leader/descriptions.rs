@@ -66,6 +66,11 @@ impl WaitingDescriptions {
         partition: &Partition,
     ) -> Option<Monotonic> {
         self.0.retain_mut(|query| {
+            // A missing description would mean that the collection has moved or was dropped.
+            if let Some(reason) = partition.get_suspension_reason() && !query.collections.is_empty() {
+                context.outbox.reject(query.caller, Rejection::NotReady { reason: reason.into() });
+                return false;
+            }
             while query.undecided.pop_if(|(id, _)| !partition.undecided().contains_key(id)).is_some() {}
             let Some((id, table)) = query.undecided.last() else {
                 let response = DataResponse::Descriptions(partition.describe_collections(&query.collections, query.metadata_at));

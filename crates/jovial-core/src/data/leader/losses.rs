@@ -19,4 +19,10 @@ impl DataPlane {
         };
         self.partitions.iter_mut().filter_map(update_partition).collect()
     }
+
+    /// Iterates over the tables that wait for `LossUpdate::Accept` in the partitions that this node leads.
+    pub fn iter_partial_table_names(&self) -> impl Iterator<Item = &str> {
+        let led = self.partitions.values().filter(|replica| replica.leader.is_some());
+        led.flat_map(|replica| replica.state.iter_partial_table_names())
+    }
 }

@@ -173,11 +173,16 @@ async fn rebuild_groups(
                 Vec::from_iter(partitions.filter(|it| !plan.unrecoverable.contains(it)));
             let check = LossCheck { client: &pinned_admin, topology: &topology, partitions };
             check.resume_partitions(is_risk_accepted, is_changed).await?;
-            check
-                .list_shared_commits()
-                .await?
-                .iter()
-                .try_for_each(|it| print_partial(it, options))?;
+            let intervals = check.list_intervals().await?;
+            // Only the catalog shows a partition its outdated copies. A rebuilt one needs every group.
+            if !intervals.is_empty() && plan.unrecoverable.is_empty() {
+                let client = client.with_timeout(RECOVERY_TIMEOUT);
+                let version = client.get_cluster_status().await?.catalog_version;
+                client.wait_for_catalog_version(version).await?;
+            }
+            for commit in check.list_shared_commits(intervals).await? {
+                print_partial(&commit, options)?;
+            }
             return loss.map_or(Ok(()), |loss| bail!(Error::new(ErrorKind::Unavailable, loss)));
         }
         if !is_risk_accepted {
@@ -336,9 +341,12 @@ impl LossCheck<'_> {
         Ok(())
     }
 
-    async fn list_shared_commits(&self) -> Result<BTreeSet<SharedCommit>> {
-        let losses = self.list_losses(self.list_intervals().await?).await?;
-        Ok(losses.into_iter().flat_map(|it| it.shared_commits).collect())
+    /// Lists one commit for each table and interval, although a moved table may have two copies.
+    async fn list_shared_commits(&self, intervals: Vec<LostInterval>) -> Result<Vec<SharedCommit>> {
+        let losses = self.list_losses(intervals).await?;
+        let commits = losses.into_iter().flat_map(|it| it.shared_commits);
+        let unique = BTreeMap::from_iter(commits.map(|it| ((it.table.clone(), it.interval), it)));
+        Ok(unique.into_values().collect())
     }
 }
 
