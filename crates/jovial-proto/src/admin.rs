@@ -22,7 +22,7 @@ pub enum AdminRequest {
     VouchForDisk,
     /// Makes the node the only voter of each of these groups that has no leader, which discards
     /// the entries that its replica lacks. Returns the `Groups` that it changed.
-    ForceSoleVoter(Vec<GroupId>),
+    ForceSoleVoter(Vec<GroupId>, TimelineBounds),
     /// Returns `InstanceId`.
     GetInstanceId,
     /// Returns `Reachability`: what this node finds at the address that another one advertises.
@@ -32,8 +32,6 @@ pub enum AdminRequest {
     /// Proposes the update in each partition that the node leads, and returns `LossesUpdated`.
     /// Repeat it until every partition has applied it.
     UpdateLosses(LossUpdate),
-    /// Precedes `ForceSoleVoter` of the authority, and returns `Done`. A restart forgets it.
-    SetTimelineBounds(TimelineBounds),
 }
 
 /// What the operator and all nodes know of a timeline whose authority is about to be rebuilt.

@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use jovial_core::control::{ControlOutput, ControlPlane};
+use jovial_core::control::{ControlOutput, ControlPlane, force_quorum};
 use jovial_core::data::DataPlane;
 use jovial_core::frontier::Publisher;
 use jovial_core::gateway::AdmissionLimits;
@@ -285,7 +285,8 @@ impl Node {
         let kind = PlaneKind::for_group(group);
         self.schedule_poll(environment, Lane::Plane(kind), Duration::ZERO);
         let process = self.process.as_mut().expect("the node is running");
-        process.planes.get_mut(&kind).expect("it has both planes").0.host().force_sole_voter(group)
+        let host = process.planes.get_mut(&kind).expect("it has both planes").0.host();
+        force_quorum(host, group, Default::default())
     }
 
     pub fn get_host(&mut self, group: GroupId) -> Option<&mut ReplicaHost> {

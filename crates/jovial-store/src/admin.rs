@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use jovial_cluster::read_memory_field;
 use jovial_core::Now;
-use jovial_core::control::ControlPlane;
+use jovial_core::control::{ControlPlane, force_quorum};
 use jovial_core::data::DataPlane;
 use jovial_core::replica::{GroupStatus, ReplicaHost, Trust};
 use jovial_proto::admin::{AdminRequest, AdminResponse, DataStatus, NodeStatus, ReplicaStatus};
@@ -56,16 +56,11 @@ pub async fn handle_admin_request(
             tracing::warn!(?groups, "an operator vouched for the disk");
             Ok(AdminResponse::Groups(groups))
         }
-        AdminRequest::ForceSoleVoter(groups) => {
+        AdminRequest::ForceSoleVoter(groups, bounds) => {
             let force = move |host: &mut ReplicaHost| {
-                groups.into_iter().filter(|group| host.force_sole_voter(*group)).collect()
+                groups.into_iter().filter(|group| force_quorum(host, *group, bounds)).collect()
             };
             Ok(AdminResponse::Groups(repair_replicas(node, force).await?))
-        }
-        AdminRequest::SetTimelineBounds(bounds) => {
-            let set_bounds = move |plane: &mut ControlPlane| plane.set_timeline_bounds(bounds);
-            get_member(node)?.planes.inspect(set_bounds).await;
-            Ok(AdminResponse::Done)
         }
         AdminRequest::UpdateLosses(update) => {
             let update_losses = move |plane: &mut DataPlane| plane.update_losses(&update);

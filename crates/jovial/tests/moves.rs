@@ -43,7 +43,7 @@ fn keep_collections_whose_entries_a_forced_recovery_of_the_catalog_lost() {
     cluster.nodes[2].restart().unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     wait_until("the stale replica to be the catalog's only voter", || {
-        let request = AdminRequest::ForceSoleVoter(vec![GroupId::CATALOG]);
+        let request = AdminRequest::ForceSoleVoter(vec![GroupId::CATALOG], Default::default());
         let response = runtime.block_on(cluster.admin().call(&cluster.addresses()[2], request));
         matches!(response, Ok(AdminResponse::Groups(groups)) if !groups.is_empty())
     });

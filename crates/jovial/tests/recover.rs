@@ -206,7 +206,6 @@ fn fail_a_repeated_recovery_whose_timeline_is_below_the_given_timestamp() {
     let mut cluster = create_stopped_cluster();
     restart_node(&mut cluster, 2);
     wipe_nodes(&mut cluster, &[0, 1]);
-    // A crash of the survivor loses the bound, which leaves the same state as this.
     cluster.run(&["recover", "quorum", "--accept-risk"]);
     let min_timestamp = cluster.get_node_status(2).unwrap().wall_clock.0 + 3_600_000_000;
     let argument = format!("--min-timestamp={min_timestamp}");
@@ -317,7 +316,8 @@ fn refuse_the_rest_of_a_lost_transaction_until_it_is_accepted() {
 /// Makes the node `index` the only voter of `group`, as `recover quorum` does before its check.
 fn force_sole_voter(cluster: &TestCluster, index: usize, group: GroupId) {
     wait_until("the survivor to be the partition's only voter", || {
-        let response = call_node(cluster, index, AdminRequest::ForceSoleVoter(vec![group]));
+        let request = AdminRequest::ForceSoleVoter(vec![group], Default::default());
+        let response = call_node(cluster, index, request);
         matches!(response, Some(AdminResponse::Groups(groups)) if !groups.is_empty())
     });
 }

@@ -258,9 +258,7 @@ impl AuthorityLeader {
         let command = match context.bootstrap {
             _ if !self.proposed.is_empty() => return,
             _ if state.is_initialized() => {
-                let bounds = context.timeline_bounds;
-                let estimate = context.now.wall.max(bounds.wall_clock) + state.lead;
-                Command::Recover { wall: estimate.max(bounds.min_timestamp), timeline_replicas }
+                Command::Recover { wall: context.now.wall + state.lead, timeline_replicas }
             }
             Some(bootstrap) => Command::Initialize { floors: bootstrap.floors, timeline_replicas },
             None => return,

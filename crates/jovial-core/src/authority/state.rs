@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use jovial_proto::admin::TimelineBounds;
 use jovial_proto::control::{
     AuthorityRequest, ControlResponse, DEFAULT_LEASE_DURATION, EventKind, Floors, IdempotencyToken,
     TimelineJump,
@@ -52,6 +54,8 @@ pub(super) enum Command {
         replicas: Vec<NodeId>,
         initial: Timestamp,
     },
+    /// Is logged with a forced quorum, so that the later `Recover` is above the bounds even after a crash.
+    RaiseCeiling(TimelineBounds),
 }
 
 /// The leader's clocks, and the requests that arrived since its previous batch.
@@ -75,7 +79,7 @@ pub(super) struct Batch {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct AuthorityState {
-    /// The term of the latest entry.
+    /// The term of the latest entry other than `RaiseCeiling`.
     pub(super) term: u64,
     pub(super) timeline: TimelineConfig,
     /// The highest present of any batch.
@@ -128,10 +132,18 @@ impl AuthorityState {
         Command::try_decode(data).is_some()
     }
 
+    /// Returns the log entry that precedes the membership entry of a forced quorum.
+    pub fn encode_bounds(bounds: TimelineBounds) -> Bytes {
+        Command::RaiseCeiling(bounds).encode()
+    }
+
     /// Applies a log entry. Returns one result for each request in it.
     pub fn apply_entry(&mut self, term: u64, data: &[u8]) -> Vec<Result<ControlResponse>> {
-        self.term = term;
         let (version, command) = Command::decode(data);
+        // `is_serving` must stay false until `Recover`.
+        if !matches!(command, Command::RaiseCeiling(_)) {
+            self.term = term;
+        }
         self.apply_command(version, command)
     }
 
@@ -155,6 +167,10 @@ impl AuthorityState {
             }
             Command::Recover { wall, timeline_replicas } => {
                 self.recover(version, wall, timeline_replicas)
+            }
+            Command::RaiseCeiling(TimelineBounds { wall_clock, min_timestamp }) => {
+                let bound = min_timestamp.max(wall_clock + self.lead);
+                self.timeline.ceiling = self.timeline.ceiling.max(bound);
             }
             Command::Batch(batch) => return self.apply_batch(version, batch),
             Command::SealTimeline { generation } => {

@@ -1,6 +1,5 @@
 //! What the leaders of the authority and the catalog may use of their plane.
 
-use jovial_proto::admin::TimelineBounds;
 use jovial_proto::control::{Bootstrap, ControlResponse, Topology};
 use jovial_proto::{Rejection, Response};
 use jovial_types::{GroupId, NodeId, Result};
@@ -18,7 +17,6 @@ pub(crate) struct Context<'a> {
     /// The newest topology that the node knows.
     pub topology: &'a Topology,
     pub bootstrap: Option<&'a Bootstrap>,
-    pub timeline_bounds: TimelineBounds,
     pub outputs: &'a mut Vec<Output>,
 }
 

@@ -25,7 +25,7 @@ pub use message::{
     AuthorityReport, CollectionCopy, CollectionReport, ControlMessage, ControlOutput, CopyState,
     GroupReport, NodeReport, NodeUsage, PartitionReport,
 };
-pub use plane::{ControlPlane, ControlStats};
+pub use plane::{ControlPlane, ControlStats, force_quorum};
 pub(crate) use queries::Queries;
 #[cfg(test)]
 pub(crate) use stored::parse_golden_file;

@@ -67,7 +67,6 @@ struct Shared {
     random: ChaCha8Rng,
     topology: Topology,
     bootstrap: Option<Bootstrap>,
-    timeline_bounds: TimelineBounds,
 }
 
 /// The state machines, and their leaders' memory.
@@ -82,6 +81,12 @@ struct Groups {
     catalog: CatalogState,
     catalog_leader: Option<CatalogLeader>,
     rebuild_delay: Duration,
+}
+
+/// Like [`ReplicaHost::force_sole_voter`]. If `group` is the authority, it resumes above `bounds`.
+pub fn force_quorum(host: &mut ReplicaHost, group: GroupId, bounds: TimelineBounds) -> bool {
+    let command = (group == GroupId::AUTHORITY).then(|| AuthorityState::encode_bounds(bounds));
+    host.force_sole_voter_after(group, command)
 }
 
 impl ControlPlane {
@@ -104,7 +109,6 @@ impl ControlPlane {
             random,
             topology: Topology::default(),
             bootstrap,
-            timeline_bounds: TimelineBounds::default(),
         };
         shared.adopt_topology(&topology);
         Self {
@@ -154,11 +158,6 @@ impl ControlPlane {
             catalog_version: catalog.view().version(),
             collection_count: catalog.view().iter_collections().len(),
         }
-    }
-
-    /// Call it before forcing the local replica of the authority.
-    pub fn set_timeline_bounds(&mut self, bounds: TimelineBounds) {
-        self.shared.timeline_bounds = bounds;
     }
 
     /// Gives access to the operator's recovery actions.
@@ -319,17 +318,8 @@ impl Plane for ControlPlane {
 
 impl Shared {
     fn create_context<'a>(&'a mut self, now: Now, outputs: &'a mut Vec<Output>) -> Context<'a> {
-        let Self { node, host, random, topology, bootstrap, timeline_bounds } = self;
-        Context {
-            node: *node,
-            now,
-            host,
-            random,
-            topology,
-            bootstrap: bootstrap.as_ref(),
-            timeline_bounds: *timeline_bounds,
-            outputs,
-        }
+        let Self { node, host, random, topology, bootstrap } = self;
+        Context { node: *node, now, host, random, topology, bootstrap: bootstrap.as_ref(), outputs }
     }
 
     fn adopt_topology(&mut self, topology: &Topology) {

@@ -551,17 +551,21 @@ impl Replica {
             && target.voters.len() != 1
     }
 
-    /// Declares the whole local log committed, and this replica the only voter. Refuses if the group has a leader.
-    pub fn force_sole_voter(&mut self) -> bool {
+    /// Declares the whole local log and `command` committed, and this replica the only voter. Refuses if the group has a leader.
+    pub fn force_sole_voter(&mut self, command: Option<Bytes>) -> bool {
         let core = &self.raft.core;
         let is_usable = self.is_running() && core.corruption != Corruption::Checkpoint;
         if !is_usable || self.raft.get_leader().is_some() || core.log.last().index == 0 {
             return false;
         }
-        let (term, index) = (core.term + FORCED_TERM_INCREMENT, core.log.last().index + 1);
+        let (term, mut index) = (core.term + FORCED_TERM_INCREMENT, core.log.last().index + 1);
         tracing::warn!(group = %core.group, term, index, "forcing this replica to be the only voter");
         self.raft.become_follower(term);
         let core = &mut self.raft.core;
+        if let Some(data) = command {
+            core.log.append(Entry { index, term, kind: EntryKind::Command, data });
+            index += 1;
+        }
         core.log.append(Membership::from_voters(&[core.node]).to_entry(term, index));
         core.log.commit_through(index);
         core.become_trusted();

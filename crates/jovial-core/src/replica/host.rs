@@ -410,7 +410,16 @@ impl ReplicaHost {
     /// group then grows to its target. Entries that this replica lacks are lost. Returns `false`
     /// if the group has a leader, or the replica is missing or empty.
     pub fn force_sole_voter(&mut self, group: GroupId) -> bool {
-        self.replicas.activate(group).is_some_and(Replica::force_sole_voter)
+        self.force_sole_voter_after(group, None)
+    }
+
+    /// Like [`Self::force_sole_voter`], but logs `command` first, so no crash keeps the forcing without it.
+    pub(crate) fn force_sole_voter_after(
+        &mut self,
+        group: GroupId,
+        command: Option<Bytes>,
+    ) -> bool {
+        self.replicas.activate(group).is_some_and(|replica| replica.force_sole_voter(command))
     }
 
     /// Returns the leader as the local replica knows it; `None` if there is no local replica.

@@ -346,6 +346,10 @@ fn skip_what_a_lost_majority_issued() {
 impl Cluster {
     /// Replaces the disks of nodes 1 and 2, and forces the control groups onto node 3.
     fn recover_from_last_node(&mut self) {
+        self.recover_with_bounds(TimelineBounds::default());
+    }
+
+    fn recover_with_bounds(&mut self, bounds: TimelineBounds) {
         let survivor = NodeId(3);
         self.restart_node(survivor);
         let topology = self.get_process(survivor).plane.get_topology();
@@ -353,7 +357,11 @@ impl Cluster {
         self.isolated.clear();
         self.run_for(2 * SECOND);
         for group in [GroupId::AUTHORITY, GroupId::CATALOG] {
-            assert!(self.get_process(survivor).plane.host_mut().force_sole_voter(group));
+            assert!(super::force_quorum(
+                self.get_process(survivor).plane.host_mut(),
+                group,
+                bounds
+            ));
         }
     }
 }
@@ -395,16 +403,27 @@ fn resume_above_lost_timestamps_although_the_clock_of_the_survivor_is_behind() {
     let lost = cluster.publish_stamp(1);
     let node = cluster.nodes.get_mut(&survivor).unwrap();
     node.wall_origin = node.wall_origin - 3600 * SECOND;
-    cluster.recover_from_last_node();
     let wall_clock = cluster.get_now(NodeId(1)).wall;
     let bounds = TimelineBounds { wall_clock, ..TimelineBounds::default() };
-    cluster.get_process(survivor).plane.set_timeline_bounds(bounds);
+    cluster.recover_with_bounds(bounds);
     assert!(cluster.publish_stamp(3) > lost);
     let lease = cluster.open_lease(SECOND);
     assert!(
         lease.0 > lost.0,
         "the counters follow the survivor's clock: lease={lease}, lost={lost}"
     );
+}
+
+#[test]
+fn resume_above_min_timestamp_after_a_crash_of_the_survivor() {
+    for delay_millis in [1, 20, 100, 300, 600, 1500] {
+        let mut cluster = Cluster::start(3);
+        let min_timestamp = cluster.publish_stamp(1) + 3600 * SECOND;
+        cluster.recover_with_bounds(TimelineBounds { min_timestamp, ..TimelineBounds::default() });
+        cluster.run_for(Duration::from_millis(delay_millis));
+        cluster.restart_node(NodeId(3));
+        assert!(cluster.publish_stamp(3) > min_timestamp, "delay_millis={delay_millis}");
+    }
 }
 
 /// An open bug: see `journal/bugs/recover-misses-clock-step.md`.

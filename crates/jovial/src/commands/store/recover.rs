@@ -210,12 +210,8 @@ async fn rebuild_groups(
         let mut bounds = plan.timeline_bounds;
         bounds.min_timestamp = bounds.min_timestamp.max(min_timestamp);
         for (address, groups) in plan.survivors {
-            if groups.contains(&GroupId::AUTHORITY) {
-                pinned_admin.call(&address, AdminRequest::SetTimelineBounds(bounds)).await?;
-            }
-            let groups =
-                request_repair(&pinned_admin, &address, AdminRequest::ForceSoleVoter(groups))
-                    .await?;
+            let request = AdminRequest::ForceSoleVoter(groups, bounds);
+            let groups = request_repair(&pinned_admin, &address, request).await?;
             if !groups.is_empty() {
                 let text = format!(
                     "Rebuilding groups {} from {address}. They accept writes once a second node has a copy.",
@@ -233,7 +229,7 @@ async fn rebuild_groups(
     ))
 }
 
-/// Fails unless the timeline is above `min_timestamp`. A crash of the survivor can lose that bound.
+/// Fails unless the timeline is above `min_timestamp`. An earlier command may have rebuilt it without that bound.
 async fn check_timeline(client: &Client, min_timestamp: Timestamp) -> Result<()> {
     let timestamp = client.get_timestamp().await?;
     if timestamp <= min_timestamp {
