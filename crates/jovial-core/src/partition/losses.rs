@@ -9,6 +9,7 @@
 //! 2. The operator's command records its interval in every partition. A table with a shared commit in
 //!    it is *partial*: it cannot be read from the interval's end on, or moved, until it is accepted.
 //! 3. The forced partition resumes, with a gap over all the times at which the others served those tables.
+//! 4. It serves once it has also applied the catalog, which alone knows the copies that are outdated.
 
 use std::collections::BTreeSet;
 
@@ -24,6 +25,8 @@ use super::{Collection, Effect, Partition, Rules, Transaction, refuse};
 pub(super) struct LossCheck {
     /// The end of this partition's earliest lost interval that the others may not have recorded.
     suspended_at: Option<Timestamp>,
+    /// It has applied no placements since its loss, or since a catalog that was rebuilt with it fenced it.
+    awaits_catalog: bool,
     /// The lost intervals of all partitions.
     recorded: BTreeSet<LostInterval>,
 }
@@ -101,6 +104,19 @@ impl Partition {
         self.begin_term(term, effects);
         if is_forced {
             self.loss_check.suspended_at = self.loss_check.suspended_at.or(self.lost_until);
+            self.loss_check.awaits_catalog = true;
+        }
+    }
+
+    /// The placements that a suspended partition has applied may be from an outdated view of the catalog.
+    pub(super) fn record_catalog_fence(&mut self) {
+        self.loss_check.awaits_catalog |= self.loss_check.suspended_at.is_some();
+    }
+
+    /// The first placements of a term, or after a fence, cover every collection.
+    pub(super) fn record_applied_catalog(&mut self, effects: &mut Vec<Effect>) {
+        if std::mem::take(&mut self.loss_check.awaits_catalog) {
+            effects.extend(self.collections.keys().copied().map(Effect::PlacementChanged));
         }
     }
 
@@ -112,8 +128,14 @@ impl Partition {
 
     #[inline]
     pub fn get_suspension_reason(&self) -> Option<&'static str> {
-        let reason = "the partition was rebuilt, and waits for the end of `jovial recover quorum --accept-risk`: repeat that command if it has ended";
-        self.loss_check.suspended_at.map(|_| reason)
+        if self.loss_check.suspended_at.is_some() {
+            return Some(
+                "the partition was rebuilt, and waits for the end of `jovial recover quorum --accept-risk`: repeat that command if it has ended",
+            );
+        }
+        // No placements are logged for a partition without collections.
+        (self.loss_check.awaits_catalog && !self.collections.is_empty())
+            .then_some("the partition was rebuilt, and waits for the catalog")
     }
 
     /// Returns whether the leader of `term` must refuse its clients.
@@ -140,7 +162,7 @@ impl Partition {
 
     /// Returns why `id` must stay here. Its destination may not know of the loss.
     pub fn find_export_obstacle(&self, id: CollectionId) -> Option<&'static str> {
-        if self.loss_check.suspended_at.is_some() {
+        if self.get_suspension_reason().is_some() {
             return Some("its origin waits for the end of `jovial recover quorum`");
         }
         let is_partial = self.check_atomicity(id, Timestamp::MAX).is_err();

@@ -51,6 +51,7 @@ impl Partition {
     pub(super) fn fence_catalog(&mut self, version: u64, effects: &mut Vec<Effect>) {
         if version > self.catalog_version {
             (self.catalog_version, self.unrecorded_until) = (version, None);
+            self.record_catalog_fence();
             effects.push(Effect::ReportChanged);
         }
     }
@@ -87,6 +88,7 @@ impl Partition {
             return;
         }
         self.catalog_version = version;
+        self.record_applied_catalog(effects);
         if self.rules >= Rules::Version2 {
             self.unrecorded_until.get_or_insert(self.closed.next());
         }

@@ -452,6 +452,32 @@ fn refuse_a_copy_from_before_the_table_left_and_returned() {
 }
 
 #[test]
+fn refuse_a_rebuilt_partition_until_it_has_applied_the_catalog() {
+    for has_applied_outdated_view in [false, true] {
+        let (mut fixture, term) = (Fixture::new(), 1 + FORCED_TERM_INCREMENT);
+        fixture.apply(200, Command::BeginCheckedTerm { term });
+        if has_applied_outdated_view {
+            fixture.apply_placement(250, TABLE, create_placement(TABLE));
+            fixture.apply(260, Command::FenceCatalog { version: 10 });
+        }
+        let intervals = fixture.partition.list_lost_intervals(GroupId(2), term).unwrap();
+        fixture.apply(400, Command::UpdateLosses(LossUpdate::Resume(intervals)));
+        assert!(fixture.partition.get_served(TABLE).is_err());
+        assert!(!fixture.partition.is_suspended(term), "a rebuilt catalog needs its report");
+        let placements = vec![(TABLE, Some(create_placement(TABLE)))];
+        fixture.apply(500, Command::ApplyCatalog { version: 11, placements });
+        assert!(fixture.partition.get_served(TABLE).is_ok());
+    }
+}
+
+#[test]
+fn resume_an_empty_partition_without_placements() {
+    let mut fixture = Fixture::default();
+    fixture.complete_forced_recovery();
+    assert_eq!(fixture.partition.get_suspension_reason(), None);
+}
+
+#[test]
 fn keep_a_table_readable_that_moves_to_a_partition_without_the_lost_interval() {
     let (mut origin, mut destination) = (Fixture::new(), Fixture::default());
     origin.confirmed = Some(Timestamp(90));
