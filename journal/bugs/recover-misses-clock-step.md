@@ -10,8 +10,7 @@ The same happened without any step if the survivor's own clock was behind.
 
 **Fix.** The command also gives it the median of all nodes' clocks, the highest ceiling or closed timestamp on any node, and `--min-timestamp`.
 
-**Cost.** None. The bounds are in memory, so a crash of the survivor between the forcing and its next log entry loses them, which
-[a repeat detects](repeated-recovery-ignores-min-timestamp.md).
+**Cost.** None. At first, [a crash lost the bounds](crash-loses-min-timestamp.md).
 
 **Still open: a step of which no node has a trace.** Take runs that are equal until the survivor stops, and in which the others then run for different
 times `d`, with right clocks. Their disks are lost, and all clocks are set to one value. The remaining disks and the clocks are now the same in all runs, so
