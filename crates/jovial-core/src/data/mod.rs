@@ -187,7 +187,7 @@ impl DataPlane {
                 intervals: replica
                     .state
                     .list_lost_intervals(partition, replica.leader.as_ref()?.term)?,
-                shared_commits: replica.state.list_shared_commits(intervals)?,
+                shared_commits: replica.state.list_shared_commits(partition, intervals)?,
             })
         };
         self.partitions.iter().filter_map(describe).collect()

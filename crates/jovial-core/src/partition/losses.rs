@@ -289,9 +289,13 @@ impl Partition {
         })
     }
 
-    /// Lists the commits in `intervals` that the live tables share with those partitions. Returns
-    /// `None` while an undecided transaction may commit in an interval.
-    pub fn list_shared_commits(&self, intervals: &[LostInterval]) -> Option<Vec<SharedCommit>> {
+    /// Lists the commits in `intervals` that the live tables of this `partition` share with those
+    /// partitions. Returns `None` while an undecided transaction may commit in an interval.
+    pub fn list_shared_commits(
+        &self,
+        partition: GroupId,
+        intervals: &[LostInterval],
+    ) -> Option<Vec<SharedCommit>> {
         let mut commits = Vec::new();
         for &interval in intervals {
             if self.undecided().values().any(|it| {
@@ -300,7 +304,7 @@ impl Partition {
             }) {
                 return None;
             }
-            let is_own = self.lost_intervals.contains(&(interval.start, interval.end));
+            let is_own = interval.partition == partition;
             let live = self.collections.iter().filter(|(_, state)| !state.is_dropped());
             commits.extend(live.filter_map(|(_, state)| {
                 let timestamp = state.find_shared_commit(&interval)?;

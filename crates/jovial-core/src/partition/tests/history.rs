@@ -333,7 +333,7 @@ fn list_the_commits_that_a_table_shares_with_a_participant_or_its_origin() {
     let count_commits = |fixture: &Fixture, partition, start| {
         let (partition, start, end) = (GroupId(partition), Timestamp(start), Timestamp(500));
         let interval = LostInterval { partition, start, end };
-        fixture.partition.list_shared_commits(&[interval]).map(|commits| commits.len())
+        fixture.partition.list_shared_commits(GroupId(2), &[interval]).map(|commits| commits.len())
     };
     let (mut origin, mut destination) = (Fixture::new(), Fixture::default());
     origin.apply(100, Command::Transaction(distribute(create_write(1, "a"))));
@@ -468,6 +468,17 @@ fn refuse_a_rebuilt_partition_until_it_has_applied_the_catalog() {
         fixture.apply(500, Command::ApplyCatalog { version: 11, placements });
         assert!(fixture.partition.get_served(TABLE).is_ok());
     }
+}
+
+#[test]
+fn list_an_outdated_copy_with_the_interval_of_its_own_partition() {
+    let mut fixture = Fixture::new();
+    let own = fixture.complete_forced_recovery()[0];
+    let placement = Placement { arrival: Some(1), move_count: 2, ..create_placement(TABLE) };
+    fixture.apply_placement(500, TABLE, placement);
+    let intervals = [own, LostInterval { partition: GroupId(3), ..own }];
+    let commits = fixture.partition.list_shared_commits(own.partition, &intervals).unwrap();
+    assert_eq!(Vec::from_iter(commits.iter().map(|it| it.interval)), [own]);
 }
 
 #[test]
