@@ -29,6 +29,11 @@ impl TimelineClock {
         }
     }
 
+    /// Returns whether the estimate follows the store instead of the system clock.
+    pub fn has_sample(&self) -> bool {
+        self.0.lock().sample.is_some()
+    }
+
     #[expect(clippy::disallowed_methods, reason = "the documented estimate before the first lease")]
     pub fn estimate_present(&self) -> Timestamp {
         let mut state = self.0.lock();

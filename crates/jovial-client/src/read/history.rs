@@ -35,54 +35,76 @@ pub(super) fn check_predecessors(targets: &[ReadTarget], timestamp: Timestamp) -
     Ok(())
 }
 
+/// A timestamp that another history of a source may have answered for, if it is off the timeline.
+pub(super) struct AmbiguousTime {
+    source: Collection,
+    history_version: u64,
+    timestamp: Timestamp,
+}
+
 impl Client {
-    async fn is_off_timeline(&self, timestamp: Timestamp) -> Result<bool> {
-        Ok(timestamp < Timestamp::TIMELINE_START
-            || (timestamp > self.estimate_timestamp() && timestamp > self.get_timestamp().await?))
+    /// Sends no request. The system clock may be ahead, so it proves nothing.
+    fn may_be_off_timeline(&self, timestamp: Timestamp) -> bool {
+        !self.shared.clock.has_sample()
+            || !(Timestamp::TIMELINE_START..=self.estimate_timestamp()).contains(&timestamp)
     }
 
-    /// Returns the history version for the pages of a read whose caller gave none, if they need one.
+    async fn is_off_timeline(&self, timestamp: Timestamp) -> Result<bool> {
+        Ok(timestamp < Timestamp::TIMELINE_START
+            || (self.may_be_off_timeline(timestamp) && timestamp > self.get_timestamp().await?))
+    }
+
+    /// Fails with `Compacted` if `time` is off the timeline. Call it after the source's upper was
+    /// seen above `time`, so that a writer that follows the timeline causes no refusal.
+    pub(super) async fn check_ambiguous_time(&self, time: &AmbiguousTime) -> Result<()> {
+        let AmbiguousTime { source, history_version, timestamp } = time;
+        if !self.is_off_timeline(*timestamp).await? {
+            return Ok(());
+        }
+        let message = format!(
+            "source {source} was created again, restored or recovered, so a read at an offset \
+             or ahead of the present needs its history version: timestamp={timestamp}, \
+             history_version={history_version}"
+        );
+        Err(Error::new(ErrorKind::Compacted, message))
+    }
+
+    /// Returns the history version for the pages of a read whose caller gave none, if they need one,
+    /// and a time to pass to [`Self::check_ambiguous_time`] once the first pages have arrived.
     /// Fails with `Compacted` if another history may have answered for `after` or `time`.
     pub(super) async fn choose_read_version(
         &self,
         collections: &[Collection],
         after: Option<Timestamp>,
         time: ReadTime,
-    ) -> Result<Option<u64>> {
-        let mut timestamps = Vec::new();
+    ) -> Result<(Option<u64>, Option<AmbiguousTime>)> {
         let explicit = if let ReadTime::At(timestamp) = time { Some(timestamp) } else { None };
-        for timestamp in after.into_iter().chain(explicit) {
-            if self.is_off_timeline(timestamp).await? {
-                timestamps.push(timestamp);
-            }
-        }
+        let mut timestamps = Vec::from_iter(after.into_iter().chain(explicit));
+        timestamps.retain(|timestamp| self.may_be_off_timeline(*timestamp));
         if timestamps.is_empty() && time != ReadTime::Freshest {
-            return Ok(None);
+            return Ok((None, None));
         }
         let descriptions = self.describe_collections(collections).await?;
-        for (source, state) in collections.iter().zip(&descriptions) {
+        let mut awaited_time = None;
+        for timestamp in timestamps {
+            let states = collections.iter().zip(&descriptions);
+            let replaced = states.filter(|(_, state)| timestamp >= state.stable_upper);
+            let Some((source, state)) = replaced.max_by_key(|(_, state)| state.upper) else {
+                continue;
+            };
+            let (source, history_version) = (source.clone(), state.history_version);
+            let time = AmbiguousTime { source, history_version, timestamp };
             // A time above the upper is not answered yet, and the writer may follow the timeline.
             // That never reaches the last timestamp, which no predecessor's interval covers.
-            let is_ambiguous = |timestamp: Timestamp| {
-                timestamp >= state.stable_upper
-                    && (timestamp < state.upper.max(Timestamp::TIMELINE_START)
-                        || timestamp == Timestamp::MAX.previous())
-            };
-            for timestamp in timestamps.iter().copied() {
-                // The time may have passed since the first check, and a writer may have followed it.
-                if !is_ambiguous(timestamp) || !self.is_off_timeline(timestamp).await? {
-                    continue;
-                }
-                let message = format!(
-                    "source {source} was created again, restored or recovered, so a read at an offset \
-                     or ahead of the present needs its history version: timestamp={timestamp}, \
-                     history_version={}",
-                    state.history_version
-                );
-                return Err(Error::new(ErrorKind::Compacted, message));
+            if timestamp < state.upper.max(Timestamp::TIMELINE_START)
+                || timestamp == Timestamp::MAX.previous()
+            {
+                self.check_ambiguous_time(&time).await?;
+            } else {
+                awaited_time = Some(time);
             }
         }
-        Ok(find_highest_version(&descriptions))
+        Ok((find_highest_version(&descriptions), awaited_time))
     }
 
     /// Returns the history version of a listen whose caller gave none. If it resumes `after` a

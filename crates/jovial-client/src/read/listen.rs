@@ -19,6 +19,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::history::AmbiguousTime;
 use super::pager::{Pager, request_page};
 use super::time::list_sources;
 use super::{ReadTarget, Scan, build_stopped_error, list_collections};
@@ -179,12 +180,16 @@ impl Lease {
         }
         let sources = list_sources(&collections);
         let has_predecessor = collections.iter().any(|it| it.get_predecessor_interval().is_some());
+        let mut ambiguous_time = None;
         let history_version = match (options.history_version, start) {
             (Some(version), ListenStart::After(_) | ListenStart::From(_)) => Some(version),
             (Some(version), ListenStart::Snapshot(ReadTime::At(_))) => Some(version),
             _ if sources.is_empty() && !has_predecessor => None,
             (_, ListenStart::Snapshot(ReadTime::At(_))) => {
-                match client.choose_read_version(&collections, None, time).await? {
+                let version;
+                (version, ambiguous_time) =
+                    client.choose_read_version(&collections, None, time).await?;
+                match version {
                     None => client.choose_listen_version(&collections, None).await?,
                     version => version,
                 }
@@ -222,8 +227,9 @@ impl Lease {
             sender,
         };
         let task = client.router().runtime().spawn(async move {
-            let Err(error) =
-                merger.deliver_all(&targets, start, start_timestamp, query_options).await;
+            let Err(error) = merger
+                .deliver_all(&targets, start, start_timestamp, ambiguous_time, query_options)
+                .await;
             let _ = merger.sender.send(Err(error)).await;
         });
         Ok(Listen {
@@ -423,6 +429,7 @@ impl Merger {
         targets: &[ReadTarget],
         start: ListenStart,
         start_timestamp: Timestamp,
+        ambiguous_time: Option<AmbiguousTime>,
         options: QueryOptions,
     ) -> Result<std::convert::Infallible> {
         match start {
@@ -435,6 +442,9 @@ impl Merger {
                     scan = self.start_snapshot(targets, start_timestamp, options) => scan?,
                     error = wait_for_offsets(&client, &sources), if may_wait_in_vain => return Err(error),
                 };
+                if let Some(time) = &ambiguous_time {
+                    crate::backoff::retry_transient(|| client.check_ambiguous_time(time)).await?;
+                }
                 deliver_snapshot(scan, &self.sender).await?;
             }
             ListenStart::After(Timestamp::MIN) => {

@@ -261,10 +261,11 @@ impl Client {
                 .try_for_each(|it| history::check_predecessors(targets, it))?;
         }
         let has_source = targets.iter().any(|it| it.collection.kind() == CollectionKind::Source);
+        let mut ambiguous_time = None;
         if has_source && options.history_version.is_none() {
             let collections = list_collections(targets);
             options.is_history_version_implicit = true;
-            options.history_version =
+            (options.history_version, ambiguous_time) =
                 Box::pin(self.choose_read_version(&collections, after, time)).await?;
         }
         // While one target lags, compaction could pass the timestamp in the others. It could also
@@ -295,6 +296,9 @@ impl Client {
             };
             (receiver, AbortOnDropHandle::new(self.router().runtime().spawn(task)))
         });
+        if let Some(time) = &ambiguous_time {
+            Box::pin(self.check_ambiguous_time(time)).await?;
+        }
         Ok(Scan { timestamp, chunks, later_pages, error: None })
     }
 

@@ -341,3 +341,30 @@ async fn refuse_last_timestamp_of_replaced_source_before_it_is_closed() {
     let result = fixture.read_keys(writer.source(), ReadTime::At(Timestamp::MAX.previous())).await;
     assert_error_kind(result, ErrorKind::Compacted);
 }
+
+#[tokio::test]
+async fn refuse_waiting_read_that_replaced_source_answers_ahead_of_the_present() {
+    const LEAD: Duration = Duration::from_secs(3600);
+    let fixture = Fixture::start().await;
+    // As after a lost append, the store has no record that the predecessor was ahead.
+    drop_source(&fixture, load_source(&fixture, "old", Timestamp(10)).await).await;
+    let writer = load_source(&fixture, "new", Timestamp(10)).await;
+    let present = fixture.client.get_timestamp().await.unwrap();
+    let (client, lease) = (fixture.client.with_timeout(LEAD), fixture.lease.with_timeout(LEAD));
+    let targets = [ReadTarget::all(writer.source())];
+    let timestamp = present + LEAD / 2;
+    let time = ReadTime::At(timestamp);
+    let listen =
+        async { lease.listen(&targets, ListenStart::Snapshot(time)).await?.next_batch().await };
+    // The reads are refused in either order. The delay lets them precede the append.
+    let pass_timestamp = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        writer.compare_and_append(Timestamp(10), timestamp.next(), Vec::new()).await.unwrap();
+    };
+    let (read, updates) =
+        (client.read(&targets, time), client.scan_updates(&targets, present, time));
+    let (read, updates, listen, ()) =
+        within_timeout(async { tokio::join!(read, updates, listen, pass_timestamp) }).await;
+    let kinds = [read.err(), updates.err(), listen.err()].map(|error| Some(error?.kind));
+    assert_eq!(kinds, [Some(ErrorKind::Compacted); 3]);
+}

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use jovial_bench::workload::{Direction, Role};
 use jovial_bench::{Network, Slot, Target};
-use jovial_client::{AddressMap, FrontierOptions, GroupId};
+use jovial_client::{AddressMap, CollectionSpec, FrontierOptions, GroupId, Timestamp};
 use jovial_proto::data::Attempt;
 
+use crate::common::run_command;
 use crate::load::Load;
 use crate::store::*;
 
@@ -66,6 +67,25 @@ async fn make_progress_with_node_that_runs_a_tenth_of_the_time() {
     }
     node.send_signal(Signal::SIGCONT);
     load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_future_time_of_replaced_source_to_reader_with_fast_clock() {
+    let store = Store::start().await;
+    let (client, specs) = (&store.client, [CollectionSpec::source("a/source")]);
+    client.drop_collections(&client.create_collections(&specs).await.unwrap()).await.unwrap();
+    let source = client.create_collections(&specs).await.unwrap().remove(0);
+    let writer = open_lease(client, "writer").await.open_writer(&source).await.unwrap();
+    writer.compare_and_append(Timestamp::MIN, Timestamp::MAX, Vec::new()).await.unwrap();
+    let timestamp = client.get_timestamp().await.unwrap() + Duration::from_secs(1800);
+
+    let directory = store.cluster.directory();
+    let (fault_path, clock_offset_secs) = (directory.join("reader.faults"), 3600_i64);
+    std::fs::write(&fault_path, clock_offset_secs.to_ne_bytes()).unwrap();
+    let mut command =
+        store.cluster.create_command(&["read", "a/source", "--at", &timestamp.0.to_string()]);
+    command.env("LD_PRELOAD", directory.join("shim.so")).env("FAULT_FILE", fault_path);
+    run_command(command, "").expect_error("compacted");
 }
 
 #[tokio::test(flavor = "multi_thread")]
