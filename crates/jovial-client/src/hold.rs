@@ -20,7 +20,7 @@ use std::time::Duration;
 use jovial_proto::Refusal;
 use jovial_proto::data::{Mutation, Outcome};
 use jovial_proto::read::ReadTime;
-use jovial_types::{CollectionId, Error, ErrorKind, Result, Timestamp};
+use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, Result, Timestamp};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
@@ -88,6 +88,8 @@ struct Hold {
     confirmed_since: Timestamp,
     /// Whether `confirmed_since` survives a change of leader.
     is_logged: bool,
+    /// The logged hold, which alone can prevent a gap, is at or above this.
+    min_logged_since: Timestamp,
 }
 
 impl Lease {
@@ -220,7 +222,9 @@ impl ReadHold {
     }
 
     /// Like [`Lease::acquire_holds`], into this set. A collection that is already held at or below
-    /// its timestamp keeps that hold. One that is held above it fails with `Invalid`.
+    /// its timestamp keeps that timestamp, and gets the protection of `mode`. One that is held above
+    /// it fails with `Invalid`. A lower hold lets a source's writer skip the timestamp, so `Exact`
+    /// then waits for the source to pass it.
     pub async fn add(&self, sinces: &[(Collection, Timestamp)], mode: HoldMode) -> Result<()> {
         let (set, deadline) = (&self.0, self.0.lease.client().get_deadline());
         if mode == HoldMode::Exact {
@@ -228,21 +232,31 @@ impl ReadHold {
             set.lease.client().check_each_reachable(targets).await?;
         }
         let mut has_unresolved_batch = set.lock_batches(deadline).await?;
-        let (collections, requested) = loop {
-            match set.select_unheld(sinces)? {
-                Some(unheld) => break unheld,
+        let Addition { unheld: (collections, requested), held, unprotected } = loop {
+            match set.plan_addition(sinces)? {
+                Some(addition) => break addition,
                 None => set.send_releases(&mut has_unresolved_batch, deadline).await?,
             }
         };
+        if mode == HoldMode::Exact {
+            for (source, since) in &unprotected {
+                Box::pin(set.lease.client().wait_until_readable(source, *since, deadline)).await?;
+            }
+        }
         set.resolve_earlier_batches(&mut has_unresolved_batch, deadline).await?;
         let mut acquisition = Acquisition { set, collections };
         *has_unresolved_batch = true;
         let granted =
             set.send_acquires(&acquisition.collections, &requested, mode, deadline).await?;
+        if mode != HoldMode::Skippable && !held.0.is_empty() {
+            // The store checks the timestamps and records `mode`, but keeps the lower holds.
+            set.send_acquires(&held.0, &held.1, mode, deadline).await?;
+        }
         *has_unresolved_batch = false;
-        let holds = acquisition.collections.drain(..).zip(granted);
-        let holds = holds.map(|(collection, since)| {
-            (collection.id(), Hold { collection, since, confirmed_since: since, is_logged: true })
+        let holds = acquisition.collections.drain(..).zip(granted).zip(requested);
+        let holds = holds.map(|((collection, since), min_logged_since)| {
+            let (id, confirmed_since) = (collection.id(), since);
+            (id, Hold { collection, since, confirmed_since, is_logged: true, min_logged_since })
         });
         set.state.lock().holds.extend(holds);
         Ok(())
@@ -311,6 +325,9 @@ impl State {
             while holds.next_if(|(id, _)| **id < collection).is_some() {}
             if let Some((_, hold)) = holds.next_if(|(id, _)| **id == collection) {
                 (hold.confirmed_since, hold.is_logged) = (since, is_logged);
+                if is_logged {
+                    hold.min_logged_since = since;
+                }
             }
         }
     }
@@ -319,6 +336,17 @@ impl State {
         self.pending_releases
             .extend(std::mem::take(&mut self.holds).into_values().map(|hold| hold.collection));
     }
+}
+
+/// The arguments of [`ReadHold::add`], in order of collection.
+#[derive(Default)]
+struct Addition {
+    /// The collections that the set lacks, each once, and the lowest timestamp of each.
+    unheld: (Vec<Collection>, Vec<Timestamp>),
+    /// The same for those that it has.
+    held: (Vec<Collection>, Vec<Timestamp>),
+    /// The timestamps of sources that are above the resulting hold.
+    unprotected: Vec<(Collection, Timestamp)>,
 }
 
 /// Collections that are being acquired. Those that remain when it is dropped are released.
@@ -390,31 +418,33 @@ impl HoldSet {
         downgraded.and(released)
     }
 
-    /// Returns the collections of `sinces` that are not held, each once, with its lowest timestamp.
-    /// Returns `None` if one has a pending release, which would undo the acquire if it came later.
-    fn select_unheld(
-        &self,
-        sinces: &[(Collection, Timestamp)],
-    ) -> Result<Option<(Vec<Collection>, Vec<Timestamp>)>> {
+    /// Returns `None` if a collection has a pending release, which would undo the acquire if it came later.
+    fn plan_addition(&self, sinces: &[(Collection, Timestamp)]) -> Result<Option<Addition>> {
+        let mut sinces = Vec::from_iter(sinces);
+        sinces.sort_unstable();
         let state = self.state.lock();
         let released = FxHashSet::from_iter(state.pending_releases.iter().map(Collection::id));
-        let mut unheld = Vec::with_capacity(sinces.len());
-        for (collection, since) in sinces {
-            match state.holds.get(&collection.id()) {
+        let mut addition = Addition::default();
+        for entries in sinces.chunk_by(|left, right| left.0.id() == right.0.id()) {
+            let (collection, since) = entries[0];
+            let (list, min_logged_since) = match state.holds.get(&collection.id()) {
                 None if released.contains(&collection.id()) => return Ok(None),
-                None => unheld.push((collection.clone(), *since)),
-                Some(hold) if hold.since <= *since => {}
+                None => (&mut addition.unheld, *since),
+                Some(hold) if hold.since <= *since => (&mut addition.held, hold.min_logged_since),
                 Some(hold) => {
                     return Err(Error::invalid(format!(
                         "cannot lower the hold on {collection}: held_since={}, since={since}",
                         hold.since
                     )));
                 }
+            };
+            list.extend([(collection.clone(), *since)]);
+            if collection.kind() == CollectionKind::Source {
+                let higher = entries.iter().filter(|(_, since)| *since > min_logged_since);
+                addition.unprotected.extend(higher.copied().cloned());
             }
         }
-        unheld.sort_unstable();
-        unheld.dedup_by_key(|(collection, _)| collection.id());
-        Ok(Some(unheld.into_iter().unzip()))
+        Ok(Some(addition))
     }
 
     /// Returns the timestamp at which each of `collections` is held.

@@ -1,5 +1,5 @@
 use futures::FutureExt;
-use jovial_client::HoldMode;
+use jovial_client::{HoldMode, ReadHold, WriteHandle};
 use jovial_cluster::Signal;
 
 use super::*;
@@ -240,4 +240,60 @@ async fn refuse_first_gap_only_under_exact_hold_at_zero() {
     hold.remove(std::slice::from_ref(&source)).await.unwrap();
     hold.add(&sinces, HoldMode::AtLeast).await.unwrap();
     skip_start().await.unwrap();
+}
+
+/// Returns the writer of a source whose upper is 10, and a `Skippable` hold on it at `since`.
+async fn hold_skippable_source(
+    fixture: &Fixture,
+    name: &str,
+    since: u64,
+) -> (WriteHandle, ReadHold) {
+    let source = fixture.create(CollectionSpec::source(name)).await;
+    let writer = fixture.lease.open_writer(&source).await.unwrap();
+    writer.compare_and_append(Timestamp::MIN, Timestamp(10), Vec::new()).await.unwrap();
+    let sinces = [(source, Timestamp(since))];
+    (writer, fixture.lease.acquire_holds(&sinces, HoldMode::Skippable).await.unwrap())
+}
+
+async fn append_gap(writer: &WriteHandle, end: Timestamp) -> Result<()> {
+    let mut append = writer.begin_append();
+    append.set_readable_from(end);
+    Ok(append.compare_and_append(writer.upper(), end).await?)
+}
+
+#[tokio::test]
+async fn protect_skippable_hold_that_is_added_in_another_mode() {
+    let fixture = Fixture::start().await;
+    for (name, mode) in [("a/exact", HoldMode::Exact), ("a/at-least", HoldMode::AtLeast)] {
+        let (writer, hold) = hold_skippable_source(&fixture, name, 15).await;
+        hold.add(&[(writer.source().clone(), Timestamp(15))], mode).await.unwrap();
+        assert_error_kind(append_gap(&writer, Timestamp(20)).await, ErrorKind::Conflict);
+        hold.release().await.unwrap();
+        append_gap(&writer, Timestamp(20)).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn grant_exact_timestamp_above_kept_hold_only_if_it_is_readable() {
+    let fixture = Fixture::start().await;
+    let (writer, hold) = hold_skippable_source(&fixture, "a/source", 12).await;
+    let build_since = |since| (writer.source().clone(), Timestamp(since));
+    let add_exact = async |since| hold.add(&[build_since(since)], HoldMode::Exact).await;
+    let sinces = [build_since(15), build_since(9)];
+    // The acquires are refused in either order. The delay lets them precede the gap.
+    let skip_timestamp = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        append_gap(&writer, Timestamp(20)).await.unwrap();
+    };
+    let acquire = fixture.lease.acquire_holds(&sinces, HoldMode::Exact);
+    let (added, acquired, ()) = tokio::join!(add_exact(15), acquire, skip_timestamp);
+    assert_error_kind(added, ErrorKind::Compacted);
+    assert_error_kind(acquired, ErrorKind::Compacted);
+    assert_error_kind(add_exact(15).await, ErrorKind::Compacted);
+
+    writer.compare_and_append(Timestamp(20), Timestamp(30), Vec::new()).await.unwrap();
+    add_exact(25).await.unwrap();
+    assert_eq!(hold.get_since(writer.source()), Some(Timestamp(12)));
+    fixture.client.finish_cleanup().await;
+    assert_eq!(fixture.count_holds().await, 1);
 }
