@@ -4,6 +4,7 @@ import contextlib
 import signal
 import socket
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -128,6 +129,35 @@ def test_resume_listen_after_silent_session(
         commit_row(client, name, "key")
         updates = next(batch.updates for batch in batches if batch.updates)
         assert [update.key for update in updates] == [b"key"]
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_resume_listen_that_was_idle_for_longer_than_timeout(
+    cluster: Cluster, proxy: Proxy, client: jovial.Client, table: str, is_silent: bool
+) -> None:
+    name = f"{table}-source"
+    client.create_collections(name, kind="source")
+    with (
+        ThreadPoolExecutor() as executor,
+        jovial.Client([proxy.address, cluster.sessions[1]]) as listener,
+        mock.patch.object(_connection, "time", wraps=time) as clock,
+    ):
+
+        def has_started() -> bool:
+            calls = [call for it in listener._connection._sessions for call in it.list_calls()]
+            listens = [call for call in calls if call.repeatable_since is not None]
+            return any(call.rpc._state.initial_metadata for call in listens)
+
+        clock.monotonic = lambda: time.monotonic() - 3600
+        batch = executor.submit(next, listener.listen(name, from_timestamp=1))
+        wait_until(has_started)
+        clock.monotonic = time.monotonic
+        proxy.is_mute = True
+        if not is_silent:
+            proxy.close()
+        client.drop_collections(name)
+        with pytest.raises(jovial.NotFoundError):
+            batch.result()
 
 
 def test_move_hold_to_second_session() -> None:

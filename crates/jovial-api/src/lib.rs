@@ -10,6 +10,9 @@ include!(concat!(env!("OUT_DIR"), "/jovial.v1.rs"));
 /// The encoded descriptors of the API, for gRPC reflection.
 pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 
+/// The response header of a listen that has started. One on an idle source sends no message.
+pub const LISTEN_STARTED_HEADER: &str = "jovial-listen-started";
+
 /// The trailer of a failed call that has the kind of error, such as `conflict`.
 pub const ERROR_KIND_TRAILER: &str = "jovial-error-kind";
 

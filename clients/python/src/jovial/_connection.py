@@ -46,6 +46,7 @@ COMMIT_STREAM_PATH = f"/{SERVICE_NAME}/CommitStream"
 # Its request is encoded as `Empty` is, and its response as `Int32Value`.
 HEALTH_PATH = "/grpc.health.v1.Health/Check"
 HEALTH_SERVING = 1
+LISTEN_STARTED_HEADER = "jovial-listen-started"
 
 CHANNEL_OPTIONS = [
     # Detects a frozen session, also during a call that has no deadline.
@@ -221,8 +222,13 @@ class Session:
                 if response is None:
                     return
                 yield response
-        except grpc.RpcError as error:
-            raise self.handle_failure(error) from None
+        except grpc.RpcError as failure:
+            error = self.handle_failure(failure)
+            if isinstance(request, api.ListenRequest) and _has_listen_started(call):
+                # An idle listen has no response. This one ends the retries of its start, so that
+                # the timeout to resume it counts from the failure.
+                yield response_type()
+            raise error from None
         finally:
             call.cancel()
             self._calls.discard(call)
@@ -269,6 +275,10 @@ class Session:
             return [response.value for response in responses] == [HEALTH_SERVING]
         except JovialError as error:
             return isinstance(error, OverloadedError)
+
+
+def _has_listen_started(call: Call) -> bool:
+    return LISTEN_STARTED_HEADER in dict(call.rpc.initial_metadata() or ())
 
 
 def _get_path(request: Message) -> str:

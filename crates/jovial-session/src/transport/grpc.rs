@@ -7,7 +7,7 @@ use axum::Router;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use jovial_api::session_server::{self, SessionServer};
-use jovial_api::{self as api, ERROR_KIND_TRAILER, RETRY_AFTER_TRAILER};
+use jovial_api::{self as api, ERROR_KIND_TRAILER, LISTEN_STARTED_HEADER, RETRY_AFTER_TRAILER};
 use jovial_client::{Error, ErrorKind};
 use tonic::metadata::MetadataValue;
 use tonic::service::Routes;
@@ -135,7 +135,9 @@ macro_rules! implement_service {
                 request: Request<api::ListenRequest>,
             ) -> GrpcResult<Self::ListenStream> {
                 let (caller, message) = split_request(request);
-                to_stream(self.0.listen(&caller, message).await)
+                let mut response = to_stream(self.0.listen(&caller, message).await)?;
+                response.metadata_mut().insert(LISTEN_STARTED_HEADER, MetadataValue::from_static("true"));
+                Ok(response)
             }
         }
     };
