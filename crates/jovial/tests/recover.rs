@@ -614,3 +614,15 @@ fn rebuild_every_group_directly_after_loss_of_two_disks() {
     assert!(replicas.iter().all(|replica| replica.term > 1 << 20), "{replicas:?}");
     assert_serves(&cluster);
 }
+
+#[test]
+fn report_an_acceptance_with_a_tenant_credential_as_denied() {
+    let cluster = TestCluster::start_with(1, |options| options.is_tls_enabled = true);
+    cluster.run(&["collection", "create", "acme/orders"]);
+    let role = "tenant:acme".parse().unwrap();
+    let directory = cluster.issue_credential("shop", &role).unwrap().unwrap();
+    let accept = ["recover", "accept", "acme/orders", "--accept-risk"];
+    let arguments = [&accept[..], &["--tls-dir", directory.to_str().unwrap()]].concat();
+    cluster.run_with_input(&arguments, "").expect_error("denied");
+    cluster.run(&accept);
+}

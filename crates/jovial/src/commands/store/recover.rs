@@ -252,6 +252,7 @@ struct LossCheck<'a> {
 
 impl LossCheck<'_> {
     /// Repeats `request` until `list_answers` has found an answer of each partition in the responses.
+    /// Fails as `denied` if a node denies the request and no other serves it.
     async fn collect_answers<T>(
         &self,
         request: AdminRequest,
@@ -263,11 +264,20 @@ impl LossCheck<'_> {
             let mut responses = FuturesUnordered::from_iter(
                 nodes.map(|entry| self.client.call(&entry.address, request.clone())),
             );
+            let (mut denial, mut is_authorized) = (None, false);
             while let Some(response) = responses.next().await {
-                losses.extend(response.into_iter().flat_map(&list_answers));
+                is_authorized |= response.is_ok();
+                match response {
+                    Ok(response) => losses.extend(list_answers(response)),
+                    Err(error) if error.kind == ErrorKind::Denied => denial = Some(error),
+                    Err(_) => {}
+                }
                 if self.partitions.iter().all(|partition| losses.contains_key(partition)) {
                     return Ok(losses);
                 }
+            }
+            if let Some(error) = denial.filter(|_| !is_authorized) {
+                bail!(error);
             }
             if Instant::now() > deadline {
                 let missing = self.partitions.iter().copied().filter(|it| !losses.contains_key(it));
@@ -369,8 +379,8 @@ async fn accept_partial_tables(
     if !is_risk_accepted {
         bail!(Error::invalid(
             "nothing was changed. Reads of these tables would show their parts of transactions whose \
-             other parts were lost, until you repair them. Dropping or restoring a table needs no \
-             acceptance. To proceed, pass --accept-risk"
+             other parts were lost, until you repair them. A table can be dropped without \
+             acceptance, and only then restored. To proceed, pass --accept-risk"
         ));
     }
     let entries = client.get_catalog_entries(&ids).await?;
@@ -378,6 +388,8 @@ async fn accept_partial_tables(
     let admin =
         AdminClient { cluster_id: Some(topology.cluster_id), ..create_admin_client(options)? };
     let check = LossCheck { client: &admin, topology: &topology, partitions };
+    // This request has no effect, so its failure is definite.
+    check.update_losses(LossUpdate::None).await?;
     if let Err(error) = check.update_losses(LossUpdate::Accept(names.clone())).await {
         let message = format!("only some of the tables may have been accepted: {error:#}");
         bail!(Error::new(ErrorKind::Indeterminate, message));
