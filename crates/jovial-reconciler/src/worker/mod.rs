@@ -5,6 +5,7 @@
 //! pause for the rebuild.
 
 mod dataflow_thread;
+mod gaps;
 mod inputs;
 mod output;
 mod split_points;
