@@ -160,6 +160,22 @@ def test_resume_listen_that_was_idle_for_longer_than_timeout(
             batch.result()
 
 
+@pytest.mark.parametrize("has_expired", [False, True])
+def test_exclude_recreated_source_from_moved_hold(
+    client: jovial.Client, table: str, has_expired: bool
+) -> None:
+    replaced, kept = f"{table}-replaced", f"{table}-kept"
+    client.create_collections(replaced, kept, kind="source")
+    with client.hold(replaced, kept, timestamp=5) as hold:
+        first_grant = hold._grant
+        client.drop_collections(replaced)
+        client.create_collections(replaced, kind="source")
+        if has_expired:
+            hold._release_grants(first_grant)
+        wait_until(lambda: hold._partial_grant or hold._grant != first_grant)
+        assert hold._partial_grant, "the hold has moved to the new source"
+
+
 def test_move_hold_to_second_session() -> None:
     with start_cluster() as cluster, jovial.Client(cluster.sessions) as client:
         client.create_collections("a/table", retention_ms=0)

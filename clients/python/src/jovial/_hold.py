@@ -42,6 +42,8 @@ class Hold:
         # Holds the remaining collections while `_grant` is not renewed and cannot move whole.
         self._partial_grant: Grant | None = None
         self._names = list(request.collections)
+        # A session of release 0.4.0 or earlier gives no ids.
+        self._ids_by_name = dict(zip(self._names, self._grant[1].collection_ids, strict=False))
         self.timestamp = self._grant[1].timestamp
         self._interval = self._grant[1].timeout_ms / 1000 / RENEWALS_PER_TIMEOUT
         self._is_released = threading.Event()
@@ -65,6 +67,8 @@ class Hold:
     def _acquire_again(self, names: list[str]) -> Grant | None:
         """Returns None if one of `names` was dropped or compacted."""
         request = api.AcquireHoldRequest(collections=names, timestamp=self.timestamp)
+        if self._ids_by_name:
+            request.collection_ids.extend(self._ids_by_name[name] for name in names)
         try:
             return self._acquire_grant(request, self._interval)
         except (CompactedError, NotFoundError):

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use jovial_api as api;
-use jovial_client::{Error, ErrorKind, LeaseState, ReadHold, Result};
+use jovial_client::{Collection, Error, ErrorKind, LeaseState, ReadHold, Result};
 
 use super::{check_entry_count, to_read_time};
 use crate::access::Caller;
@@ -23,6 +23,7 @@ impl Session {
         let byte_count = request.collections.len() * TARGET_OVERHEAD_BYTES;
         let permit = self.read_state.take_units(caller, byte_count)?;
         let collections = self.resolve_current_collections(caller, &request.collections).await?;
+        check_collection_ids(&collections, &request.collection_ids)?;
         let lease = self.get_lease().await?;
         let (timestamp, hold) =
             lease.hold_timestamp(&collections, time).await.map_err(translate_fenced)?;
@@ -33,6 +34,7 @@ impl Session {
             )?,
             timestamp: timestamp.0,
             timeout_ms: CALLER_TIMEOUT.as_millis() as u32,
+            collection_ids: collections.iter().map(|collection| collection.id().0).collect(),
         })
     }
 
@@ -87,5 +89,23 @@ impl Session {
     ) -> Result<api::ReleaseHoldResponse> {
         drop(self.holds.remove_handle(caller, request.hold));
         Ok(api::ReleaseHoldResponse {})
+    }
+}
+
+/// Fails unless `expected_ids` is empty or has the id of each of `collections`.
+fn check_collection_ids(collections: &[Collection], expected_ids: &[u32]) -> Result<()> {
+    if !expected_ids.is_empty() && expected_ids.len() != collections.len() {
+        return Err(Error::invalid(format!(
+            "collection_ids must have one id per collection: id_count={}, collection_count={}",
+            expected_ids.len(),
+            collections.len()
+        )));
+    }
+    match collections.iter().zip(expected_ids).find(|(collection, id)| collection.id().0 != **id) {
+        None => Ok(()),
+        Some((collection, id)) => {
+            let message = format!("{collection} was dropped and created again: expected_id={id}");
+            Err(Error::new(ErrorKind::NotFound, message))
+        }
     }
 }

@@ -274,24 +274,28 @@ class ListenResponse(_message.Message):
     def __init__(self, updates: _Optional[_Iterable[_Union[Update, _Mapping]]] = ..., upper: _Optional[int] = ..., batches: _Optional[_Iterable[_Union[RowBatch, _Mapping]]] = ..., history_version: _Optional[int] = ...) -> None: ...
 
 class AcquireHoldRequest(_message.Message):
-    __slots__ = ("collections", "timestamp", "freshness")
+    __slots__ = ("collections", "timestamp", "freshness", "collection_ids")
     COLLECTIONS_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     FRESHNESS_FIELD_NUMBER: _ClassVar[int]
+    COLLECTION_IDS_FIELD_NUMBER: _ClassVar[int]
     collections: _containers.RepeatedScalarFieldContainer[str]
     timestamp: int
     freshness: Freshness
-    def __init__(self, collections: _Optional[_Iterable[str]] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ...) -> None: ...
+    collection_ids: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, collections: _Optional[_Iterable[str]] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., collection_ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class AcquireHoldResponse(_message.Message):
-    __slots__ = ("hold", "timestamp", "timeout_ms")
+    __slots__ = ("hold", "timestamp", "timeout_ms", "collection_ids")
     HOLD_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    COLLECTION_IDS_FIELD_NUMBER: _ClassVar[int]
     hold: int
     timestamp: int
     timeout_ms: int
-    def __init__(self, hold: _Optional[int] = ..., timestamp: _Optional[int] = ..., timeout_ms: _Optional[int] = ...) -> None: ...
+    collection_ids: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, hold: _Optional[int] = ..., timestamp: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., collection_ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class RenewHoldRequest(_message.Message):
     __slots__ = ("hold",)
