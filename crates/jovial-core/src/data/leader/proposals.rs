@@ -496,6 +496,23 @@ impl Proposals {
         }
     }
 
+    /// Returns the reservation of the undecided transaction `id`. Its vote may still be in flight here,
+    /// since a follower reports it to the coordinator before the leader has applied it.
+    fn find_reservation(
+        &self,
+        id: TransactionId,
+        partition: &Partition,
+        batch: &[Command],
+    ) -> Option<u64> {
+        if let Some(undecided) = partition.undecided().get(&id) {
+            return undecided.transaction.part.reservation;
+        }
+        self.iter_proposed(batch).find_map(|command| match command {
+            Command::Transaction(it) => it.part.reservation.filter(|_| it.id() == id),
+            _ => None,
+        })
+    }
+
     /// Takes queued commands for one entry, with their responders and their size.
     fn take_batch(
         &mut self,
@@ -533,9 +550,9 @@ impl Proposals {
                 }
             }
             if let Command::Decide { id, decision: Decision::Commit(_) } = &proposal.command
-                && let Some(undecided) = partition.undecided().get(id)
+                && let Some(number) = self.find_reservation(*id, partition, &commands)
             {
-                self.reservations.finish_turn(now, &undecided.transaction);
+                self.reservations.end_turn(now, (id.lease, number));
             }
             byte_count += estimate_bytes(&proposal.command);
             commands.push(proposal.command);
@@ -696,4 +713,54 @@ fn predict_closed(closed: Timestamp, entry: &Entry) -> Timestamp {
         _ => closed,
     };
     entry.commands.iter().fold(closed.max(entry.stamp.previous()), apply_command).max(entry.stamp)
+}
+
+#[cfg(test)]
+mod tests {
+    use jovial_proto::LeaseToken;
+    use jovial_proto::data::{Attempt, TransactionPart};
+    use jovial_types::LeaseId;
+
+    use super::*;
+
+    #[test]
+    fn end_turn_at_decision_that_precedes_applied_vote() {
+        let (lease, number, now) = (LeaseId(1), 7, Monotonic::ZERO);
+        let lease_token = LeaseToken { lease, expiry: Timestamp::MAX, signature: [0; 16] };
+        let transaction = Transaction {
+            attempt: Attempt { lease_token, sequence: 1, watermark: 1 },
+            part: TransactionPart { reservation: Some(number), ..TransactionPart::default() },
+            participants: vec![GroupId(2), GroupId(3)],
+            is_conditional: false,
+            conflict: None,
+            digest: 0,
+        };
+        let (partition, mut proposals) = (Partition::default(), Proposals::new(Timestamp::MIN, 1));
+        let mut context = Context {
+            now,
+            current_timestamp: Timestamp(1),
+            published: Timestamp::MIN,
+            is_distant: false,
+            outbox: &mut Outbox::default(),
+            outputs: &mut Vec::new(),
+        };
+        let (caller, ranges) =
+            (Caller::new(ConnectionId(1), 1), RangeSet::from_preconditions(&transaction.part));
+        let (id, owner) = ((lease, number), (None, caller.connection));
+        proposals
+            .reservations
+            .request_turn(Reservation { id, owner, ranges, extension: None }, caller);
+        proposals.take_batch(&mut context, &partition);
+
+        proposals.submit_command(Command::Transaction(transaction.clone()), Responder::Nobody);
+        let (commands, responders, byte_count) = proposals.take_batch(&mut context, &partition);
+        let entry = Entry::new(Timestamp(1), Timestamp::MIN, commands);
+        proposals.in_flight.push_back(InFlight { index: 1, entry, responders, byte_count });
+        for decision in [Decision::Abort, Decision::Commit(Timestamp(1))] {
+            let command = Command::Decide { id: transaction.id(), decision };
+            proposals.submit_command(command, Responder::Nobody);
+            proposals.take_batch(&mut context, &partition);
+            assert_eq!(proposals.reservations.has_turn(&transaction), decision == Decision::Abort);
+        }
+    }
 }

@@ -268,7 +268,7 @@ impl<R> ReservationQueue<R> {
     }
 
     /// A request that was sent again has several turns.
-    fn end_turn(&mut self, now: Monotonic, id: ReservationId) {
+    pub fn end_turn(&mut self, now: Monotonic, id: ReservationId) {
         while let Some(index) = self.active.iter().position(|turn| turn.reservation.id == id) {
             let turn = self.remove_turn(index);
             if turn.has_refused_write {
