@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use super::call::check_request_size;
 use super::monitor::Expectation;
 use super::outage::RetryPermit;
-use super::policy::Destination;
+use super::policy::{Affinity, Destination};
 use super::response_check::check_response;
 use super::router::Route;
 use super::{Call, Failure, Link, Reply, Router};
@@ -197,12 +197,17 @@ impl Sends<'_> {
         link: &Link,
         mut receiver: oneshot::Receiver<Reply>,
     ) -> Option<Reply> {
-        let max_wait = self.call.max_wait;
+        let (max_wait, router) = (self.call.max_wait, self.router);
+        // The copy of a large request or reply would add to the load of the slow links.
+        let is_small_write = self.destination.affinity == Affinity::Follower;
         let watch_delay = async {
             tokio::time::sleep(max_wait + SERVICE_CHECK_DELAY).await;
             loop {
                 link.check_service();
                 tokio::time::sleep(SERVICE_CHECK_DELAY).await;
+                if is_small_write && router.has_replaced_slow_gateway(node, link) {
+                    break;
+                }
             }
         };
         tokio::select! {

@@ -241,7 +241,7 @@ fn has_proven_standby(status: &LinkStatus, gateways: &[Gateway]) -> bool {
     standbys.any(|gateway| match fault {
         Fault::Unreachable => gateway.link.confirm_response_since(since),
         Fault::Isolated => gateway.link.confirm_service_since(since),
-        // It still answers the calls that it has.
+        // It still answers the calls that it has. A small write that is late leaves it by itself.
         Fault::Slow => false,
     })
 }

@@ -17,6 +17,8 @@ mod relay;
 mod response_check;
 mod router;
 mod selection;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use attempt::AttemptEvents;
 pub(crate) use call::{Call, Failure, extract_response};

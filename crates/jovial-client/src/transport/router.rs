@@ -199,6 +199,19 @@ impl Router {
         self.state.lock().gateways.clone()
     }
 
+    /// Returns whether `node` serves slowly and is no gateway any more, and a gateway serves promptly.
+    pub(super) fn has_replaced_slow_gateway(&self, node: NodeId, link: &Link) -> bool {
+        let Some(slow_since) = link.get_status().slow_since else { return false };
+        let is_prompt = |gateway: &Gateway| {
+            let status = gateway.link.get_status();
+            status.is_healthy()
+                && status.slow_since.is_none()
+                && gateway.link.confirm_service_since(slow_since)
+        };
+        let gateways = self.list_gateways();
+        gateways.iter().all(|gateway| gateway.node != node) && gateways.iter().any(is_prompt)
+    }
+
     /// Sets the gateways, and then tells the calls that wait for `abandoned` to choose again.
     pub(super) fn publish_gateways(&self, gateways: Vec<Gateway>, abandoned: &[NodeId]) {
         let state = &mut *self.state.lock();
