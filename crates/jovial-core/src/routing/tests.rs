@@ -238,7 +238,8 @@ fn assert_routes_by_size(get_bytes_per_sec: fn(u32, u32) -> u64, has_large_detou
         assert_eq!(next_hops, expected_hops, "from={from}");
         assert_eq!(network.routes[from - 1].get_large_message_hop(NodeId(to)), expected_hops[1]);
     }
-    // On a slow link, node 3 waits for its pongs behind the padding of a probe.
+    // At 190 kB/s, a probe's 50 kB delay the pongs for node 3 beyond its timeout of 250 ms. Only the
+    // probe's sender allows for that. See journal/bugs/padding-makes-recipient-suspect-link.md.
     network.losses.retain(|(node, _)| has_large_detour || *node != NodeId(3));
     assert_eq!(network.losses, BTreeSet::new());
 }
