@@ -1,9 +1,18 @@
-# A node with low bandwidth can stall a commit for over 5 s (open)
+# A node with low bandwidth could stall a commit for over 5 s
 
 - **Found by:** the simulator, with `--profile single-fault --fault low-bandwidth`, in 2 of 240 seeds
-- **Symptom:** Commits took 5.6 and 5.2 s. Nothing is lost or answered wrongly. Before [large messages took detours](narrow-link-stops-large-transactions.md),
-  the worst of 280 seeds was 4.7 s. The samples are too small to show or exclude a regression.
-- **Cause:** Known in part. In both, the links saturated one after another. In the first, the node
-  kept its leaderships for 3.6 s, as one follower's link was fast at first, and learned of the new term
-  1.5 s later. Other commits took the detours in under 2.5 s. Why this one did not is not established.
-- **Test:** None. The seeds, 7049 and 8011, do not replay on other commits.
+- **Symptom:** Commits took 5.6 and 5.2 s. Nothing is lost or answered wrongly. Those seeds do not replay on other commits, and none of 500
+  further seeds reached 5 s. The causes come from the traces of the eight that exceeded 4 s.
+- **Causes and fixes:**
+  1. The detours around a leader's stalled links saturated its remaining link. That link's round trip stayed under 1 s for seconds, so
+     no quorum reported the leader. A follower now joins another's report if the leader is distant from it.
+  2. A commit waited for 2 to 3 s on a gateway that its client had already replaced as slow. A write under 64 KiB that has waited for 1 s
+     is now sent again through a gateway that has proved prompt. The first answer counts.
+  3. The node got leaderships back while its links were slow, since the round trip that it reports omits busy links. A leader now
+     also checks its own round trip to the node.
+  4. [A turn outlasted its commit](turn-outlasts-its-commit.md).
+- **Result:** Before, 21 of 500 seeds exceeded 3 s. Afterwards, none of 250 fresh ones did.
+- **Limit:** A node whose link to the leader is prompt gets a leadership back even if its other links have stalled. One such seed took 4.3 s with fixes 1, 2 and 4.
+- **Cost:** A small write on a slow gateway may be sent twice. A preferred leader gets no leadership back while its link to the current leader is slow.
+- **Tests:** `replace_leader_with_one_stalled_link_if_the_other_is_saturated` for 1 and 3, and
+  `resend_only_small_commit_from_slow_gateway_to_prompt_one` for 2. `commit_while_one_node_has_low_bandwidth` runs with and without a seeded scheduler.

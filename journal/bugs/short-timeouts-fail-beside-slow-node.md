@@ -1,10 +1,16 @@
-# With a very short timeout, one slow node delays commits for up to 7 s (open)
+# With a very short timeout, one slow node fails commits for over 5 s (open in part)
 
 - **Found by:** the simulator, in CI
 - **Symptom:** With a timeout of 300 ms, an admission limit of 16 and a log of 32 KiB, 20 of 179 seeds of `slow-network` had no commit of some client
   for 5 to 7 s. Nothing is lost or answered wrongly.
-- **Cause:** Not traced. Ten of those seeds were repeated with one of the three settings each, and only the timeout exceeded 5 s alone.
-  With none of them, the longest wait was 4.5 s.
-- **Tests:** `commit_beside_a_slow_node_with_a_timeout_of_300_ms` is expected to fail. `commit_on_slow_networks_with_short_timeouts_and_low_limits` and
-  `commit_while_one_node_has_low_bandwidth` run only with a seeded scheduler, since they would otherwise reach this stall or
-  [the other](low-bandwidth-stall-exceeds-limit.md) at random. They should run in both builds once those are fixed.
+- **Cause:** A commit takes two or three of its leader's round trips, so it exceeds 300 ms from a round trip of about 120 ms. The leader stepped
+  down only 2 s after its excess had passed 250 ms. In the three traced seeds the round trip rose slowly, and that took 6 s.
+- **Fix:** The 2 s that rule out a burst now count from an excess of 125 ms, so a leader whose round trip rises slowly steps down at 250 ms.
+  None of 60 seeds then reached 5 s.
+- **Cost:** A leader with a steady excess of 125 to 250 ms steps down at the first burst above 250 ms. As before, it does not return at that distance.
+- **Open:** A leader whose excess stays under 250 ms is kept, so such commits time out for as long as that lasts: 20 s at a round trip of 240 ms.
+  Nodes do not know their clients' timeouts, and every margin leaves a timeout that is too short. A lower one would depose the leaders of distant
+  zones and those with bursts of load, which `change_leader_at_most_once_at_any_distance_of_its_zone` and
+  `keep_leader_whose_round_trip_rises_in_bursts` forbid. It was not tried.
+- **Tests:** `replace_leader_as_soon_as_its_rising_round_trip_passes_the_margin` and `commit_beside_a_slow_node_with_a_timeout_of_300_ms`.
+  `commit_beside_a_leader_below_the_slow_margin_with_a_timeout_of_300_ms` is expected to fail.

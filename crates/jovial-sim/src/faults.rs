@@ -529,7 +529,8 @@ impl Injector {
     async fn delay_links(&self, directions: Vec<(NodeId, NodeId)>) {
         const STEP_COUNT: u32 = 400;
         let simulation = &self.simulation;
-        let max_delay = simulation.choose_millis(&[400, 800, 2000]);
+        let max_delay =
+            simulation.choose_millis(&[400, 800, 2000]).min(simulation.scenario.max_link_delay);
         let set_delay = |delay| {
             let delays = directions.iter().map(|direction| (*direction, delay));
             simulation.world().environment.network.link_delays.extend(delays)

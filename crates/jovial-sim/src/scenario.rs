@@ -75,6 +75,8 @@ pub struct Scenario {
     pub network_latency: Duration,
     /// Added between nodes and clients of different zones.
     pub zone_round_trip: Duration,
+    /// Limits the one-way delay of a slow link.
+    pub max_link_delay: Duration,
     /// The deadline of a client's call. A short one makes faults cause indeterminate outcomes.
     pub call_timeout: Duration,
     pub admission_limit: u64,
@@ -160,6 +162,7 @@ impl Scenario {
                 if is_single_fault { &[0.0] } else { &[0.0, 0.0, 0.03, 0.2] },
             ),
             zone_round_trip: choose_millis(random, &[0, 0, 20]),
+            max_link_delay: Duration::MAX,
             call_timeout: choose_millis(random, &[300, 1000, 2500]),
             max_catalog_outcomes: choose(random, &[2, 1000]),
             admission_limit: choose(random, &[16, 4096, 4096]),

@@ -1,5 +1,7 @@
 //! Fixed seeds. A failure names its seed; `docs/simulation.md` shows how to replay it.
 
+use std::time::Duration;
+
 use jovial_sim::{Fault, Profile, Scenario, Selection, Summary, run_modified_seed, run_seed};
 
 fn run_logged_seed(seed: u64, profile: Profile, fault: Option<Fault>) -> Summary {
@@ -104,7 +106,6 @@ fn commit_while_all_links_of_one_node_are_slow() {
 }
 
 #[test]
-#[cfg_attr(not(tokio_unstable), ignore = "needs a seeded Tokio: run `cargo sim-test`")]
 fn commit_while_one_node_has_low_bandwidth() {
     assert_commits_are_prompt(Fault::LowBandwidth);
 }
@@ -125,6 +126,7 @@ fn assert_commits_on_slow_networks(max_wait_secs: u64, modify_scenario: fn(usize
 #[test]
 fn keep_promises_of_moves_on_slow_networks() {
     // A move delays staged writes by up to 5 s, in addition to the 5 s that a fault may cost.
+    // See journal/bugs/move-delays-staged-commit.md.
     assert_commits_on_slow_networks(10, |_, scenario| scenario.has_moves = true);
 }
 
@@ -132,25 +134,36 @@ fn keep_promises_of_moves_on_slow_networks() {
 #[cfg_attr(not(tokio_unstable), ignore = "needs a seeded Tokio: run `cargo sim-test`")]
 fn commit_on_slow_networks_with_short_timeouts_and_low_limits() {
     assert_commits_on_slow_networks(5, |seed, scenario| {
-        scenario.call_timeout = std::time::Duration::from_millis([300, 1000, 2500][seed % 3]);
+        scenario.call_timeout = Duration::from_millis([300, 1000, 2500][seed % 3]);
         scenario.admission_limit = [16, 4096][seed / 3];
         scenario.log_memory_bytes = [32 << 10, 128 << 20][seed % 2];
     });
 }
 
-/// An open bug: see `journal/bugs/short-timeouts-fail-beside-slow-node.md`. One seed in nine shows it.
-#[test]
-#[should_panic(expected = "a commit waited for 5 s")]
-fn commit_beside_a_slow_node_with_a_timeout_of_300_ms() {
+fn assert_commits_with_a_timeout_of_300_ms(seed_count: u64, max_link_delay: Duration) {
     let selection =
         Selection { profile: Some(Profile::SingleFault), fault: Some(Fault::SlowNetwork) };
-    for seed in 0..150 {
+    for seed in 0..seed_count {
         let summary = run_modified_seed(seed, selection, |scenario| {
-            scenario.call_timeout = std::time::Duration::from_millis(300);
+            scenario.call_timeout = Duration::from_millis(300);
+            scenario.max_link_delay = max_link_delay;
             (scenario.admission_limit, scenario.log_memory_bytes) = (16, 32 << 10);
         });
         assert!(summary.longest_commit_wait.as_secs() < 5, "a commit waited for 5 s: seed={seed}");
     }
+}
+
+#[test]
+#[cfg_attr(not(tokio_unstable), ignore = "needs a seeded Tokio: run `cargo sim-test`")]
+fn commit_beside_a_slow_node_with_a_timeout_of_300_ms() {
+    assert_commits_with_a_timeout_of_300_ms(40, Duration::MAX);
+}
+
+/// An open bug: see `journal/bugs/short-timeouts-fail-beside-slow-node.md`.
+#[test]
+#[should_panic(expected = "a commit waited for 5 s")]
+fn commit_beside_a_leader_below_the_slow_margin_with_a_timeout_of_300_ms() {
+    assert_commits_with_a_timeout_of_300_ms(150, Duration::from_millis(120));
 }
 
 #[test]

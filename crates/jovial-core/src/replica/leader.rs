@@ -43,7 +43,7 @@ pub struct Leader {
     pub lacks_disk_space: bool,
     /// How long commits have depended on a voter whose disk is full.
     full_voter_ticks: u32,
-    /// How long a quorum of followers has been faster by `SLOW_LEADER_MARGIN` without a break.
+    /// How long a quorum of followers has been faster by half of `SLOW_LEADER_MARGIN` without a break.
     slow_ticks: u32,
     age_ticks: u32,
     /// The commit indexes at the latest heartbeat ticks, the newest first.
@@ -176,7 +176,8 @@ impl Leader {
 
     /// Is called once in each tick. Returns whether a faster quorum should elect another leader.
     fn review_round_trips(&mut self, core: &RaftCore) -> bool {
-        let is_slow = self.has_faster_quorum(core, SLOW_LEADER_MARGIN, |_| true);
+        // A round trip that rises gradually has shown that it is no burst before it reaches the margin.
+        let is_slow = self.has_faster_quorum(core, SLOW_LEADER_MARGIN / 2, |_| true);
         self.slow_ticks = if is_slow { self.slow_ticks.saturating_add(1) } else { 0 };
         // A burst of load can add as much for a moment.
         let margin = SLOW_LEADER_MARGIN * if self.slow_ticks < STABLE_TICKS { 2 } else { 1 };

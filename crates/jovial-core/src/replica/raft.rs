@@ -212,13 +212,27 @@ impl Raft {
         });
         if !voters.is_empty() {
             voters.into_iter().for_each(|node| self.core.send(node, Body::SlowLeader));
-            self.record_slow_leader(self.core.node, node_state);
+            self.count_slow_leader_report(self.core.node, node_state);
+        }
+    }
+
+    /// Handles the `SlowLeader` of `reporter`, and supports it if the leader is distant. A link that
+    /// carries the detours around the stalled ones can be saturated for long before it stalls too.
+    pub fn record_slow_leader(&mut self, reporter: NodeId, node_state: &NodeState) {
+        self.count_slow_leader_report(reporter, node_state);
+        if let Role::Follower(follower) = &self.role
+            && !follower.slow_leader_reports.contains_key(&self.core.node)
+            && follower.leader.is_some_and(|leader| self.is_distant(leader, node_state))
+        {
+            let mut near_voters = self.core.membership.voters.clone();
+            near_voters.retain(|node| !self.is_distant(*node, node_state));
+            self.report_slow_leader(|node| near_voters.contains(&node), node_state);
         }
     }
 
     /// Ends the term once this follower and others, which are a quorum, have better links to each
     /// other than to the leader. The leader cannot decide that, since their messages wait on those links.
-    pub fn record_slow_leader(&mut self, reporter: NodeId, node_state: &NodeState) {
+    fn count_slow_leader_report(&mut self, reporter: NodeId, node_state: &NodeState) {
         let Role::Follower(Follower { leader: Some(leader), slow_leader_reports: reports, .. }) =
             &mut self.role
         else {
@@ -405,7 +419,7 @@ impl Raft {
             (Role::Follower(follower), VoteKind::PreVote) => {
                 follower.deferred_pre_vote = Some((origin, request));
                 // A voter that does not hear the leader cannot report it as slow.
-                self.record_slow_leader(origin.node, node_state);
+                self.count_slow_leader_report(origin.node, node_state);
                 true
             }
             (Role::Leader(leader), VoteKind::PreVote) => {

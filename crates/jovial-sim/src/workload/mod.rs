@@ -123,7 +123,11 @@ async fn run_healthy_session(process: &Process, names: Option<[&str; 2]>) -> Dur
             }
         };
         process.retry_call(commit).await;
-        longest_wait = longest_wait.max(simulation.now() - started_at);
+        let wait = simulation.now() - started_at;
+        if wait > longest_wait {
+            tracing::info!(?started_at, ?wait, process = %process.name, ?names, "longest commit so far");
+            longest_wait = wait;
+        }
         simulation.sleep_about(RETRY_INTERVAL).await;
     }
     longest_wait

@@ -109,6 +109,19 @@ fn replace_leader_whose_round_trip_is_just_under_half_a_second() {
 }
 
 #[test]
+fn replace_leader_as_soon_as_its_rising_round_trip_passes_the_margin() {
+    let mut cluster = Cluster::start(&[1, 2, 3]);
+    let mut slow = SlowNode::start(&mut cluster, 1, 0);
+    while slow.delay_millis < 140 {
+        assert!(slow.delay_millis > 120 || cluster.get_node(1).is_ready);
+        slow.delay_millis += 1;
+        slow.run_for(&mut cluster, 40);
+    }
+    slow.run_for(&mut cluster, 500);
+    assert!(matches!(cluster.find_leader(), Some(2 | 3)));
+}
+
+#[test]
 fn change_leader_at_most_once_at_any_distance_of_its_zone() {
     for (voters, zone) in [
         (&[1, 2, 3][..], &[1][..]),
@@ -280,6 +293,29 @@ fn replace_leader_with_stalled_links_only_if_a_quorum_has_faster_ones() {
             (is_replaced, is_replaced),
             "voters={voters:?}, reporters={reporters:?}"
         );
+    }
+}
+
+#[test]
+fn replace_leader_with_one_stalled_link_if_the_other_is_saturated() {
+    for (saturated_millis, is_replaced) in [(0, false), (100, false), (300, true)] {
+        let mut cluster = Cluster::start(&[1, 2, 3]);
+        let (term, mut links) = (cluster.get_status(1).term, LinkQueues::default());
+        cluster.propose("write");
+        for elapsed_millis in 0..3000 {
+            if elapsed_millis % 30 == 0 {
+                cluster.get_node(1).host.handle_busy_link(NodeId(2));
+                let host = &mut cluster.get_node(2).host;
+                host.handle_busy_link(NodeId(1));
+                host.handle_stalled_link(NodeId(1), |_| true);
+            }
+            cluster.network.retain(|(from, to, _)| (*from, *to) != (1, 2));
+            links.node_delay_millis = [(1, saturated_millis.min(elapsed_millis / 5))].into();
+            links.run_for(&mut cluster, 1);
+        }
+        let has_new_term = cluster.get_status(3).term > term;
+        assert_eq!(has_new_term, is_replaced, "saturated_millis={saturated_millis}");
+        assert_eq!([2, 3].iter().any(|node| cluster.get_node(*node).is_ready), is_replaced);
     }
 }
 
