@@ -84,6 +84,35 @@ async fn expire_idempotency_key_after_retention() {
 }
 
 #[tokio::test]
+async fn keep_restored_key_for_retention_although_cutoff_is_above_its_commit() {
+    let (mut fleet, _) = start_store().await;
+    let committed_at = fleet.client.get_timestamp().await.unwrap();
+    let specs = [CollectionSpec::table("restored/_idempotency")];
+    let restored_tables = fleet.client.create_hidden_collections(&specs).await.unwrap();
+    let record = serde_json::json!({"v1": {
+        "is_committed": true, "read_timestamp": committed_at, "written_at": committed_at,
+        "committed_at": committed_at,
+    }});
+    let mut transaction = fleet.lease.begin_transaction();
+    transaction.write(&restored_tables[0], b"key", record.to_string().as_bytes(), 1);
+    transaction.commit().await.unwrap();
+    // The expiry of a later key shows that the cutoff is above `committed_at`.
+    let (_, mut session) = fleet.spawn_session(&["--idempotency-retention", "2s"]).await.unwrap();
+    session.commit(create_commit("key", 1)).await.unwrap();
+    poll_until(async || read_key_records(&fleet).await.is_empty()).await;
+
+    let restored_at = fleet.client.get_timestamp().await.unwrap();
+    fleet.client.publish_collections(&restored_tables).await.unwrap();
+    let targets = [ReadTarget::all(&restored_tables[0])];
+    poll_until(async || {
+        fleet.client.read(&targets, ReadTime::Latest).await.unwrap().rows(0).next().is_none()
+    })
+    .await;
+    let key_age = fleet.client.get_timestamp().await.unwrap().duration_since(restored_at);
+    assert!(key_age >= Duration::from_secs(2), "key_age={key_age:?}");
+}
+
+#[tokio::test]
 async fn expire_idempotency_key_although_no_session_outlasts_retention() {
     let (mut fleet, _) = start_store().await;
     let (retention, mut first_commit_at) = (Duration::from_secs(4), None);

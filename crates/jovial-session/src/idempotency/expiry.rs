@@ -152,6 +152,10 @@ async fn list_key_tables(client: &Client) -> Option<Vec<Collection>> {
 /// Retracts the rows that were committed at or below `cutoff`.
 async fn retract_old_keys(lease: &Lease, table: &Collection, cutoff: Timestamp) -> Result<()> {
     let created_at = lease.client().describe_collection(table).await?.created_at;
+    // The retention of a restored key begins again, and its table has no history at `cutoff`.
+    if cutoff < created_at {
+        return Ok(());
+    }
     // The update that adds `committed_at` does not make a key more recent. That of a restore does.
     let has_own_timestamp = |row: &Row<'_>| matches!(Record::decode(row.value), Ok(Record::V1 { committed_at: Some(time), .. }) if time > created_at);
     let mut scan = lease.client().scan(&[ReadTarget::all(table)], ReadTime::Latest).await?;
