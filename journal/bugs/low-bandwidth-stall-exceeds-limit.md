@@ -11,7 +11,7 @@
   3. The node got leaderships back while its links were slow, since the round trip that it reports omits busy links. A leader now
      also checks its own round trip to the node.
   4. [A turn outlasted its commit](turn-outlasts-its-commit.md).
-- **Result:** Before, 21 of 500 seeds exceeded 3 s. Afterwards, none of 250 fresh ones did.
+- **Result:** Before, 21 of 500 seeds exceeded 3 s. Afterwards, none of 300 fresh ones did.
 - **Limit:** A node whose link to the leader is prompt gets a leadership back even if its other links have stalled. One such seed took 4.3 s with fixes 1, 2 and 4.
 - **Cost:** A small write on a slow gateway may be sent twice. A preferred leader gets no leadership back while its link to the current leader is slow.
 - **Tests:** `replace_leader_with_one_stalled_link_if_the_other_is_saturated` for 1 and 3, and
