@@ -100,6 +100,8 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
     let visible = index_by_name(client.list_collections(None).await?);
     let defined = list_views(client).await?.into_iter().map(|it| (it.output.name.clone(), it));
     let restore = Restore { lease: &leadership, backup, visible, defined: defined.collect() };
+    let existing = Vec::from_iter(restore.iter_visible_pairs().map(|(_, it)| it.clone()));
+    progress.read_history_versions(&existing).await?;
     restore.check_visible_collections(&progress).await?;
     let deferred_views = restore.find_deferred_views();
     let records = backup.manifest.collections.iter();
@@ -120,6 +122,8 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
             send_step(RestoreStep::RecordAheadIntervals(batch.to_vec())).await?;
         }
         let destinations = restore.prepare_destinations(&missing).await?;
+        let collections = Vec::from_iter(destinations.iter().map(|it| it.collection.clone()));
+        progress.read_history_versions(&collections).await?;
         futures::stream::iter(destinations.iter().map(Ok))
             .try_for_each_concurrent(CONCURRENCY, async |destination: &Destination<'_>| {
                 let result = restore.restore_collection(destination).await;
@@ -141,7 +145,6 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
         if restore.iter_undefined_views().next().is_some() {
             progress.update(&restored, true).await?;
         }
-        let collections = Vec::from_iter(destinations.iter().map(|it| it.collection.clone()));
         let quotas = restore.select_quotas().await?;
         // These follow the creation, so they apply only to later collections of each name.
         for batch in backup.manifest.ahead_intervals.chunks(MAX_CATALOG_BATCH) {

@@ -4,18 +4,21 @@
 
 use std::collections::HashMap;
 
-use jovial_client::{Collection, CollectionSpec, ErrorKind, Lease, ReadTarget, ReadTime, Result};
+use jovial_client::{
+    Collection, CollectionId, CollectionSpec, ErrorKind, Lease, ReadTarget, ReadTime, Result,
+};
 use jovial_reconciler::{SYSTEM_TENANT, ensure_table};
 
 use crate::archive::{Backup, CollectionRecord};
 
 /// The rows of `system/restores`. A key is the id of a collection, and its value names the record
-/// that the collection has received.
+/// that the collection has received, and its history version, which a forced recovery raises.
 pub(crate) struct RestoreProgress<'a> {
     /// The leadership of the restores, so no other writes the table.
     lease: &'a Lease,
     backup: &'a Backup,
     rows: HashMap<Vec<u8>, Vec<u8>>,
+    history_versions: HashMap<CollectionId, u64>,
 }
 
 fn get_table_spec() -> CollectionSpec {
@@ -37,12 +40,22 @@ impl<'a> RestoreProgress<'a> {
                     .collect()
             }
         };
-        Ok(Self { lease, backup, rows })
+        Ok(Self { lease, backup, rows, history_versions: HashMap::new() })
+    }
+
+    /// Reads the history versions of `collections`, which the other methods need. Call it before
+    /// their contents are verified, so that any later recovery invalidates their rows.
+    pub async fn read_history_versions(&mut self, collections: &[Collection]) -> Result<()> {
+        let descriptions = self.lease.client().describe_collections(collections).await?;
+        let versions = descriptions.iter().map(|description| description.history_version);
+        self.history_versions.extend(collections.iter().map(Collection::id).zip(versions));
+        Ok(())
     }
 
     fn build_row(&self, record: &CollectionRecord, collection: &Collection) -> (Vec<u8>, Vec<u8>) {
-        let value =
-            format!("{}/{}", self.backup.manifest.timestamp, record.compute_final_checksum());
+        let (timestamp, checksum) =
+            (self.backup.manifest.timestamp, record.compute_final_checksum());
+        let value = format!("{timestamp}/{checksum}/{}", self.history_versions[&collection.id()]);
         (collection.id().to_string().into(), value.into())
     }
 
