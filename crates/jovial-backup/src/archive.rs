@@ -55,6 +55,9 @@ pub(crate) struct Manifest {
     /// The catalog's intervals that end above `timestamp`, also for names without a collection.
     #[serde(default)]
     pub ahead_intervals: Vec<HashedInterval>,
+    /// The saved collections that a restore omits or renames, under their saved names.
+    #[serde(skip)]
+    pub omitted_collections: Vec<CollectionRecord>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -111,6 +111,7 @@ pub async fn create_backup(
         collections,
         views,
         ahead_intervals,
+        omitted_collections: Vec::new(),
     };
     let backup = Backup { directory: directory.to_owned(), manifest };
     backup.write_manifest().await?;

@@ -50,14 +50,15 @@ impl Backup {
     pub fn select_tenant(&mut self, tenant: &str, new_name: &str) -> Result<()> {
         validate_name("tenant", new_name)?;
         ensure!(!new_name.contains('/'), "a tenant name has no slash: name={new_name:?}");
-        let Manifest { tenants, collections, views, ahead_intervals, .. } = &mut self.manifest;
+        let Manifest { tenants, collections, views, omitted_collections, .. } = &mut self.manifest;
         let quota = tenants.remove(tenant).ok_or_else(|| {
             Error::new(ErrorKind::NotFound, format!("the backup has no tenant {tenant:?}"))
         })?;
         *tenants = [(new_name.to_owned(), quota)].into();
-        // An interval belongs to a name, whichever collection gets that name.
-        ahead_intervals.retain(|it| it.tenant == new_name);
         let prefix = format!("{tenant}/");
+        let omitted =
+            collections.iter().filter(|it| new_name != tenant || !it.name.starts_with(&prefix));
+        omitted_collections.extend(omitted.cloned());
         let rename_if_selected = |name: &mut String| {
             let is_selected = name.starts_with(&prefix);
             if is_selected {
@@ -115,11 +116,25 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
             send_step(RestoreStep::RecordEarlierCluster(present)).await?;
         }
         let listed_at = client.get_timestamp().await?;
-        let intervals = Vec::from_iter(missing.iter().filter_map(|record| {
+        // An interval belongs to a name, whichever collection gets that name, now or later.
+        let Manifest { collections: selected, omitted_collections, ahead_intervals, .. } =
+            &backup.manifest;
+        let omitted = if is_other_cluster { &omitted_collections[..] } else { &[] };
+        let mut intervals = list_closed_intervals(omitted, timestamp);
+        intervals.extend(missing.iter().copied().chain(omitted).filter_map(|record| {
             Some((record.name.clone(), find_ahead_interval(record, timestamp, listed_at)?))
         }));
         for batch in intervals.chunks(MAX_CATALOG_BATCH) {
             send_step(RestoreStep::RecordAheadIntervals(batch.to_vec())).await?;
+        }
+        // Only a collection that keeps its name can be the source that answered for an interval.
+        let unrenamed = selected.iter().filter(|record| !record.is_renamed);
+        let unrenamed_tenants: HashSet<_> =
+            unrenamed.filter_map(|it| Some(it.name.split_once('/')?.0)).collect();
+        let (own_intervals, other_intervals): (Vec<_>, Vec<_>) =
+            ahead_intervals.iter().cloned().partition(|it| unrenamed_tenants.contains(&*it.tenant));
+        for batch in other_intervals.chunks(MAX_CATALOG_BATCH) {
+            send_step(RestoreStep::RecordHashedIntervals(batch.to_vec())).await?;
         }
         let destinations = restore.prepare_destinations(&missing).await?;
         let collections = Vec::from_iter(destinations.iter().map(|it| it.collection.clone()));
@@ -147,11 +162,11 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
         }
         let quotas = restore.select_quotas().await?;
         // These follow the creation, so they apply only to later collections of each name.
-        for batch in backup.manifest.ahead_intervals.chunks(MAX_CATALOG_BATCH) {
+        for batch in own_intervals.chunks(MAX_CATALOG_BATCH) {
             send_step(RestoreStep::RecordHashedIntervals(batch.to_vec())).await?;
         }
         if is_other_cluster {
-            for batch in list_closed_intervals(&backup.manifest).chunks(MAX_CATALOG_BATCH) {
+            for batch in list_closed_intervals(selected, timestamp).chunks(MAX_CATALOG_BATCH) {
                 send_step(RestoreStep::RecordAheadIntervals(batch.to_vec())).await?;
             }
         }
@@ -187,10 +202,12 @@ fn find_ahead_interval(
 
 /// Returns the name of each closed source, with the times that it may have answered for in advance
 /// in the cluster of the backup. No leader of this cluster has seen those reads.
-fn list_closed_intervals(manifest: &Manifest) -> Vec<(String, AheadInterval)> {
-    let interval = AheadInterval { start: manifest.timestamp.next(), end: Timestamp::MAX };
-    let closed =
-        manifest.collections.iter().filter(|it| it.upper == Timestamp::MAX && !it.is_renamed);
+fn list_closed_intervals(
+    records: &[CollectionRecord],
+    backup_timestamp: Timestamp,
+) -> Vec<(String, AheadInterval)> {
+    let interval = AheadInterval { start: backup_timestamp.next(), end: Timestamp::MAX };
+    let closed = records.iter().filter(|it| it.upper == Timestamp::MAX && !it.is_renamed);
     closed.map(|record| (record.name.clone(), interval)).collect()
 }
 
