@@ -46,7 +46,8 @@ pub fn compute_floors(backup: &Backup, min_timestamp: Timestamp) -> Floors {
 }
 
 impl Backup {
-    /// Narrows what a restore covers to `tenant`, under the name `new_name`.
+    /// Narrows what a restore covers to `tenant`, under the name `new_name`. Fails with `invalid`
+    /// if that gives a collection the name of a view's input from outside `tenant`.
     pub fn select_tenant(&mut self, tenant: &str, new_name: &str) -> Result<()> {
         validate_name("tenant", new_name)?;
         ensure!(!new_name.contains('/'), "a tenant name has no slash: name={new_name:?}");
@@ -69,8 +70,18 @@ impl Backup {
         collections.retain_mut(|record| rename_if_selected(&mut record.name));
         collections.iter_mut().for_each(|record| record.is_renamed |= new_name != tenant);
         views.retain_mut(|view| rename_if_selected(&mut view.name));
-        for input in views.iter_mut().flat_map(|view| &mut view.inputs) {
-            rename_if_selected(input);
+        let names: HashSet<_> = collections.iter().map(|record| record.name.as_str()).collect();
+        for ViewRecord { name, inputs, dropped_inputs, .. } in views {
+            for (index, input) in inputs.iter_mut().enumerate() {
+                let is_external = !rename_if_selected(input) && !dropped_inputs.contains(&index);
+                if is_external && names.contains(input.as_str()) {
+                    let message = format!(
+                        "a renamed collection would replace an input that a view has in another \
+                         tenant, so choose another name for `--as`: view={name:?}, input={input:?}"
+                    );
+                    return Err(Error::invalid(message).into());
+                }
+            }
         }
         Ok(())
     }
