@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use jovial_client::{
-    AppendBatch, Collection, CollectionKind, Error, ErrorKind, Lease, Rows, RowsBuilder, Timestamp,
-    WriteHandle,
+    AppendBatch, Client, Collection, CollectionKind, Error, ErrorKind, Lease, Rows, RowsBuilder,
+    Timestamp, WriteHandle,
 };
 use tokio::time::Instant;
 
@@ -15,6 +15,7 @@ use crate::archive::{Backup, CollectionRecord};
 pub(crate) const BATCH_BYTES: usize = 512 << 10;
 /// How long one batch waits for an overloaded store or a quota. A retry-after from that time extends it.
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(60);
+const COMPACTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Repeats `write` while the store refuses it as `overloaded`, which means that nothing happened.
 pub(crate) async fn retry_overloaded<T>(
@@ -60,7 +61,8 @@ pub(crate) async fn load_rows(
             // Even an unwritten source gets a writer, which keeps others out while it is hidden.
             let writer = lease.open_writer(collection).await?;
             let is_view = backup.manifest.views.iter().any(|view| view.name == record.name);
-            load_source(&if is_view { writer.mark_derived() } else { writer }, backup, record).await
+            let writer = if is_view { writer.mark_derived() } else { writer };
+            load_source(lease.client(), collection, &writer, backup, record).await
         }
     }
 }
@@ -100,6 +102,8 @@ async fn load_table(
 }
 
 async fn load_source(
+    client: &Client,
+    source: &Collection,
     writer: &WriteHandle,
     backup: &Backup,
     record: &CollectionRecord,
@@ -107,7 +111,8 @@ async fn load_source(
     let snapshot = record.get_snapshot();
     let first_readable = if record.is_in_gap { record.upper } else { snapshot.timestamp };
     let gaps = [&[(Timestamp::MIN, first_readable)], &record.later_gaps[..]].concat();
-    let mut loader = SourceLoader { writer, gaps, append: writer.begin_append(), byte_count: 0 };
+    let mut loader =
+        SourceLoader { client, source, writer, gaps, append: writer.begin_append(), byte_count: 0 };
 
     let batch_bytes = choose_batch_bytes(snapshot.extent.length, snapshot.timestamp);
     let mut reader = backup.read_rows(&record.name, snapshot);
@@ -144,6 +149,8 @@ fn choose_batch_bytes(snapshot_bytes: u64, timestamp: Timestamp) -> u64 {
 
 /// Appends to a source, and leaves `gaps` unreadable.
 struct SourceLoader<'a> {
+    client: &'a Client,
+    source: &'a Collection,
     writer: &'a WriteHandle,
     gaps: Vec<(Timestamp, Timestamp)>,
     /// The next append, whose rows are all below [`Self::find_next_gap`], and their size.
@@ -164,9 +171,26 @@ impl SourceLoader<'_> {
         self.append.stage().await
     }
 
+    /// Waits until compaction has removed the gap below the snapshot, if it can. The saved source
+    /// did not have that gap, and its own may reach the store's limit.
+    async fn wait_for_compaction(&self) -> jovial_client::Result<()> {
+        let deadline = Instant::now() + self.client.timeout();
+        let max_since = self.client.get_timestamp().await?.min(self.writer.upper().previous());
+        let is_removable = |&(start, end): &(_, _)| start == Timestamp::MIN && end <= max_since;
+        while self.client.describe_collection(self.source).await?.gaps.iter().any(is_removable)
+            && Instant::now() < deadline
+        {
+            tokio::time::sleep(COMPACTION_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
     async fn advance_upper(&mut self, new_upper: Timestamp) -> jovial_client::Result<()> {
         while self.writer.upper() < new_upper {
             let (start, end) = (self.writer.upper(), new_upper.min(self.find_next_gap()));
+            if start > Timestamp::MIN && self.gaps.iter().map(|gap| gap.0).max() == Some(start) {
+                self.wait_for_compaction().await?;
+            }
             let mut append = std::mem::replace(&mut self.append, self.writer.begin_append());
             let gap_ends = self.gaps.iter().filter(|gap| gap.0 <= start).map(|gap| gap.1);
             append.set_readable_from(gap_ends.fold(start, Ord::max).min(end));
