@@ -216,6 +216,37 @@ pub(crate) async fn restore_import_progress(
     Ok(())
 }
 
+/// Retracts the rows that `progress_table` has for dropped tables, whose ids are never used again.
+pub(crate) async fn retract_dropped_progress(
+    lease: &Lease,
+    progress_table: &Collection,
+) -> jovial_client::Result<()> {
+    let client = lease.client();
+    let mut scan = client.scan(&[ReadTarget::all(progress_table)], ReadTime::Latest).await?;
+    let (mut ids, mut keys) = (Vec::new(), Vec::new());
+    while let Some(chunk) = scan.next_chunk().await? {
+        for row in chunk.rows.iter() {
+            if let Some((table, ..)) = decode_progress_row(row) {
+                ids.push(table);
+                keys.push(row.key.to_vec());
+            }
+        }
+    }
+    let retract_rows = |snapshot: &Snapshot, transaction: &mut Transaction| {
+        for row in snapshot.rows(0).filter(|row| decode_progress_row(*row).is_some()) {
+            transaction.write(progress_table, row.key, row.value, -1);
+        }
+        Ok(())
+    };
+    for (key, entry) in keys.into_iter().zip(client.get_catalog_entries(&ids).await?) {
+        if entry.is_none_or(|entry| entry.is_dropped) {
+            let targets = [ReadTarget::key(progress_table, &key)];
+            retry_overloaded(async || lease.read_then_write(&targets, retract_rows).await).await?;
+        }
+    }
+    Ok(())
+}
+
 /// Makes `row_count` the only value of `key`, whose present rows the first target of `snapshot` has.
 fn replace_progress(
     snapshot: &Snapshot,

@@ -13,18 +13,20 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt};
 use jovial_client::{
     Client, Collection, CollectionId, CollectionKind, CollectionSpec, Epoch, Error, ErrorKind,
-    Leadership, Lease, LeaseId, Quota, Timestamp, validate_name,
+    Leadership, Lease, LeaseId, Quota, Timestamp, split_collection_name, validate_name,
 };
 use jovial_proto::control::{
     AheadInterval, CatalogMutation, Floors, MAX_CATALOG_BATCH, Predecessor, RestoreStep,
 };
-use jovial_reconciler::{CollectionReference, ViewDefinition, define_views, list_views};
+use jovial_reconciler::{
+    CollectionReference, ViewDefinition, define_views, list_views, repair_views,
+};
 
 use crate::archive::{Backup, CONCURRENCY, CollectionRecord, Manifest, ViewRecord};
 use crate::backup::read_wall_clock;
 use crate::checksum::Contents;
 use crate::comparison::{compare_definitions, compare_settings, compare_updates, compute_contents};
-use crate::import::{is_progress_table, restore_import_progress};
+use crate::import::{is_progress_table, restore_import_progress, retract_dropped_progress};
 use crate::load::{load_rows, mark_incomplete, retry_overloaded};
 use crate::restore_progress::RestoreProgress;
 
@@ -108,6 +110,7 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
     let send_step =
         async |step| client.change_catalog(CatalogMutation::Restore { epoch, step }).await;
     send_step(RestoreStep::Begin).await?;
+    repair_views(&leadership).await?;
     let mut progress = RestoreProgress::read(&leadership, backup).await?;
     let visible = index_by_name(client.list_collections(None).await?);
     let defined = list_views(client).await?.into_iter().map(|it| (it.output.name.clone(), it));
@@ -139,9 +142,7 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
             send_step(RestoreStep::RecordAheadIntervals(batch.to_vec())).await?;
         }
         // Only a collection that keeps its name can be the source that answered for an interval.
-        let unrenamed = selected.iter().filter(|record| !record.is_renamed);
-        let unrenamed_tenants: HashSet<_> =
-            unrenamed.filter_map(|it| Some(it.name.split_once('/')?.0)).collect();
+        let unrenamed_tenants = list_tenants(selected.iter().filter(|it| !it.is_renamed));
         let (own_intervals, other_intervals): (Vec<_>, Vec<_>) =
             ahead_intervals.iter().cloned().partition(|it| unrenamed_tenants.contains(&*it.tenant));
         for batch in other_intervals.chunks(MAX_CATALOG_BATCH) {
@@ -167,6 +168,12 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
                 restore_import_progress(&leadership, table, is_visible, imports, &progress_tables)
             })
             .await?;
+        let importing_tenants = list_tenants(selected.iter().filter(|it| !it.imports.is_empty()));
+        for table in restore.visible.values().filter(|it| is_progress_table(it)) {
+            if importing_tenants.contains(split_collection_name(table.name())?.0) {
+                retract_dropped_progress(&leadership, table).await?;
+            }
+        }
 
         if restore.iter_undefined_views().next().is_some() {
             progress.update(&restored, true).await?;
@@ -220,6 +227,10 @@ fn list_closed_intervals(
     let interval = AheadInterval { start: backup_timestamp.next(), end: Timestamp::MAX };
     let closed = records.iter().filter(|it| it.upper == Timestamp::MAX && !it.is_renamed);
     closed.map(|record| (record.name.clone(), interval)).collect()
+}
+
+fn list_tenants<'a>(records: impl Iterator<Item = &'a CollectionRecord>) -> HashSet<&'a str> {
+    records.filter_map(|record| Some(record.name.split_once('/')?.0)).collect()
 }
 
 /// The hidden collection that receives `record`.

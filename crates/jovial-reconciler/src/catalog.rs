@@ -166,7 +166,7 @@ pub async fn define_views(lease: &Lease, definitions: &[ViewDefinition]) -> Resu
 
 /// Publishes the hidden outputs that have a definition, and completes the drops that have begun.
 /// Returns the definitions that it found, including those.
-async fn repair_views(lease: &Lease) -> Result<Vec<ViewDefinition>> {
+pub async fn repair_views(lease: &Lease) -> Result<Vec<ViewDefinition>> {
     let client = lease.client();
     let records: Vec<DefinitionRecord> = read_records(client, &get_views_table_spec().name).await?;
     let ids: Vec<_> = records.iter().map(|record| record.view.output.id).collect();

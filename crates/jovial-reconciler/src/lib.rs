@@ -26,7 +26,7 @@ mod workload;
 
 pub use catalog::{
     DefinitionHistory, ViewSpec, create_views, define_views, drop_view, ensure_table,
-    list_assignments, list_views,
+    list_assignments, list_views, repair_views,
 };
 pub use controller::run_controller;
 pub use definition::{Assignment, CollectionReference, SYSTEM_TENANT, ViewDefinition};
