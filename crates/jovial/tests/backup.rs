@@ -1327,3 +1327,130 @@ fn restore_one_table_beside_a_changed_one_as_the_error_advises() {
     assert_eq!(orders["metadata"], "cents");
     assert_eq!(orders["retention_secs"].as_f64(), Some(3600.0));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_passed_times_that_sources_of_unrestored_tenants_answered_in_advance() {
+    let (old, files) = (TestCluster::start(1), Files::new());
+    let (lease, backup) = (open_lease(old.addresses()).await, files.get_path("backup"));
+    for tenant in ["staging", "omitted"] {
+        let dropped = close_source(&lease, &format!("{tenant}/dropped"), "old").await;
+        read_ahead_and_drop(lease.client(), dropped).await;
+        close_source(&lease, &format!("{tenant}/live"), "old").await;
+    }
+    for name in ["acme/dropped", "acme/live", "acme/unused"] {
+        close_source(&lease, name, "renamed").await;
+    }
+    old.run(&["backup", &backup]);
+    let new = replace_cluster(old, &backup);
+    new.run(&["restore", &backup, "--tenant", "acme", "--as", "staging"]);
+
+    let lease = open_lease(new.addresses()).await;
+    let created_names = ["omitted/dropped", "omitted/live", "acme/live"];
+    for name in created_names {
+        close_source(&lease, name, "new").await;
+    }
+    let present = lease.client().get_timestamp().await.unwrap();
+    for name in ["staging/dropped", "staging/live"].into_iter().chain(created_names) {
+        assert_version_required(&new, name, present).await;
+    }
+    let lines = new.run(&["checksum", "staging/unused", "--at", &present.to_string()]);
+    assert_eq!(get_contents(&lines).0, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn compute_a_view_of_a_closed_source_that_is_restored_after_another_tenant() {
+    let (old, files) = (TestCluster::start(1), Files::new());
+    let (lease, backup) = (open_lease(old.addresses()).await, files.get_path("backup"));
+    close_source(&lease, "second/events", "key").await;
+    create_view(&old, "second/all", "second/events");
+    old.run(&["collection", "create", "first/orders"]);
+    old.run(&["backup", &backup]);
+    let new = replace_cluster(old, &backup);
+    for tenant in ["first", "second"] {
+        new.run(&["restore", &backup, "--tenant", tenant]);
+    }
+    let _services = ["controller", "worker"].map(|role| new.spawn(&[role, "--cluster", "c1"]));
+    for name in ["second/events", "second/all"] {
+        assert_eq!(new.read_keys(name), ["key"]);
+    }
+}
+
+#[test]
+fn refuse_to_rename_a_collection_to_another_input_of_a_view() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let [running, stopped] = ["running", "stopped"].map(|name| files.get_path(name));
+    cluster.run(&["collection", "create", "staging/orders"]);
+    create_view(&cluster, "acme/orders", "staging/orders");
+    cluster.run(&["backup", &running]);
+    cluster.run(&["collection", "drop", "staging/orders"]);
+    cluster.run(&["backup", &stopped]);
+    let restore = ["restore", &running, "--tenant", "acme", "--as", "staging"];
+    let message = cluster.run_with_input(&restore, "").expect_error("invalid");
+    assert!(message.contains("staging/orders"), "{message}");
+    assert_eq!(list_view_names(&cluster), ["acme/orders"]);
+    // A dropped input is not resolved by its name.
+    cluster.run(&["restore", &stopped, "--tenant", "acme", "--as", "staging"]);
+    cluster.run(&["view", "drop", "staging/orders"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_a_source_with_the_maximum_gap_count() {
+    const GAP_COUNT: u64 = 1024;
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let (lease, backup) = (open_lease(cluster.addresses()).await, files.get_path("backup"));
+    let client = lease.client();
+    let future = client.get_timestamp().await.unwrap() + 100 * TIMEOUT;
+    create_source(&lease, "acme/events", future, "key").await;
+    let source = client.resolve_collection("acme/events").await.unwrap();
+    let writer = lease.open_writer(&source).await.unwrap();
+    for _ in 0..GAP_COUNT {
+        let (mut append, upper) = (writer.begin_append(), writer.upper());
+        append.set_readable_from(upper.next());
+        append.compare_and_append(upper, upper.next().next()).await.unwrap();
+    }
+    cluster.run(&["backup", &backup]);
+    cluster.run(&["restore", &backup, "--tenant", "acme", "--as", "copy"]);
+    let copy = client.resolve_collection("copy/events").await.unwrap();
+    let descriptions = client.describe_collections(&[source, copy]).await.unwrap();
+    assert_eq!(descriptions[0].gaps, descriptions[1].gaps);
+}
+
+#[test]
+fn retract_the_definitions_and_the_import_progress_of_dropped_collections_in_a_restore() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let (rows, backup) = (files.write_rows("rows", 4), files.get_path("backup"));
+    let tables = ["acme/orders", "acme/kept"];
+    for table in tables {
+        cluster.run(&["import", table, &rows]);
+    }
+    create_view(&cluster, "acme/all", "acme/orders");
+    cluster.run(&["backup", &backup]);
+    cluster.run(&["collection", "drop", "acme/all", "acme/orders"]);
+    cluster.run(&["restore", &backup]);
+    assert_eq!(["system/views", "acme/_imports"].map(|name| count_rows(&cluster, name)), [1, 2]);
+    for table in tables {
+        assert_eq!(cluster.run(&["import", table, &rows])[0]["skipped_row_count"], 4);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the progress of a dropped table remains")]
+fn retract_the_import_progress_of_a_dropped_table_without_a_restore() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let import = ["import", "acme/orders", &files.write_rows("rows", 4)];
+    cluster.run(&import);
+    cluster.run(&["collection", "drop", "acme/orders"]);
+    cluster.run(&import);
+    assert_eq!(count_rows(&cluster, "acme/_imports"), 1, "the progress of a dropped table remains");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the successor has no ahead interval")]
+async fn record_the_ahead_intervals_of_a_backup_before_the_first_restore() {
+    let (old, files) = (TestCluster::start(1), Files::new());
+    close_source(&open_lease(old.addresses()).await, "acme/events", "old").await;
+    old.run(&["backup", &files.get_path("backup")]);
+    let new = replace_cluster(old, &files.get_path("backup"));
+    let successor = close_source(&open_lease(new.addresses()).await, "acme/events", "new").await;
+    assert!(successor.get_predecessor_interval().is_some(), "the successor has no ahead interval");
+}

@@ -626,3 +626,38 @@ fn report_an_acceptance_with_a_tenant_credential_as_denied() {
     cluster.run_with_input(&arguments, "").expect_error("denied");
     cluster.run(&accept);
 }
+
+#[test]
+fn compare_a_table_in_a_repeated_restore_after_a_recovery_has_lost_its_rows() {
+    let (old, directory) = (TestCluster::start(1), tempfile::tempdir().unwrap());
+    let backup = directory.path().to_str().unwrap();
+    old.run(&["collection", "create", "acme/orders", "sales/input"]);
+    old.commit_row("acme/orders", "a", "1");
+    let view_options = ["--cluster", "c1", "--op", "union", "--input", "sales/input"];
+    old.run(&[&["view", "create", "acme/all"], &view_options[..]].concat());
+    old.run(&["backup", backup]);
+    drop(old);
+
+    let mut cluster = TestCluster::start(5);
+    cluster.run(&["collection", "create", "acme/orders"]);
+    wait_until_groups_have_started(&cluster);
+    let (partition, voters) = find_partition(&cluster);
+    create_table_with_other_majority(&cluster, &voters);
+    let intact = cluster.run(&["collection", "show", "acme/items"])[0]["partition"].to_string();
+    cluster.run(&["collection", "create", "system/restores"]);
+    cluster.run(&["collection", "move", "system/restores", "--to", &intact]);
+    cluster.run(&["collection", "drop", "acme/orders"]);
+    (0..5).for_each(|index| wait_until_caught_up(&cluster, index, &[0, 1, 2, 3, 4]));
+    cluster.nodes[voters[0]].kill();
+    // The view lacks its input, so `system/restores` keeps the row of the table.
+    let restore = ["restore", backup, "--tenant", "acme"];
+    wait_until("the restore to defer its view", || {
+        cluster.run_with_input(&restore, "").get_lines()[0].to_string().contains("sales/input")
+    });
+    assert_eq!(cluster.run(&["collection", "show", "acme/orders"])[0]["partition"], partition.0);
+
+    rebuild_from_stopped_voter(&mut cluster, &voters);
+    cluster.run(&["collection", "create", "sales/input"]);
+    let message = cluster.run_with_input(&restore, "").expect_error("already_exists");
+    assert!(message.contains("its rows"), "{message}");
+}
