@@ -1454,3 +1454,19 @@ async fn record_the_ahead_intervals_of_a_backup_before_the_first_restore() {
     let successor = close_source(&open_lease(new.addresses()).await, "acme/events", "new").await;
     assert!(successor.get_predecessor_interval().is_some(), "the successor has no ahead interval");
 }
+
+#[test]
+#[should_panic(expected = "the replaced cluster used this metadata version")]
+fn assign_a_new_metadata_version_under_a_name_that_only_a_replaced_cluster_used() {
+    let (old, third, files) = (TestCluster::start(1), TestCluster::start(1), Files::new());
+    for (cluster, metadata) in [(&old, "dollars"), (&third, "cents")] {
+        cluster.run(&["collection", "create", "acme/orders"]);
+        cluster.run(&["collection", "set-metadata", "acme/orders", metadata]);
+        cluster.run(&["backup", &files.get_path(metadata)]);
+    }
+    let used_version = get_metadata_version(&old, "acme/orders");
+    let new = replace_cluster(old, &files.get_path("dollars"));
+    new.run(&["restore", &files.get_path("cents")]);
+    let version = get_metadata_version(&new, "acme/orders");
+    assert_ne!(version, used_version, "the replaced cluster used this metadata version");
+}
