@@ -17,6 +17,7 @@ use jovial_link::{WriteBudget, WriteClass};
 use jovial_proto::control::ControlRequest;
 use jovial_proto::data::DataRequest;
 use jovial_proto::{Rejection, Response};
+use jovial_storage::WritePressure;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
@@ -49,7 +50,9 @@ impl HostedPlane for DataPlane {
     const KIND: PlaneKind = PlaneKind::Data;
 
     fn prepare_batch(&mut self, member: &Member) {
-        self.set_storage_refusal(member.engine.write_pressure().map(describe_pressure));
+        let pressure = member.engine.write_pressure();
+        let is_disk_nearly_full = pressure == Some(WritePressure::DiskNearlyFull);
+        self.set_storage_refusal(pressure.map(describe_pressure), is_disk_nearly_full);
         self.replicas_mut().set_disk_level(member.engine.get_disk_level());
     }
 }

@@ -221,8 +221,13 @@ impl DataPlane {
     }
 
     /// Sets the error that new rows get, while the node's storage cannot take them.
-    pub fn set_storage_refusal(&mut self, refusal: Option<jovial_types::Error>) {
+    pub fn set_storage_refusal(
+        &mut self,
+        refusal: Option<jovial_types::Error>,
+        is_disk_nearly_full: bool,
+    ) {
         self.admission.storage_refusal = refusal;
+        self.admission.is_disk_nearly_full = is_disk_nearly_full;
     }
 
     fn poll_replicas(&mut self, now: Now, outputs: &mut Vec<Output>) -> Monotonic {

@@ -121,6 +121,26 @@ impl DataPlane {
         Ok(())
     }
 
+    /// Like `check_replicas`, but admits the rows of a `request` that may use the disks' reserve.
+    fn check_disk_space(
+        &mut self,
+        id: GroupId,
+        has_rows: bool,
+        request: &DataRequest,
+    ) -> Result<(), Error> {
+        if !has_rows {
+            return Ok(());
+        }
+        let result = self.check_replicas(id, has_rows);
+        let reserve = &mut self.admission.disk_reserve;
+        if result.is_ok() {
+            reserve.reset_counts(id);
+        } else if reserve.admit_rows(self.link.catalog(), id, request) {
+            return Ok(());
+        }
+        result
+    }
+
     fn is_leaving(&self) -> bool {
         let entry = self.link.catalog().topology().get_node(self.node);
         self.is_stopping || entry.is_some_and(|entry| entry.state == NodeState::Removing)
@@ -252,10 +272,10 @@ impl DataPlane {
             }
             let capacity = match &request {
                 DataRequest::Commit { attempt, parts } => self
-                    .check_replicas(partition, !parts[0].writes.is_empty())
+                    .check_disk_space(partition, !parts[0].writes.is_empty(), &request)
                     .and_then(|()| self.check_capacity(partition, attempt, None)),
                 DataRequest::Mutate { attempt, mutation, .. } => self
-                    .check_replicas(partition, adds_rows(mutation))
+                    .check_disk_space(partition, adds_rows(mutation), &request)
                     .and_then(|()| self.check_capacity(partition, attempt, Some(mutation))),
                 _ => Ok(()),
             };

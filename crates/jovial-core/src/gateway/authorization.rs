@@ -14,12 +14,12 @@ use super::access_set::AccessSet;
 use super::tenants::TenantIndex;
 
 /// The tenant of the tables that sessions, controllers and workers coordinate through.
-const SYSTEM_TENANT: &str = "system";
+pub(super) const SYSTEM_TENANT: &str = "system";
 const VIEWS_TABLE: &str = "views";
 /// Has the ages by which sessions expire idempotency keys.
 const IDEMPOTENCY_TABLE: &str = "idempotency";
 /// Followed by the name of a compute cluster.
-const ASSIGNMENTS_TABLE_PREFIX: &str = "assignments.";
+pub(super) const ASSIGNMENTS_TABLE_PREFIX: &str = "assignments.";
 
 type Verdict = Result<(), Rejection>;
 

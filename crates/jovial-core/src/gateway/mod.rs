@@ -11,6 +11,7 @@ mod capacity;
 mod charge;
 mod control_requests;
 mod deferral;
+mod disk_reserve;
 mod leader_admission;
 mod limiter;
 mod listen_pacer;

@@ -2,7 +2,12 @@
 
 use std::time::Duration;
 
-use jovial_types::ErrorKind;
+use jovial_api::{CommitRequest, GetOutcomeRequest, ReleaseHoldRequest, Write};
+use jovial_client::{Collection, Lease, ReadTarget, ReadTime};
+use jovial_net::Role;
+use jovial_services::{OperatorWorkload, ViewSpec, create_views, drop_view, list_assignments};
+use jovial_services_bench::connect_session;
+use jovial_types::{ErrorKind, Result};
 
 use crate::store::*;
 
@@ -105,4 +110,92 @@ async fn read_from_another_node_while_reads_of_a_disk_hang() {
     store.set_fault(index, Fault::AreReadsBlocked, 0);
     let get_status = || store.cluster.get_node_status(index).unwrap();
     wait_until("the node to be fit", async || get_status().unfit_reason.is_none()).await;
+}
+
+/// Fills all disks, and waits until every node refuses new rows.
+async fn fill_all_disks(store: &Store) {
+    store.set_fault_on_all(Fault::IsDiskFull, 1);
+    let is_full = |index| {
+        let status = store.cluster.get_node_status(index).unwrap();
+        status.write_refusal.is_some_and(|it| it.contains("nearly full"))
+    };
+    wait_until("the full disks", async || (0..3).all(is_full)).await;
+}
+
+fn spawn_compute_process(store: &mut Store, command: &str, role: &Role) -> usize {
+    let name = format!("{command}-{}", store.cluster.services.len());
+    let arguments = [command, "--cluster", "c1", "--name", &name].map(String::from);
+    store.cluster.spawn_service(&name, role, None, arguments.into()).unwrap()
+}
+
+async fn create_count_view(lease: &Lease, name: &str, input: &Collection) -> Result<()> {
+    let inputs = vec![input.name().into()];
+    let spec = ViewSpec { name: name.into(), cluster: "c1".into(), plan: "count".into(), inputs };
+    create_views(lease, &OperatorWorkload, &[spec]).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drop_views_and_refuse_new_ones_while_all_disks_are_full() {
+    let store = Store::start().await;
+    let tables = store.create_tables("t", 1, Duration::ZERO).await;
+    let lease = open_lease(&store.client, "writer").await;
+    create_count_view(&lease, "t/view", &tables[0]).await.unwrap();
+    fill_all_disks(&store).await;
+
+    drop_view(&lease, "t/view").await.unwrap();
+    let error = create_count_view(&lease, "t/other", &tables[0]).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Overloaded, "{error}");
+    let definitions = store.client.resolve_collection("system/views").await.unwrap();
+    let snapshot = store.client.read(&[ReadTarget::all(&definitions)], ReadTime::Latest).await;
+    assert_eq!(snapshot.unwrap().rows(0).count(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reassign_view_while_all_disks_are_full() {
+    let mut store = Store::start().await;
+    let tables = store.create_tables("t", 1, Duration::ZERO).await;
+    let (client, lease) = (store.client.clone(), open_lease(&store.client, "writer").await);
+    commit_key(&lease, &tables, 0).await.unwrap();
+    spawn_compute_process(&mut store, "controller", &Role::Controller { cluster: "c1".into() });
+    let worker_index = spawn_compute_process(&mut store, "worker", &Role::Worker);
+    create_count_view(&lease, "t/view", &tables[0]).await.unwrap();
+    let targets = [ReadTarget::all(&client.resolve_collection("t/view").await.unwrap())];
+    let count_rows =
+        async || client.read(&targets, ReadTime::Latest).await.unwrap().rows(0).count();
+    assert_eq!(count_rows().await, 1);
+    fill_all_disks(&store).await;
+
+    let get_workers = async || {
+        Vec::from_iter(list_assignments(&client, "c1").await.unwrap().iter().map(|it| it.worker))
+    };
+    let initial_workers = get_workers().await;
+    store.cluster.services[worker_index].kill();
+    spawn_compute_process(&mut store, "worker", &Role::Worker);
+    wait_until("the new assignment", async || get_workers().await != initial_workers).await;
+    assert_eq!(count_rows().await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn decide_outcome_of_unused_key_while_all_disks_are_full() {
+    let mut store = Store::start().await;
+    let tables = store.create_tables("t", 1, Duration::ZERO).await;
+    let address = store.cluster.allocate_address().unwrap();
+    let mut session = connect_session(&address).unwrap();
+    let arguments = ["session", "--listen", &address].map(String::from).into();
+    store.cluster.spawn_service("session", &Role::Session, Some(address), arguments).unwrap();
+    let is_ready =
+        async || session.clone().release_hold(ReleaseHoldRequest::default()).await.is_ok();
+    wait_until("the session", is_ready).await;
+    fill_all_disks(&store).await;
+
+    let query = GetOutcomeRequest { idempotency_key: "t/aborted".into(), attempt_id: None };
+    assert!(!session.get_outcome(query).await.unwrap().into_inner().is_committed);
+    for (key, expected_code) in [("aborted", "FailedPrecondition"), ("unused", "ResourceExhausted")]
+    {
+        let write = Write { table: tables[0].name().into(), key: "k".into(), ..Write::default() };
+        let (writes, idempotency_key) = (vec![write], format!("t/{key}"));
+        let request = CommitRequest { writes, idempotency_key, ..CommitRequest::default() };
+        let error = session.commit(request).await.unwrap_err();
+        assert_eq!(format!("{:?}", error.code()), expected_code, "{error}");
+    }
 }

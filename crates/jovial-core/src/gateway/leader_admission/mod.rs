@@ -17,6 +17,7 @@ use super::charge::{
     REQUEST_OVERHEAD_BYTES, estimate_data_memory, get_data_charge, get_part_charge,
     measure_encoded_bytes,
 };
+use super::disk_reserve::{DiskReserve, find_exemption};
 use super::listen_pacer::ListenPacer;
 use super::quotas::{Quotas, TenantBytes, WriteRole};
 use crate::catalog::CatalogView;
@@ -38,6 +39,9 @@ pub struct LeaderAdmission {
     pub tenant_bytes: TenantBytes,
     /// The error that new rows get while the node's storage cannot take them.
     pub storage_refusal: Option<Error>,
+    /// Whether `storage_refusal` is for disk space, and so spares the rows that `disk_reserve` limits.
+    pub is_disk_nearly_full: bool,
+    pub disk_reserve: DiskReserve,
     requests: FxHashMap<Caller, Permit>,
     /// The key in `requests` of each transaction that this node coordinates, until `check_timeouts`
     /// finds it released.
@@ -55,6 +59,8 @@ impl LeaderAdmission {
             listen_pacer: ListenPacer::default(),
             tenant_bytes: TenantBytes::new(),
             storage_refusal: None,
+            is_disk_nearly_full: false,
+            disk_reserve: DiskReserve::default(),
             requests: FxHashMap::default(),
             coordinated: FxHashMap::default(),
             parts: BTreeMap::new(),
@@ -169,10 +175,15 @@ impl LeaderAdmission {
         touches: &[Touch<'_>],
         role: WriteRole<'_>,
     ) -> Result<()> {
-        match &self.storage_refusal {
-            Some(error) if !touches.is_empty() && !matches!(role, WriteRole::Coordinator(..)) => {
-                Err(error.clone())
+        let is_exempt = || match role {
+            WriteRole::Coordinator(..) => true,
+            WriteRole::Leader(_, request) => {
+                self.is_disk_nearly_full && find_exemption(catalog, request).is_some()
             }
+            WriteRole::Participant => false,
+        };
+        match &self.storage_refusal {
+            Some(error) if !touches.is_empty() && !is_exempt() => Err(error.clone()),
             _ => self.quotas.charge_rows(now, catalog, &self.tenant_bytes, touches, role),
         }
     }

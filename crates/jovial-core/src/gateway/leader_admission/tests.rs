@@ -11,6 +11,7 @@ const NOW: Monotonic = Monotonic::from_secs(10);
 const ORDERS: CollectionId = CollectionId(1);
 const KEYS: CollectionId = CollectionId(2);
 const RIVAL: CollectionId = CollectionId(3);
+const FIRST_KEY_TABLE: u32 = 100;
 
 /// `quota` is that of the owner of `ORDERS` and `KEYS`, which is over it if it limits storage.
 fn create_catalog(quota: Quota) -> CatalogView {
@@ -114,6 +115,48 @@ fn refuse_rows_under_storage_pressure() {
             .admit_request(NOW, &catalog, create_caller(3), &DataRequest::GetTimestamp)
             .is_ok()
     );
+}
+
+fn create_commit(table: CollectionId, value_bytes: usize) -> DataRequest {
+    let share = create_share(1, table, value_bytes, 1);
+    DataRequest::Commit { attempt: share.attempt, parts: vec![share.part] }
+}
+
+#[test]
+fn exempt_key_record_from_full_disk_but_not_from_flush_backlog() {
+    let catalog = create_catalog(Quota::default());
+    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    admission.storage_refusal = Some(Error::overloaded("full", Duration::ZERO));
+    assert!(!admit_commit(&mut admission, &catalog, create_share(1, KEYS, 1, 1)));
+    admission.is_disk_nearly_full = true;
+    assert!(admit_commit(&mut admission, &catalog, create_share(2, KEYS, 1, 1)));
+    assert!(!admit_commit(&mut admission, &catalog, create_share(3, KEYS, 2000, 1)));
+    assert!(!admit_commit(&mut admission, &catalog, create_share(4, ORDERS, 1, 1)));
+}
+
+#[test]
+fn limit_key_records_in_disk_reserve_by_tenant_and_by_node() {
+    let mut catalog = create_catalog(Quota::default());
+    let ids = FIRST_KEY_TABLE..FIRST_KEY_TABLE + 9;
+    let create_entry = |id| CollectionEntry {
+        id: CollectionId(id),
+        tenant: TenantId(id),
+        name: format!("t{id}/_idempotency").as_str().into(),
+        ..catalog.get_collection(KEYS).unwrap().clone()
+    };
+    let collections = ids.clone().map(create_entry).collect();
+    assert!(catalog.apply_delta(&CatalogDelta { version: 2, collections, ..Default::default() }));
+    let count_admitted = |reserve: &mut DiskReserve, id| {
+        let request = create_commit(CollectionId(id), 700);
+        (0..2000).filter(|_| reserve.admit_rows(&catalog, GroupId(2), &request)).count()
+    };
+    let mut reserve = DiskReserve::default();
+    let admitted_counts = Vec::from_iter(ids.map(|id| count_admitted(&mut reserve, id)));
+    assert_eq!(admitted_counts, [1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 0]);
+    for (partition, expected_count) in [(3, 0), (2, 1000)] {
+        reserve.reset_counts(GroupId(partition));
+        assert_eq!(count_admitted(&mut reserve, FIRST_KEY_TABLE), expected_count);
+    }
 }
 
 #[test]
