@@ -69,9 +69,6 @@ pub struct ListenOptions {
     /// was read. If a target's is higher, the listen fails with `Compacted`. With `None`, the default,
     /// it also fails wherever an earlier history of a source may have had that timestamp.
     pub history_version: Option<u64>,
-    /// Whether the listen continues through gaps. The sum of its updates is then meaningless at a
-    /// timestamp inside one, which the caller must find in the descriptions. `false` by default.
-    pub can_read_gaps: bool,
     /// Whether a source that is closed or ahead of the timeline is followed only up to the present,
     /// so that the upper never passes its drop or a forced recovery. A listen with a table among its
     /// targets always does so. `false` by default.
@@ -85,7 +82,6 @@ impl Default for ListenOptions {
             min_poll_interval: Duration::ZERO,
             is_held: true,
             history_version: None,
-            can_read_gaps: false,
             stops_at_present: false,
         }
     }
@@ -204,7 +200,6 @@ impl Lease {
             _ => client.choose_listen_version(&collections, Some(start_timestamp)).await?,
         };
         let query_options = QueryOptions {
-            can_read_gaps: options.can_read_gaps,
             history_version,
             is_listen: true,
             stops_at_present: options.stops_at_present || sources.len() < collections.len(),

@@ -25,9 +25,6 @@ const DOWNGRADE_INTERVAL: Duration = Duration::from_secs(3);
 
 pub(super) struct ViewInputs {
     client: Client,
-    lease: Lease,
-    targets: Vec<ReadTarget>,
-    options: ListenOptions,
     snapshot_timestamp: Timestamp,
     listen: Listen,
     /// The sources that may be behind another input.
@@ -76,9 +73,6 @@ impl ViewInputs {
             passed_timestamp: None,
             listen: lease.listen_with(&targets, start, options).await?,
             client: lease.client().clone(),
-            lease: lease.clone(),
-            targets,
-            options,
             awaited_timestamps: follow_readers(lease.client().clone(), output.clone()),
             snapshot_timestamp,
             complete_upper: None,
@@ -142,30 +136,25 @@ impl ViewInputs {
         }
     }
 
-    pub fn complete_upper(&self) -> Option<Timestamp> {
-        self.complete_upper
-    }
-
-    /// Continues with the updates from `upper` on. With a `gap_end`, it ignores every gap.
-    pub async fn resume_listen(
-        &mut self,
-        upper: Timestamp,
-        gap_end: Option<Timestamp>,
-    ) -> Result<()> {
-        self.options.can_read_gaps = gap_end.is_some();
-        self.complete_upper = Some(upper);
-        self.listen =
-            self.lease.listen_with(&self.targets, ListenStart::From(upper), self.options).await?;
-        // Otherwise inputs without updates would take a progress interval for each gap.
-        self.listen.request_progress(gap_end.unwrap_or_else(|| self.client.estimate_timestamp()));
-        Ok(())
-    }
-
     pub fn record_append_latency(&mut self, sample: Duration) {
         self.append_latency = sample.min((self.append_latency * 7 + sample) / 8);
         let interval = self.append_latency * BATCH_INTERVAL_PER_APPEND_LATENCY;
         self.listen.set_min_poll_interval(interval.min(MAX_BATCH_INTERVAL));
     }
+}
+
+/// If `timestamp` is in a past gap of one of `inputs`, returns the end of their last past gap. Each
+/// gap costs a rebuild of the view's state, so a view that stopped at every one might never catch up.
+pub(super) async fn find_gap_end(
+    client: &Client,
+    inputs: &[Collection],
+    timestamp: Timestamp,
+) -> Result<Option<Timestamp>> {
+    let descriptions = client.describe_collections(inputs).await?;
+    let present = client.get_timestamp().await?;
+    let gaps = descriptions.iter().flat_map(|it| &it.gaps).filter(|(_, end)| *end <= present);
+    let is_in_gap = gaps.clone().any(|&(start, end)| (start..end).contains(&timestamp));
+    Ok(gaps.map(|(_, end)| *end).max().filter(|_| is_in_gap))
 }
 
 async fn hold_inputs(lease: &Lease, inputs: &[Collection], since: Timestamp) -> Result<ReadHold> {

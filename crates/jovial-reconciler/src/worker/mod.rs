@@ -5,7 +5,6 @@
 //! pause for the rebuild.
 
 mod dataflow_thread;
-mod gaps;
 mod inputs;
 mod output;
 mod split_points;

@@ -22,29 +22,6 @@ pub(super) struct ViewOutput {
     is_retraction_refused: bool,
 }
 
-/// An append that leaves a gap from the output's upper on.
-pub(super) struct GapAppend<'a> {
-    batch: AppendBatch<'a>,
-    upper: &'a mut Timestamp,
-}
-
-impl GapAppend<'_> {
-    /// Writes all of `updates` at `timestamp`.
-    pub async fn write_updates(&mut self, timestamp: Timestamp, updates: &Updates) -> Result<()> {
-        for (_, rows) in updates {
-            write_rows(&mut self.batch, timestamp, rows, 1).await?;
-        }
-        Ok(())
-    }
-
-    pub async fn commit_gap(mut self, gap_end: Timestamp) -> Result<()> {
-        self.batch.set_readable_from(gap_end);
-        self.batch.compare_and_append(*self.upper, gap_end.next()).await?;
-        *self.upper = gap_end.next();
-        Ok(())
-    }
-}
-
 /// Returns whether the output has a readable timestamp just below its upper.
 pub(super) fn has_contents(description: &CollectionDescription) -> bool {
     description.upper > Timestamp::MIN
@@ -159,10 +136,6 @@ impl ViewOutput {
         batch.compare_and_append(self.upper, timestamp.next()).await?;
         self.upper = timestamp.next();
         Ok(())
-    }
-
-    pub fn begin_gap(&mut self) -> GapAppend<'_> {
-        GapAppend { batch: self.writer.begin_append(), upper: &mut self.upper }
     }
 
     /// Marks the timestamps from the upper through `timestamp` as never computed, and empties the

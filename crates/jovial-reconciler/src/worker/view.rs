@@ -4,7 +4,7 @@
 //! and appends what follows, so every timestamp stays readable. If the inputs are compacted there,
 //! it *recomputes*: it builds the dataflow at the latest timestamp, replaces the output there, and
 //! marks the timestamps in between as never computed. It does the same at the end of an input's gap
-//! that it cannot cross, and for a new view, which has an upper of 0, at its creation time.
+//! that it has reached, and for a new view, which has an upper of 0, at its creation time.
 //!
 //! While the view cannot be computed at all, because of a limit, an input that is dropped or has
 //! offsets, or an upstream view in that state, the task *refuses reads*: it extends a gap to the
@@ -23,8 +23,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 use tracing::Instrument;
 
 use super::dataflow_thread::DataflowThread;
-use super::gaps::{cross_gap, find_gap_end};
-use super::inputs::{PROGRESS_INTERVAL, ViewInputs};
+use super::inputs::{PROGRESS_INTERVAL, ViewInputs, find_gap_end};
 use super::output::{ViewOutput, has_contents, is_maintained_by_other_worker, release_writer};
 use super::split_points::SplitPoints;
 use crate::catalog::{check_inputs, select_live_ids};
@@ -40,7 +39,7 @@ struct ViewTask {
     lease: Lease,
     workload: Arc<dyn Workload>,
     assignment: watch::Receiver<Assignment>,
-    /// The output's upper when the latest run started, or `None` if that run has reached a gap.
+    /// The output's upper when the latest run started.
     initial_upper: Option<Timestamp>,
     /// The view is recomputed, and not resumed, if its output has this upper.
     unresumable_upper: Option<Timestamp>,
@@ -208,23 +207,7 @@ impl ViewTask {
         output.append_updates(updates, upper).await?;
         self.is_recomputing = false;
         loop {
-            let batch = match inputs.next_batch().await {
-                Err(error) if error.kind == ErrorKind::Compacted => {
-                    let result =
-                        cross_gap(client, &collections, &mut inputs, &mut dataflow, &mut output)
-                            .await;
-                    // A limit that only times inside the gap exceed must not make the view refuse reads.
-                    upper = result.map_err(|cause| {
-                        tracing::info!(%cause, "cannot keep the view's state");
-                        self.initial_upper = None;
-                        error
-                    })?;
-                    progress.notify_one();
-                    continue;
-                }
-                result => result?,
-            };
-            for batch in self.split_points.split_batch(upper, batch) {
+            for batch in self.split_points.split_batch(upper, inputs.next_batch().await?) {
                 self.split_points.begin_batch(upper, &batch);
                 let updates;
                 (updates, upper) = dataflow.process_batch(batch).await?;
