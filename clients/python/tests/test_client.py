@@ -420,32 +420,34 @@ def test_answer_call_beside_throttled_streams(cluster: Cluster, table: str) -> N
             stream.cancel()
 
 
-@pytest.mark.parametrize("row_count", [2000, 6000])
-def test_retry_stream_at_write_rate(cluster: Cluster, table: str, row_count: int) -> None:
+@pytest.mark.xfail(raises=jovial.OverloadedError, strict=True, reason="a stream is not repeated")
+def test_retry_stream_at_write_rate(cluster: Cluster, table: str) -> None:
     def set_write_rate(rate: str) -> None:
         command = [str(BINARY), "tenant", "set-quota", table.partition("/")[0], "--write-rate"]
         subprocess.check_call([*command, rate, "--store", ",".join(cluster.store)])
 
-    def try_commit(timeout: float, row_count: int) -> bool:
+    def commit_rows(timeout: float) -> None:
         with (
-            contextlib.suppress(jovial.OverloadedError),
             jovial.Client(cluster.sessions, timeout=timeout) as client,
             client.transaction() as transaction,
         ):
-            for index in range(row_count):
+            for index in range(2000):
                 transaction.write(table, str(index), LARGE_VALUE)
-            transaction.commit()
-            return True
-        return False
+
+    def is_commit_refused() -> bool:
+        with contextlib.suppress(jovial.OverloadedError):
+            commit_rows(timeout=30)
+            return False
+        return True
 
     # 2,000 rows take 200 s of the rate, which is between the two timeouts.
     set_write_rate(str(2000 * len(LARGE_VALUE) // 200))
-    wait_until(lambda: not try_commit(30, 2000))
+    wait_until(is_commit_refused)
     with ThreadPoolExecutor() as executor:
-        commit = executor.submit(try_commit, 600, row_count)
-        wait([commit], timeout=2)
+        commit = executor.submit(commit_rows, timeout=600)
+        wait([commit], timeout=20)
         set_write_rate("none")
-        assert commit.result()
+        commit.result()
 
 
 def test_guard_iterator_of_targets(client: jovial.Client, table: str) -> None:

@@ -98,8 +98,6 @@ pub(crate) struct RowBuffer {
     /// Whether a chunk was stored since `retry_deadline` was set.
     has_progressed: bool,
     retry_deadline: Option<Instant>,
-    /// How long refusals are retried although no chunk was stored.
-    pub overload_timeout: Duration,
     /// The first error. Nothing is committed after it.
     error: Option<Error>,
 }
@@ -119,7 +117,6 @@ impl RowBuffer {
             overload: None,
             has_progressed: false,
             retry_deadline: None,
-            overload_timeout: Duration::ZERO,
             error: None,
         }
     }
@@ -308,12 +305,10 @@ impl RowBuffer {
             return Err(error);
         }
         let delay = error.retry_after.unwrap_or_default().max(MIN_RETRY_DELAY);
-        let client = self.lease.client();
-        let overload_deadline = client.with_timeout(self.overload_timeout).get_deadline();
         if std::mem::take(&mut self.has_progressed) {
-            self.retry_deadline = Some(client.get_deadline().max(overload_deadline) + delay);
+            self.retry_deadline = Some(self.lease.client().get_deadline() + delay);
         }
-        if Instant::now() + delay >= *self.retry_deadline.get_or_insert(overload_deadline) {
+        if self.retry_deadline.is_none_or(|deadline| Instant::now() + delay >= deadline) {
             return Err(error);
         }
         tokio::time::sleep(error.get_retry_delay().unwrap_or_default().max(MIN_RETRY_DELAY)).await;

@@ -18,7 +18,6 @@ PART_BYTES = 1 << 20
 """A larger transaction is streamed to the session in parts of this size."""
 
 WRITE_OVERHEAD_BYTES = 24
-MAX_UINT32 = (1 << 32) - 1
 STREAM_POLL_INTERVAL_SECS = 0.1
 HEARTBEAT_INTERVAL_SECS = 10.0
 """Well below the 60 s after which a session ends a stream that sends nothing."""
@@ -241,9 +240,6 @@ class Transaction:
         try:
             self._complete_part()
             if self._stream is None:
-                # A stream cannot be sent again, so the session retries for it.
-                timeout_ms = min(self._connection.timeout * 1000, MAX_UINT32)
-                self._part.overload_timeout_ms = int(timeout_ms)
                 self._stream = _CommitStream(
                     self._connection.find_live_session(), lambda: self._part_bytes
                 )

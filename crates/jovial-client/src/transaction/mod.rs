@@ -5,7 +5,6 @@ mod recent_commits;
 mod reservation;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use jovial_proto::Refusal;
 use jovial_proto::data::{DataRequest, Outcome, Precondition, TransactionPart};
@@ -118,12 +117,6 @@ impl Transaction {
     /// Commits in the turn of `reservation`, which must be of the same lease.
     pub fn use_reservation(&mut self, reservation: Reservation) {
         self.reservation = Some(reservation);
-    }
-
-    /// Repeats a chunk or the commit that is refused as `Overloaded`, for `timeout` from the first
-    /// refusal. For a caller that cannot write the rows again.
-    pub fn set_overload_timeout(&mut self, timeout: Duration) {
-        self.rows.overload_timeout = timeout;
     }
 
     /// Sends the rows written so far to the store, invisibly, if they exceed one request. Calling

@@ -19,7 +19,6 @@ use crate::limits::{MAX_WRITE_STATE_BYTES, TARGET_OVERHEAD_BYTES, TENANT_SHARE_D
 use crate::session::{Session, translate_fenced};
 
 const KEY_CONFLICT_DELAY: Duration = Duration::from_millis(10);
-const MAX_OVERLOAD_TIMEOUT: Duration = Duration::from_secs(600);
 
 impl Session {
     pub async fn commit(
@@ -212,10 +211,6 @@ impl<'a> PendingCommit<'a> {
         self.is_empty &= part.writes.is_empty()
             && part.batches.iter().all(|batch| batch.keys.is_empty())
             && self.precondition_count + self.metadata_version_count == 0;
-        if let Some(timeout_ms) = part.overload_timeout_ms {
-            let timeout = Duration::from_millis(timeout_ms.into());
-            self.transaction.set_overload_timeout(timeout.min(MAX_OVERLOAD_TIMEOUT));
-        }
         let reservations = &self.session.reservations;
         if let Some(reservation) = reservations.remove_handle(self.caller, part.reservation) {
             self.transaction.use_reservation(reservation);
