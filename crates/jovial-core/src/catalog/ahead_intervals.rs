@@ -21,14 +21,21 @@ struct TenantIntervals {
     merged: Option<AheadInterval>,
 }
 
-fn get_tenant(name: &str) -> &str {
+pub(crate) fn get_tenant(name: &str) -> &str {
     name.split_once('/').map_or(name, |(tenant, _)| tenant)
+}
+
+pub(super) fn hash_interval(name: &str, interval: AheadInterval) -> HashedInterval {
+    HashedInterval {
+        tenant: get_tenant(name).into(),
+        name_hash: xxh3_64(name.as_bytes()),
+        interval,
+    }
 }
 
 impl AheadIntervals {
     pub fn record_interval(&mut self, name: &str, interval: AheadInterval) {
-        let (tenant, name_hash) = (get_tenant(name).into(), xxh3_64(name.as_bytes()));
-        self.record_hashed_interval(HashedInterval { tenant, name_hash, interval });
+        self.record_hashed_interval(hash_interval(name, interval));
     }
 
     pub fn record_hashed_interval(&mut self, hashed: HashedInterval) {

@@ -15,6 +15,8 @@ mod moves;
 mod nodes;
 mod placement;
 mod recovery;
+#[cfg(test)]
+mod recovery_tests;
 mod reports;
 mod restores;
 mod state;
@@ -24,6 +26,7 @@ mod tombstones;
 mod v1;
 mod view;
 
+pub(crate) use ahead_intervals::get_tenant;
 pub use health::DEFAULT_REBUILD_DELAY;
 pub(crate) use leader::CatalogLeader;
 pub use placement::create_initial_topology;

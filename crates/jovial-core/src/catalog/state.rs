@@ -206,6 +206,9 @@ impl CatalogState {
             Action::Reconcile(reconciliation) => {
                 if self.view.recovery_version() == Some(reconciliation.recovery_version) {
                     self.last_collection = self.last_collection.max(reconciliation.last_deleted);
+                    for hashed in &reconciliation.ahead_intervals {
+                        self.ahead_intervals.record_hashed_interval(hashed.clone());
+                    }
                     let change = self.plan_reconciliation(version, &reconciliation);
                     self.commit_version(timestamp, None, change, None);
                 }

@@ -43,7 +43,7 @@ pub use self::command::{
     Applied, Command, Decision, Effect, Entry, Transaction, TransactionId, TransactionStep, Vote,
     list_transaction_steps,
 };
-use self::deleted::DeletedCollections;
+use self::deleted::{AheadRecords, DeletedCollections};
 pub use self::holds::HoldSetId;
 use self::holds::{Durability, HoldTable};
 use self::jumps::TimelineJumps;
@@ -115,6 +115,8 @@ pub struct Partition {
     deleted_ahead_intervals: BTreeMap<CollectionId, AheadInterval>,
     #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
     loss_check: LossCheck,
+    #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
+    ahead_records: AheadRecords,
     #[serde(skip)]
     metadata_history: MetadataHistory,
     /// Those of the entry that is being applied.

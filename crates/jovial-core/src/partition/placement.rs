@@ -163,6 +163,10 @@ impl Partition {
             effects.push(Effect::PlacementChanged(collection));
             let state = self.create_collection(placement);
             self.collections.insert(collection, state);
+            // The interval may come from a backup, in which case no partition has had the source.
+            if let Predecessor::Ahead { interval, .. } = placement.predecessor {
+                self.ahead_records.record_interval(collection, placement.name.clone(), interval);
+            }
         }
         self.mark_outdated_copy(collection, placement.arrival);
         let exported_move = self.collections[&collection].export.map(|export| export.move_id);
@@ -231,7 +235,10 @@ impl Partition {
                 state.as_ref().filter(|it| it.is_dropped() && self.rules >= Rules::Version3)
             {
                 self.deleted_collections.record_deletion(*id, state);
-                self.deleted_ahead_intervals.extend(state.get_ahead_interval().map(|it| (*id, it)));
+                if let Some(interval) = state.get_ahead_interval() {
+                    self.deleted_ahead_intervals.insert(*id, interval);
+                    self.ahead_records.record_interval(*id, state.name.clone(), interval);
+                }
             }
             state.is_some() | self.imports.remove(id).is_some()
         };

@@ -176,6 +176,7 @@ impl CatalogSync {
             failed_moves: partition.failed_moves().clone(),
             copies: fenced_version.map(|_| partition.list_copies()),
             deleted: fenced_version.map_or(Vec::new(), |_| partition.list_deleted()),
+            ahead_records: fenced_version.map_or(Vec::new(), |_| partition.list_ahead_records()),
             freeze_times: fenced_version.map_or(BTreeMap::new(), |_| partition.list_freeze_times()),
             lost_until: partition.get_lost_until(),
         }
