@@ -74,7 +74,8 @@ pub enum LossUpdate {
     /// From here on, refuses reads of the tables that share a commit with one of these intervals.
     Record(Vec<LostInterval>),
     /// Every partition has recorded these intervals, so the ones that lost them may serve again.
-    Resume(Vec<LostInterval>),
+    /// A leader proposes it only once its view of the catalog has reached `catalog_version`.
+    Resume { intervals: Vec<LostInterval>, catalog_version: u64 },
     /// Makes the tables of these names readable with the transactions that they have.
     Accept(Vec<String>),
 }

@@ -132,7 +132,14 @@ impl World {
         let intervals =
             Vec::from_iter(self.list_losses(&[])?.into_iter().flat_map(|it| it.intervals));
         self.update_losses(&LossUpdate::Record(intervals.clone()))?;
-        let is_suspended = self.update_losses(&LossUpdate::Resume(intervals.clone()))?;
+        let get_leader_version = |(id, node): (&NodeId, &mut Node)| {
+            let stats = node.get_control_plane()?.get_stats();
+            let is_led = |it: &GroupStatus| (it.group, it.leader) == (GroupId::CATALOG, Some(*id));
+            stats.groups.iter().any(is_led).then_some(stats.catalog_version)
+        };
+        let catalog_version = self.nodes.iter_mut().filter_map(get_leader_version).max()?;
+        let update = LossUpdate::Resume { intervals: intervals.clone(), catalog_version };
+        let is_suspended = self.update_losses(&update)?;
         (!is_suspended).then_some(intervals)
     }
 

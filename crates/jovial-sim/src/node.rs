@@ -298,6 +298,11 @@ impl Node {
         (&mut **plane as &mut dyn Any).downcast_mut()
     }
 
+    pub fn get_control_plane(&mut self) -> Option<&mut ControlPlane> {
+        let (plane, _) = self.process.as_mut()?.planes.get_mut(&PlaneKind::Control)?;
+        (&mut **plane as &mut dyn Any).downcast_mut()
+    }
+
     /// Returns whether the node is running, with a replica of `group` that is durably trusted and not corrupt.
     pub fn is_intact(&self, group: GroupId) -> bool {
         let Some(process) = &self.process else { return false };

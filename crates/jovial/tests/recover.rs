@@ -4,8 +4,11 @@ mod common;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use common::{Finished, TestCluster, wait_until};
+use jovial_client::{Client, ClientConfig, ReadTarget, ReadTime};
+use jovial_cluster::Signal;
 use jovial_proto::admin::{AdminRequest, AdminResponse, LossUpdate, ReplicaStatus};
 use jovial_proto::control::{CatalogRequest, ControlRequest, ControlResponse};
 use jovial_proto::{Request, Response};
@@ -369,8 +372,12 @@ fn list_a_partial_table_in_the_status_until_it_is_accepted() {
     assert!(!is_listed());
 }
 
-#[test]
-fn name_a_table_once_whose_survivor_missed_its_move_and_return() {
+/// Moves `acme/orders` away and back between `stop_survivor` and `start_survivor`, and wipes the
+/// other replicas of its partition. Returns that partition too, and the index of its survivor.
+fn lose_move_and_return(
+    stop_survivor: impl FnOnce(&mut TestCluster, usize),
+    start_survivor: impl FnOnce(&mut TestCluster, usize),
+) -> (TestCluster, GroupId, usize) {
     let mut cluster = TestCluster::prepare(5, |_| {});
     cluster.start_nodes(|_| vec!["--rebuild-delay=2s".to_owned()]).unwrap();
     cluster.run(&["collection", "create", "acme/orders"]);
@@ -379,7 +386,7 @@ fn name_a_table_once_whose_survivor_missed_its_move_and_return() {
     let survivor = indexes[0];
     wait_until_caught_up(&cluster, survivor, &indexes);
     let other = list_voter_indexes(&cluster).into_keys().find(|it| *it != origin).unwrap();
-    cluster.nodes[survivor].kill();
+    stop_survivor(&mut cluster, survivor);
     // A move is on every voter only once the stopped one has been replaced.
     for partition in [other, origin] {
         move_orders(&cluster, partition).expect_success();
@@ -392,8 +399,64 @@ fn name_a_table_once_whose_survivor_missed_its_move_and_return() {
     });
 
     lost.iter().for_each(|index| cluster.nodes[*index].kill());
-    restart_node(&mut cluster, survivor);
+    start_survivor(&mut cluster, survivor);
     wipe_nodes(&mut cluster, &lost);
+    (cluster, origin, survivor)
+}
+
+#[test]
+fn refuse_an_outdated_copy_until_its_survivor_has_the_current_catalog() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut reader = None;
+    let pause_survivor = |cluster: &mut TestCluster, index: usize| {
+        let client =
+            runtime.block_on(Client::connect(ClientConfig::new(cluster.addresses()))).unwrap();
+        let tables = runtime.block_on(client.resolve_collections(&["acme/orders"])).unwrap();
+        reader = Some((client, tables));
+        cluster.nodes[index].send_signal(Signal::SIGSTOP);
+        // The catalog's leader sends its changes to a silent node for 3 s.
+        std::thread::sleep(Duration::from_secs(4));
+    };
+    let (cluster, origin, survivor) = lose_move_and_return(pause_survivor, |cluster, index| {
+        cluster.nodes[index].send_signal(Signal::SIGCONT)
+    });
+
+    // The steps of `recover quorum`, as they reach a survivor that gets no message of the rebuilt catalog.
+    let get_authority_entry = |index: &usize| {
+        let replicas = cluster.get_node_status(*index).unwrap().replicas;
+        replicas.iter().find(|it| it.group == GroupId::AUTHORITY).map(|it| it.last_entry)
+    };
+    force_sole_voter(&cluster, (0..5).max_by_key(get_authority_entry).unwrap(), GroupId::AUTHORITY);
+    force_sole_voter(&cluster, survivor, origin);
+    let mut intervals = Vec::new();
+    wait_until("the partition to list its lost interval", || {
+        let response = call_node(&cluster, survivor, AdminRequest::ListLosses(Vec::new()));
+        if let Some(AdminResponse::Losses(losses)) = response {
+            intervals.extend(losses.into_iter().flat_map(|it| it.intervals));
+        }
+        !intervals.is_empty()
+    });
+    let send_update = |update| {
+        let response = call_node(&cluster, survivor, AdminRequest::UpdateLosses(update));
+        matches!(response, Some(AdminResponse::LossesUpdated(it)) if it.iter().any(|it| it.0 == origin))
+    };
+    // `Record` is sent last, so that it is applied after any `Resume` that the leader has proposed.
+    send_update(LossUpdate::Resume { intervals: intervals.clone(), catalog_version: u64::MAX });
+    wait_until("the interval to be recorded", || {
+        send_update(LossUpdate::Record(intervals.clone()))
+    });
+    let (client, tables) = reader.unwrap();
+    let (client, targets) =
+        (client.with_timeout(Duration::from_secs(2)), [ReadTarget::all(&tables[0])]);
+    let result = runtime.block_on(client.read(&targets, ReadTime::Latest));
+    assert!(result.is_err(), "the partition served its outdated copy");
+    assert_eq!(cluster.get_node_status(survivor).unwrap().suspended_partitions, [origin]);
+}
+
+#[test]
+fn name_a_table_once_whose_survivor_missed_its_move_and_return() {
+    let (cluster, origin, _) =
+        lose_move_and_return(|cluster, index| cluster.nodes[index].kill(), restart_node);
     let lines = cluster.run(&["recover", "quorum", "--accept-risk"]);
     let named = lines.iter().filter(|it| it["table"] == "acme/orders");
     assert_eq!(Vec::from_iter(named.map(|it| it["lost_partition"].clone())), [origin.0]);
@@ -563,7 +626,8 @@ fn acknowledge_no_write_on_the_last_disk_alone() {
         let Some(AdminResponse::Losses(losses)) = call(AdminRequest::ListLosses(Vec::new())) else {
             return false;
         };
-        let update = LossUpdate::Resume(losses.into_iter().flat_map(|it| it.intervals).collect());
+        let intervals = losses.into_iter().flat_map(|it| it.intervals).collect();
+        let update = LossUpdate::Resume { intervals, catalog_version: 0 };
         let response = call(AdminRequest::UpdateLosses(update));
         matches!(response, Some(AdminResponse::LossesUpdated(it)) if it.contains(&(group, false)))
     });

@@ -120,6 +120,11 @@ impl ControlLink {
         self.catalog_changes.take()
     }
 
+    /// Returns whether `take_catalog_changes` has returned all changes, through at least `version`.
+    pub fn has_delivered_catalog(&self, version: u64) -> bool {
+        self.catalog_changes.is_none() && self.catalog.version() >= version
+    }
+
     /// Returns the token for `NodeReport::read_token`.
     pub fn read_token(&self) -> u64 {
         self.read_token

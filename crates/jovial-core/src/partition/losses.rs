@@ -195,7 +195,7 @@ impl Partition {
                 intervals.iter().any(|it| !self.loss_check.recorded.contains(it))
             }
             // An interval's end is a stamp of its partition, so a late update misses a later loss.
-            LossUpdate::Resume(intervals) => {
+            LossUpdate::Resume { intervals, .. } => {
                 let latest = self.lost_intervals.last().copied();
                 self.loss_check.suspended_at.is_some()
                     && intervals.iter().any(|it| Some((it.start, it.end)) == latest)
@@ -214,7 +214,7 @@ impl Partition {
         match update {
             LossUpdate::None => {}
             LossUpdate::Record(intervals) => self.record_intervals(intervals, effects),
-            LossUpdate::Resume(_) => self.resume_after_loss(effects),
+            LossUpdate::Resume { .. } => self.resume_after_loss(effects),
             LossUpdate::Accept(names) => self.accept_partial_tables(names),
         }
     }

@@ -9,10 +9,16 @@ use crate::partition::Command;
 impl DataPlane {
     /// Answers `AdminRequest::UpdateLosses`. Call `poll` afterwards.
     pub fn update_losses(&mut self, update: &LossUpdate) -> Vec<(GroupId, bool)> {
+        // The fence or the placements of the current catalog must precede `Resume` in the log.
+        // Those of an older view would let the partition serve its outdated copies.
+        let awaits_catalog = matches!(update, LossUpdate::Resume { catalog_version, .. }
+            if !self.link.has_delivered_catalog(*catalog_version));
         let update_partition = |(id, replica): (&GroupId, &mut PartitionReplica)| {
             let (leader, state) = (replica.leader.as_mut()?, &replica.state);
             if state.needs_loss_update(update) {
-                leader.proposals.submit_after_floor(Command::UpdateLosses(update.clone()));
+                if !awaits_catalog {
+                    leader.proposals.submit_after_floor(Command::UpdateLosses(update.clone()));
+                }
                 return None;
             }
             Some((*id, state.is_suspended(leader.term)))

@@ -425,6 +425,10 @@ fn fail_an_unfinished_import_whose_origin_has_lost_an_interval() {
     }
 }
 
+fn create_resume_update(intervals: Vec<LostInterval>) -> LossUpdate {
+    LossUpdate::Resume { intervals, catalog_version: 0 }
+}
+
 impl Fixture {
     /// Applies all steps of a forced recovery as partition 2, and returns the lost intervals.
     fn complete_forced_recovery(&mut self) -> Vec<LostInterval> {
@@ -432,7 +436,7 @@ impl Fixture {
         self.apply(200, Command::BeginCheckedTerm { term });
         let intervals = self.partition.list_lost_intervals(GroupId(2), term).unwrap();
         self.apply(300, Command::UpdateLosses(LossUpdate::Record(intervals.clone())));
-        self.apply(400, Command::UpdateLosses(LossUpdate::Resume(intervals.clone())));
+        self.apply(400, Command::UpdateLosses(create_resume_update(intervals.clone())));
         intervals
     }
 }
@@ -461,7 +465,7 @@ fn refuse_a_rebuilt_partition_until_it_has_applied_the_catalog() {
             fixture.apply(260, Command::FenceCatalog { version: 10 });
         }
         let intervals = fixture.partition.list_lost_intervals(GroupId(2), term).unwrap();
-        fixture.apply(400, Command::UpdateLosses(LossUpdate::Resume(intervals)));
+        fixture.apply(400, Command::UpdateLosses(create_resume_update(intervals)));
         assert!(fixture.partition.get_served(TABLE).is_err());
         assert!(!fixture.partition.is_suspended(term), "a rebuilt catalog needs its report");
         let placements = vec![(TABLE, Some(create_placement(TABLE)))];
@@ -507,9 +511,9 @@ fn resume_only_after_the_latest_loss_and_with_a_gap_until_then() {
     fixture.apply(250, Command::Barrier);
     fixture.apply(300, Command::BeginCheckedTerm { term });
     let intervals = fixture.partition.list_lost_intervals(GroupId(2), term).unwrap();
-    fixture.apply(400, Command::UpdateLosses(LossUpdate::Resume(intervals[..1].to_vec())));
+    fixture.apply(400, Command::UpdateLosses(create_resume_update(intervals[..1].to_vec())));
     assert!(fixture.partition.is_suspended(term));
-    fixture.apply(500, Command::UpdateLosses(LossUpdate::Resume(intervals)));
+    fixture.apply(500, Command::UpdateLosses(create_resume_update(intervals)));
     assert!(!fixture.partition.is_suspended(term));
     assert_eq!(fixture.partition.collections()[&TABLE].skip_gaps(Timestamp(101)), Timestamp(500));
 }

@@ -172,11 +172,13 @@ async fn rebuild_groups(
             let partitions =
                 Vec::from_iter(partitions.filter(|it| !plan.unrecoverable.contains(it)));
             let check = LossCheck { client: &pinned_admin, topology: &topology, partitions };
-            check.resume_partitions(is_risk_accepted, is_changed).await?;
+            let client = client.with_timeout(RECOVERY_TIMEOUT);
+            let catalog_client =
+                (!plan.unrecoverable.contains(&GroupId::CATALOG)).then_some(&client);
+            check.resume_partitions(catalog_client, is_risk_accepted, is_changed).await?;
             let intervals = check.list_intervals().await?;
             // Only the catalog shows a partition its outdated copies. A rebuilt one needs every group.
             if !intervals.is_empty() && plan.unrecoverable.is_empty() {
-                let client = client.with_timeout(RECOVERY_TIMEOUT);
                 let version = client.get_cluster_status().await?.catalog_version;
                 client.wait_for_catalog_version(version).await?;
             }
@@ -322,7 +324,13 @@ impl LossCheck<'_> {
     }
 
     /// Tells every partition of the lost intervals, and only then lets the rebuilt ones serve.
-    async fn resume_partitions(&self, is_risk_accepted: bool, is_changed: &mut bool) -> Result<()> {
+    /// `catalog_client` is `None` if the catalog is unrecoverable. They then stay suspended.
+    async fn resume_partitions(
+        &self,
+        catalog_client: Option<&Client>,
+        is_risk_accepted: bool,
+        is_changed: &mut bool,
+    ) -> Result<()> {
         let suspended = self.update_losses(LossUpdate::None).await?;
         if suspended.is_empty() {
             return Ok(());
@@ -337,7 +345,10 @@ impl LossCheck<'_> {
         *is_changed = true;
         let intervals = self.list_intervals().await?;
         self.update_losses(LossUpdate::Record(intervals.clone())).await?;
-        let suspended = self.update_losses(LossUpdate::Resume(intervals)).await?;
+        let Some(catalog_client) = catalog_client else { return Ok(()) };
+        let catalog_version = catalog_client.get_cluster_status().await?.catalog_version;
+        let suspended =
+            self.update_losses(LossUpdate::Resume { intervals, catalog_version }).await?;
         if !suspended.is_empty() {
             bail!(
                 "partitions {} were rebuilt again: repeat this command",
