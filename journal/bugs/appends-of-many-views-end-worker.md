@@ -10,5 +10,5 @@
 - **Cost.** Fewer large appends run at once on a small worker. A view's thread sets up its heap again after such a call, which was not
   measured. A program that embeds `OperatorWorkload` chooses its own allocator, and gets only the first part.
 - **Not counted.** The buffers with which a failed or recomputed view retracts its contents. Forty views of 6 MB that failed at one
-  timestamp did not end a worker of 256 MiB.
+  timestamp did not end a worker of 256 MiB, but [more do under a write rate](retraction-buffers-end-worker.md).
 - **Tests.** `keep_worker_alive_when_many_views_append_at_once` and `count_append_buffers_of_undropped_outputs`.

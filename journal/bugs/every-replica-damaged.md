@@ -22,7 +22,7 @@ Correcting a bit by the CRC was rejected: one in 65,000 wider errors of an 8 KiB
 **Cost.** Each replica receives up to two copies and rewrites its data, twice if a collection exceeds a memtable.
 
 **Not covered.** A damaged block hides the key range between its neighbours, to the end of the collection if it is the last of its run. If those ranges
-[overlap on all replicas](overlapping-damage-is-not-repaired.md), the collection must be dropped, even if each row has an intact copy. A replica that started with a damaged manifest or
+[overlap on all replicas](overlapping-damage-is-not-repaired.md) and no block can be reconstructed, the collection must be dropped. A replica that started with a damaged manifest or
 file directory has no copy to give. Beside one such replica the other two merge their copies
 (`repair_two_replicas_with_damaged_rows_and_one_with_damaged_manifest`). Beside two, the third's damaged row is not repaired, although
 their files have it: `repair_one_replica_with_damaged_row_and_two_with_damaged_manifests` is expected to fail. No fix was tried. Only the

@@ -7,3 +7,4 @@
 - **Why it is open:** That refusal keeps overlapping stages from [starving the move](../moves.md). A shorter one changes the results of log
   entries, and was not tried.
 - **Test:** `keep_promises_of_moves_on_slow_networks` therefore allows 10 s, for the move and the fault. Its seed 5 was the one over 5 s.
+  `accept_a_new_stage_within_five_seconds_during_a_move` is expected to fail: the freeze directly follows the refusal.

@@ -8,3 +8,4 @@
   recipient then finds a stall without a bandwidth, beside which any prompt link counts as faster, and `probe_again_in_next_stall` fails. That
   could depose a leader, which costs more than a resend, so it was dropped.
 - **Test:** `assert_routes_by_size` exempts that node's reports, and only on such links.
+  `report_no_loss_on_link_that_carries_probe_padding` is expected to fail.

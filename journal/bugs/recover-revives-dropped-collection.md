@@ -9,8 +9,7 @@ recovery could issue the id of a deleted collection again.
 **Cause.** A deletion left no trace, so any older copy was the most recent one.
 
 **Fix.** A partition remembers the highest id that it has deleted, and the last 16,384 deleted collections that had moved. The catalog
-remembers up to which id it has lost no creation. Reconciliation adopts none of those, and issues ids above them. An id that no
-surviving disk has seen can still repeat, and only a client that was not stopped has it.
+remembers up to which id it has lost no creation. Reconciliation adopts none of those, and issues ids above them. Ids that no surviving disk has seen got [a later fix](recover-repeats-unseen-id.md).
 
 **Cost.** Up to 80 KiB in a partition's checkpoint.
 

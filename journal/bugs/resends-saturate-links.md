@@ -18,7 +18,7 @@
 - **Tests:** `delay_recovery_only_of_large_transaction_on_busy_link`, `send_large_prepare_once_while_links_are_busy`,
   `report_lost_requests_once_after_loss_on_link_to_leader`, `grey::log_concurrent_sends_of_one_attempt_once`,
   `answer_stripped_resend_with_first_result_or_abort` and `extend_floor_timeout_only_of_large_prepare`.
-  `repeat_no_request_that_follows_loss` is expected to fail.
+  `repeat_no_request_that_follows_loss` and `grey::log_rows_of_resent_append_once` are expected to fail.
 
 | Fixes | Build | Transactions | Timed out | Traffic | With a stall over 5 s | Longest stall |
 |---|---|---|---|---|---|---|

@@ -411,6 +411,38 @@ async fn keep_worker_alive_when_many_views_buffer_large_rows() {
     assert_no_allocation_failure(&mut worker, &log, abort_message, add_rows).await;
 }
 
+/// See journal/bugs/retraction-buffers-end-worker.md.
+#[tokio::test]
+#[should_panic(expected = "the retraction buffers aborted the worker")]
+async fn keep_worker_alive_when_many_failed_views_retract_their_contents() {
+    let fixture = Fixture::start().await;
+    let (mut worker, log) = fixture.spawn_worker_with_log(LIMIT_MIB);
+    let table = fixture.create_collection(CollectionSpec::table("t/table")).await;
+    let other_table = fixture.create_collection(CollectionSpec::table("t/other_table")).await;
+    let views = fixture.create_views("t/view", 64, "join", &[&table, &other_table]).await;
+    fixture.assert_counts(&views, ReadTime::Latest, 0).await;
+    // Each join has 80 kB of input and 3.2 MB of contents.
+    let mut transaction = fixture.fleet.lease.begin_transaction();
+    for input in [&table, &other_table] {
+        (0..40).for_each(|byte| transaction.write(input, &[0; 4], &[byte; 1000], 1));
+    }
+    fixture.assert_counts(&views, ReadTime::At(transaction.commit().await.unwrap()), 1600).await;
+
+    // The write rate keeps all retractions in flight at once, whatever the schedule.
+    let quota = Quota { write_bytes_per_sec: Some(2_000_000), storage_bytes: None };
+    fixture.fleet.client.set_quota("t", quota).await.unwrap();
+    let overflow_counts = async {
+        let mut transaction = fixture.fleet.lease.begin_transaction();
+        for input in [&table, &other_table] {
+            transaction.write(input, b"overflow", b"", 1 << 40);
+        }
+        transaction.commit().await.unwrap();
+        tokio::time::sleep(TIMEOUT / 2).await;
+    };
+    let abort_message = "the retraction buffers aborted the worker";
+    assert_no_allocation_failure(&mut worker, &log, abort_message, overflow_counts).await;
+}
+
 /// See journal/bugs/heap-fragmentation-ends-worker.md.
 #[cfg(target_env = "gnu")]
 #[tokio::test]

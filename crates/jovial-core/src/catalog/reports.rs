@@ -240,3 +240,45 @@ impl CollectionReports {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use jovial_proto::control::CatalogMutation;
+    use jovial_types::Timestamp;
+
+    use super::*;
+    use crate::catalog::tests::TestCatalog;
+    use crate::control::{CollectionCopy, CopyState};
+
+    /// See journal/bugs/rebuilt-catalog-forgets-return.md.
+    #[test]
+    #[should_panic(expected = "the catalog forgot the move back")]
+    fn keep_the_arrival_of_a_table_whose_only_copy_was_frozen_by_an_earlier_move() {
+        let mut catalog = TestCatalog::with_zones(&[""]);
+        let entry = catalog.create(&["t/a"]).unwrap().remove(0);
+        let get_arrival =
+            |it: &TestCatalog| it.state.view.get_collection(entry.id).unwrap().arrival;
+        for (move_id, partition) in [(0, GroupId(3)), (1, entry.partition)] {
+            let (collections, moves) = (vec![entry.id], vec![(entry.id, move_id)]);
+            catalog.mutate(CatalogMutation::MoveCollections { collections, partition }).unwrap();
+            let finished = Maintenance { finished_moves: moves.clone(), ..Default::default() };
+            catalog.apply(Action::Maintain(finished)).unwrap();
+            catalog.apply(Action::ReleaseFormerOwners(moves)).unwrap();
+        }
+        assert_eq!(get_arrival(&catalog), Some(1));
+        catalog.apply(Action::Recover).unwrap();
+        let report = CollectionReport {
+            copies: Some(vec![CollectionCopy { state: CopyState::Exported, ..(&entry).into() }]),
+            freeze_times: [(entry.id, Timestamp(100))].into(),
+            lost_until: Some(Timestamp(200)),
+            ..Default::default()
+        };
+        let (version, reports) =
+            (catalog.state.view.recovery_version().unwrap(), [(entry.partition, report)].into());
+        catalog
+            .apply(Action::Reconcile(Reconciliation::new(&catalog.state, version, &reports)))
+            .unwrap();
+        // A partition refuses its copy only if `arrival` is above the copy's `move_count`.
+        assert_eq!(get_arrival(&catalog), Some(1), "the catalog forgot the move back");
+    }
+}

@@ -255,6 +255,17 @@ fn route_large_messages_through_detour_with_much_more_bandwidth() {
     assert_routes_by_size(|from, to| if from + to == 3 { 50_000 } else { u64::MAX }, true);
 }
 
+/// See journal/bugs/padding-makes-recipient-suspect-link.md.
+#[test]
+#[should_panic(expected = "the recipient of a probe reported a loss")]
+fn report_no_loss_on_link_that_carries_probe_padding() {
+    let get_bytes_per_sec = |from, to| if from + to == 3 { 50_000 } else { 190_000 };
+    let mut network = Network { get_bytes_per_sec, ..Network::new(3, 3) };
+    network.send_large_message();
+    let losses = Vec::from_iter(network.losses.iter().filter(|(node, _)| *node == NodeId(3)));
+    assert!(losses.is_empty(), "the recipient of a probe reported a loss: losses={losses:?}");
+}
+
 #[test]
 fn choose_fastest_detour() {
     let detours = Network::new(6, 3).delay_links(|from, to| match (from.min(to), from.max(to)) {
@@ -321,6 +332,23 @@ fn report_loss_on_detour_when_connection_to_its_node_closes() {
         network.step(&[]);
         network.assert_losses_reported([(NodeId(1), NodeId(2))].into_iter());
     }
+}
+
+/// See journal/bugs/detour-outlives-cut.md.
+#[test]
+#[should_panic(expected = "the sender did not report the lost message")]
+fn report_loss_on_detour_when_its_second_connection_is_reset() {
+    let (mut network, pair) = (create_network_with_detour(), (NodeId(1), NodeId(2)));
+    network.step(&[pair]);
+    network.step(&[]);
+    // The reset drops the message that node 3 has forwarded, and both ends of the connection see it.
+    network.in_flight.retain(|(_, from, to, _)| from.0 + to.0 != 5);
+    network.routes[1].filter_input(Input::PeerMessagesLost { node: NodeId(3) });
+    network.routes[2].filter_input(Input::PeerMessagesLost { node: NodeId(2) });
+    (0..200).for_each(|_| network.step(&[pair]));
+    (0..2).for_each(|_| network.step(&[]));
+    assert_eq!(network.deliveries, [pair; 200], "expected the loss of 1 of 201 messages");
+    assert!(network.losses.contains(&pair), "the sender did not report the lost message in 2 s");
 }
 
 #[test]

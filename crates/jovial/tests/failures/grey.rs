@@ -5,7 +5,8 @@ use std::time::Duration;
 use jovial_bench::workload::{Direction, Role};
 use jovial_bench::{Network, Slot, Target};
 use jovial_client::{AddressMap, CollectionSpec, FrontierOptions, GroupId, Timestamp};
-use jovial_proto::data::Attempt;
+use jovial_proto::data::{Append, Attempt, DataRequest, Mutation, Outcome};
+use jovial_types::{Row, Rows};
 
 use crate::common::run_command;
 use crate::load::Load;
@@ -179,24 +180,69 @@ async fn read_latest_after_failover_while_every_sync_takes_600_ms() {
     store.assert_keys(&tables[..1], &[1]).await;
 }
 
+/// Returns the highest number of copies of `key` in one node's log.
+fn count_logged_copies(store: &Store, key: u64) -> usize {
+    let count_copies = |index| {
+        let files = store.cluster.get_data_directory(index).join("log").read_dir().unwrap();
+        let contents = files.filter_map(|file| std::fs::read(file.unwrap().path()).ok());
+        contents
+            .map(|it| it.windows(8).filter(|it| *it == key.to_be_bytes()).count())
+            .sum::<usize>()
+    };
+    (0..3).map(count_copies).max().unwrap()
+}
+
+/// See journal/bugs/resends-saturate-links.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the append was logged more than once")]
+async fn log_rows_of_resent_append_once() {
+    const KEY: u64 = 0x5c1e_97a4_3bd8_f260;
+    let store = Store::start().await;
+    let specs = [CollectionSpec::source("t/source")];
+    let source = store.client.create_collections(&specs).await.unwrap().remove(0);
+    let lease_token = store.open_raw_lease(1).await;
+    let send_mutation = async |sequence, mutation| {
+        let attempt = Attempt { lease_token, sequence, watermark: 0 };
+        let request = DataRequest::Mutate { partition: source.partition(), attempt, mutation };
+        let mut outcome = None;
+        wait_until("an outcome", async || {
+            outcome = store.send_attempt(&request).await.ok();
+            outcome.is_some()
+        })
+        .await;
+        outcome.unwrap()
+    };
+    let outcome = send_mutation(1, Mutation::OpenWriters(vec![(source.id(), None)])).await;
+    let Outcome::Writers(writers) = outcome else { panic!("expected writers: {outcome:?}") };
+    let (generation, upper) = writers[0];
+    let rows = Rows::from_iter([Row { key: &KEY.to_be_bytes(), value: b"", diff: 1 }]);
+    let append = Mutation::Append(Append {
+        collection: source.id(),
+        generation,
+        expected_upper: upper,
+        new_upper: upper.next(),
+        updates: vec![(upper, rows)],
+        staged_updates: Vec::new(),
+        readable_from: None,
+        is_derived: false,
+    });
+    for _ in 0..2 {
+        assert_eq!(send_mutation(2, append.clone()).await, Outcome::Done);
+    }
+    assert!(count_logged_copies(&store, KEY) <= 1, "the append was logged more than once");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn log_concurrent_sends_of_one_attempt_once() {
     const KEY: u64 = 0x8f3a_61c7_d2b9_4e05;
     let store = Store::start().await;
     let tables = store.create_table_pair("t").await;
     commit_key(&open_lease(&store.client, "writer").await, &tables, 1).await.unwrap();
-    let count_copies = |index| {
-        let files = store.cluster.get_data_directory(index).join("log").read_dir().unwrap();
-        let contents = files.filter_map(|file| std::fs::read(file.unwrap().path()).ok());
-        contents
-            .map(|it| it.windows(8).filter(|it| *it == KEY.to_be_bytes()).count())
-            .sum::<usize>()
-    };
     let attempt = Attempt { lease_token: store.open_raw_lease(1).await, sequence: 1, watermark: 0 };
     let request = build_commit(attempt, &tables[..1], KEY);
     store.set_fault_on_all(Fault::SyncDelayMs, 100);
     let send_until_committed =
         |_| wait_until("a commit", async || store.send_attempt(&request).await.is_ok());
     futures::future::join_all((0..4).map(send_until_committed)).await;
-    assert!((0..3).all(|index| count_copies(index) <= 1), "the attempt was logged more than once");
+    assert!(count_logged_copies(&store, KEY) <= 1, "the attempt was logged more than once");
 }

@@ -185,6 +185,30 @@ fn freeze_when_the_active_stages_have_ended() {
     assert!(origin.partition.is_freeze_due(TABLE, Timestamp(140)));
 }
 
+/// See journal/bugs/move-delays-staged-commit.md.
+#[test]
+#[should_panic(expected = "the move refused every new stage")]
+fn accept_a_new_stage_within_five_seconds_during_a_move() {
+    let mut origin = Fixture::new();
+    origin.stage_chunk(100, 1);
+    origin.place(TABLE, false, EXPORT);
+    origin.apply(110, FREEZE);
+    let is_accepted = (0..=51).any(|step| {
+        let stamp = 120 + step * SECOND / 10;
+        // The active stage commits after 4.9 s, so the freeze directly follows the wait for it.
+        if step == 49 {
+            let mut transaction = create_write(1, "a");
+            transaction.attempt.lease_token.expiry = Timestamp::MAX;
+            transaction.part.staged_writes.push((TABLE, StagedRows { stage: 1, chunk_count: 1 }));
+            assert_eq!(origin.apply(stamp, Command::Transaction(transaction)), committed_at(stamp));
+            origin.apply(stamp + 1, FREEZE);
+        }
+        origin.stage_chunk(stamp + 2, 2 + step)
+            != refused_with(Refusal::Moved { collection: TABLE })
+    });
+    assert!(is_accepted, "the move refused every new stage for 5.1 s");
+}
+
 #[test]
 fn fail_a_move_under_endless_staging() {
     let mut origin = Fixture::new();
