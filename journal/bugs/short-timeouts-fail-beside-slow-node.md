@@ -7,7 +7,7 @@
   down only 2 s after its excess had passed 250 ms. In the three traced seeds the round trip rose slowly, and that took 6 s.
 - **Fix:** The 2 s that rule out a burst now count from an excess of 125 ms, so a leader whose round trip rises slowly steps down at 250 ms.
   None of 200 seeds then reached 5 s. The longest wait was 4.87 s, so the tests with short timeouts still need a seeded scheduler.
-- **Cost:** A leader with a steady excess of 125 to 250 ms steps down at the first burst above 250 ms. As before, it does not return at that distance.
+- **Cost:** A leader with a steady excess of 125 to 250 ms steps down at the first burst above 250 ms. That made [leaders flap on links with jitter](leader-flaps-with-jitter.md).
 - **Open:** A leader whose excess stays under 250 ms is kept, so such commits time out for as long as that lasts: 20 s at a round trip of 240 ms.
   Nodes do not know their clients' timeouts, and every margin leaves a timeout that is too short. A lower one would depose the leaders of distant
   zones and those with bursts of load, which `change_leader_at_most_once_at_any_distance_of_its_zone` and

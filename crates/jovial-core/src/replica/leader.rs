@@ -45,6 +45,8 @@ pub struct Leader {
     full_voter_ticks: u32,
     /// How long a quorum of followers has been faster by half of `SLOW_LEADER_MARGIN` without a break.
     slow_ticks: u32,
+    /// How much longer the preferred leader must not be slower before it gets the leadership back.
+    pub return_delay_ticks: u32,
     age_ticks: u32,
     /// The commit indexes at the latest heartbeat ticks, the newest first.
     recent_commits: [u64; MAX_ROUND_TRIP_HEARTBEATS + 2],
@@ -176,6 +178,13 @@ impl Leader {
 
     /// Is called once in each tick. Returns whether a faster quorum should elect another leader.
     fn review_round_trips(&mut self, core: &RaftCore) -> bool {
+        let is_preferred_slower =
+            core.target.preferred_leader.is_some_and(|node| self.is_slower(core, node));
+        self.return_delay_ticks = if is_preferred_slower {
+            STABLE_TICKS
+        } else {
+            self.return_delay_ticks.saturating_sub(1)
+        };
         // A round trip that rises gradually has shown that it is no burst before it reaches the margin.
         let is_slow = self.has_faster_quorum(core, SLOW_LEADER_MARGIN / 2, |_| true);
         self.slow_ticks = if is_slow { self.slow_ticks.saturating_add(1) } else { 0 };

@@ -73,6 +73,7 @@ fn choose_successor(
                     && has_space(node)
                     && !node_state.is_peer_lagging(*node)
                     && !is_distant(node)
+                    && leader.return_delay_ticks == 0
                     && !leader.is_slower(core, *node))
         })
         .max_by_key(|node| (has_space(node), !leader.is_slower(core, *node), is_preferred(node)))?;

@@ -168,6 +168,23 @@ fn keep_leadership_from_distant_voter_if_its_successor_is_at_a_medium_distance()
     }
 }
 
+#[test]
+fn keep_leadership_from_distant_voter_whose_round_trip_falls_briefly() {
+    let mut cluster = Cluster::start(&[1, 2, 3]);
+    let expected_term = cluster.get_status(1).term + 1;
+    let mut slow = SlowNode::start(&mut cluster, 1, 140);
+    slow.run_for(&mut cluster, 5000);
+    assert_eq!(cluster.get_status(2).term, expected_term);
+    for (delay_millis, duration_millis) in [(80, 3000), (45, 1000)].repeat(5) {
+        slow.delay_millis = delay_millis;
+        slow.run_for(&mut cluster, duration_millis);
+    }
+    assert_eq!(cluster.get_status(2).term, expected_term, "the leadership returned");
+
+    slow.run_for(&mut cluster, 5000);
+    assert_eq!(cluster.find_leader(), Some(1));
+}
+
 /// Shows an open bug: a leader's round trips include the queueing behind its own appends.
 #[test]
 #[should_panic(expected = "steady writes on equal links changed the term")]
