@@ -314,6 +314,10 @@ async fn commit_writers_beside_transactions_that_only_guard() {
                 transaction.require_metadata_version(guarded, 0);
                 match transaction.commit().await {
                     Ok(_) => commit_count.set(commit_count.get() + 1),
+                    // Without spare CPU, the client refuses commits that would queue for too long.
+                    Err(error) if error.kind == ErrorKind::Overloaded => {
+                        tokio::time::sleep(Duration::from_millis(10)).await;
+                    }
                     Err(error) => break assert_eq!(error.kind, ErrorKind::Conflict, "{error}"),
                 }
             }
