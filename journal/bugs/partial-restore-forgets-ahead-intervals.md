@@ -7,7 +7,5 @@
 - **Fix:** Every restore records the intervals of all names in the backup. Only those of a tenant that it restores under its own name follow the creation.
 - **Cost:** In a recovery tenant by tenant from one backup, a closed source of a later tenant needs its history version at every given timestamp after
   the backup's. The catalog has one interval per name, so it cannot exempt that source. Latest reads and views are unaffected.
-- **Open:** A collection that is created before the first restore gets no interval. If `init --from-backup` recorded them, every restored closed source
-  would have that cost. `record_the_ahead_intervals_of_a_backup_before_the_first_restore` is expected to fail.
 - **Tests:** `refuse_passed_times_that_sources_of_unrestored_tenants_answered_in_advance`, and for the cost
   `compute_a_view_of_a_closed_source_that_is_restored_after_another_tenant`.

@@ -8,9 +8,7 @@
   version, as after a re-creation. It is still sent as `RestoreMetadata`, since `SetMetadata` has a limit per partition that a backup may exceed.
 - **Cost:** Such a collection does not keep its saved version, so a caller that has it gets one `conflict`. That includes a collection
   that is dropped and restored from a backup of 0.4.0, which names no cluster.
-- **Open:** A cluster does not know which names the one that it replaced had used. It takes another cluster's backup, restored under
-  its own names, to be from that cluster, so a third cluster's backup can repeat a version of the replaced one. After a plain `init`, the two cases
-  have the same inputs, and a backup of the replaced cluster must keep its versions. After `init --from-backup`, a fix would store the
-  replaced cluster's id in the catalog, which was not tried. `assign_a_new_metadata_version_under_a_name_that_only_a_replaced_cluster_used`
-  is expected to fail.
+- **Limit:** After a plain `init`, a cluster does not know which one it replaced, so a third cluster's backup can repeat a version of that
+  one. The two cases have the same inputs, and a backup of the replaced cluster must keep its versions.
+  [`init --from-backup` distinguishes them](third-cluster-backup-repeats-metadata-version.md).
 - **Test:** `assign_a_new_metadata_version_to_a_collection_that_is_restored_under_a_used_name`

@@ -28,9 +28,10 @@ use crate::checksum::Contents;
 use crate::comparison::{compare_definitions, compare_settings, compare_updates, compute_contents};
 use crate::import::{is_progress_table, restore_import_progress, retract_dropped_progress};
 use crate::load::{load_rows, mark_incomplete, retry_overloaded};
+use crate::replaced_cluster::ReplacedCluster;
 use crate::restore_progress::RestoreProgress;
 
-const ROLE: &str = "restore";
+pub(crate) const ROLE: &str = "restore";
 /// Stands for an input that was dropped before the backup. No collection has this id.
 const DROPPED_INPUT_ID: CollectionId = CollectionId(0);
 /// How far the old cluster's timeline may have run ahead of what the clocks suggest.
@@ -114,7 +115,14 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
     let mut progress = RestoreProgress::read(&leadership, backup).await?;
     let visible = index_by_name(client.list_collections(None).await?);
     let defined = list_views(client).await?.into_iter().map(|it| (it.output.name.clone(), it));
-    let restore = Restore { lease: &leadership, backup, visible, defined: defined.collect() };
+    let replaced_cluster = progress.get_replaced_cluster()?;
+    let restore = Restore {
+        lease: &leadership,
+        backup,
+        visible,
+        defined: defined.collect(),
+        replaced_cluster,
+    };
     let existing = Vec::from_iter(restore.iter_visible_pairs().map(|(_, it)| it.clone()));
     progress.read_history_versions(&existing).await?;
     restore.check_visible_collections(&progress).await?;
@@ -138,6 +146,9 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
         intervals.extend(missing.iter().copied().chain(omitted).filter_map(|record| {
             Some((record.name.clone(), find_ahead_interval(record, timestamp, listed_at)?))
         }));
+        if let Some(replaced) = replaced_cluster {
+            intervals.extend(replaced.list_inherited_intervals(client, backup, &missing).await?);
+        }
         for batch in intervals.chunks(MAX_CATALOG_BATCH) {
             send_step(RestoreStep::RecordAheadIntervals(batch.to_vec())).await?;
         }
@@ -202,7 +213,7 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
 
 /// Returns the times that the name of `record` may have had other contents for in the cluster of the
 /// backup, which ran until `present` at most, and that no gap will cover.
-fn find_ahead_interval(
+pub(crate) fn find_ahead_interval(
     record: &CollectionRecord,
     backup_timestamp: Timestamp,
     present: Timestamp,
@@ -220,7 +231,7 @@ fn find_ahead_interval(
 
 /// Returns the name of each closed source, with the times that it may have answered for in advance
 /// in the cluster of the backup. No leader of this cluster has seen those reads.
-fn list_closed_intervals(
+pub(crate) fn list_closed_intervals(
     records: &[CollectionRecord],
     backup_timestamp: Timestamp,
 ) -> Vec<(String, AheadInterval)> {
@@ -251,6 +262,7 @@ struct Restore<'a> {
     /// The collections and the views that the store had at the start, by name.
     visible: HashMap<String, Collection>,
     defined: HashMap<String, ViewDefinition>,
+    replaced_cluster: Option<ReplacedCluster>,
 }
 
 impl<'a> Restore<'a> {
@@ -382,6 +394,10 @@ impl<'a> Restore<'a> {
             && self.backup.manifest.cluster_id == Some(self.client().get_cluster_id());
         if is_own_history {
             return Ok(false);
+        }
+        if self.replaced_cluster.is_some_and(|it| it.cluster_id != self.backup.manifest.cluster_id)
+        {
+            return Ok(true);
         }
         // Unless it is recent, a predecessor of a record's own name is in the cluster of the backup.
         let is_unused = |predecessor: Predecessor| {

@@ -1445,7 +1445,6 @@ fn retract_the_import_progress_of_a_dropped_table_without_a_restore() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the successor has no ahead interval")]
 async fn record_the_ahead_intervals_of_a_backup_before_the_first_restore() {
     let (old, files) = (TestCluster::start(1), Files::new());
     close_source(&open_lease(old.addresses()).await, "acme/events", "old").await;
@@ -1456,7 +1455,6 @@ async fn record_the_ahead_intervals_of_a_backup_before_the_first_restore() {
 }
 
 #[test]
-#[should_panic(expected = "the replaced cluster used this metadata version")]
 fn assign_a_new_metadata_version_under_a_name_that_only_a_replaced_cluster_used() {
     let (old, third, files) = (TestCluster::start(1), TestCluster::start(1), Files::new());
     for (cluster, metadata) in [(&old, "dollars"), (&third, "cents")] {
@@ -1469,4 +1467,42 @@ fn assign_a_new_metadata_version_under_a_name_that_only_a_replaced_cluster_used(
     new.run(&["restore", &files.get_path("cents")]);
     let version = get_metadata_version(&new, "acme/orders");
     assert_ne!(version, used_version, "the replaced cluster used this metadata version");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn apply_the_intervals_of_a_replaced_cluster_to_the_backup_of_a_third() {
+    let (old, third, files) = (TestCluster::start(1), TestCluster::start(1), Files::new());
+    let names = ["acme/dropped", "acme/live"];
+    let lease = open_lease(old.addresses()).await;
+    read_ahead_and_drop(lease.client(), close_source(&lease, names[0], "old").await).await;
+    close_source(&lease, names[1], "old").await;
+    old.run(&["backup", &files.get_path("old")]);
+    let lease = open_lease(third.addresses()).await;
+    for name in names {
+        close_source(&lease, name, "third").await;
+    }
+    third.run(&["backup", &files.get_path("third")]);
+    let new = replace_cluster(old, &files.get_path("old"));
+    new.run(&["restore", &files.get_path("third")]);
+    let present = open_lease(new.addresses()).await.client().get_timestamp().await.unwrap();
+    for name in names {
+        assert_version_required(&new, name, present).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_a_closed_source_and_its_metadata_version_across_two_replacements() {
+    let (mut cluster, files) = (TestCluster::start(1), Files::new());
+    close_source(&open_lease(cluster.addresses()).await, "acme/events", "key").await;
+    cluster.run(&["collection", "set-metadata", "acme/events", "cents"]);
+    let expected_version = get_metadata_version(&cluster, "acme/events");
+    for backup in ["first", "second"].map(|name| files.get_path(name)) {
+        cluster.run(&["backup", &backup]);
+        cluster = replace_cluster(cluster, &backup);
+        cluster.run(&["restore", &backup]);
+        assert_eq!(get_metadata_version(&cluster, "acme/events"), expected_version);
+        let lease = open_lease(cluster.addresses()).await;
+        let time = lease.client().get_timestamp().await.unwrap().to_string();
+        assert_eq!(get_contents(&cluster.run(&["checksum", "acme/events", "--at", &time])).0, 1);
+    }
 }

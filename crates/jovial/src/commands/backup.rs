@@ -7,9 +7,9 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use jovial_backup::{
     Backup, BackupSummary, compute_collection_checksum, compute_file_checksum, create_backup,
-    export_collection, import_file, restore_backup,
+    export_collection, import_file, record_replaced_cluster, restore_backup,
 };
-use jovial_client::{Client, ReadTime, Timestamp};
+use jovial_client::{Client, Lease, ReadTime, Timestamp};
 use serde_json::json;
 
 use super::client::{
@@ -155,6 +155,19 @@ impl BackupArguments {
     }
 }
 
+async fn open_restore_lease(client: &Client) -> Result<Lease> {
+    let mut lease_options = build_lease_options("restore");
+    lease_options.duration = RESTORE_LEASE_DURATION;
+    Ok(client.open_lease(lease_options).await?)
+}
+
+/// The last step of `init --from-backup`, once the new cluster serves.
+pub(super) fn finish_init_from_backup(backup: &Backup, options: &GlobalOptions) -> Result<()> {
+    run_with_client(options, async |client| {
+        record_replaced_cluster(&open_restore_lease(client).await?, backup).await
+    })
+}
+
 impl RestoreArguments {
     fn run(self, options: &GlobalOptions) -> Result<()> {
         let backup = block_on(async {
@@ -168,9 +181,7 @@ impl RestoreArguments {
             return print_summary(options.output(), "verified", &backup);
         }
         run_with_client(options, async |client| {
-            let mut lease_options = build_lease_options("restore");
-            lease_options.duration = RESTORE_LEASE_DURATION;
-            restore_backup(&client.open_lease(lease_options).await?, &backup).await
+            restore_backup(&open_restore_lease(client).await?, &backup).await
         })?;
         print_summary(options.output(), "restored and verified", &backup)
     }

@@ -14,6 +14,7 @@ use serde_json::json;
 use tokio::time::Instant;
 
 use super::create_admin_client;
+use crate::commands::backup::finish_init_from_backup;
 use crate::options::GlobalOptions;
 use crate::runtime;
 
@@ -31,14 +32,6 @@ pub struct InitArgs {
     min_timestamp: Option<u64>,
 }
 
-impl InitArgs {
-    async fn compute_floors(&self) -> Result<Floors> {
-        let Some(directory) = &self.from_backup else { return Ok(Floors::default()) };
-        let min_timestamp = Timestamp(self.min_timestamp.unwrap_or_default());
-        Ok(compute_floors(&Backup::open(directory).await?, min_timestamp))
-    }
-}
-
 pub fn initialize_nodes(arguments: &InitArgs, options: &GlobalOptions) -> Result<()> {
     if let Some(cluster_id) = options.cluster_id {
         let message =
@@ -46,8 +39,11 @@ pub fn initialize_nodes(arguments: &InitArgs, options: &GlobalOptions) -> Result
         return Err(Error::invalid(message).into());
     }
     let (client, addresses) = (create_admin_client(options)?, options.get_store_addresses());
+    let backup = arguments.from_backup.as_ref().map(|it| runtime::block_on(Backup::open(it)));
+    let backup = backup.transpose()?;
+    let min_timestamp = Timestamp(arguments.min_timestamp.unwrap_or_default());
+    let floors = backup.as_ref().map_or(Floors::default(), |it| compute_floors(it, min_timestamp));
     let cluster_id = runtime::block_on(async {
-        let floors = arguments.compute_floors().await?;
         wait_for_nodes(&client, &addresses, false).await?;
         let cluster_id = initialize_cluster(&client, &addresses, floors).await?;
         wait_for_nodes(&client, &addresses, true).await.map_err(|error| {
@@ -59,6 +55,15 @@ pub fn initialize_nodes(arguments: &InitArgs, options: &GlobalOptions) -> Result
         })?;
         Ok(cluster_id)
     })?;
+    if let Some(backup) = &backup {
+        finish_init_from_backup(backup, options).map_err(|error| {
+            let message = format!(
+                "cluster {cluster_id} was created but may not have recorded the backup, so erase \
+                 its nodes and repeat init: {error:#}"
+            );
+            Error::new(ErrorKind::Indeterminate, message)
+        })?;
+    }
     let text = format!("Created cluster {cluster_id} on {}.", addresses.join(", "));
     Ok(options.output().print(&json!({"cluster_id": cluster_id, "nodes": addresses}), text)?)
 }
