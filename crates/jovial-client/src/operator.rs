@@ -164,15 +164,24 @@ impl Client {
     }
 
     /// Like [`Self::resolve_collection`], but if `name` does not exist, returns the latest dropped
-    /// collection of that name that is still held.
-    pub async fn resolve_held_collection(&self, name: &str) -> Result<Collection> {
+    /// collection of that name that is still held. With a `history_version`, only the dropped
+    /// collection that had the name at that version qualifies.
+    pub async fn resolve_held_collection(
+        &self,
+        name: &str,
+        history_version: Option<u64>,
+    ) -> Result<Collection> {
         let not_found = match self.resolve_collection(name).await {
             Err(error) if error.kind == ErrorKind::NotFound => error,
             result => return result,
         };
-        let held = self.find_dropped_collections([name].into(), Timestamp::MIN, |state, _| {
-            state.lowest_hold.is_some()
-        });
+        let held =
+            self.find_dropped_collections([name].into(), Timestamp::MIN, |state, dropped_at| {
+                // The store accepts any higher version, including that of a successor.
+                let versions = state.history_version..=dropped_at.0;
+                state.lowest_hold.is_some()
+                    && history_version.is_none_or(|it| versions.contains(&it))
+            });
         held.await?.remove(name).ok_or(not_found)
     }
 

@@ -64,3 +64,75 @@ async fn reveal_drop_only_after_its_partition_has_applied_it() {
     assert_eq!(client.list_collections(Some("a")).await.unwrap(), tables[1..2]);
     assert_eq!(within_timeout(watch.next_change()).await.unwrap().dropped, dropped);
 }
+
+#[tokio::test]
+async fn read_dropped_source_only_with_its_own_history_version() {
+    let Fixture { client, lease, cluster } = &Fixture::start().await;
+    let (mut versions, mut holders) = (Vec::new(), Vec::new());
+    for key in ["first", "second", "unheld"] {
+        let sources = client.create_collections(&[CollectionSpec::source("a/s")]).await.unwrap();
+        let writer = lease.open_writer(&sources[0]).await.unwrap();
+        let mut append = writer.begin_append();
+        append.write(Timestamp(5), key.as_bytes(), b"", 1);
+        append.compare_and_append(Timestamp::MIN, Timestamp(6)).await.unwrap();
+        versions.push(client.describe_collection(&sources[0]).await.unwrap().history_version);
+        if key != "unheld" {
+            let holder = cluster.spawn(&["hold", "acquire", "a/s", "--at", "5"]);
+            holder.read_line();
+            holders.push(holder);
+        }
+        client.drop_collections(&sources).await.unwrap();
+    }
+    let read_version = |index: usize| {
+        let option = format!("--history-version={}", versions[index]);
+        cluster.run_with_input(&["read", "a/s", "--at", "5", &option], "")
+    };
+    assert_eq!(read_version(0).expect_success()[0]["rows"][0]["key"], "first");
+    assert_eq!(read_version(1).expect_success()[0]["rows"][0]["key"], "second");
+    read_version(2).expect_error("not_found");
+}
+
+/// Reads one of a held, dropped table (index 0) and its successor while the other has no quorum.
+async fn read_without_partition_of_other_table(read_index: usize) {
+    let mut cluster = TestCluster::start(5);
+    let client = Client::connect(build_config(&cluster)).await.unwrap();
+    let topology = client.get_topology().await.unwrap();
+    let lost = &topology.partitions()[0];
+    let (kept, stopped) = (topology.partitions().iter())
+        .find_map(|kept| {
+            let mut replicas = lost.replicas.clone();
+            replicas.sort_by_key(|node| kept.replicas.contains(node));
+            (!kept.replicas.contains(&replicas[0])).then(|| (kept, [replicas[0], replicas[1]]))
+        })
+        .unwrap();
+    let (keys, mut holds) = (["dropped", "live"], Vec::new());
+    for (index, key) in keys.into_iter().enumerate() {
+        let partition = if index == read_index { kept.group } else { lost.group };
+        cluster.run(&["collection", "create", "a/t"]);
+        cluster.run(&["collection", "move", "a/t", "--to", &partition.0.to_string()]);
+        cluster.commit_row("a/t", key, "");
+        let holder = cluster.spawn(&["hold", "acquire", "a/t"]);
+        holds.push((holder.read_line()["since"].to_string(), holder));
+        if index == 0 {
+            cluster.run(&["collection", "drop", "a/t"]);
+        }
+    }
+    let addresses = stopped.map(|node| &topology.get_node(node).unwrap().address);
+    for index in 0..cluster.nodes.len() {
+        if addresses.contains(&&cluster.addresses()[index]) {
+            cluster.nodes[index].kill();
+        }
+    }
+    let lines = cluster.run(&["read", "a/t", "--at", &holds[read_index].0]);
+    assert_eq!(lines[0]["rows"][0]["key"], keys[read_index]);
+}
+
+#[tokio::test]
+async fn read_dropped_table_without_partition_of_its_successor() {
+    read_without_partition_of_other_table(0).await;
+}
+
+#[tokio::test]
+async fn read_live_table_without_partition_of_its_predecessor() {
+    read_without_partition_of_other_table(1).await;
+}

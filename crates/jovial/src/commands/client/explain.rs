@@ -47,7 +47,7 @@ struct InputReport {
 
 impl ExplainArguments {
     pub async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
-        let collection = client.resolve_held_collection(&self.name).await?;
+        let collection = client.resolve_held_collection(&self.name, None).await?;
         let explanation = client.explain_collection(&collection).await?;
         let view =
             explain_if_view(client, &collection, &explanation).await.unwrap_or_else(|error| {

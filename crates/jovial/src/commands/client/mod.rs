@@ -192,13 +192,30 @@ pub async fn resolve_collections_at(
     timestamp: Option<Timestamp>,
     history_version: Option<u64>,
 ) -> jovial_client::Result<Vec<Collection>> {
-    if let Some(timestamp) = timestamp
-        && let Some(collections) =
-            client.resolve_dropped_collections(names, timestamp, history_version).await?
-    {
-        return Ok(collections);
+    let Some(timestamp) = timestamp else { return client.resolve_collections(names).await };
+    // Yields the live collections only if no predecessor of theirs can be selected.
+    let resolve_live = async {
+        let collections = client.resolve_collections(names).await.ok()?;
+        let descriptions = client.describe_collections(&collections).await.ok()?;
+        let is_selected = descriptions.iter().all(|state| {
+            if timestamp < Timestamp::TIMELINE_START {
+                history_version.is_none_or(|version| version >= state.history_version)
+            } else {
+                state.created_at <= timestamp
+            }
+        });
+        is_selected.then_some(collections)
+    };
+    // The lookups are concurrent, since the partition that either one needs may be unavailable.
+    tokio::select! {
+        Some(collections) = resolve_live => Ok(collections),
+        dropped = client.resolve_dropped_collections(names, timestamp, history_version) => {
+            match dropped? {
+                Some(collections) => Ok(collections),
+                None => client.resolve_collections(names).await,
+            }
+        }
     }
-    client.resolve_collections(names).await
 }
 
 fn remove_duplicates(mut collections: Vec<Collection>) -> Vec<Collection> {

@@ -59,7 +59,7 @@ impl TargetArguments {
             Err(error) if timestamp.is_some() && error.kind == ErrorKind::NotFound => {
                 let mut collections = Vec::new();
                 for name in &self.names {
-                    collections.push(client.resolve_held_collection(name).await?);
+                    collections.push(client.resolve_held_collection(name, history_version).await?);
                 }
                 super::remove_duplicates(collections)
             }
