@@ -281,9 +281,23 @@ impl Client {
             std::future::pending().await
         };
         let chosen = &chosen_timestamp;
+        // A `Freshest` read waits above the history that only holds keep, which may become readable
+        // first. If this attempt fails, as after the release of such a hold, that wait continues.
+        let fetch_held_history = async {
+            if time != ReadTime::Freshest || !has_source {
+                return None;
+            }
+            let (limit, collections) = (*chosen.wait().await, list_collections(targets));
+            let timestamp = Box::pin(self.wait_for_timestamp_below(&collections, limit)).await?;
+            let time = ReadTime::At(timestamp.max(after.unwrap_or_default()));
+            Box::pin(self.fetch_first_pages(targets, after, time, chosen, options, deadline))
+                .await
+                .ok()
+        };
         let (timestamp, chunks, unfinished) = tokio::select! {
             biased;
             pages = self.fetch_first_pages(targets, after, time, chosen, options, deadline) => pages,
+            Some(pages) = fetch_held_history => Ok(pages),
             never = hold_while_waiting => never,
         }?;
         let later_pages = (!unfinished.is_empty()).then(|| {

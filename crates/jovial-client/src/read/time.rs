@@ -52,10 +52,7 @@ impl Client {
         }
         let mut descriptions = self.describe_live_collections(collections).await?;
         let timestamp = find_freshest_timestamp(&descriptions);
-        let is_lagging = |(collection, state): (&Collection, &CollectionDescription)| {
-            collection.kind() == CollectionKind::Source && state.upper <= timestamp
-        };
-        if !collections.iter().zip(&descriptions).any(is_lagging) {
+        if !has_lagging_source(collections, &descriptions, timestamp) {
             return Ok(timestamp);
         }
         for state in descriptions.iter_mut().filter(|state| state.lowest_hold.is_some()) {
@@ -63,6 +60,26 @@ impl Client {
             state.since = state.since.max(last_readable - state.retention);
         }
         Ok(find_freshest_timestamp(&descriptions))
+    }
+
+    /// Waits until no source lags behind the freshest timestamp of `collections`, held history
+    /// included, and returns it. Returns `None` once it reaches `limit`, or if a request fails.
+    pub(super) async fn wait_for_timestamp_below(
+        &self,
+        collections: &[Collection],
+        limit: Timestamp,
+    ) -> Option<Timestamp> {
+        loop {
+            tokio::time::sleep(super::MAX_UNHELD_WAIT).await;
+            let descriptions = self.describe_live_collections(collections).await.ok()?;
+            let timestamp = find_freshest_timestamp(&descriptions);
+            if timestamp >= limit {
+                return None;
+            }
+            if !has_lagging_source(collections, &descriptions, timestamp) {
+                return Some(timestamp);
+            }
+        }
     }
 
     /// Fails with `NotFound` if one of `collections` is dropped.
@@ -125,6 +142,16 @@ pub(super) fn list_sources<'a>(
 ) -> Vec<Collection> {
     let is_source = |collection: &&Collection| collection.kind() == CollectionKind::Source;
     collections.into_iter().filter(is_source).cloned().collect()
+}
+
+fn has_lagging_source(
+    collections: &[Collection],
+    descriptions: &[CollectionDescription],
+    timestamp: Timestamp,
+) -> bool {
+    collections.iter().zip(descriptions).any(|(collection, state)| {
+        collection.kind() == CollectionKind::Source && state.upper <= timestamp
+    })
 }
 
 fn find_freshest_timestamp(descriptions: &[CollectionDescription]) -> Timestamp {

@@ -397,6 +397,30 @@ async fn inherit_no_earlier_hold_in_a_waiting_read() {
 }
 
 #[tokio::test]
+async fn finish_freshest_read_when_a_held_timestamp_becomes_readable() {
+    let fixture = Fixture::start().await;
+    let tables = [fixture.create_table("a/table").await];
+    let source = fixture.create(CollectionSpec::source("a/source")).await;
+    if source.partition() == tables[0].partition() {
+        fixture.move_collection(&source).await;
+    }
+    commit_key(&fixture.lease, &[&tables[0]], "held").await.unwrap();
+    let (held, _hold) = fixture.lease.hold_timestamp(&tables, ReadTime::Latest).await.unwrap();
+    commit_key(&fixture.lease, &[&tables[0]], "later").await.unwrap();
+    fixture.client.set_retention(&tables[0], Duration::ZERO).await.unwrap();
+    let writer = fixture.lease.open_writer(&source).await.unwrap();
+    let advance_source = async {
+        wait_until("the read's hold", async || fixture.count_holds().await > 1).await;
+        writer.compare_and_append(Timestamp::MIN, held.next(), Vec::new()).await.unwrap();
+        Ok(())
+    };
+    let targets = [ReadTarget::all(&tables[0]), ReadTarget::all(&source)];
+    let read = fixture.client.read(&targets, ReadTime::Freshest);
+    let snapshot = tokio::try_join!(read, advance_source).unwrap().0;
+    assert_eq!(Vec::from_iter(snapshot.rows(0).map(|row| row.key)), [b"held"]);
+}
+
+#[tokio::test]
 async fn refuse_waiting_read_after_the_drop_of_its_closed_source() {
     let fixture = Fixture::start().await;
     let specs = ["a/closed", "a/lagging"].map(CollectionSpec::source);
