@@ -218,7 +218,10 @@ impl CatalogState {
             // The destination of an exported copy may have served it, and then lost it.
             let is_returned = copy.state == CopyState::Exported && version >= StoredVersion::V3;
             if entry.partition != *partition || copy.state == CopyState::Imported || is_returned {
-                (entry.partition, entry.arrival) = (*partition, Some(copy.move_count));
+                // A later arrival tells the partition that its copy is outdated.
+                let known_arrival = entry.arrival.filter(|_| version >= StoredVersion::V3);
+                entry.partition = *partition;
+                entry.arrival = known_arrival.max(Some(copy.move_count));
             }
             // A voter of `partition` may still lack the import.
             entry.former_owner = kept.last().map(|(former_owner, _)| *former_owner);

@@ -250,9 +250,7 @@ mod tests {
     use crate::catalog::tests::TestCatalog;
     use crate::control::{CollectionCopy, CopyState};
 
-    /// See journal/bugs/rebuilt-catalog-forgets-return.md.
     #[test]
-    #[should_panic(expected = "the catalog forgot the move back")]
     fn keep_the_arrival_of_a_table_whose_only_copy_was_frozen_by_an_earlier_move() {
         let mut catalog = TestCatalog::with_zones(&[""]);
         let entry = catalog.create(&["t/a"]).unwrap().remove(0);
