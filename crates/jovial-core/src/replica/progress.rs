@@ -56,8 +56,9 @@ pub struct Progress {
     is_spared: bool,
     /// The first such entry that it lacks.
     withheld_index: Option<u64>,
-    /// The snapshots that were started since it was last close, or a transfer failed.
+    /// The delivered and pending snapshots since it was last close, or two consecutive transfers failed.
     snapshot_count: u32,
+    has_last_transfer_failed: bool,
     /// The time in which a majority of the voters answers it.
     pub quorum_round_trip: Option<Duration>,
     /// What it has acknowledged by now if it keeps up, given its distance.
@@ -88,6 +89,7 @@ impl Progress {
             is_spared: false,
             withheld_index: None,
             snapshot_count: 0,
+            has_last_transfer_failed: false,
             quorum_round_trip: None,
             expected_index: last_index,
             acknowledged_sequence: 0,
@@ -266,8 +268,14 @@ impl Progress {
 
     pub fn record_snapshot_sent(&mut self, is_delivered: bool) {
         if !is_delivered {
-            self.snapshot_count = 0;
+            // One failure may be an abort in favor of a smaller snapshot. A follower that accepts
+            // no snapshot must not keep the archive required.
+            self.snapshot_count = match self.has_last_transfer_failed {
+                true => 0,
+                false => self.snapshot_count.saturating_sub(1),
+            };
         }
+        self.has_last_transfer_failed = !is_delivered;
         if let Mode::Snapshot { index, remaining_ticks } = &mut self.mode {
             (*index, *remaining_ticks) = match is_delivered {
                 true => (*index, Some(SNAPSHOT_INSTALL_TICKS)),
@@ -310,6 +318,25 @@ mod tests {
         assert_eq!(progress.get_due_index(10), Some(9));
         progress.record_rejection(8, 6);
         assert_eq!(progress.get_due_index(10), Some(7));
+    }
+
+    #[test]
+    fn keep_snapshot_count_unless_two_consecutive_transfers_fail() {
+        for (deliveries, expected) in [
+            (&[true][..], true),
+            (&[false], false),
+            (&[true, false], true),
+            (&[false, true, false], true),
+            (&[true, false, false], false),
+        ] {
+            let mut progress = Progress::new(0);
+            for &is_delivered in deliveries {
+                progress.start_snapshot(50);
+                progress.record_snapshot_sent(is_delivered);
+            }
+            progress.start_snapshot(60);
+            assert_eq!(progress.has_repeated_snapshots(), expected, "deliveries={deliveries:?}");
+        }
     }
 
     #[test]
