@@ -157,6 +157,11 @@ impl DataPlane {
         &mut self.replicas
     }
 
+    #[cfg(test)]
+    pub(crate) fn admission_mut(&mut self) -> &mut LeaderAdmission {
+        &mut self.admission
+    }
+
     pub fn link(&self) -> &ControlLink {
         &self.link
     }
@@ -347,6 +352,11 @@ impl DataPlane {
         self.check_forwarded_requests(now.monotonic);
         let round_trip = self.link.timeline().get_min_round_trip();
         self.admission.check_timeouts(now.monotonic, self.link.catalog(), round_trip);
+        self.admission.disk_reserve.reset_counts(|id| {
+            // `lacks_disk_space` is false on a follower. A removed replica uses none of the reserve.
+            !self.partitions.contains_key(&id)
+                || (self.replicas.has_space_on_majority(id) && !self.replicas.lacks_disk_space(id))
+        });
         self.watches.expire(now.monotonic);
         self.votes.expire(now.monotonic);
         self.outbox.expire_waiting(now.monotonic);

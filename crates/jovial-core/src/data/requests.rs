@@ -128,14 +128,9 @@ impl DataPlane {
         has_rows: bool,
         request: &DataRequest,
     ) -> Result<(), Error> {
-        if !has_rows {
-            return Ok(());
-        }
         let result = self.check_replicas(id, has_rows);
         let reserve = &mut self.admission.disk_reserve;
-        if result.is_ok() {
-            reserve.reset_counts(id);
-        } else if reserve.admit_rows(self.link.catalog(), id, request) {
+        if result.is_err() && reserve.admit_rows(self.link.catalog(), id, request) {
             return Ok(());
         }
         result

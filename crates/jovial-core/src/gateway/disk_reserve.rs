@@ -81,8 +81,8 @@ impl DiskReserve {
         is_admitted
     }
 
-    /// Called when `partition` has disk space.
-    pub fn reset_counts(&mut self, partition: GroupId) {
-        self.key_record_counts.retain(|(other, _), _| *other != partition);
+    /// Resets the counts of each partition for which `has_space` returns true.
+    pub fn reset_counts(&mut self, has_space: impl Fn(GroupId) -> bool) {
+        self.key_record_counts.retain(|(partition, _), _| !has_space(*partition));
     }
 }

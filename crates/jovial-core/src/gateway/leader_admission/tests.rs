@@ -1,11 +1,14 @@
 use jovial_proto::LeaseToken;
-use jovial_proto::control::{CollectionEntry, Quota, TenantEntry};
+use jovial_proto::control::{Bootstrap, CollectionEntry, NodeAddress, Quota, TenantEntry};
 use jovial_proto::data::{Attempt, TransactionPart};
 use jovial_types::{CollectionId, CollectionKind, LeaseId, NodeId, Row, TenantId, Timestamp};
 
 use super::*;
-use crate::ConnectionId;
-use crate::catalog::CatalogDelta;
+use crate::catalog::{CatalogDelta, create_initial_topology};
+use crate::data::DataPlane;
+use crate::replica::{NodeConfig, RestoredState};
+use crate::storage::DiskLevel;
+use crate::{ConnectionId, Now, Plane};
 
 const NOW: Monotonic = Monotonic::from_secs(10);
 const ORDERS: CollectionId = CollectionId(1);
@@ -154,8 +157,36 @@ fn limit_key_records_in_disk_reserve_by_tenant_and_by_node() {
     let admitted_counts = Vec::from_iter(ids.map(|id| count_admitted(&mut reserve, id)));
     assert_eq!(admitted_counts, [1000, 1000, 1000, 1000, 1000, 1000, 1000, 1000, 0]);
     for (partition, expected_count) in [(3, 0), (2, 1000)] {
-        reserve.reset_counts(GroupId(partition));
+        reserve.reset_counts(|id| id == GroupId(partition));
         assert_eq!(count_admitted(&mut reserve, FIRST_KEY_TABLE), expected_count);
+    }
+}
+
+#[test]
+fn reset_key_record_counts_without_a_write_when_the_partition_has_space() {
+    let (catalog, request) = (create_catalog(Quota::default()), create_commit(KEYS, 1));
+    // Node 1 leads only in the cluster of one node.
+    for node_count in [1, 3] {
+        let create_address = |id| NodeAddress { address: format!("n{id}:1"), zone: String::new() };
+        let nodes = (1..=node_count).map(create_address).collect();
+        let topology = create_initial_topology(&Bootstrap { nodes, ..Bootstrap::default() });
+        let mut now = Now { monotonic: NOW, wall: Timestamp::MIN };
+        let config = NodeConfig::new(NodeId(1), 1);
+        let mut plane = DataPlane::new(&config, now, RestoredState::default(), topology);
+        for (level, expected_count) in
+            [(DiskLevel::NearlyFull, 1000), (DiskLevel::NearlyFull, 0), (DiskLevel::Normal, 1000)]
+        {
+            plane.replicas_mut().set_disk_level(level);
+            for _ in 0..200 {
+                now = Now { monotonic: now.monotonic + Duration::from_millis(10), ..now };
+                plane.poll(now, &mut Vec::new());
+            }
+            let reserve = &mut plane.admission_mut().disk_reserve;
+            let admitted_count = (0..2000)
+                .filter(|_| reserve.admit_rows(&catalog, GroupId::FIRST_PARTITION, &request))
+                .count();
+            assert_eq!(admitted_count, expected_count, "node_count={node_count}, level={level:?}");
+        }
     }
 }
 
