@@ -2,9 +2,10 @@
 
 - **Found by:** a tester of backup and restore
 - **Symptom:** Each round of `collection drop` and `restore` added a row per view to `system/views`, and one per import to `TENANT/_imports`. No answer was wrong.
-- **Cause:** Only `view create` and `view drop` retracted the definitions of dropped outputs, and nothing retracted the progress of a dropped table.
-- **Fix:** A restore first repairs the definitions, as those commands do. It also retracts the progress of its tenants' dropped tables.
-- **Cost:** One transaction for each such row. A restore that is then refused may have completed an interrupted creation or drop of a view.
-- **Test:** `retract_the_definitions_and_the_import_progress_of_dropped_collections_in_a_restore`.
-- **Open:** Without a restore, an import into a table that is later dropped leaves its row. A cleanup in `import` was not tried: each import would read
-  the progress of all others. `retract_the_import_progress_of_a_dropped_table_without_a_restore` is expected to fail.
+- **Cause:** Only `view create` and `view drop` retracted the definitions of dropped outputs, and nothing retracts the progress of a dropped table.
+- **Fix:** A restore first repairs the definitions, as those commands do.
+- **Cost:** A restore that is then refused may have completed an interrupted creation or drop of a view.
+- **Test:** `retract_the_definitions_of_dropped_views_in_a_restore`.
+- **Open:** An import into a table that is later dropped leaves its row. `retract_the_import_progress_of_a_dropped_table_without_a_restore` is expected to fail.
+- **Attempt:** A restore retracted the progress of its tenants' dropped tables. That [deleted a tenant's own rows](backup-omits-rows-that-resemble-progress.md),
+  and was removed, since the remaining rows are harmless. A cleanup in `import` was not tried: each import would read the progress of all others.

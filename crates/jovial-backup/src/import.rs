@@ -150,15 +150,28 @@ pub(crate) fn is_progress_table(collection: &Collection) -> bool {
         && collection.name().split_once('/').is_some_and(|(_, name)| name == PROGRESS_TABLE_NAME)
 }
 
-/// Returns the table, the rest of the key and the row count. Returns `None` unless an import wrote
-/// `row`, since a tenant may keep rows of its own in a table of that name.
+/// Returns the table, the rest of the key and the row count. Returns `None` unless `row` has an
+/// exact format of [`PROGRESS_TABLE_NAME`], since a tenant may keep rows of its own in that table.
 fn decode_progress_row(row: Row<'_>) -> Option<(CollectionId, &str, u64)> {
     let (table, import_id) = str::from_utf8(row.key).ok()?.split_once('/')?;
-    let is_file_hash =
-        |part: &str| part.len() == 64 && part.bytes().all(|it| it.is_ascii_hexdigit());
-    import_id.split('/').take(2).find(|part| is_file_hash(part))?;
-    let row_count = decode_row_count(row.value).ok().filter(|_| row.diff == 1)?;
-    Some((CollectionId(table.parse().ok()?), import_id, row_count))
+    let is_hex = |part: &str, length: usize| {
+        part.len() == length && part.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f'))
+    };
+    let is_import_id = match import_id.splitn(4, '/').collect::<Vec<_>>()[..] {
+        [hash, _, ..] if is_hex(hash, 64) => true,
+        [checksum, hash, total, _] => {
+            is_hex(checksum, 32) && is_hex(hash, 64) && parse_canonical_decimal(total).is_some()
+        }
+        _ => false,
+    };
+    let table = CollectionId(parse_canonical_decimal(table)?.try_into().ok()?);
+    let row_count = parse_canonical_decimal(str::from_utf8(row.value).ok()?)?;
+    (is_import_id && row.diff == 1).then_some((table, import_id, row_count))
+}
+
+/// Parses `text` if it is a decimal number without a sign or leading zeros.
+fn parse_canonical_decimal(text: &str) -> Option<u64> {
+    text.parse().ok().filter(|number: &u64| number.to_string() == text)
 }
 
 /// Returns those `rows` of a progress table that no import wrote.
@@ -188,8 +201,8 @@ pub(crate) async fn read_import_progress(
 }
 
 /// Records `imports`, from [`read_import_progress`], for `table`. If it `is_visible`, an import
-/// may have advanced since the backup, so existing progress is kept. `progress_tables` are those
-/// that the restore has loaded itself.
+/// may have advanced since the backup, so its progress is never lowered. `progress_tables` are
+/// those that the restore has loaded itself.
 pub(crate) async fn restore_import_progress(
     lease: &Lease,
     table: &Collection,
@@ -206,43 +219,14 @@ pub(crate) async fn restore_import_progress(
         let key = format!("{}/{import_id}", table.id());
         let targets = [ReadTarget::key(&progress_table, key.as_bytes())];
         let replace = |snapshot: &Snapshot, transaction: &mut Transaction| {
-            if is_visible && snapshot.rows(0).next().is_some() {
+            let is_outdated =
+                |row: Row<'_>| decode_row_count(row.value).is_ok_and(|count| count < *row_count);
+            if is_visible && !snapshot.rows(0).all(is_outdated) {
                 return Ok(());
             }
             replace_progress(snapshot, transaction, &progress_table, key.as_bytes(), *row_count)
         };
         retry_overloaded(async || lease.read_then_write(&targets, replace).await).await?;
-    }
-    Ok(())
-}
-
-/// Retracts the rows that `progress_table` has for dropped tables, whose ids are never used again.
-pub(crate) async fn retract_dropped_progress(
-    lease: &Lease,
-    progress_table: &Collection,
-) -> jovial_client::Result<()> {
-    let client = lease.client();
-    let mut scan = client.scan(&[ReadTarget::all(progress_table)], ReadTime::Latest).await?;
-    let (mut ids, mut keys) = (Vec::new(), Vec::new());
-    while let Some(chunk) = scan.next_chunk().await? {
-        for row in chunk.rows.iter() {
-            if let Some((table, ..)) = decode_progress_row(row) {
-                ids.push(table);
-                keys.push(row.key.to_vec());
-            }
-        }
-    }
-    let retract_rows = |snapshot: &Snapshot, transaction: &mut Transaction| {
-        for row in snapshot.rows(0).filter(|row| decode_progress_row(*row).is_some()) {
-            transaction.write(progress_table, row.key, row.value, -1);
-        }
-        Ok(())
-    };
-    for (key, entry) in keys.into_iter().zip(client.get_catalog_entries(&ids).await?) {
-        if entry.is_none_or(|entry| entry.is_dropped) {
-            let targets = [ReadTarget::key(progress_table, &key)];
-            retry_overloaded(async || lease.read_then_write(&targets, retract_rows).await).await?;
-        }
     }
     Ok(())
 }
@@ -340,5 +324,35 @@ impl Import<'_> {
             Ok(())
         });
         Ok(commit.await?.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decode_only_the_progress_formats_that_a_release_wrote() {
+        for (pattern, value, expected) in [
+            ("7/HASH/", "0", true),
+            ("7/HASH/a/label", "4", true),
+            ("7/CHECKSUM/HASH/4/", "4", true),
+            ("7/CHECKSUM/HASH/4/a/label", "2", true),
+            ("20270109/HASH", "1", false),
+            ("7/invoices/HASH/4/", "1", false),
+            ("7/CHECKSUM/HASH", "1", false),
+            ("7/CHECKSUM/HASH/4", "1", false),
+            ("7/CHECKSUM/HASH/four/", "1", false),
+            ("7/UPPERCASE/", "1", false),
+            ("07/HASH/", "1", false),
+            ("+7/HASH/", "1", false),
+            ("7/HASH/", "01", false),
+        ] {
+            let key = pattern.replace("HASH", &"a0".repeat(32));
+            let key = key.replace("CHECKSUM", &"0f".repeat(16));
+            let key = key.replace("UPPERCASE", &"A0".repeat(32));
+            let row = Row { key: key.as_bytes(), value: value.as_bytes(), diff: 1 };
+            assert_eq!(decode_progress_row(row).is_some(), expected, "key={key}, value={value}");
+        }
     }
 }

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt};
 use jovial_client::{
     Client, Collection, CollectionId, CollectionKind, CollectionSpec, Epoch, Error, ErrorKind,
-    Leadership, Lease, LeaseId, Quota, Timestamp, split_collection_name, validate_name,
+    Leadership, Lease, LeaseId, Quota, Timestamp, validate_name,
 };
 use jovial_proto::control::{
     AheadInterval, CatalogMutation, Floors, MAX_CATALOG_BATCH, Predecessor, RestoreStep,
@@ -26,7 +26,7 @@ use crate::archive::{Backup, CONCURRENCY, CollectionRecord, Manifest, ViewRecord
 use crate::backup::read_wall_clock;
 use crate::checksum::Contents;
 use crate::comparison::{compare_definitions, compare_settings, compare_updates, compute_contents};
-use crate::import::{is_progress_table, restore_import_progress, retract_dropped_progress};
+use crate::import::{is_progress_table, restore_import_progress};
 use crate::load::{load_rows, mark_incomplete, retry_overloaded};
 use crate::replaced_cluster::ReplacedCluster;
 use crate::restore_progress::RestoreProgress;
@@ -179,12 +179,6 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
                 restore_import_progress(&leadership, table, is_visible, imports, &progress_tables)
             })
             .await?;
-        let importing_tenants = list_tenants(selected.iter().filter(|it| !it.imports.is_empty()));
-        for table in restore.visible.values().filter(|it| is_progress_table(it)) {
-            if importing_tenants.contains(split_collection_name(table.name())?.0) {
-                retract_dropped_progress(&leadership, table).await?;
-            }
-        }
 
         if restore.iter_undefined_views().next().is_some() {
             progress.update(&restored, true).await?;

@@ -1283,6 +1283,35 @@ fn restore_the_missing_import_progress_of_a_skipped_table() {
 }
 
 #[test]
+fn raise_the_outdated_import_progress_of_a_skipped_table() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let (rows, backup) = (files.write_rows("rows", 4), files.get_path("backup"));
+    cluster.run(&["import", "acme/orders", &rows]);
+    cluster.run(&["backup", &backup]);
+    let key = cluster.read_keys("acme/_imports").remove(0);
+    cluster.run(&["collection", "drop", "acme/_imports"]);
+    cluster.run(&["collection", "create", "acme/_imports"]);
+    cluster.commit_row("acme/_imports", &key, "1");
+    cluster.run(&["restore", &backup]);
+    assert_eq!(cluster.run(&["import", "acme/orders", &rows])[0]["skipped_row_count"], 4);
+}
+
+#[test]
+fn keep_tenant_rows_that_resemble_import_progress() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let (key, backup) = (format!("20270109/{}", "a0".repeat(32)), files.get_path("backup"));
+    cluster.run(&["import", "acme/orders", &files.write_rows("rows", 4)]);
+    cluster.commit_row("acme/_imports", &key, "1");
+    cluster.commit_row("acme/_imports", &format!("{key}/label"), "1");
+    let expected_keys = cluster.read_keys("acme/_imports");
+    cluster.run(&["backup", &backup]);
+    cluster.run(&["restore", &backup]);
+    assert_eq!(cluster.read_keys("acme/_imports"), expected_keys);
+    cluster.run(&["restore", &backup, "--tenant", "acme", "--as", "copy"]);
+    assert!(cluster.read_keys("copy/_imports").contains(&key));
+}
+
+#[test]
 fn keep_the_later_import_progress_of_a_skipped_table() {
     let (old, new, files) = (TestCluster::start(1), TestCluster::start(1), Files::new());
     let (rows, backup) = (files.write_rows("rows", 4), files.get_path("backup"));
@@ -1416,7 +1445,7 @@ async fn restore_a_source_with_the_maximum_gap_count() {
 }
 
 #[test]
-fn retract_the_definitions_and_the_import_progress_of_dropped_collections_in_a_restore() {
+fn retract_the_definitions_of_dropped_views_in_a_restore() {
     let (cluster, files) = (TestCluster::start(1), Files::new());
     let (rows, backup) = (files.write_rows("rows", 4), files.get_path("backup"));
     let tables = ["acme/orders", "acme/kept"];
@@ -1427,7 +1456,7 @@ fn retract_the_definitions_and_the_import_progress_of_dropped_collections_in_a_r
     cluster.run(&["backup", &backup]);
     cluster.run(&["collection", "drop", "acme/all", "acme/orders"]);
     cluster.run(&["restore", &backup]);
-    assert_eq!(["system/views", "acme/_imports"].map(|name| count_rows(&cluster, name)), [1, 2]);
+    assert_eq!(count_rows(&cluster, "system/views"), 1);
     for table in tables {
         assert_eq!(cluster.run(&["import", table, &rows])[0]["skipped_row_count"], 4);
     }

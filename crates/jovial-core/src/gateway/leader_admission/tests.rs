@@ -172,7 +172,10 @@ fn reset_key_record_counts_without_a_write_when_the_partition_has_space() {
         let topology = create_initial_topology(&Bootstrap { nodes, ..Bootstrap::default() });
         let mut now = Now { monotonic: NOW, wall: Timestamp::MIN };
         let config = NodeConfig::new(NodeId(1), 1);
-        let mut plane = DataPlane::new(&config, now, RestoredState::default(), topology);
+        let mut restored = RestoredState::default();
+        let voters = Vec::from_iter((1..=node_count).map(NodeId));
+        restored.bootstrap_group(GroupId::FIRST_PARTITION, &voters);
+        let mut plane = DataPlane::new(&config, now, restored, topology);
         for (level, expected_count) in
             [(DiskLevel::NearlyFull, 1000), (DiskLevel::NearlyFull, 0), (DiskLevel::Normal, 1000)]
         {
