@@ -1535,3 +1535,32 @@ async fn keep_a_closed_source_and_its_metadata_version_across_two_replacements()
         assert_eq!(get_contents(&cluster.run(&["checksum", "acme/events", "--at", &time])).0, 1);
     }
 }
+
+/// An open bug: see `journal/bugs/restore-repeats-metadata-version.md`.
+#[test]
+#[should_panic(expected = "the replaced cluster used this metadata version")]
+fn repeat_no_metadata_version_of_a_cluster_that_a_plain_init_replaces() {
+    let (old, third, files) = (TestCluster::start(1), TestCluster::start(1), Files::new());
+    for (cluster, metadata) in [(&old, "dollars"), (&third, "cents")] {
+        cluster.run(&["collection", "create", "acme/orders"]);
+        cluster.run(&["collection", "set-metadata", "acme/orders", metadata]);
+    }
+    third.run(&["backup", &files.get_path("backup")]);
+    let new = TestCluster::start(1);
+    new.run(&["restore", &files.get_path("backup")]);
+    let [version, used_version] = [&new, &old].map(|it| get_metadata_version(it, "acme/orders"));
+    assert_ne!(version, used_version, "the replaced cluster used this metadata version");
+}
+
+#[test]
+#[should_panic(expected = "the backup omitted the tenant's row")]
+fn back_up_a_tenant_row_that_has_the_format_of_import_progress() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let (key, backup) = (format!("20270109/{}/label", "a0".repeat(32)), files.get_path("backup"));
+    cluster.run(&["import", "acme/orders", &files.write_rows("rows", 4)]);
+    cluster.commit_row("acme/_imports", &key, "1");
+    cluster.run(&["backup", &backup]);
+    cluster.run(&["restore", &backup, "--tenant", "acme", "--as", "copy"]);
+    let restored_keys = cluster.read_keys("copy/_imports");
+    assert!(restored_keys.contains(&key), "the backup omitted the tenant's row");
+}
