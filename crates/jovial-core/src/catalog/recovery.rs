@@ -215,17 +215,18 @@ impl CatalogState {
                     is_hidden: true,
                 }
             });
+            // A later arrival tells the partition that its copy is outdated, so it is never lowered.
+            let known_arrival = entry.arrival.filter(|_| version >= StoredVersion::V3);
+            let kept = kept.last().filter(|(_, copy)| Some(copy.move_count) >= known_arrival);
             // The destination of an exported copy may have served it, and then lost it.
             let is_returned = copy.state == CopyState::Exported && version >= StoredVersion::V3;
             if entry.partition != *partition || copy.state == CopyState::Imported || is_returned {
-                // A later arrival tells the partition that its copy is outdated.
-                let known_arrival = entry.arrival.filter(|_| version >= StoredVersion::V3);
                 entry.partition = *partition;
                 entry.arrival = known_arrival.max(Some(copy.move_count));
             }
             // A voter of `partition` may still lack the import.
-            entry.former_owner = kept.last().map(|(former_owner, _)| *former_owner);
-            entry.arrival = kept.last().map(|(_, copy)| copy.move_count).or(entry.arrival);
+            entry.former_owner = kept.map(|(former_owner, _)| *former_owner);
+            entry.arrival = kept.map(|(_, copy)| copy.move_count).or(entry.arrival);
             // Either side may be the newer one. A drop and a publication are final, and a longer
             // retention loses nothing.
             entry.is_dropped |= copy.is_dropped;

@@ -244,11 +244,21 @@ impl CollectionReports {
 #[cfg(test)]
 mod tests {
     use jovial_proto::control::CatalogMutation;
-    use jovial_types::Timestamp;
+    use jovial_types::{CollectionId, Timestamp};
 
     use super::*;
     use crate::catalog::tests::TestCatalog;
     use crate::control::{CollectionCopy, CopyState};
+
+    fn finish_moves(catalog: &mut TestCatalog, id: CollectionId, destinations: &[GroupId]) {
+        for (move_id, &partition) in (0..).zip(destinations) {
+            let (collections, moves) = (vec![id], vec![(id, move_id)]);
+            catalog.mutate(CatalogMutation::MoveCollections { collections, partition }).unwrap();
+            let finished = Maintenance { finished_moves: moves.clone(), ..Default::default() };
+            catalog.apply(Action::Maintain(finished)).unwrap();
+            catalog.apply(Action::ReleaseFormerOwners(moves)).unwrap();
+        }
+    }
 
     #[test]
     fn keep_the_arrival_of_a_table_whose_only_copy_was_frozen_by_an_earlier_move() {
@@ -256,13 +266,7 @@ mod tests {
         let entry = catalog.create(&["t/a"]).unwrap().remove(0);
         let get_arrival =
             |it: &TestCatalog| it.state.view.get_collection(entry.id).unwrap().arrival;
-        for (move_id, partition) in [(0, GroupId(3)), (1, entry.partition)] {
-            let (collections, moves) = (vec![entry.id], vec![(entry.id, move_id)]);
-            catalog.mutate(CatalogMutation::MoveCollections { collections, partition }).unwrap();
-            let finished = Maintenance { finished_moves: moves.clone(), ..Default::default() };
-            catalog.apply(Action::Maintain(finished)).unwrap();
-            catalog.apply(Action::ReleaseFormerOwners(moves)).unwrap();
-        }
+        finish_moves(&mut catalog, entry.id, &[GroupId(3), entry.partition]);
         assert_eq!(get_arrival(&catalog), Some(1));
         catalog.apply(Action::Recover).unwrap();
         let report = CollectionReport {
@@ -278,5 +282,30 @@ mod tests {
             .unwrap();
         // A partition refuses its copy only if `arrival` is above the copy's `move_count`.
         assert_eq!(get_arrival(&catalog), Some(1), "the catalog forgot the move back");
+    }
+
+    #[test]
+    fn keep_the_arrival_of_a_table_whose_copies_are_both_from_an_earlier_move() {
+        let mut catalog = TestCatalog::with_zones(&[""]);
+        let entry = catalog.create(&["t/a"]).unwrap().remove(0);
+        finish_moves(&mut catalog, entry.id, &[3, 4, 5].map(GroupId));
+        catalog.apply(Action::Recover).unwrap();
+        let build_report = |state, move_count| CollectionReport {
+            copies: Some(vec![CollectionCopy { state, move_count, ..(&entry).into() }]),
+            lost_until: Some(Timestamp(200)),
+            ..Default::default()
+        };
+        let reports = [
+            (entry.partition, build_report(CopyState::Exported, 0)),
+            (GroupId(3), build_report(CopyState::Served, 1)),
+        ];
+        let version = catalog.state.view.recovery_version().unwrap();
+        let reconciliation = Reconciliation::new(&catalog.state, version, &reports.into());
+        catalog.apply(Action::Reconcile(reconciliation)).unwrap();
+        let entry = catalog.state.view.get_collection(entry.id).unwrap();
+        assert_eq!(
+            (entry.partition, entry.arrival, entry.former_owner),
+            (GroupId(3), Some(2), None)
+        );
     }
 }
