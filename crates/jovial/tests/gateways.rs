@@ -111,13 +111,17 @@ async fn move_calls_and_watch_from_each_frozen_node() {
 #[tokio::test(flavor = "multi_thread")]
 async fn learn_of_new_node_without_call() {
     let mut cluster = TestCluster::start(1);
-    let client = Client::connect(ClientConfig::new(cluster.addresses())).await.unwrap();
+    let connector = Arc::new(RecordingConnector(Some(Vec::new()).into()));
+    let mut config = ClientConfig::new(cluster.addresses());
+    config.connector = connector.clone();
+    let client = Client::connect(config).await.unwrap();
     cluster.add_node(Vec::new()).unwrap();
     cluster.wait_until_ready().unwrap();
-    // A query for the status has a connection of its own.
+    let new_address = cluster.addresses()[1].parse().unwrap();
     wait_until("a connection to the new node", || {
-        std::thread::sleep(Duration::from_millis(100));
-        cluster.get_node_status(1).is_ok_and(|status| status.client_connection_count == 2)
+        connector.0.try_lock().is_ok_and(|sockets| {
+            sockets.iter().flatten().any(|socket| socket.peer_addr().ok() == Some(new_address))
+        })
     });
     cluster.nodes[0].kill();
     assert_eq!(client.get_topology().await.unwrap().nodes.len(), 2);
