@@ -4,7 +4,6 @@ mod common;
 
 use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
-use std::time::Duration;
 
 use common::{TIMEOUT, TestCluster, wait_until};
 use futures::future::BoxFuture;
