@@ -10,5 +10,5 @@
   destination, which then is known not to serve the collection.
 - **Cost:** A burst of that size, or a wait behind other moves under heavy writes, fails a move that might have finished.
   Staged writes are not counted, and are left to the rule of three rounds.
-- **Test:** `fail_a_move_only_if_writes_outpace_the_copy` and
+- **Test:** `fail_a_move_only_if_writes_outpace_half_of_the_copy` and
   `abandon_a_move_of_stored_version_1_when_its_destination_reports_a_failure` in `jovial-core`.

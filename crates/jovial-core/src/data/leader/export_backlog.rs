@@ -1,7 +1,8 @@
-//! Ends a move whose collection is written faster than it is copied.
+//! Ends a move whose collection is written more than half as fast as it is copied.
 //!
-//! The since of a moving collection does not advance, so its origin keeps every update. The rounds of
-//! such a move grow exponentially, and the disk could fill before the destination has seen three.
+//! The since of a moving collection does not advance, so both partitions keep every update. A move
+//! copies at most the collection and those updates. They therefore stay below the collection's size,
+//! with its history, plus twice [`MAX_BACKLOG_BYTES`].
 
 use std::collections::BTreeMap;
 
@@ -11,7 +12,7 @@ use jovial_types::CollectionId;
 use crate::data::Pull;
 use crate::partition::{Command, Partition};
 
-/// The most by which the bytes written during a move may exceed those that were copied.
+/// The most by which the bytes written during a move may exceed half of those that were copied.
 const MAX_BACKLOG_BYTES: u64 = 128 << 20;
 
 #[derive(Debug, Default)]
@@ -48,11 +49,11 @@ impl ExportBacklogs {
     ) -> Option<Command> {
         let backlog = self.get_backlog(collection, move_id);
         backlog.written_bytes += byte_count as u64;
-        if backlog.written_bytes.saturating_sub(backlog.copied_bytes) <= MAX_BACKLOG_BYTES {
+        if backlog.written_bytes.saturating_sub(backlog.copied_bytes / 2) <= MAX_BACKLOG_BYTES {
             return None;
         }
         backlog.written_bytes = 0;
-        let reason = "the collection is written faster than it is copied".to_owned();
+        let reason = "the collection is written more than half as fast as it is copied".to_owned();
         Some(Command::FailMove { collection, move_id, reason })
     }
 
@@ -78,8 +79,24 @@ mod tests {
     }
 
     #[test]
-    fn fail_a_move_only_if_writes_outpace_the_copy() {
-        assert_eq!(count_copied_pages(PAGE_BYTES * 9 / 10), 100_000);
+    fn fail_a_move_only_if_writes_outpace_half_of_the_copy() {
+        assert_eq!(count_copied_pages(PAGE_BYTES / 2), 100_000);
         assert!(count_copied_pages(2 * PAGE_BYTES) <= MAX_BACKLOG_BYTES / PAGE_BYTES as u64);
+    }
+
+    #[test]
+    fn bound_writes_during_a_move_at_every_write_rate() {
+        const COLLECTION_BYTES: u64 = 300 << 20;
+        for write_percent in 1..=200 {
+            let written_bytes_per_page = PAGE_BYTES * write_percent / 100;
+            let gained_bytes_per_page = PAGE_BYTES.saturating_sub(written_bytes_per_page).max(1);
+            let page_count = count_copied_pages(written_bytes_per_page)
+                .min(COLLECTION_BYTES / gained_bytes_per_page as u64);
+            let written_bytes = page_count * written_bytes_per_page as u64;
+            assert!(
+                written_bytes <= COLLECTION_BYTES + 2 * MAX_BACKLOG_BYTES,
+                "write_percent={write_percent}, written_bytes={written_bytes}"
+            );
+        }
     }
 }
