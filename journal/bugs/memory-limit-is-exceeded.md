@@ -22,5 +22,9 @@
   1 GiB: the node shrank afterwards, but still peaked at 1,034 MiB, so the allocator is unchanged.
 - Some buffers do not scale with the limit. Refusing a limit below 512 MiB was tried and undone: lightly loaded nodes that keep a lower one
   would not start after the upgrade.
+- `keep_memory_limit_under_overload_of_large_requests` is expected to fail: 120 requests of 1 MiB on stalled links take a node from 30 to
+  184 MiB under a limit of 64 MiB. Scaling that buffer with the limit would not fix the bug, since eight writers, which can use
+  little of it, reach 97 MiB. Returning freed memory at once was tried with them, and gave 99 MiB. Refusing writes by resident
+  memory was rejected without a trial: collections and the allocator keep memory after the overload, so the refusal might never end.
 - The catalog accepts 2,000,000 collections whatever the limit. `refuse_collections_that_exceed_memory_limit` is expected to fail. No fix
   was tried: a replica cannot refuse committed state, so the catalog would have to know every node's limit, also after a removal or a restart.

@@ -8,6 +8,7 @@ use common::{TIMEOUT, TestCluster};
 use futures::future::join_all;
 use jovial_client::{Client, ClientConfig, CollectionSpec, HoldMode, LeaseOptions, OwnerKind};
 use jovial_cluster::read_memory_field;
+use jovial_net::{Hello, Purpose, Security};
 use jovial_proto::control::{
     AuthorityRequest, CatalogMutation, CatalogRequest, ControlRequest, ControlResponse,
     DEFAULT_LEASE_DURATION, MAX_CATALOG_BATCH, MAX_LISTED_ENTRIES, NewCollection, Owner,
@@ -20,6 +21,8 @@ use jovial_types::limits::{
     MAX_NAME_BYTES, MAX_PRECONDITIONS, MAX_TRANSACTION_COLLECTIONS,
 };
 use jovial_types::{CollectionId, CollectionKind, ErrorKind, KeyRange, LeaseId, Row, Timestamp};
+use tokio::io::{AsyncReadExt, copy};
+use tokio::net::{TcpListener, TcpStream};
 
 const MAX_NODE_MEMORY_BYTES: u64 = 1 << 30;
 const CONCURRENT_REQUEST_COUNT: usize = 8;
@@ -294,4 +297,55 @@ async fn refuse_collections_that_exceed_memory_limit() {
         let peak_bytes = read_memory_field(cluster.nodes[0].pid(), "VmHWM:").unwrap();
         assert!(peak_bytes <= LIMIT_BYTES, "the node exceeds its memory limit: batch={batch}");
     }
+}
+
+/// Returns the address of a proxy that forwards only the first `byte_count` bytes from each client.
+async fn start_stalling_proxy(destination: String, byte_count: usize) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let node = TcpStream::connect(&destination).await.unwrap();
+            let (requests, mut client_writer) = client.into_split();
+            let (mut responses, mut node_writer) = node.into_split();
+            let mut requests = requests.take(byte_count as u64);
+            tokio::spawn(async move {
+                let upstream = copy(&mut requests, &mut node_writer);
+                tokio::join!(upstream, copy(&mut responses, &mut client_writer))
+            });
+        }
+    });
+    address
+}
+
+/// See journal/bugs/memory-limit-is-exceeded.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the node exceeds its memory limit")]
+async fn keep_memory_limit_under_overload_of_large_requests() {
+    const LIMIT_BYTES: u64 = 64 << 20;
+    const FRAME_BYTES: usize = 1 << 20;
+    let cluster = TestCluster::start_with(1, |options| {
+        options.store_arguments.push(format!("--memory-limit={LIMIT_BYTES}B"));
+    });
+    let address = start_stalling_proxy(cluster.addresses()[0].clone(), FRAME_BYTES).await;
+    let hello = Hello { purpose: Purpose::Client, cluster_id: None };
+    let (security, frame) = (Security::plaintext(), "x".repeat(FRAME_BYTES));
+    let get_peak_bytes = || read_memory_field(cluster.nodes[0].pid(), "VmHWM:").unwrap();
+    let idle_bytes = get_peak_bytes();
+    let mut connections = Vec::new();
+    for _ in 0..120 {
+        let (connection, _) = jovial_net::connect(&address, &security, &hello).await.unwrap();
+        connections.push(connection.split(usize::MAX));
+    }
+    // The node closes a connection after it has buffered its partial frame for 10 s.
+    join_all(connections.into_iter().map(async |(reader, sender)| {
+        sender.send(&frame).unwrap();
+        reader.discard_until_closed().await;
+    }))
+    .await;
+    let peak_bytes = get_peak_bytes();
+    assert!(
+        peak_bytes <= LIMIT_BYTES,
+        "the node exceeds its memory limit: idle_bytes={idle_bytes}, peak_bytes={peak_bytes}"
+    );
 }
