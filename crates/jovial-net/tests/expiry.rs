@@ -216,3 +216,37 @@ async fn end_own_connections_only_when_name_changes() {
     tokio::time::timeout(TIMEOUT, reader.receive::<u8>()).await.unwrap().unwrap_err();
     assert!(change.is_cancelled());
 }
+
+#[tokio::test]
+async fn read_every_section_of_concatenated_pem_files() {
+    let [root, other] = ["root", "other"].map(|name| create_root(name, LONG_VALIDITY));
+    for separator in ["", "\u{feff}", "\r\n\u{feff}"] {
+        let [(client, _client_directory), (server, _server_directory)] =
+            [(); 2].map(|()| issue_credential(&root, [LONG_VALIDITY; 2]));
+        let write_sections = |name, first: String, second: String| {
+            write_file(&server, name, format!("\u{feff}{}{separator}{second}", first.trim_end()));
+        };
+        let mut parameters = build_parameters("holder", LONG_VALIDITY, false);
+        parameters.serial_number = Some(7.into());
+        write_file(&client, Security::AUTHORITY_FILE, root.pem() + &other.pem());
+        write_identity(&client, &other, &parameters);
+        write_sections(Security::AUTHORITY_FILE, root.pem(), other.pem());
+        assert!(connect_pair(&client, &server).await.is_ok(), "separator={separator:?}");
+        write_sections(
+            Security::REVOCATION_FILE,
+            encode_list(&root, &[1]),
+            encode_list(&other, &[7]),
+        );
+        assert!(connect_pair(&client, &server).await.is_err(), "separator={separator:?}");
+    }
+}
+
+#[test]
+fn refuse_revocation_file_with_unparsed_list() {
+    let root = create_root("root", LONG_VALIDITY);
+    let (security, directory) = issue_credential(&root, [LONG_VALIDITY; 2]);
+    let lists = format!("{} {}", encode_list(&root, &[1]), encode_list(&root, &[1, 7]));
+    write_file(&security, Security::REVOCATION_FILE, lists);
+    let error = Security::from_directory(directory.path()).map(drop).unwrap_err();
+    assert!(error.message.contains("list_count=2, parsed_count=1"), "{error}");
+}

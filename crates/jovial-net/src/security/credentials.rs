@@ -91,8 +91,15 @@ fn describe_file_error(directory: &Path, name: &str, error: &dyn Display) -> Err
 }
 
 fn read_file(directory: &Path, name: &str) -> Result<Vec<u8>> {
-    std::fs::read(directory.join(name))
+    read_pem_file(&directory.join(name))
         .map_err(|error| describe_file_error(directory, name, &error))
+}
+
+/// The parser skips a section that does not begin a line, as after a byte-order mark, or where it
+/// was appended to a file without a final newline.
+fn read_pem_file(path: &Path) -> std::io::Result<Vec<u8>> {
+    let text = String::from_utf8_lossy(&std::fs::read(path)?).replace('\u{feff}', "");
+    Ok(text.replace("----------BEGIN ", "-----\n-----BEGIN ").into())
 }
 
 /// Returns when the authority that issued `chain` expires. Another one in the bundle, such as its
@@ -117,7 +124,7 @@ fn find_issuer_expiry(
 
 impl TrustFiles {
     pub fn read(directory: &Path) -> Result<Self> {
-        let revocations = match std::fs::read(directory.join(Security::REVOCATION_FILE)) {
+        let revocations = match read_pem_file(&directory.join(Security::REVOCATION_FILE)) {
             Ok(contents) => Some(contents),
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
             Err(error) => {
@@ -225,6 +232,13 @@ impl CredentialFiles {
         let mut lists = lists.map_err(|error| error.to_string())?;
         if lists.is_empty() {
             return Err("it has no PEM revocation list".into());
+        }
+        let list_count = String::from_utf8_lossy(pem).matches("-----BEGIN X509 CRL-----").count();
+        if list_count != lists.len() {
+            return Err(format!(
+                "each list must begin a line: list_count={list_count}, parsed_count={}",
+                lists.len()
+            ));
         }
         // Only an authority's first list is consulted, and a newer one may have been appended.
         lists.sort_by_cached_key(|list| {
