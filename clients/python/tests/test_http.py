@@ -169,3 +169,17 @@ def test_refuse_latest_updates_after_future_time(
     status, response = post(cluster, "read", json.dumps(request).encode())
     assert (status, response.get("error")) == (400, "invalid")
     assert "above the latest time" in response["message"]
+
+
+def test_early_response_reaches_caller_that_is_still_sending(cluster: Cluster, table: str) -> None:
+    def build_body(idempotency_key: str) -> bytes:
+        writes = [{"table": table, "key": str(index), "value": "v" * 10**6} for index in range(20)]
+        parts = [{"idempotency_key": idempotency_key}, *({"writes": [write]} for write in writes)]
+        lines = [*({"part": part} for part in parts), {"is_last": True}]
+        return "\n".join(map(json.dumps, lines)).encode()
+
+    status, first = post(cluster, "commit-stream", build_body(f"{table}-stream"))
+    assert status == 200, first
+    _, repeat = post(cluster, "commit-stream", build_body(f"{table}-stream"))
+    assert (repeat["is_duplicate"], repeat["timestamp"]) == (True, first["timestamp"])
+    assert "TENANT/KEY" in post(cluster, "commit-stream", build_body("no-tenant"))[1]["message"]

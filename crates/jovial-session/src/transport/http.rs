@@ -140,7 +140,8 @@ async fn handle_commit_stream(
     caller: Extension<Caller>,
     body: Body,
 ) -> Result<Response, HttpError> {
-    let reader = StreamReader::new(body.into_data_stream().map_err(io::Error::other));
+    let mut chunks = body.into_data_stream().fuse();
+    let reader = StreamReader::new(chunks.by_ref().map_err(io::Error::other));
     let lines = FramedRead::new(reader, LinesCodec::new_with_max_length(MAX_MESSAGE_BYTES));
     let lines = lines
         .enumerate()
@@ -157,7 +158,11 @@ async fn handle_commit_stream(
             yield request;
         }
     };
-    Ok(to_response(JSON, encode_line(&session.commit_stream(&caller, requests).await?)))
+    let result = session.commit_stream(&caller, requests).await;
+    // Dropping an unread body resets the connection, and a caller that is still sending then
+    // loses the response.
+    tokio::spawn(chunks.try_for_each(|_| ready(Ok(()))));
+    Ok(to_response(JSON, encode_line(&result?)))
 }
 
 async fn handle_read(

@@ -1,0 +1,13 @@
+# Repeating a large `commit-stream` over HTTP never returns the first timestamp
+
+**Found by** a tester of the clients.
+
+**Symptoms.** A repeat of 10 MB with the same idempotency key ends with a broken pipe. So does a stream that is refused early. Nothing is written twice.
+
+**Cause.** The session answers at the first part and drops the unread body. That resets the connection before the caller reads the response.
+
+**Fix.** The session still answers at once, and discards the rest of the body as it arrives.
+
+**Cost.** The call stays in the budget of request bytes until its body ends or is idle.
+
+**Test.** `test_early_response_reaches_caller_that_is_still_sending`.
