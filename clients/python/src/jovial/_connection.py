@@ -40,6 +40,8 @@ MAX_RETRY_SLEEP_SECS = 5
 PROBE_DELAY_SECS = 1
 """A call that waits this long starts a health check of its session, which has as long again."""
 MAX_CONNECT_TIMEOUT_SECS = 5
+MAX_TIMEOUT_SECS = 10**9
+"""A call hangs if its deadline overflows the 64 bits of nanoseconds in which gRPC keeps it."""
 
 SERVICE_NAME = api.DESCRIPTOR.services_by_name["Session"].full_name
 COMMIT_STREAM_PATH = f"/{SERVICE_NAME}/CommitStream"
@@ -304,7 +306,7 @@ class Connection:
             raise InvalidError(f"addresses must be one or more HOST:PORT: addresses={addresses}")
         if not (timeout > 0 and math.isfinite(timeout)):
             raise InvalidError(f"timeout must be a finite number above 0: timeout={timeout}")
-        self.timeout = timeout
+        self.timeout = min(timeout, MAX_TIMEOUT_SECS)
         self.connect_timeout = min(MAX_CONNECT_TIMEOUT_SECS, timeout / 3)
         self.credential_directory = (
             None if tls_directory is None else CredentialDirectory(tls_directory)

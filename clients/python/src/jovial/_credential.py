@@ -96,8 +96,11 @@ class Trust:
             hosts = {str(entry[4][0]) for entry in socket.getaddrinfo(url.hostname, port)}
         except (OSError, ValueError) as error:
             raise UnavailableError(f"cannot resolve {address}: {error}") from None
-        for host in hosts:
-            start_thread(fetch_from_host, host)
+        try:
+            for host in hosts:
+                start_thread(fetch_from_host, host)
+        except RuntimeError as error:
+            raise UnavailableError(f"cannot verify the session at {address}: {error}") from None
         failures = []
         for _ in hosts:
             if not isinstance(result := results.get(), Exception):

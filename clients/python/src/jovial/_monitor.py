@@ -1,6 +1,7 @@
 """The calls in progress, and the thread that checks them."""
 
 import contextlib
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -56,4 +57,7 @@ class CallMonitor:
 
 
 def start_thread(target: Callable[..., None], *arguments: object) -> None:
+    # Python 3.12 raises this itself, whereas 3.11 waits for the thread forever.
+    if sys.is_finalizing():
+        raise RuntimeError("cannot start a thread during interpreter shutdown")
     threading.Thread(target=target, args=arguments, name="jovial", daemon=True).start()

@@ -1,0 +1,11 @@
+# A Python program never exits if it releases a hold during interpreter shutdown
+
+**Found by** a tester of the clients. Release 0.4.0 does not have it.
+
+**Symptoms.** On Python 3.11, a program hangs at its end if a suspended generator or a finalizer still has a hold.
+
+**Cause.** Each call starts the thread that monitors calls. During shutdown, 3.12 raises `RuntimeError`, which the code expected, but 3.11 waits for the thread forever.
+
+**Fix.** `start_thread` raises that error in every version. **Cost.** None.
+
+**Test.** `test_hold_is_released_during_interpreter_shutdown`.
