@@ -441,3 +441,35 @@ fn finish_commits_while_reader_of_output_pauses() {
     assert_eq!(std::io::read_to_string(reader).unwrap().lines().count(), LINE_COUNT);
     assert!(child.wait().unwrap().success());
 }
+
+#[test]
+fn fail_listen_that_is_stopped_before_its_end() {
+    let cluster = TestCluster::start(1);
+    cluster.run(&["collection", "create", "a/t"]);
+    let until = format!("--until={}", cluster.commit_row("a/t", "key", "v") + 3_600_000_000);
+    for (arguments, expected_code) in [(&["listen", "a/t", &until][..], 1), (&["listen", "a/t"], 0)]
+    {
+        let mut listen = cluster.spawn(arguments);
+        listen.read_line();
+        listen.send_signal(Signal::SIGTERM);
+        assert_eq!(listen.wait_for_exit().code(), Some(expected_code));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the listen ignores SIGTERM")]
+fn stop_listen_whose_output_is_blocked() {
+    let cluster = TestCluster::start(1);
+    cluster.run(&["collection", "create", "a/t"]);
+    cluster.commit_row("a/t", "key", &"v".repeat(500_000));
+    let (mut reader, writer) = std::io::pipe().unwrap();
+    let mut child = cluster.create_command(&["listen", "a/t"]).stdout(writer).spawn().unwrap();
+    std::io::Read::read_exact(&mut reader, &mut [0; 1000]).unwrap();
+    let pid = nix::unistd::Pid::from_raw(child.id().cast_signed());
+    nix::sys::signal::kill(pid, Signal::SIGTERM).unwrap();
+    std::thread::sleep(Duration::from_secs(3));
+    let has_exited = child.try_wait().unwrap().is_some();
+    drop(reader);
+    child.wait().unwrap();
+    assert!(has_exited, "the listen ignores SIGTERM");
+}

@@ -261,7 +261,11 @@ impl ListenArguments {
         while upper < end {
             let mut batch = tokio::select! {
                 batch = listen.next_batch() => batch?,
-                () = &mut stop => break,
+                () = &mut stop => {
+                    let Some(until) = self.until else { break };
+                    let message = format!("stopped by a signal: upper={upper}, until={until}");
+                    return Err(Error::new(ErrorKind::Unavailable, message).into());
+                }
             };
             let progress = batch.get_progress();
             batch.updates.retain(|chunk| chunk.timestamp < end);
