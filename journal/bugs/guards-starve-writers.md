@@ -8,4 +8,5 @@
   In both cases the leader remembers the writer, and votes no on later guards of what it writes.
   A precondition that meets an undecided write is retried too, since that may be the caller's own aborted attempt.
 - **Cost:** those guards are retried until the write is through, or for 250 ms if an aborted writer does not return.
-- **Tests:** `refuse_guards_of_*` in `blocked_writers.rs`, and `commit_writers_beside_transactions_that_only_guard`.
+- **Tests:** `abort_new_guards_while_an_undecided_guard_blocks_a_writer`, and `refuse_guards_of_*` in `blocked_writers.rs`.
+  Without the no votes, `commit_writers_beside_transactions_that_only_guard` takes up to 41 s instead of 2 s, but passes.

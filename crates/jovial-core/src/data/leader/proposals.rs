@@ -718,10 +718,126 @@ fn predict_closed(closed: Timestamp, entry: &Entry) -> Timestamp {
 #[cfg(test)]
 mod tests {
     use jovial_proto::LeaseToken;
-    use jovial_proto::data::{Attempt, TransactionPart};
-    use jovial_types::LeaseId;
+    use jovial_proto::control::Predecessor;
+    use jovial_proto::data::{Attempt, Mutation, Precondition, TransactionPart};
+    use jovial_types::{CollectionKind, KeyRange, LeaseId, Row, Rows};
 
     use super::*;
+    use crate::partition::{Placement, PlacementRole};
+
+    const TABLE: CollectionId = CollectionId(1);
+
+    /// A leader of `TABLE` whose entries commit at once, and whose monotonic clock is constant.
+    struct Fixture {
+        partition: Partition,
+        proposals: Proposals,
+    }
+
+    impl Fixture {
+        fn new() -> Self {
+            let placement = Placement {
+                name: "tenant/table".into(),
+                kind: CollectionKind::Table,
+                retention: Duration::ZERO,
+                is_dropped: false,
+                is_hidden: false,
+                role: PlacementRole::Owner(None),
+                move_count: 0,
+                arrival: None,
+                predecessor: Predecessor::None,
+            };
+            let (partition, proposals) = (Partition::default(), Proposals::new(Timestamp::MIN, 1));
+            let mut fixture = Self { partition, proposals };
+            let placements = vec![(TABLE, Some(placement))];
+            fixture.apply_command(Command::ApplyCatalog { version: 1, placements });
+            fixture
+        }
+
+        /// Proposes and applies the queued commands and `command`. Returns the result of the first.
+        fn apply_command(&mut self, command: Command) -> Applied {
+            let Self { partition, proposals } = self;
+            let context = &mut Context {
+                now: Monotonic::ZERO,
+                current_timestamp: partition.closed().next(),
+                published: partition.closed(),
+                is_distant: false,
+                outbox: &mut Outbox::default(),
+                outputs: &mut Vec::new(),
+            };
+            proposals.submit_command(command, Responder::Nobody);
+            let (commands, responders, _) = proposals.take_batch(context, partition);
+            let entry = Entry::new(context.current_timestamp, partition.closed(), commands);
+            let follower = &mut Partition::decode(&partition.encode());
+            let [results, mut follower_results] = [&mut *partition, follower].map(|replica| {
+                let mut results = Vec::new();
+                replica.apply_entry(&entry, &mut Vec::new(), |applied| results.push(applied));
+                results
+            });
+            proposals.answer_entry(context, GroupId(2), partition, entry, responders, results);
+            follower_results.remove(0)
+        }
+    }
+
+    /// Returns a part of a distributed transaction that guards a key and the metadata of `TABLE`.
+    /// A transaction with a lower `sequence` is older.
+    fn build_guard(sequence: u64, read_timestamp: Timestamp) -> Transaction {
+        let lease_token =
+            LeaseToken { lease: LeaseId(1), expiry: Timestamp::MAX, signature: [0; 16] };
+        let range = KeyRange::single("key");
+        Transaction {
+            attempt: Attempt { lease_token, sequence, watermark: 0 },
+            participants: vec![GroupId(2), GroupId(3)],
+            part: TransactionPart {
+                preconditions: vec![Precondition { collection: TABLE, range, read_timestamp }],
+                metadata_versions: vec![(TABLE, 0)],
+                started_at: Timestamp(sequence),
+                ..TransactionPart::default()
+            },
+            is_conditional: true,
+            conflict: None,
+            digest: 0,
+        }
+    }
+
+    #[test]
+    fn abort_new_guards_while_an_undecided_guard_blocks_a_writer() {
+        let aborted = Applied::Vote(Vote::No(Rejection::Refused(Refusal::Aborted)));
+        let is_success = |result: &Applied| {
+            matches!(result, Applied::Vote(Vote::Yes { .. }) | Applied::Outcome(Ok(_)))
+        };
+        for writer_kind in ["metadata", "local", "distributed"] {
+            let mut fixture = Fixture::new();
+            let [first_guard, mut write, second_guard] =
+                [1, 2, 3].map(|sequence| build_guard(sequence, fixture.partition.closed()));
+            let rows = Rows::from_iter([Row { key: b"key", value: b"", diff: 1 }]);
+            write.part.writes.push((TABLE, rows));
+            let (mut retry, metadata) = (write.clone(), "new".into());
+            retry.attempt.sequence = 4;
+            let mutation =
+                Mutation::SetMetadata { collection: TABLE, expected_version: 0, metadata };
+            let writer = match writer_kind {
+                "metadata" => Command::Mutate(write.attempt, mutation),
+                "local" => Command::Transaction(Transaction { participants: Vec::new(), ..write }),
+                _ => Command::Transaction(write),
+            };
+            let (id, is_distributed) = (first_guard.id(), writer_kind == "distributed");
+            assert!(is_success(&fixture.apply_command(Command::Transaction(first_guard))));
+            let expected = if is_distributed { &aborted } else { &Applied::Blocked };
+            let result = fixture.apply_command(writer);
+            assert_eq!(result, *expected, "writer_kind={writer_kind}");
+
+            let result = fixture.apply_command(Command::Transaction(second_guard));
+            assert_eq!(result, aborted, "writer_kind={writer_kind}");
+
+            let decision = Decision::Commit(fixture.partition.closed());
+            fixture.apply_command(Command::Decide { id, decision });
+            fixture.proposals.retry_blocked();
+            // The leader repeats a blocked writer, and the client an aborted one.
+            let next = if is_distributed { Command::Transaction(retry) } else { Command::Barrier };
+            let result = fixture.apply_command(next);
+            assert!(is_success(&result), "writer_kind={writer_kind}, result={result:?}");
+        }
+    }
 
     #[test]
     fn end_turn_at_decision_that_precedes_applied_vote() {
