@@ -5,4 +5,5 @@
 - **Cause:** A restore adds a gap below its snapshot, which counts towards the limit until compaction removes it.
 - **Fix:** The restore waits for that compaction before it appends the last gap.
 - **Cost:** About a second for each source that has a gap after the backup's timestamp.
-- **Test:** `restore_a_source_with_the_maximum_gap_count`. Without the fix it fails only if no compaction runs during the load.
+- **Tests:** `restore_the_maximum_gap_count_while_a_hold_delays_compaction`.
+  Without the fix, `restore_a_source_with_the_maximum_gap_count` fails only if no compaction runs during the load.

@@ -2,8 +2,14 @@
 
 mod common;
 
+use std::time::Duration;
+
 use common::{TIMEOUT, TestCluster};
-use jovial_client::{Client, ClientConfig, CollectionSpec, Epoch, ErrorKind};
+use jovial_backup::{Backup, restore_backup};
+use jovial_client::{
+    Client, ClientConfig, CollectionSpec, Epoch, ErrorKind, HoldMode, LeaseOptions, OwnerKind,
+    Timestamp,
+};
 
 #[test]
 fn refuse_the_old_clusters_times_in_a_table_that_the_backup_lacks() {
@@ -46,4 +52,50 @@ async fn reserve_the_names_of_a_restore_and_fence_it_at_the_next() {
         [ErrorKind::Fenced; 2]
     );
     assert_eq!(client.list_hidden_collections(None).await.unwrap(), hidden);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_the_maximum_gap_count_while_a_hold_delays_compaction() {
+    const GAP_COUNT: usize = 1024;
+    let cluster = TestCluster::start(1);
+    let client = Client::connect(ClientConfig::new(cluster.addresses())).await.unwrap();
+    let client = client.with_timeout(TIMEOUT);
+    let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "test")).await.unwrap();
+    let specs = [CollectionSpec::source("acme/events")];
+    let source = client.create_collections(&specs).await.unwrap().remove(0);
+    let writer = lease.open_writer(&source).await.unwrap();
+    let future = client.get_timestamp().await.unwrap() + 100 * TIMEOUT;
+    writer.compare_and_append(Timestamp::MIN, future, Vec::new()).await.unwrap();
+    for start in (future.0..).step_by(2).take(GAP_COUNT) {
+        let mut append = writer.begin_append();
+        append.set_readable_from(Timestamp(start + 1));
+        append.compare_and_append(Timestamp(start), Timestamp(start + 2)).await.unwrap();
+    }
+    let directory = cluster.directory().join("backup");
+    cluster.run(&["backup", directory.to_str().unwrap()]);
+    let mut backup = Backup::open(&directory).await.unwrap();
+    backup.select_tenant("acme", "copy").unwrap();
+
+    // The restore advances only while it is polled, so the hold precedes its first append.
+    let mut restore = Box::pin(restore_backup(&lease, &backup));
+    let copy = loop {
+        assert!(futures::poll!(&mut restore).is_pending());
+        if let Some(copy) = client.list_hidden_collections(None).await.unwrap().pop() {
+            break copy;
+        }
+    };
+    let sinces = [(copy.clone(), Timestamp::MIN)];
+    let hold = lease.acquire_holds(&sinces, HoldMode::Skippable).await.unwrap();
+    let release_hold = async {
+        while client.describe_collection(&copy).await?.gaps.len() < GAP_COUNT {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        // A restore that does not wait for compaction fails during this time.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        assert_eq!(client.describe_collection(&copy).await?.gaps[0].0, Timestamp::MIN);
+        Ok(hold.release().await?)
+    };
+    tokio::try_join!(restore, release_hold).unwrap();
+    let descriptions = client.describe_collections(&[source, copy]).await.unwrap();
+    assert_eq!(descriptions[0].gaps, descriptions[1].gaps);
 }
