@@ -28,6 +28,12 @@ file directory has no copy to give. Beside one such replica the other two merge 
 their files have it: `repair_one_replica_with_damaged_row_and_two_with_damaged_manifests` is expected to fail. No fix was tried. Only the
 manifest says which files are live at which checkpoint, and a guess could count an update twice.
 
-**Tests.** `repair_replicas_that_each_have_another_damaged_row`, `report_and_avoid_a_partition_whose_replicas_all_lack_a_row_until_its_table_is_dropped`,
+**The first script was wrong after the fix.** It took one successful read for the end of the repair, and then gave another table 3 s. In 6 of 10 runs
+the first read returned the correct rows while all three files were still damaged. The next read then met the repair, which ends 5.3 to 7.5 s after
+the damage, and during which the partition's reads wait as documented. The replacement has the same workload and timeouts. It also waits
+for intact files on every node, and requires that no read is wrong and that a commit succeeds. It passed 10 of 10 runs, five at a time.
+
+**Tests.** `serve_every_table_after_the_repair_of_running_replicas_that_are_all_damaged`,
+`repair_replicas_that_each_have_another_damaged_row`, `report_and_avoid_a_partition_whose_replicas_all_lack_a_row_until_its_table_is_dropped`,
 `repair_replicas_that_are_all_damaged_in_different_blocks`, `replay_to_the_later_checkpoint_of_a_damaged_leader_or_follower`, the engine's
 `tests/salvage.rs`, and the simulator's fault `corrupt-data`, which now also damages every replica of a group.

@@ -5,7 +5,7 @@ mod common;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use common::{TIMEOUT, TestCluster, wait_for, wait_until};
 use jovial_client::{
@@ -133,18 +133,31 @@ fn wait_for_checkpoint(
 /// Restarts the nodes, each with one flipped bit in the row of its element of `keys`.
 fn restart_with_damaged_rows(cluster: &mut TestCluster, keys: impl IntoIterator<Item = u32>) {
     cluster.nodes.iter_mut().for_each(|node| node.kill());
+    damage_rows(cluster, keys);
+    cluster.nodes.iter_mut().for_each(|node| node.restart().unwrap());
+}
+
+/// Flips one bit on each node, in the row of its element of `keys`. Returns the damaged files.
+fn damage_rows(cluster: &TestCluster, keys: impl IntoIterator<Item = u32>) -> Vec<PathBuf> {
+    let mut damaged_paths = Vec::new();
     for (index, key) in keys.into_iter().enumerate() {
         // The key, and the length of its value as a varint.
         let pattern = [&key.to_be_bytes()[..], &[0xe8, 0x07]].concat();
         let damage_row = |(path, _): &(PathBuf, u64)| {
-            let mut bytes = std::fs::read(path).unwrap();
-            let offset = bytes.windows(pattern.len()).position(|it| it == pattern)?;
-            bytes[offset + pattern.len()] ^= 1;
-            std::fs::write(path, bytes).ok()
+            // A compaction may have replaced the file since it was listed.
+            let bytes = std::fs::read(path).ok()?;
+            let offset = bytes.windows(pattern.len()).position(|it| it == pattern)? + pattern.len();
+            let file = std::fs::File::options().write(true).open(path).ok()?;
+            file.write_all_at(&[bytes[offset] ^ 1], offset as u64).unwrap();
+            Some(path.clone())
         };
-        assert!(list_batch_files(cluster, index).iter().filter_map(damage_row).count() > 0);
+        let previous_count = damaged_paths.len();
+        wait_until("a batch file with the row", || {
+            damaged_paths.extend(list_batch_files(cluster, index).iter().filter_map(damage_row));
+            damaged_paths.len() > previous_count
+        });
     }
-    cluster.nodes.iter_mut().for_each(|node| node.restart().unwrap());
+    damaged_paths
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -200,6 +213,29 @@ async fn repair_replicas_that_each_have_another_damaged_row() {
             && (0..3).flat_map(list_replicas).all(|replica| !replica.is_corrupt)
     });
     assert_batches(&lease, &table, ReadTime::Latest, 11).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn serve_every_table_after_the_repair_of_running_replicas_that_are_all_damaged() {
+    let cluster = start_cluster(None);
+    let (lease, table) = create_table(&cluster, "acme/orders").await;
+    let (_, other) = create_table(&cluster, "acme/other").await;
+    assert_eq!(table.partition(), other.partition());
+    cluster.commit_row("acme/other", "a", "1");
+    commit_batch(&lease, &table, 0, 1).await.unwrap();
+    wait_for_checkpoint(&cluster, &table, &[0, 1, 2], 1);
+    let damaged_paths = damage_rows(&cluster, [250, 500, 750]);
+    let deadline = Instant::now() + TIMEOUT;
+    // A read that a node serves from memory succeeds before any repair.
+    while damaged_paths.iter().any(|path| path.exists()) {
+        assert!(Instant::now() < deadline, "a damaged file remains: {damaged_paths:?}");
+        assert_batches(&lease, &table, ReadTime::Latest, 1).await;
+        assert_eq!(cluster.read_keys("acme/other"), ["a"]);
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(cluster.read_keys("acme/other"), ["a"]);
+    commit_batch(&lease, &table, 1, 1).await.unwrap();
+    assert_batches(&lease, &table, ReadTime::Latest, 2).await;
 }
 
 /// Damages one row on each of the first nodes and the manifest on the others, and reads every row.
