@@ -9,3 +9,4 @@
 - **Cost.** One request for a timestamp before the hold, and a second hold if the read then has several pages.
 - **Tests.** `hold_nothing_below_the_timestamp_of_a_waiting_read` and `inherit_no_earlier_hold_in_a_waiting_read`. What the hold must not change is in
   `refuse_waiting_read_after_the_drop_of_its_closed_source` and `let_writer_skip_the_timestamp_of_a_waiting_read`.
+  The first of these two fails if the hold is at the future time, and the second if it is `AtLeast`.
