@@ -58,6 +58,9 @@ const KEY_MAINTENANCE_BURST: Duration = Duration::from_secs(60);
 /// The stored bytes of the tenants with a storage quota, in each partition that the node leads.
 pub type TenantBytes = BTreeMap<GroupId, Vec<(TenantId, u64)>>;
 
+/// The first parts of a debt, which a reduction has left at higher rates: their ends and rates.
+type DebtSegments = Vec<(Monotonic, u64)>;
+
 /// What a node does with the rows that it admits.
 #[derive(Clone, Copy)]
 pub enum WriteRole<'a> {
@@ -93,6 +96,8 @@ struct PendingCharge {
     admitted_at: Monotonic,
     cost: Duration,
     maintenance_cost: Duration,
+    /// The rate of both costs: the highest since `admitted_at`.
+    write_rate: u64,
     has_used_whole_burst: bool,
 }
 
@@ -110,11 +115,11 @@ pub struct Quotas {
     pending_charges: FxHashMap<Caller, Vec<PendingCharge>>,
     /// The latest attempts whose charges can no longer be refunded.
     settled_attempts: FxHashMap<TenantId, VecDeque<TransactionId>>,
-    /// The charges that the other nodes have not been sent: the time of the first, and their cost.
-    unsent_charges: BTreeMap<(TenantId, Option<TransactionId>), (Monotonic, Duration)>,
+    /// The charges that the other nodes have not been sent: the time of the first, their cost and its rate.
+    unsent_charges: BTreeMap<(TenantId, Option<TransactionId>), (Monotonic, Duration, u64)>,
     send_at: Option<Monotonic>,
     /// Like `Usage::paid_until`, for the charges of one other node alone.
-    peer_paid_until: BTreeMap<(TenantId, NodeId), Monotonic>,
+    peer_paid_until: BTreeMap<(TenantId, NodeId), (Monotonic, DebtSegments)>,
     /// The old and new write rates that have yet to be applied to their tenants' debts.
     rate_changes: Vec<(TenantId, u64, u64)>,
 }
@@ -127,8 +132,8 @@ struct Usage {
     paid_until: Monotonic,
     /// The same for the maintenance of its idempotency keys.
     maintenance_paid_until: Monotonic,
-    /// The first parts of the debt, which a reduction has left at higher rates: their ends and rates.
-    debt_segments: Vec<(Monotonic, u64)>,
+    debt_segments: DebtSegments,
+    maintenance_segments: DebtSegments,
     /// Whether this node has refused a write since it last admitted one within the rate.
     has_refused_write: bool,
     /// The cost that small writes may still add while the tenant is over its rate.
@@ -138,21 +143,6 @@ struct Usage {
 }
 
 impl Usage {
-    /// Shortens each part of the debt whose rate is below `new_rate`.
-    fn convert_debt(&mut self, now: Monotonic, old_rate: u64, new_rate: u64) {
-        let old_end = std::mem::replace(&mut self.paid_until, now);
-        let (segments, mut start) = (std::mem::take(&mut self.debt_segments), now);
-        for (end, rate) in segments.into_iter().chain([(old_end, old_rate)]) {
-            let end = end.min(old_end).max(start);
-            let duration = (end - start).mul_f64(compute_debt_factor(rate, new_rate));
-            (start, self.paid_until) = (end, self.paid_until + duration);
-            if rate > new_rate && !duration.is_zero() {
-                self.debt_segments.push((self.paid_until, rate));
-            }
-        }
-        self.paid_until = self.paid_until.min(old_end);
-    }
-
     /// Admits a request of `cost` and adds it to `paid_until`, or returns the rate's refusal.
     fn admit_write(&mut self, now: Monotonic, tenant: &TenantEntry, cost: Duration) -> Result<()> {
         match check_rate(tenant, self.paid_until, now + BURST) {
@@ -261,6 +251,30 @@ fn compute_debt_factor(old_rate: u64, new_rate: u64) -> f64 {
     if new_rate > old_rate { old_rate as f64 / new_rate as f64 } else { 1.0 }
 }
 
+/// Converts a `cost` at `rate` to one at `new_rate`, if that is higher.
+fn convert_cost(cost: &mut Duration, rate: &mut u64, new_rate: u64) {
+    (*cost, *rate) = (cost.mul_f64(compute_debt_factor(*rate, new_rate)), new_rate.max(*rate));
+}
+
+/// Shortens each part of the debt up to `paid_until` whose rate is below `new_rate`.
+fn convert_debt(
+    paid_until: &mut Monotonic,
+    segments: &mut DebtSegments,
+    now: Monotonic,
+    (old_rate, new_rate): (u64, u64),
+) {
+    let (old_end, mut start) = (std::mem::replace(paid_until, now), now);
+    for (end, rate) in std::mem::take(segments).into_iter().chain([(old_end, old_rate)]) {
+        let end = end.min(old_end).max(start);
+        let duration = (end - start).mul_f64(compute_debt_factor(rate, new_rate));
+        (start, *paid_until) = (end, *paid_until + duration);
+        if rate > new_rate && !duration.is_zero() {
+            segments.push((*paid_until, rate));
+        }
+    }
+    *paid_until = old_end.min(*paid_until);
+}
+
 /// Refuses a write if `paid_until` is not before `burst_end`.
 fn check_rate(tenant: &TenantEntry, paid_until: Monotonic, burst_end: Monotonic) -> Result<()> {
     let Some(limit) = tenant.quota.write_bytes_per_sec else { return Ok(()) };
@@ -302,22 +316,23 @@ impl Quotas {
     pub fn apply_debt_factors(&mut self, now: Monotonic) {
         for (tenant, old_rate, new_rate) in std::mem::take(&mut self.rate_changes) {
             let Some(usage) = self.usage.get_mut(&tenant) else { continue };
-            usage.convert_debt(now, old_rate, new_rate);
-            let factor = compute_debt_factor(old_rate, new_rate);
             let peers =
                 self.peer_paid_until.range_mut((tenant, NodeId(0))..=(tenant, NodeId(u32::MAX)));
-            let own = [&mut usage.maintenance_paid_until];
-            for paid_until in peers.map(|(_, time)| time).chain(own).filter(|it| **it > now) {
-                *paid_until = now + (*paid_until - now).mul_f64(factor);
+            let peers = peers.map(|(_, (paid_until, segments))| (paid_until, segments));
+            for (paid_until, segments) in peers.chain([
+                (&mut usage.paid_until, &mut usage.debt_segments),
+                (&mut usage.maintenance_paid_until, &mut usage.maintenance_segments),
+            ]) {
+                convert_debt(paid_until, segments, now, (old_rate, new_rate));
             }
-            for (_, (_, cost)) in self.unsent_charges.iter_mut().filter(|(it, _)| it.0 == tenant) {
-                *cost = cost.mul_f64(factor);
-            }
+            let unsent = self.unsent_charges.iter_mut().filter(|(it, _)| it.0 == tenant);
+            unsent.for_each(|(_, (_, cost, rate))| convert_cost(cost, rate, new_rate));
             for charge in
                 self.pending_charges.values_mut().flatten().filter(|it| it.tenant == tenant)
             {
-                charge.cost = charge.cost.mul_f64(factor);
+                let factor = compute_debt_factor(charge.write_rate, new_rate);
                 charge.maintenance_cost = charge.maintenance_cost.mul_f64(factor);
+                convert_cost(&mut charge.cost, &mut charge.write_rate, new_rate);
             }
         }
     }
@@ -430,6 +445,7 @@ impl Quotas {
                     admitted_at: now,
                     cost,
                     maintenance_cost,
+                    write_rate: usage.write_rate,
                     has_used_whole_burst: previous.paid_until <= now && cost >= BURST,
                 });
             }
@@ -489,9 +505,13 @@ impl Quotas {
                     *paid_until = paid_until.saturating_sub(cost.saturating_sub(elapsed));
                 }
             } else if !cost.is_zero() {
-                let unsent =
-                    self.unsent_charges.entry((tenant, attempt)).or_insert((now, Duration::ZERO));
-                *unsent = (unsent.0.min(admitted_at), unsent.1 + cost);
+                let unsent = self.unsent_charges.entry((tenant, attempt)).or_insert((
+                    now,
+                    Duration::ZERO,
+                    0,
+                ));
+                *unsent =
+                    (unsent.0.min(admitted_at), unsent.1 + cost, unsent.2.max(charge.write_rate));
                 let send_at = if charge.has_used_whole_burst { now } else { now + CHARGE_DELAY };
                 self.send_at = Some(self.send_at.map_or(send_at, |it| it.min(send_at)));
             }
@@ -507,7 +527,7 @@ impl Quotas {
     pub fn take_charges(&mut self, now: Monotonic) -> Option<Vec<WriteCharge>> {
         self.send_at.take_if(|send_at| *send_at <= now)?;
         self.apply_debt_factors(now);
-        let build_charge = |((tenant, attempt), (first_at, cost))| {
+        let build_charge = |((tenant, attempt), (first_at, cost, _))| {
             let Usage { paid_until, write_rate, .. } = *self.usage.get(&tenant)?;
             let debt = paid_until.saturating_sub(now);
             let age = now.saturating_sub(first_at);
@@ -528,7 +548,8 @@ impl Quotas {
             }
             let Some(usage) = self.usage.get_mut(&charge.tenant) else { continue };
             let first_at = sent_at.saturating_sub(charge.age);
-            let peer_paid_until = self.peer_paid_until.entry((charge.tenant, from)).or_default();
+            let (peer_paid_until, _) =
+                self.peer_paid_until.entry((charge.tenant, from)).or_default();
             // The sender's debt includes all its charges, so delayed or repeated ones cannot add up to more.
             let start = first_at.max(*peer_paid_until);
             let factor = compute_debt_factor(charge.write_rate, usage.write_rate);

@@ -632,6 +632,62 @@ fn keep_debt_when_write_rate_is_lowered_and_raised() {
     }
 }
 
+/// Lowers a write rate of 1,000 to 10 and restores it. Returns the final catalog.
+fn lower_and_restore_write_rate(admission: &mut LeaderAdmission) -> CatalogView {
+    admission.check_timeouts(NOW, &build_catalog(3, Some(10)), Duration::ZERO);
+    let catalog = build_catalog(4, Some(1000));
+    admission.check_timeouts(NOW, &catalog, Duration::ZERO);
+    catalog
+}
+
+#[test]
+fn refund_whole_charge_after_write_rate_is_lowered_and_restored() {
+    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    admit_send(&mut admission, &build_catalog(2, Some(1000)), create_caller(1));
+    let catalog = lower_and_restore_write_rate(&mut admission);
+    admission.quotas.settle_charges(NOW, create_caller(1), false);
+    assert!(admit_commit_after(&mut admission, &catalog, 0, 2, 100_000));
+}
+
+#[test]
+fn send_whole_charge_after_write_rate_is_lowered_and_restored() {
+    let [mut sender, mut peer] = [(); 2].map(|()| LeaderAdmission::new(AdmissionLimits::default()));
+    admit_send(&mut sender, &build_catalog(2, Some(1000)), create_caller(1));
+    sender.quotas.settle_charges(NOW, create_caller(1), true);
+    let catalog = lower_and_restore_write_rate(&mut sender);
+    peer.quotas.follow_catalog(&catalog);
+    peer.quotas.add_charges(NOW, NodeId(1), &sender.quotas.take_charges(NOW).unwrap());
+    let results = [98, 100].map(|secs| admit_commit_after(&mut peer, &catalog, secs, 2, 1));
+    assert_eq!(results, [false, true]);
+}
+
+#[test]
+fn ignore_repeated_charge_after_write_rate_is_lowered_and_restored() {
+    let [mut sender, mut peer] = [(); 2].map(|()| LeaderAdmission::new(AdmissionLimits::default()));
+    let catalog = build_catalog(2, Some(1000));
+    // Their sum is between half of the burst and the burst, and their charge names no attempt.
+    for sequence in 1..=10 {
+        assert!(admit_commit_after(&mut sender, &catalog, 0, sequence, 70));
+        sender.quotas.settle_charges(NOW, create_caller(sequence), true);
+    }
+    let sent_at = sender.quotas.get_send_time().unwrap();
+    let charges = sender.quotas.take_charges(sent_at).unwrap();
+    peer.quotas.follow_catalog(&catalog);
+    peer.quotas.add_charges(sent_at, NodeId(1), &charges);
+    let catalog = lower_and_restore_write_rate(&mut peer);
+    peer.quotas.add_charges(sent_at, NodeId(1), &charges);
+    assert!(admit_commit_after(&mut peer, &catalog, 0, 11, 1000));
+}
+
+#[test]
+fn keep_maintenance_debt_after_write_rate_is_lowered_and_restored() {
+    let mut admission = LeaderAdmission::new(AdmissionLimits::default());
+    let catalog = build_catalog(2, Some(1000));
+    assert!(admit_commit(&mut admission, &catalog, create_share(1, KEYS, 500_000, -1)));
+    let catalog = lower_and_restore_write_rate(&mut admission);
+    assert!(!admit_commit(&mut admission, &catalog, create_share(2, KEYS, 1, -1)));
+}
+
 #[test]
 fn pay_debt_at_raised_write_rate() {
     // The debt is 1,000 s at the first rate. The last node receives the charge after the changes.
