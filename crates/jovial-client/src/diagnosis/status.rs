@@ -1,7 +1,7 @@
 //! The health of the store. Availability comes from asking every node directly, so that it is
 //! known without a quorum. The rest needs a quorum, and is listed as unknown without one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use jovial_proto::admin::{NodeStatus, ReplicaStatus};
@@ -301,8 +301,12 @@ impl StatusReport {
 
 fn describe_partial_tables(answers: &[NodeAnswer]) -> Option<String> {
     let statuses = answers.iter().filter_map(|(_, status)| status.as_ref().ok());
-    let table_count: usize = statuses.clone().map(|status| status.partial_table_count).sum();
-    let names = Vec::from_iter(statuses.flat_map(|it| &it.partial_tables).take(MAX_LISTED_ITEMS));
+    // Both partitions of a move may list its table.
+    let names = BTreeSet::from_iter(statuses.clone().flat_map(|it| &it.partial_tables));
+    let unlisted_counts =
+        statuses.map(|it| it.partial_table_count.saturating_sub(it.partial_tables.len()));
+    let table_count = names.len() + unlisted_counts.sum::<usize>();
+    let names = Vec::from_iter(names.into_iter().take(MAX_LISTED_ITEMS));
     let suffix = match table_count.saturating_sub(names.len()) {
         0 => String::new(),
         count => format!(", and {count} more, which `jovial recover quorum` lists"),

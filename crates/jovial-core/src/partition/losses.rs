@@ -178,12 +178,23 @@ impl Partition {
         })
     }
 
-    /// Iterates over the names of the served tables that wait for `LossUpdate::Accept`.
+    /// Returns whether the destination of the frozen `id` may have lost its import.
+    fn may_undo_export(&self, id: CollectionId, state: &Collection) -> bool {
+        let mut intervals = self.loss_check.recorded.iter();
+        state.export.is_some_and(|export| {
+            intervals
+                .any(|it| it.partition == export.destination && it.end > self.get_freeze_time(id))
+        })
+    }
+
+    /// Iterates over the names of the tables that wait for `LossUpdate::Accept`, and that this
+    /// partition serves or may serve again.
     pub fn iter_partial_table_names(&self) -> impl Iterator<Item = &str> {
         let candidates = (!self.loss_check.recorded.is_empty()).then(|| self.collections.iter());
         candidates.into_iter().flatten().filter_map(|(id, state)| {
             self.loss_check.iter_intervals(state).next()?;
-            (!state.is_dropped() && !self.is_frozen(*id)).then_some(&*state.name)
+            let may_serve = !self.is_frozen(*id) || self.may_undo_export(*id, state);
+            (!state.is_dropped() && may_serve).then_some(&*state.name)
         })
     }
 

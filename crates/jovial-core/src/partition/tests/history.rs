@@ -408,6 +408,21 @@ fn refuse_a_partial_table_that_arrives_after_its_interval_was_recorded() {
 }
 
 #[test]
+fn list_a_frozen_partial_table_only_if_its_destination_has_lost_an_interval() {
+    for (destination, expected_count) in [(3, 1), (4, 0)] {
+        let mut origin = Fixture::new();
+        origin.apply(100, Command::Transaction(distribute(create_write(1, "a"))));
+        origin.decide(1, Decision::Commit(Timestamp(110)));
+        let export = Export { move_id: 0, destination: GroupId(destination) };
+        origin.place(TABLE, false, PlacementRole::FormerOwner(export));
+        origin.apply(600, Command::UpdateLosses(LossUpdate::Record(vec![LOST_INTERVAL])));
+        assert_eq!(origin.partition.iter_partial_table_names().count(), expected_count);
+        origin.apply(700, Command::UpdateLosses(LossUpdate::Accept(vec!["tenant/1".into()])));
+        assert_eq!(origin.partition.iter_partial_table_names().count(), 0);
+    }
+}
+
+#[test]
 fn fail_an_unfinished_import_whose_origin_has_lost_an_interval() {
     for (origin, expected_count) in [(2, 0), (3, 1)] {
         let mut fixture = Fixture::default();
