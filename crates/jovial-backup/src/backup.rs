@@ -21,7 +21,7 @@ use crate::checksum::{Contents, scan_stored_rows};
 use crate::cut::{Cut, choose_cut};
 use crate::files::create_directory_durably;
 use crate::idempotency::CommitTimestamps;
-use crate::import::{is_progress_table, read_import_progress, remove_progress_rows};
+use crate::import::{ProgressTag, is_progress_table, read_import_progress};
 
 pub(crate) fn read_wall_clock() -> Timestamp {
     Timestamp::MIN + SystemTime::UNIX_EPOCH.elapsed().unwrap_or(Duration::ZERO)
@@ -204,7 +204,9 @@ async fn copy_collection(
         while let Some(chunk) = scan.next_chunk().await? {
             let rows = match &commit_timestamps {
                 Some(timestamps) => timestamps.annotate_rows(&chunk.rows),
-                None if is_progress_table(collection) => remove_progress_rows(&chunk.rows),
+                None if is_progress_table(collection) => {
+                    ProgressTag::new(client, collection).remove_tagged_rows(&chunk.rows)
+                }
                 None => chunk.rows,
             };
             contents.add_rows(&rows);

@@ -4,13 +4,13 @@ use std::collections::HashMap;
 use std::slice;
 
 use anyhow::Result;
-use jovial_client::{Collection, CollectionKind, Lease, ReadTime, Scan, Timestamp};
+use jovial_client::{Collection, CollectionKind, Lease, ReadTime, Rows, Scan, Timestamp};
 use jovial_reconciler::ViewDefinition;
 
 use crate::archive::{Backup, CollectionRecord, ViewRecord};
 use crate::checksum::{Contents, compute_scan_checksum, scan_stored_rows};
 use crate::idempotency::{is_idempotency_table, remove_annotations};
-use crate::import::{is_progress_table, remove_progress_rows};
+use crate::import::{ProgressTag, is_progress_table};
 
 /// Returns the latest contents of a table, or those of a source just below `record.upper`.
 pub(crate) async fn compute_contents(
@@ -71,13 +71,17 @@ pub(crate) async fn compare_updates(
         return Ok(Some("its upper"));
     }
     // A backup rewrites the rows of these tables.
-    let normalize_rows = if is_idempotency_table(collection) {
-        remove_annotations
+    let tag = if is_idempotency_table(collection) {
+        None
     } else if is_progress_table(collection) {
-        remove_progress_rows
+        Some(ProgressTag::new(lease.client(), collection))
     } else {
         let checksum = compute_contents(lease, record, collection).await?.checksum;
         return Ok((checksum != record.compute_final_checksum()).then_some("its rows"));
+    };
+    let normalize_rows = |rows: &Rows| match &tag {
+        Some(tag) => tag.remove_tagged_rows(rows),
+        None => remove_annotations(rows),
     };
     let (mut expected, mut actual) = (Contents::default(), Contents::default());
     let mut reader = backup.read_rows(&record.name, record.get_snapshot());

@@ -5,6 +5,7 @@
 //! concurrent import adds a row twice.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
@@ -17,13 +18,18 @@ use jovial_client::{
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 
+use crate::archive::{Backup, CollectionRecord};
 use crate::checksum::{Contents, scan_stored_rows};
 use crate::load::{mark_incomplete, retry_overloaded};
 use crate::row_file::read_batches;
 
 /// Has one row for each import, whose value is the number of rows that are done. The key is
-/// `TABLE_ID/CHECKSUM/FILE_HASH/ROW_COUNT/LABEL`, or `TABLE_ID/FILE_HASH/LABEL` from release 0.4.0
-/// or earlier. Unlike the checksum, the hash depends on the order of the rows.
+/// `TABLE_ID@TAG/CHECKSUM/FILE_HASH/ROW_COUNT/LABEL`. Unlike the checksum, the hash depends on the
+/// order of the rows.
+///
+/// Release 0.4.0 and earlier wrote the *legacy* key `TABLE_ID/FILE_HASH/LABEL`, which a tenant's own
+/// row can have too. So a backup saves such a row both as data and as progress, and a restore writes
+/// the latter to `TABLE_ID@TAG/FILE_HASH/LABEL`.
 const PROGRESS_TABLE_NAME: &str = "_imports";
 /// Leaves room in a key for the other parts.
 const MAX_LABEL_BYTES: usize = MAX_KEY_BYTES - 192;
@@ -68,8 +74,9 @@ pub async fn import_file(
         result => result.is_err(),
     };
     let tables = client.ensure_collections(&specs).await?;
+    let tag = ProgressTag::new(client, &tables[1]);
     let import =
-        Import { lease, table: &tables[0], progress_table: &tables[1], file: &file, label };
+        Import { lease, table: &tables[0], progress_table: &tables[1], tag, file: &file, label };
     let commit_batches = async {
         let progress = client.read(&import.list_progress_targets(), ReadTime::Latest).await?;
         let (mut timestamp, skipped_row_count) =
@@ -150,21 +157,51 @@ pub(crate) fn is_progress_table(collection: &Collection) -> bool {
         && collection.name().split_once('/').is_some_and(|(_, name)| name == PROGRESS_TABLE_NAME)
 }
 
+/// Distinguishes the rows that imports and restores write to one progress table from all others,
+/// including copies of the rows of another progress table.
+pub(crate) struct ProgressTag(String);
+
+impl ProgressTag {
+    pub fn new(client: &Client, progress_table: &Collection) -> Self {
+        let digest = Sha256::digest(format!("{}/{}", client.get_cluster_id(), progress_table.id()));
+        Self(format!("@{}", &format!("{digest:x}")[..16]))
+    }
+
+    fn build_key(&self, table: CollectionId, import_id: impl Display) -> String {
+        format!("{table}{}/{import_id}", self.0)
+    }
+
+    /// Returns the key of the marker row, which declares that the table's legacy keys came from a
+    /// backup. Their ids may identify other tables here, so they are not progress.
+    fn build_marker_key(&self) -> String {
+        format!("restored{}", self.0)
+    }
+
+    /// Returns `rows` without the tagged progress and the marker row.
+    pub fn remove_tagged_rows(&self, rows: &Rows) -> Rows {
+        let marker_key = self.build_marker_key();
+        let is_tagged = |row: Row<'_>| {
+            row.key == marker_key.as_bytes() || decode_progress_row(row, &self.0).is_some()
+        };
+        rows.iter().filter(|row| !is_tagged(*row)).collect()
+    }
+}
+
 /// Returns the table, the rest of the key and the row count. Returns `None` unless `row` has an
-/// exact format of [`PROGRESS_TABLE_NAME`], since a tenant may keep rows of its own in that table.
-fn decode_progress_row(row: Row<'_>) -> Option<(CollectionId, &str, u64)> {
+/// exact format of [`PROGRESS_TABLE_NAME`] with `tag`, which is empty for a legacy key.
+fn decode_progress_row<'a>(row: Row<'a>, tag: &str) -> Option<(CollectionId, &'a str, u64)> {
     let (table, import_id) = str::from_utf8(row.key).ok()?.split_once('/')?;
     let is_hex = |part: &str, length: usize| {
         part.len() == length && part.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f'))
     };
     let is_import_id = match import_id.splitn(4, '/').collect::<Vec<_>>()[..] {
         [hash, _, ..] if is_hex(hash, 64) => true,
-        [checksum, hash, total, _] => {
+        [checksum, hash, total, _] if !tag.is_empty() => {
             is_hex(checksum, 32) && is_hex(hash, 64) && parse_canonical_decimal(total).is_some()
         }
         _ => false,
     };
-    let table = CollectionId(parse_canonical_decimal(table)?.try_into().ok()?);
+    let table = CollectionId(parse_canonical_decimal(table.strip_suffix(tag)?)?.try_into().ok()?);
     let row_count = parse_canonical_decimal(str::from_utf8(row.value).ok()?)?;
     (is_import_id && row.diff == 1).then_some((table, import_id, row_count))
 }
@@ -174,30 +211,61 @@ fn parse_canonical_decimal(text: &str) -> Option<u64> {
     text.parse().ok().filter(|number: &u64| number.to_string() == text)
 }
 
-/// Returns those `rows` of a progress table that no import wrote.
-pub(crate) fn remove_progress_rows(rows: &Rows) -> Rows {
-    rows.iter().filter(|row| decode_progress_row(*row).is_none()).collect()
-}
-
 /// Returns, for each table, the number of rows that each of its imports had added at `timestamp`,
-/// and whether `progress_table` had other rows.
+/// and whether `progress_table` had untagged rows.
 pub(crate) async fn read_import_progress(
     client: &Client,
     progress_table: &Collection,
     timestamp: Timestamp,
 ) -> Result<(BTreeMap<CollectionId, BTreeMap<String, u64>>, bool)> {
-    let (mut imports, mut has_other_rows) = (BTreeMap::<_, BTreeMap<_, _>>::new(), false);
+    let tag = ProgressTag::new(client, progress_table);
+    let marker_key = tag.build_marker_key();
+    let (mut entries, mut has_marker, mut has_untagged_rows) = (Vec::new(), false, false);
     let mut scan = scan_stored_rows(client, progress_table, timestamp, false).await?;
     while let Some(chunk) = scan.next_chunk().await? {
         for row in chunk.rows.iter() {
-            if let Some((table, import_id, row_count)) = decode_progress_row(row) {
-                imports.entry(table).or_default().insert(import_id.to_owned(), row_count);
-            } else {
-                has_other_rows = true;
+            if row.key == marker_key.as_bytes() {
+                has_marker = true;
+                continue;
+            }
+            let tagged = decode_progress_row(row, &tag.0);
+            has_untagged_rows |= tagged.is_none();
+            if let Some((table, import_id, row_count)) = tagged.or(decode_progress_row(row, "")) {
+                entries.push((tagged.is_some(), table, import_id.to_owned(), row_count));
             }
         }
     }
-    Ok((imports, has_other_rows))
+    let mut imports = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for (is_tagged, table, import_id, row_count) in entries {
+        if is_tagged || !has_marker {
+            let saved_count = imports.entry(table).or_default().entry(import_id).or_default();
+            *saved_count = row_count.max(*saved_count);
+        }
+    }
+    Ok((imports, has_untagged_rows))
+}
+
+/// Adds the marker row to the hidden `progress_table`, if a restore has loaded legacy keys into it.
+pub(crate) async fn mark_restored_legacy_keys(
+    lease: &Lease,
+    backup: &Backup,
+    record: &CollectionRecord,
+    progress_table: &Collection,
+) -> Result<()> {
+    let mut reader = backup.read_rows(&record.name, record.get_snapshot());
+    while let Some(rows) = reader.read_chunk().await? {
+        if rows.iter().any(|row| decode_progress_row(row, "").is_some()) {
+            let key = ProgressTag::new(lease.client(), progress_table).build_marker_key();
+            let commit_marker = async || {
+                let mut transaction = lease.begin_transaction();
+                transaction.write(progress_table, key.as_bytes(), b"", 1);
+                transaction.commit().await
+            };
+            retry_overloaded(commit_marker).await?;
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Records `imports`, from [`read_import_progress`], for `table`. If it `is_visible`, an import
@@ -216,7 +284,12 @@ pub(crate) async fn restore_import_progress(
             Some(&loaded) => loaded.clone(),
             None => lease.client().ensure_collections(&specs).await?.remove(0),
         };
-        let key = format!("{}/{import_id}", table.id());
+        let key =
+            ProgressTag::new(lease.client(), &progress_table).build_key(table.id(), import_id);
+        // Only a legacy key can have a label above `MAX_LABEL_BYTES`, which no import accepts.
+        if key.len() > MAX_KEY_BYTES {
+            continue;
+        }
         let targets = [ReadTarget::key(&progress_table, key.as_bytes())];
         let replace = |snapshot: &Snapshot, transaction: &mut Transaction| {
             let is_outdated =
@@ -253,6 +326,7 @@ struct Import<'a> {
     lease: &'a Lease,
     table: &'a Collection,
     progress_table: &'a Collection,
+    tag: ProgressTag,
     file: &'a InspectedFile,
     label: &'a str,
 }
@@ -260,18 +334,22 @@ struct Import<'a> {
 impl Import<'_> {
     /// Returns the start of the keys of all imports of these rows.
     fn get_key_prefix(&self) -> String {
-        format!("{}/{}", self.table.id(), self.file.contents.checksum)
+        self.tag.build_key(self.table.id(), self.file.contents.checksum)
     }
 
-    /// Returns the imports of these rows, and then this import as an earlier release recorded it.
-    fn list_progress_targets(&self) -> [ReadTarget; 2] {
+    /// Returns the imports of these rows, the restored and the original legacy key of this import,
+    /// and the marker row.
+    fn list_progress_targets(&self) -> [ReadTarget; 4] {
         let prefix = self.get_key_prefix();
         // `0` is the byte after `/`.
         let range = KeyRange::new(format!("{prefix}/"), format!("{prefix}0"));
-        let legacy_key = format!("{}/{}/{}", self.table.id(), self.file.hash, self.label);
+        let (table, legacy_id) = (self.table.id(), format!("{}/{}", self.file.hash, self.label));
+        let build_target = |key: String| ReadTarget::key(self.progress_table, key.as_bytes());
         [
             ReadTarget::range(self.progress_table, range),
-            ReadTarget::key(self.progress_table, legacy_key.as_bytes()),
+            build_target(self.tag.build_key(table, &legacy_id)),
+            build_target(format!("{table}/{legacy_id}")),
+            build_target(self.tag.build_marker_key()),
         ]
     }
 
@@ -297,7 +375,9 @@ impl Import<'_> {
             );
             return Err(Error::new(ErrorKind::Conflict, message));
         }
-        snapshot.rows(1).next().map_or(Ok(0), |row| decode_row_count(row.value))
+        let has_marker = snapshot.rows(3).next().is_some();
+        let mut legacy_rows = snapshot.rows(1).chain(snapshot.rows(2).filter(|_| !has_marker));
+        legacy_rows.try_fold(0, |row_count, row| Ok(decode_row_count(row.value)?.max(row_count)))
     }
 
     /// Commits `rows`, which are those from `first_row` up to `end_row` of the file.
@@ -336,13 +416,16 @@ mod tests {
         for (pattern, value, expected) in [
             ("7/HASH/", "0", true),
             ("7/HASH/a/label", "4", true),
-            ("7/CHECKSUM/HASH/4/", "4", true),
-            ("7/CHECKSUM/HASH/4/a/label", "2", true),
+            ("7@tag/HASH/", "4", true),
+            ("7@tag/CHECKSUM/HASH/4/", "4", true),
+            ("7@tag/CHECKSUM/HASH/4/a/label", "2", true),
+            ("7@other/CHECKSUM/HASH/4/", "4", false),
+            ("7/CHECKSUM/HASH/4/", "4", false),
             ("20270109/HASH", "1", false),
-            ("7/invoices/HASH/4/", "1", false),
-            ("7/CHECKSUM/HASH", "1", false),
-            ("7/CHECKSUM/HASH/4", "1", false),
-            ("7/CHECKSUM/HASH/four/", "1", false),
+            ("7@tag/invoices/HASH/4/", "1", false),
+            ("7@tag/CHECKSUM/HASH", "1", false),
+            ("7@tag/CHECKSUM/HASH/4", "1", false),
+            ("7@tag/CHECKSUM/HASH/four/", "1", false),
             ("7/UPPERCASE/", "1", false),
             ("07/HASH/", "1", false),
             ("+7/HASH/", "1", false),
@@ -352,7 +435,9 @@ mod tests {
             let key = key.replace("CHECKSUM", &"0f".repeat(16));
             let key = key.replace("UPPERCASE", &"A0".repeat(32));
             let row = Row { key: key.as_bytes(), value: value.as_bytes(), diff: 1 };
-            assert_eq!(decode_progress_row(row).is_some(), expected, "key={key}, value={value}");
+            let is_progress =
+                ["", "@tag"].iter().any(|tag| decode_progress_row(row, tag).is_some());
+            assert_eq!(is_progress, expected, "key={key}, value={value}");
         }
     }
 }

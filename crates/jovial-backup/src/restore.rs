@@ -26,7 +26,7 @@ use crate::archive::{Backup, CONCURRENCY, CollectionRecord, Manifest, ViewRecord
 use crate::backup::read_wall_clock;
 use crate::checksum::Contents;
 use crate::comparison::{compare_definitions, compare_settings, compare_updates, compute_contents};
-use crate::import::{is_progress_table, restore_import_progress};
+use crate::import::{is_progress_table, mark_restored_legacy_keys, restore_import_progress};
 use crate::load::{load_rows, mark_incomplete, retry_overloaded};
 use crate::replaced_cluster::ReplacedCluster;
 use crate::restore_progress::RestoreProgress;
@@ -418,6 +418,9 @@ impl<'a> Restore<'a> {
             actual == expected,
             "it differs from the backup: expected_checksum={expected}, actual_checksum={actual}"
         );
+        if is_progress_table(collection) {
+            mark_restored_legacy_keys(self.lease, self.backup, record, collection).await?;
+        }
         // The next version is above every one that the lost history may have used.
         if record.metadata_version > 0 {
             // The saved version may have identified other metadata of a predecessor.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use common::{TIMEOUT, TestCluster, create_command, run_command, wait_for, wait_until};
 use jovial_backup::{Backup, SavedCollection, create_backup, import_file};
-use jovial_client::limits::{MAX_METADATA_BYTES, MAX_TENANT_METADATA_BYTES};
+use jovial_client::limits::{MAX_KEY_BYTES, MAX_METADATA_BYTES, MAX_TENANT_METADATA_BYTES};
 use jovial_client::{
     Client, ClientConfig, CollectionSpec, Error, ErrorKind, HoldMode, Lease, LeaseOptions,
     ListenOptions, ListenStart, OwnerKind, QueryOptions, ReadTarget, ReadTime, Row, Rows,
@@ -1289,8 +1289,10 @@ fn raise_the_outdated_import_progress_of_a_skipped_table() {
     cluster.run(&["import", "acme/orders", &rows]);
     cluster.run(&["backup", &backup]);
     let key = cluster.read_keys("acme/_imports").remove(0);
-    cluster.run(&["collection", "drop", "acme/_imports"]);
-    cluster.run(&["collection", "create", "acme/_imports"]);
+    let retraction = json!({"table": "acme/_imports", "key": key, "value": "4", "diff": -1});
+    cluster
+        .run_with_input(&["commit"], json!({"writes": [retraction]}).to_string())
+        .expect_success();
     cluster.commit_row("acme/_imports", &key, "1");
     cluster.run(&["restore", &backup]);
     assert_eq!(cluster.run(&["import", "acme/orders", &rows])[0]["skipped_row_count"], 4);
@@ -1316,10 +1318,11 @@ fn keep_the_later_import_progress_of_a_skipped_table() {
     let (old, new, files) = (TestCluster::start(1), TestCluster::start(1), Files::new());
     let (rows, backup) = (files.write_rows("rows", 4), files.get_path("backup"));
     old.run(&["import", "sales/orders", &rows]);
-    let import_id = old.read_keys("sales/_imports")[0].split_once('/').unwrap().1.to_owned();
-    old.run(&["collection", "create", "acme/orders", "acme/_imports"]);
+    old.run(&["import", "acme/other", &rows]);
+    let key_suffix = old.read_keys("acme/_imports")[0].split_once('@').unwrap().1.to_owned();
+    old.run(&["collection", "create", "acme/orders"]);
     let table_id = &old.run(&["collection", "show", "acme/orders"])[0]["id"];
-    old.commit_row("acme/_imports", &format!("{table_id}/{import_id}"), "1");
+    old.commit_row("acme/_imports", &format!("{table_id}@{key_suffix}"), "1");
     // The view lacks its input, so the restore stays unfinished, and a repeat skips a changed table.
     create_view(&old, "acme/all", "sales/orders");
     old.run(&["backup", &backup]);
@@ -1553,7 +1556,6 @@ fn repeat_no_metadata_version_of_a_cluster_that_a_plain_init_replaces() {
 }
 
 #[test]
-#[should_panic(expected = "the backup omitted the tenant's row")]
 fn back_up_a_tenant_row_that_has_the_format_of_import_progress() {
     let (cluster, files) = (TestCluster::start(1), Files::new());
     let (key, backup) = (format!("20270109/{}/label", "a0".repeat(32)), files.get_path("backup"));
@@ -1563,4 +1565,61 @@ fn back_up_a_tenant_row_that_has_the_format_of_import_progress() {
     cluster.run(&["restore", &backup, "--tenant", "acme", "--as", "copy"]);
     let restored_keys = cluster.read_keys("copy/_imports");
     assert!(restored_keys.contains(&key), "the backup omitted the tenant's row");
+}
+
+#[test]
+fn back_up_a_copy_of_the_import_progress_of_another_tenant() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    cluster.run(&["import", "sales/orders", &files.write_rows("rows", 4)]);
+    let keys = cluster.read_keys("sales/_imports");
+    cluster.run(&["collection", "create", "acme/_imports"]);
+    cluster.commit_row("acme/_imports", &keys[0], "4");
+    cluster.run(&["backup", &files.get_path("backup")]);
+    cluster.run(&["collection", "drop", "sales/_imports"]);
+    cluster.run(&["restore", &files.get_path("backup"), "--tenant", "acme", "--as", "sales"]);
+    assert_eq!(cluster.read_keys("sales/_imports"), keys);
+}
+
+#[test]
+fn restore_legacy_progress_keys_as_data_and_as_progress_of_only_their_own_table() {
+    let (mut cluster, files) = (TestCluster::start(1), Files::new());
+    let rows = files.write_rows("rows", 4);
+    // A restore assigns ids in order of name, so `acme/empty` gets the id of `acme/orders`.
+    cluster.run(&["collection", "create", "acme/_imports", "acme/orders", "acme/empty"]);
+    cluster.run(&["import", "other/orders", &rows]);
+    let file_hash = cluster.read_keys("other/_imports")[0].split('/').nth(2).unwrap().to_owned();
+    let table_id = cluster.run(&["collection", "show", "acme/orders"])[0]["id"].clone();
+    let key = format!("{table_id}/{file_hash}/");
+    let keys = [format!("{key:x<MAX_KEY_BYTES$}"), key];
+    for key in &keys {
+        cluster.commit_row("acme/_imports", key, "3");
+    }
+    for backup in ["first", "second"].map(|name| files.get_path(name)) {
+        cluster.run(&["backup", &backup]);
+        cluster = TestCluster::start(1);
+        for _ in 0..2 {
+            cluster.run(&["restore", &backup]);
+        }
+        let restored_keys = cluster.read_keys("acme/_imports");
+        assert!(keys.iter().all(|key| restored_keys.contains(key)), "a legacy key is missing");
+        assert_eq!(restored_keys.len(), keys.len() + 2);
+        assert_eq!(cluster.run(&["collection", "show", "acme/empty"])[0]["id"], table_id);
+    }
+    for (table, expected_count) in [("acme/empty", 0), ("acme/orders", 3), ("acme/orders", 4)] {
+        assert_eq!(cluster.run(&["import", table, &rows])[0]["skipped_row_count"], expected_count);
+    }
+}
+
+#[test]
+fn refuse_to_skip_a_progress_table_that_lacks_a_saved_legacy_key() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let import = ["import", "acme/orders", &files.write_rows("rows", 4)];
+    cluster.run(&import);
+    cluster.commit_row("acme/_imports", &format!("7/{}/", "a0".repeat(32)), "1");
+    cluster.run(&["backup", &files.get_path("backup")]);
+    cluster.run(&["collection", "drop", "acme/_imports", "acme/orders"]);
+    cluster.run(&import);
+    cluster
+        .run_with_input(&["restore", &files.get_path("backup")], "")
+        .expect_error("already_exists");
 }
