@@ -6,4 +6,4 @@
 - **Fix:** Each partition keeps the intervals of the sources that it deletes and of the successors that it creates: the latest 4,096, and one merged interval per tenant for the rest. It reports them to a recovering catalog, with those of its stored sources that are dropped or whose drop it may have lost. The catalog records those whose removal it lacks, and gives them to the entries that it adopts.
 - **Test:** `catalog::recovery_tests` in `jovial-core`.
 - **Cost:** A recovered interval extends to the source's upper, even if nothing was read there. If the catalog has lost the creation of a collection whose interval was merged, each later collection of that tenant needs the history version in the merged interval.
-- **Open:** No partition has an interval that came from a backup, until its name is created. A recovery that loses the restore's entries loses it. `recover_interval_of_backup_whose_restore_the_survivor_missed` is expected to fail.
+- **Related:** No partition has an interval that came from a backup, so [a restore waits for every replica](catalog-recovery-loses-restore.md).

@@ -62,15 +62,22 @@ pub async fn record_replaced_cluster(lease: &Lease, backup: &Backup) -> Result<(
             interval,
         });
     }
-    for batch in intervals.chunks(MAX_CATALOG_BATCH) {
-        let (epoch, step) =
-            (leadership.epoch(), RestoreStep::RecordHashedIntervals(batch.to_vec()));
+    let batches = intervals.chunks(MAX_CATALOG_BATCH);
+    let steps = batches.map(|batch| RestoreStep::RecordHashedIntervals(batch.to_vec()));
+    for step in steps.chain((!intervals.is_empty()).then_some(RestoreStep::AwaitReplicas)) {
+        let epoch = leadership.epoch();
         lease.client().change_catalog(CatalogMutation::Restore { epoch, step }).await?;
     }
     Ok(())
 }
 
 impl ReplacedCluster {
+    /// Returns whether `backup` is the one whose intervals `init --from-backup` has recorded.
+    pub fn matches_backup(self, backup: &Backup) -> bool {
+        (self.cluster_id, self.backup_timestamp)
+            == (backup.manifest.cluster_id, backup.manifest.timestamp)
+    }
+
     /// Returns the recorded intervals for those `records` of `backup` that may differ from the
     /// collections that had their names at `backup_timestamp`.
     pub async fn list_inherited_intervals(

@@ -16,11 +16,13 @@ use jovial_client::{
     Leadership, Lease, LeaseId, Quota, Timestamp, validate_name,
 };
 use jovial_proto::control::{
-    AheadInterval, CatalogMutation, Floors, MAX_CATALOG_BATCH, Predecessor, RestoreStep,
+    AheadInterval, CatalogMutation, Floors, HashedInterval, MAX_CATALOG_BATCH, Predecessor,
+    RestoreStep,
 };
 use jovial_reconciler::{
     CollectionReference, ViewDefinition, define_views, list_views, repair_views,
 };
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::archive::{Backup, CONCURRENCY, CollectionRecord, Manifest, ViewRecord};
 use crate::backup::read_wall_clock;
@@ -131,9 +133,16 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
     let missing = Vec::from_iter(records.filter(|record| {
         !restore.visible.contains_key(&record.name) && !deferred_views.contains_key(&*record.name)
     }));
+    let is_other_cluster = backup.manifest.cluster_id != Some(client.get_cluster_id());
+    let has_new_intervals = is_other_cluster
+        && has_ahead_intervals(&backup.manifest)
+        && !replaced_cluster.is_some_and(|it| it.matches_backup(backup));
+    if has_new_intervals {
+        // Fails before any change if a replica is down.
+        send_step(RestoreStep::AwaitReplicas).await?;
+    }
     client.raise_epoch_floor(Epoch(present.0)).await?;
     let result = async {
-        let is_other_cluster = backup.manifest.cluster_id != Some(client.get_cluster_id());
         if is_other_cluster {
             send_step(RestoreStep::RecordEarlierCluster(present)).await?;
         }
@@ -189,8 +198,17 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
             send_step(RestoreStep::RecordHashedIntervals(batch.to_vec())).await?;
         }
         if is_other_cluster {
-            for batch in list_closed_intervals(selected, timestamp).chunks(MAX_CATALOG_BATCH) {
+            let closed_intervals = list_closed_intervals(selected, timestamp);
+            for batch in closed_intervals.chunks(MAX_CATALOG_BATCH) {
                 send_step(RestoreStep::RecordAheadIntervals(batch.to_vec())).await?;
+            }
+            if has_new_intervals {
+                intervals.extend(closed_intervals);
+                for batch in restore.list_successors(&intervals).await?.chunks(MAX_CATALOG_BATCH) {
+                    send_step(RestoreStep::MarkSuccessors(batch.to_vec())).await?;
+                }
+                // No partition could report these intervals to a recovering catalog.
+                send_step(RestoreStep::AwaitReplicas).await?;
             }
         }
         client.publish_restored_collections(epoch, &collections, quotas).await?;
@@ -232,6 +250,15 @@ pub(crate) fn list_closed_intervals(
     let interval = AheadInterval { start: backup_timestamp.next(), end: Timestamp::MAX };
     let closed = records.iter().filter(|it| it.upper == Timestamp::MAX && !it.is_renamed);
     closed.map(|record| (record.name.clone(), interval)).collect()
+}
+
+fn has_ahead_intervals(manifest: &Manifest) -> bool {
+    let Manifest { collections, omitted_collections, ahead_intervals, timestamp, .. } = manifest;
+    let has_interval = |record: &CollectionRecord| {
+        record.upper == Timestamp::MAX
+            || find_ahead_interval(record, *timestamp, *timestamp).is_some()
+    };
+    !ahead_intervals.is_empty() || collections.iter().chain(omitted_collections).any(has_interval)
 }
 
 fn list_tenants<'a>(records: impl Iterator<Item = &'a CollectionRecord>) -> HashSet<&'a str> {
@@ -300,6 +327,29 @@ impl<'a> Restore<'a> {
         };
         let pairs = self.iter_visible_pairs().filter(|(record, it)| !progress.contains(record, it));
         futures::stream::iter(pairs.map(Ok)).try_for_each_concurrent(CONCURRENCY, check_pair).await
+    }
+
+    /// Lists the visible collections that were created after the backup, and have a name of
+    /// `intervals` or of the backup's `ahead_intervals`.
+    async fn list_successors(
+        &self,
+        intervals: &[(String, AheadInterval)],
+    ) -> Result<Vec<CollectionId>> {
+        let names: HashSet<_> = intervals.iter().map(|(name, _)| name.as_str()).collect();
+        let Manifest { ahead_intervals, timestamp, .. } = &self.backup.manifest;
+        let hashes: HashSet<_> =
+            ahead_intervals.iter().map(|it| (&*it.tenant, it.name_hash)).collect();
+        // `self.visible` lacks those that were created just before the intervals were recorded.
+        let mut collections = self.client().list_collections(None).await?;
+        collections.retain(|collection| {
+            let name = collection.name();
+            let tenant = name.split_once('/').map_or(name, |(tenant, _)| tenant);
+            let name_hashes = [xxh3_64(name.as_bytes()), HashedInterval::EVERY_NAME];
+            names.contains(name) || name_hashes.iter().any(|hash| hashes.contains(&(tenant, *hash)))
+        });
+        let descriptions = self.client().describe_collections(&collections).await?;
+        let pairs = collections.iter().zip(descriptions);
+        Ok(pairs.filter(|(_, it)| it.created_at > *timestamp).map(|(it, _)| it.id()).collect())
     }
 
     /// Returns the views that cannot be defined, each with an input that neither the store nor the

@@ -888,9 +888,11 @@ async fn keep_the_past_times_of_a_source_whose_interrupted_restore_is_repeated()
 
 /// Erases the only node of `cluster`, and initializes it from `backup`.
 fn replace_cluster(mut cluster: TestCluster, backup: &str) -> TestCluster {
-    cluster.nodes[0].kill();
-    std::fs::remove_dir_all(cluster.get_data_directory(0)).unwrap();
-    cluster.nodes[0].restart().unwrap();
+    cluster.nodes.iter_mut().for_each(|node| node.kill());
+    for index in 0..cluster.nodes.len() {
+        std::fs::remove_dir_all(cluster.get_data_directory(index)).unwrap();
+        cluster.nodes[index].restart().unwrap();
+    }
     cluster.run(&["init", "--from-backup", backup]);
     cluster
 }
@@ -1622,4 +1624,114 @@ fn refuse_to_skip_a_progress_table_that_lacks_a_saved_legacy_key() {
     cluster
         .run_with_input(&["restore", &files.get_path("backup")], "")
         .expect_error("already_exists");
+}
+
+/// Backs up a cluster that has the closed source `acme/live`, and had the closed source
+/// `acme/dropped`. Returns the path.
+async fn back_up_closed_sources(cluster: &TestCluster, files: &Files) -> String {
+    let lease = open_lease(cluster.addresses()).await;
+    read_ahead_and_drop(lease.client(), close_source(&lease, "acme/dropped", "old").await).await;
+    close_source(&lease, "acme/live", "old").await;
+    cluster.run(&["backup", &files.get_path("backup")]);
+    files.get_path("backup")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn apply_the_intervals_of_a_backup_to_collections_that_precede_the_first_restore() {
+    let (new, files) = (TestCluster::start(1), Files::new());
+    let backup = back_up_closed_sources(&TestCluster::start(1), &files).await;
+    let (lease, names) = (open_lease(new.addresses()).await, ["acme/dropped", "acme/live"]);
+    for name in names {
+        close_source(&lease, name, "new").await;
+    }
+    new.run(&["restore", &backup, "--tenant", "acme", "--as", "copy"]);
+    let present = lease.client().get_timestamp().await.unwrap();
+    for name in names {
+        assert_version_required(&new, name, present).await;
+        assert_eq!(new.read_keys(name), ["new"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn apply_no_interval_to_a_restored_source_or_to_one_that_is_older_than_the_backup() {
+    let (new, files) = (TestCluster::start(1), Files::new());
+    let lease = open_lease(new.addresses()).await;
+    close_source(&lease, "acme/dropped", "new").await;
+    let backup = back_up_closed_sources(&TestCluster::start(1), &files).await;
+    new.run(&["restore", &backup]);
+    new.run(&["restore", &backup, "--tenant", "acme", "--as", "copy"]);
+    let time = lease.client().get_timestamp().await.unwrap().to_string();
+    for name in ["acme/dropped", "acme/live"] {
+        assert_eq!(get_contents(&new.run(&["checksum", name, "--at", &time])).0, 1);
+    }
+}
+
+/// An open bug: see `journal/bugs/creation-after-plain-init-lacks-ahead-interval.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the successor answered for a time of the replaced source")]
+async fn refuse_a_time_that_a_replaced_cluster_answered_in_advance_before_any_restore() {
+    let old = TestCluster::start(1);
+    let lease = open_lease(old.addresses()).await;
+    close_source(&lease, "acme/events", "old").await;
+    let time = (lease.client().get_timestamp().await.unwrap() + 100 * TIMEOUT).to_string();
+    let read = ["read", "acme/events", "--at", &time];
+    assert_eq!(old.run(&read)[0]["rows"][0]["key"], "old");
+    drop(old);
+    let new = TestCluster::start(1);
+    close_source(&open_lease(new.addresses()).await, "acme/events", "new").await;
+    let key = &new.run_with_input(&read, "").get_lines()[0]["rows"][0]["key"];
+    assert_ne!(key, "new", "the successor answered for a time of the replaced source");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_the_intervals_of_a_finished_restore_across_a_forced_recovery() {
+    let (mut new, files) = (TestCluster::start(3), Files::new());
+    let backup = back_up_closed_sources(&TestCluster::start(1), &files).await;
+    let restore = ["restore", &backup, "--tenant", "acme", "--as", "copy"];
+    new.nodes[0].kill();
+    new.run(&["collection", "create", "other/table"]);
+    let refused = new.run_with_input(&[&restore[..], &["--timeout", "3s"]].concat(), "");
+    assert!(refused.get_lines()[0]["error"].is_string(), "the restore finished without node 0");
+    assert!(new.run(&["collection", "list", "--hidden"]).is_empty());
+    new.nodes[0].restart().unwrap();
+    new.run(&restore);
+
+    new.nodes.iter_mut().for_each(|node| node.kill());
+    for index in 1..3 {
+        std::fs::remove_dir_all(new.get_data_directory(index)).unwrap();
+    }
+    new.nodes.iter_mut().for_each(|node| node.restart().unwrap());
+    wait_until("the nodes to start", || {
+        (0..3).all(|index| new.get_node_status(index).is_ok_and(|it| it.node.is_some()))
+    });
+    new.run(&["recover", "quorum", "--accept-risk"]);
+    let lease = open_lease(new.addresses()).await;
+    for name in ["acme/dropped", "acme/live"] {
+        let successor = lease.client().create_collections(&[CollectionSpec::table(name)]).await;
+        assert!(successor.unwrap()[0].get_predecessor_interval().is_some(), "name={name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_closed_sources_without_one_node_after_init_from_backup() {
+    let (mut cluster, files) = (TestCluster::start(3), Files::new());
+    let backup = back_up_closed_sources(&cluster, &files).await;
+    cluster = replace_cluster(cluster, &backup);
+    cluster.nodes[0].kill();
+    cluster.run(&["restore", &backup]);
+    assert_eq!(cluster.read_keys("acme/live"), ["old"]);
+}
+
+/// An open bug: see `journal/bugs/creation-after-plain-init-lacks-ahead-interval.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the earlier handle ignores the interval")]
+async fn refuse_a_time_of_a_restored_interval_through_an_earlier_handle() {
+    let (new, files) = (TestCluster::start(1), Files::new());
+    let backup = back_up_closed_sources(&TestCluster::start(1), &files).await;
+    let lease = open_lease(new.addresses()).await;
+    let targets = [ReadTarget::all(&close_source(&lease, "acme/dropped", "new").await)];
+    new.run(&["restore", &backup]);
+    let time = ReadTime::At(lease.client().get_timestamp().await.unwrap());
+    let result = lease.client().read(&targets, time).await;
+    assert!(result.is_err(), "the earlier handle ignores the interval");
 }

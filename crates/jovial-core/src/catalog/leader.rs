@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use jovial_proto::control::{
     CatalogMutation, CatalogRequest, CollectionEntry, CollectionPage, ControlResponse,
-    MAX_CATALOG_BATCH, MAX_COLLECTIONS, MAX_LISTED_ENTRIES, RestoreStep, TenantDescription,
-    split_collection_name, validate_name,
+    IdempotencyToken, MAX_CATALOG_BATCH, MAX_COLLECTIONS, MAX_LISTED_ENTRIES, RestoreStep,
+    TenantDescription, split_collection_name, validate_name,
 };
 use jovial_types::limits::MAX_NAME_BYTES;
 use jovial_types::{CollectionId, Error, GroupId, NodeId, Result, TenantId};
@@ -71,6 +71,8 @@ pub(crate) struct CatalogLeader {
     reports: CollectionReports,
     balancer: Balancer,
     maintain_at: Monotonic,
+    /// The token of the latest `AwaitReplicas`, and the log's last index when it first arrived.
+    awaited_entry: Option<(IdempotencyToken, u64)>,
 }
 
 impl CatalogLeader {
@@ -90,6 +92,7 @@ impl CatalogLeader {
             reports: CollectionReports::default(),
             balancer: Balancer::new(now.monotonic),
             maintain_at: now.monotonic,
+            awaited_entry: None,
         }
     }
 
@@ -136,7 +139,7 @@ impl CatalogLeader {
                 let reason = format!(
                     "the recovered catalog issues no id until nodes {:?} have a copy: start them, \
                      with an empty disk if their own is lost",
-                    list_lagging_replicas(context)
+                    list_lagging_replicas(context, None)
                 );
                 context.reject_as_not_ready(caller, &reason);
             }
@@ -146,6 +149,11 @@ impl CatalogLeader {
                 context.reject_as_not_ready(caller, "the catalog's queue is full");
             }
             CatalogRequest::Mutate { token, mutation } => {
+                if let CatalogMutation::Restore { step: RestoreStep::AwaitReplicas, .. } = mutation
+                    && let Some(reason) = self.find_replication_obstacle(context, token)
+                {
+                    return context.reject_as_not_ready(caller, &reason);
+                }
                 let weight = 1 + count_collections(&mutation) / COLLECTIONS_PER_WEIGHT;
                 self.shares.acquire(&principal, weight);
                 let dropped = match &mutation {
@@ -167,6 +175,25 @@ impl CatalogLeader {
                 self.queries.add_unconfirmed(context, (caller, principal), request, Duration::ZERO)
             }
         }
+    }
+
+    /// Returns why the `AwaitReplicas` of `token` must wait, if it must.
+    fn find_replication_obstacle(
+        &mut self,
+        context: &Context,
+        token: IdempotencyToken,
+    ) -> Option<String> {
+        let status = context.host.get_status(GroupId::CATALOG);
+        self.awaited_entry = (self.awaited_entry.filter(|(awaited, _)| *awaited == token))
+            .or(status.map(|it| (token, it.last_entry.index)));
+        let nodes = list_lagging_replicas(context, self.awaited_entry.map(|(_, index)| index));
+        (!nodes.is_empty()).then(|| {
+            format!(
+                "every replica of the catalog must record the times that the backup's sources \
+                 answered for in advance, and nodes {nodes:?} have not: start them, with an empty \
+                 disk if their own is lost"
+            )
+        })
     }
 
     /// Returns why `request` must wait for the partitions, if it must.
@@ -359,7 +386,7 @@ impl CatalogLeader {
         let now = context.now.monotonic;
         self.health.record_group(now, context.node, context.create_group_report(GroupId::CATALOG));
         // No recovery is proposed and unapplied here: `poll` has waited for this leader's entries.
-        if state.has_unconfirmed_recovery && list_lagging_replicas(context).is_empty() {
+        if state.has_unconfirmed_recovery && list_lagging_replicas(context, None).is_empty() {
             self.propose(context, None, Action::ConfirmRecovery);
         }
         self.leader_hints = self.health.list_leader_hints(state.view.topology());
@@ -414,11 +441,18 @@ impl CatalogLeader {
     }
 }
 
-/// Lists the nodes that should have a replica of the catalog, and may lack a committed entry.
-fn list_lagging_replicas(context: &Context) -> Vec<u32> {
-    let members = context.host.get_status(GroupId::CATALOG).map_or(Vec::new(), |it| it.members);
-    let is_current =
-        |node| members.iter().any(|it| it.node == node && it.is_voter && it.lag_entry_count == 0);
+/// Lists the nodes that should have a replica of the catalog, and may lack the entry at `index`, or
+/// without one any committed entry.
+fn list_lagging_replicas(context: &Context, index: Option<u64>) -> Vec<u32> {
+    let status = context.host.get_status(GroupId::CATALOG);
+    let (members, applied_index) =
+        status.map_or((Vec::new(), 0), |it| (it.members, it.applied_index));
+    let max_lag = index.map_or(Some(0), |index| applied_index.checked_sub(index));
+    let is_current = |node| {
+        members
+            .iter()
+            .any(|it| it.node == node && it.is_voter && Some(it.lag_entry_count) <= max_lag)
+    };
     let target = context.get_target_voters(GroupId::CATALOG).iter();
     target.filter(|node| !is_current(**node)).map(|node| node.0).collect()
 }

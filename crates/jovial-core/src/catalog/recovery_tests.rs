@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use jovial_proto::LeaseToken;
-use jovial_proto::control::{
-    AheadInterval, CatalogMutation, NewCollection, Predecessor, RestoreStep,
-};
+use jovial_proto::control::{AheadInterval, CatalogMutation, NewCollection, Predecessor};
 use jovial_proto::data::{Append, Attempt, Mutation};
 use jovial_types::{CollectionId, CollectionKind, GroupId, LeaseId, Timestamp};
 
@@ -166,25 +164,5 @@ fn recover_evicted_interval() {
     for has_source in [false, true] {
         let catalog = create_catalog(has_source);
         assert!(is_closed_source(recover_predecessor(catalog, Action::Recover, &partition)));
-    }
-}
-
-/// See journal/bugs/catalog-recovery-forgets-ahead-intervals.md.
-#[test]
-#[should_panic(expected = "the backup's interval is lost: has_restore=false")]
-fn recover_interval_of_backup_whose_restore_the_survivor_missed() {
-    for has_restore in [true, false] {
-        let mut catalog = create_catalog(false);
-        if has_restore {
-            let interval = AheadInterval { start: Timestamp(1), end: Timestamp::MAX };
-            let step = RestoreStep::RecordAheadIntervals(vec![(NAME.into(), interval)]);
-            catalog.mutate(CatalogMutation::Restore { epoch: <_>::default(), step }).unwrap();
-        }
-        // The restore sends nothing to a partition. A fix must, and this test must then apply that.
-        let predecessor = recover_predecessor(catalog, Action::Recover, &Partition::default());
-        assert!(
-            is_closed_source(predecessor),
-            "the backup's interval is lost: has_restore={has_restore}"
-        );
     }
 }

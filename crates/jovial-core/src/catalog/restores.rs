@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use jovial_proto::control::{EventKind, Quota, RestoreStep};
+use jovial_proto::control::{EventKind, Predecessor, Quota, RestoreStep};
 use jovial_types::{CollectionId, Epoch, Error, ErrorKind, Result, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,8 @@ impl CatalogState {
                 }
                 Ok(Change::default())
             }
+            RestoreStep::AwaitReplicas => Ok(Change::default()),
+            RestoreStep::MarkSuccessors(collections) => Ok(self.plan_successors(collections)),
             RestoreStep::Create(collections) => {
                 let change = self.plan_creation(version, collections, Creation::Restored)?;
                 self.restores.collections.extend(change.delta.collections.iter().map(|it| it.id));
@@ -79,9 +81,33 @@ impl CatalogState {
                 for collection in collections {
                     self.restores.collections.remove(collection);
                 }
+                if self.restores.earlier_cluster_end.is_some() {
+                    let ids = collections.iter().copied().chain(self.first_restored_collection);
+                    self.first_restored_collection = ids.min();
+                }
                 Ok(change)
             }
         }
+    }
+
+    fn plan_successors(&self, collections: &[CollectionId]) -> Change {
+        let mark_successor = |id: &CollectionId| {
+            let mut entry = self.view.get_collection(*id).filter(|it| !it.is_dropped)?.clone();
+            let mut interval = self.ahead_intervals.get_interval(&entry.name)?;
+            if let Predecessor::Ahead { interval: earlier, .. } = entry.predecessor {
+                interval = Some(interval.merge(earlier)).filter(|merged| *merged != earlier)?;
+            }
+            entry.predecessor =
+                Predecessor::Ahead { is_recent: entry.predecessor.is_recent(), interval };
+            Some(entry)
+        };
+        let ids = collections
+            .iter()
+            .filter(|id| self.first_restored_collection.is_none_or(|it| **id < it));
+        let mut change = Change::default();
+        change.delta.collections =
+            BTreeSet::from_iter(ids).into_iter().filter_map(mark_successor).collect();
+        change
     }
 
     fn add_quotas(&self, quotas: &[(String, Quota)], change: &mut Change) {

@@ -135,6 +135,9 @@ pub(crate) struct CatalogState {
     /// collection or node gets one yet.
     #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
     pub(super) has_unconfirmed_recovery: bool,
+    /// The lowest id that a restore has published since the first `RecordEarlierCluster`.
+    #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
+    pub(super) first_restored_collection: Option<CollectionId>,
     /// Replaces [`MAX_OUTCOMES`].
     #[serde(skip)]
     pub(crate) max_outcomes: Option<usize>,

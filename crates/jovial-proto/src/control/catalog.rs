@@ -116,6 +116,12 @@ pub enum RestoreStep {
     RecordAheadIntervals(Vec<(String, AheadInterval)>),
     /// Like `RecordAheadIntervals`, for what `ListAheadIntervals` returned.
     RecordHashedIntervals(Vec<HashedInterval>),
+    /// Returns `Done` once every replica of the catalog has the earlier steps, so that no forced
+    /// recovery loses them.
+    AwaitReplicas,
+    /// Returns `Done`. Gives the recorded interval of its name to each of these collections that is
+    /// older than every published copy from another cluster, and so is no such copy itself.
+    MarkSuccessors(Vec<CollectionId>),
 }
 
 impl CatalogMutation {
