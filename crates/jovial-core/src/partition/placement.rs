@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_proto::control::Predecessor;
-use jovial_types::{CollectionId, CollectionKind, GroupId};
+use jovial_types::{CollectionId, CollectionKind, GroupId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{Collection, Effect, Export, Import, Partition, Rules};
@@ -89,6 +89,11 @@ impl Partition {
         }
         self.catalog_version = version;
         self.record_applied_catalog(effects);
+        // In a new cluster, the first term can begin before any timestamp is published. Its stamp is
+        // then below the times of every earlier cluster.
+        if self.rules >= Rules::Version3 && self.closed >= Timestamp::TIMELINE_START {
+            self.unrecorded_until.take_if(|until| *until < Timestamp::TIMELINE_START);
+        }
         if self.rules >= Rules::Version2 {
             self.unrecorded_until.get_or_insert(self.closed.next());
         }
@@ -255,6 +260,49 @@ impl Partition {
             self.dropped_tables.remove(&collection);
             effects.push(Effect::Storage(StorageCommand::DropCollection { collection }));
             effects.push(Effect::PlacementChanged(collection));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::partition::{Command, Entry};
+
+    #[test]
+    fn refuse_times_of_an_unrecorded_predecessor_if_the_first_term_preceded_the_timeline() {
+        let (mut partition, present) = (Partition::default(), Timestamp(1_800_000_000_000_000));
+        let create_table = |id, predecessor| {
+            let retention = Duration::from_secs(3600);
+            let (name, is_dropped, move_count, arrival, is_hidden) = Default::default();
+            let (kind, role) = (CollectionKind::Table, PlacementRole::Owner(None));
+            let placement = Placement {
+                name,
+                kind,
+                retention,
+                is_dropped,
+                role,
+                move_count,
+                arrival,
+                predecessor,
+                is_hidden,
+            };
+            Command::ApplyCatalog {
+                version: 1,
+                placements: vec![(CollectionId(id), Some(placement))],
+            }
+        };
+        for (stamp, command) in [
+            (Timestamp(20_001), Command::BeginCheckedTerm { term: 1 }),
+            (Timestamp(20_002), create_table(1, Predecessor::None)),
+            (present, create_table(2, Predecessor::Unrecorded)),
+            (present + Duration::from_secs(1), create_table(3, Predecessor::Unrecorded)),
+        ] {
+            let entry = Entry::new(stamp, partition.closed(), vec![command]);
+            partition.apply_entry(&entry, &mut Vec::new(), drop);
+        }
+        for id in [2, 3] {
+            assert_eq!(partition.collections[&CollectionId(id)].since, present, "id={id}");
         }
     }
 }
