@@ -279,6 +279,21 @@ async fn release_creation_hold_if_cluster_has_no_controller() {
 }
 
 #[tokio::test]
+async fn report_no_replacement_when_a_new_view_is_read_at_zero() {
+    let mut fixture = Fixture::start().await;
+    for is_computed in [false, true] {
+        if is_computed {
+            fixture.start_cluster().await;
+            fixture.read_count(&fixture.view, ReadTime::Latest).await.unwrap();
+        }
+        let error =
+            fixture.read_count(&fixture.view, ReadTime::At(Timestamp::MIN)).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Compacted);
+        assert!(error.message.contains("is a view"), "is_computed={is_computed}, error={error}");
+    }
+}
+
+#[tokio::test]
 async fn recompute_after_silence_and_refuse_skipped_timestamps() {
     let mut fixture = Fixture::start().await;
     let services = fixture.start_cluster().await;

@@ -40,6 +40,7 @@ pub(super) struct AmbiguousTime {
     source: Collection,
     history_version: u64,
     timestamp: Timestamp,
+    is_derived: bool,
 }
 
 impl Client {
@@ -57,14 +58,20 @@ impl Client {
     /// Fails with `Compacted` if `time` is off the timeline. Call it after the source's upper was
     /// seen above `time`, so that a writer that follows the timeline causes no refusal.
     pub(super) async fn check_ambiguous_time(&self, time: &AmbiguousTime) -> Result<()> {
-        let AmbiguousTime { source, history_version, timestamp } = time;
+        let AmbiguousTime { source, history_version, timestamp, is_derived } = time;
         if !self.is_off_timeline(*timestamp).await? {
             return Ok(());
         }
+        // Every view has a history version, even if it replaced nothing.
+        let reason = if *is_derived {
+            "is a view, which has no contents at an offset or ahead of the present, or was restored \
+             empty and needs its history version there"
+        } else {
+            "was created again, restored or recovered, so a read at an offset or ahead of the \
+             present needs its history version"
+        };
         let message = format!(
-            "source {source} was created again, restored or recovered, so a read at an offset \
-             or ahead of the present needs its history version: timestamp={timestamp}, \
-             history_version={history_version}"
+            "source {source} {reason}: timestamp={timestamp}, history_version={history_version}"
         );
         Err(Error::new(ErrorKind::Compacted, message))
     }
@@ -93,7 +100,8 @@ impl Client {
                 continue;
             };
             let (source, history_version) = (source.clone(), state.history_version);
-            let time = AmbiguousTime { source, history_version, timestamp };
+            let time =
+                AmbiguousTime { source, history_version, timestamp, is_derived: state.is_derived };
             // A time above the upper is not answered yet, and the writer may follow the timeline.
             // That never reaches the last timestamp, which no predecessor's interval covers.
             if timestamp < state.upper.max(Timestamp::TIMELINE_START)
