@@ -154,6 +154,16 @@ impl AttemptTable {
         result
     }
 
+    /// Forgets the outcomes that name a metadata version or a generation. After a forced recovery,
+    /// one may come from an uncommitted entry, whose number a lost entry has used too.
+    pub fn forget_numbered_outcomes(&mut self) {
+        for recorded in self.leases.values_mut().flat_map(|attempts| &mut attempts.outcomes) {
+            if matches!(recorded.result, Ok(Outcome::MetadataVersion(_) | Outcome::Writers(_))) {
+                recorded.result = Err(Rejection::Forgotten);
+            }
+        }
+    }
+
     pub fn release_lease(&mut self, lease: LeaseId, expiry: Timestamp) {
         self.leases.remove(&lease);
         self.released_expiry = self.released_expiry.max(expiry);

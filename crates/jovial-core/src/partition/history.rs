@@ -96,6 +96,9 @@ impl Partition {
         let (table_upper, end) = (self.confirmed.next(), self.take_stamp());
         self.lost_until = Some(end);
         self.record_lost_interval(end);
+        if self.rules >= Rules::Version3 {
+            self.attempts.forget_numbered_outcomes();
+        }
         let exports = self.collections.iter().filter_map(|(id, state)| Some((*id, state.export?)));
         // The destination may have copied lost entries.
         for (id, export) in Vec::from_iter(exports) {

@@ -618,3 +618,17 @@ fn limit_the_size_of_a_stage_unless_its_source_is_derived() {
     assert_error_kind(stage_updates(1, false), ErrorKind::Invalid);
     assert_eq!(stage_updates(2, true), Applied::Outcome(Ok(Outcome::Done)));
 }
+
+#[test]
+fn return_no_earlier_version_or_generation_to_a_resend_after_a_forced_recovery() {
+    for mutation in [
+        Mutation::SetMetadata { collection: TABLE, expected_version: 0, metadata: "a".into() },
+        Mutation::OpenWriters(vec![(SOURCE, None)]),
+    ] {
+        let mut fixture = Fixture::new();
+        assert!(matches!(fixture.mutate(100, mutation.clone()), Applied::Outcome(Ok(_))));
+        fixture.apply(101, Command::BeginTerm { term: 3 + crate::replica::FORCED_TERM_INCREMENT });
+        let applied = fixture.apply(102, Command::Mutate(create_attempt(100), mutation));
+        assert_eq!(applied, Applied::Outcome(Err(Rejection::Forgotten)));
+    }
+}
