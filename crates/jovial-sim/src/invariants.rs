@@ -114,6 +114,16 @@ impl Invariants {
                 self.requested_reads.extend(collections.clone().map(|it| (it, *timestamp)));
                 self.listens_past_offsets.extend(collections.filter(|_| is_past_offsets));
             }
+            // If a replaced source has no readable time, the read waits for the end of the gap that
+            // precedes its history. That timestamp is the history version.
+            DataRequest::Read(ReadRequest { time: ReadTime::Freshest, query, .. })
+                if query.updates_after.is_none() =>
+            {
+                if let Some(gap_end) = query.options.history_version.map(Timestamp) {
+                    self.requested_reads
+                        .extend(query.targets.iter().map(|it| (it.collection, gap_end)));
+                }
+            }
             DataRequest::Commit { attempt, .. } | DataRequest::Mutate { attempt, .. }
                 if self.ended_leases.contains(&attempt.lease_token.lease) =>
             {
@@ -214,5 +224,51 @@ impl Invariants {
                 "an update was applied after a read that covers it: collection={collection}, timestamp={timestamp}, read_timestamp={read_timestamp:?}"
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use jovial_proto::read::{Query, QueryOptions, ReadTarget};
+    use jovial_types::KeyRange;
+
+    use super::*;
+
+    const SOURCE: CollectionId = CollectionId(1);
+    const GAP_END: Timestamp = Timestamp(Timestamp::TIMELINE_START.0 + 100);
+
+    fn check_report_after_freshest_read(awaited: Timestamp) {
+        let query = Query {
+            targets: vec![ReadTarget {
+                collection: SOURCE,
+                range: KeyRange::new("a", "b"),
+                shard: None,
+            }],
+            updates_after: None,
+            cursor: None,
+            options: QueryOptions { history_version: Some(GAP_END.0), ..QueryOptions::default() },
+        };
+        let (partition, time, max_wait) = (GroupId(2), ReadTime::Freshest, Duration::ZERO);
+        let mut invariants = Invariants::default();
+        invariants.record_request(&DataRequest::Read(ReadRequest {
+            partition,
+            time,
+            query,
+            max_wait,
+        }));
+        invariants.check_reported_reader(SOURCE, Timestamp::TIMELINE_START, awaited);
+    }
+
+    #[test]
+    fn accept_a_report_of_a_freshest_read_at_the_end_of_the_gap() {
+        check_report_after_freshest_read(GAP_END);
+    }
+
+    #[test]
+    #[should_panic(expected = "a writer was told of a read that does not wait")]
+    fn reject_a_report_of_a_freshest_read_at_another_timestamp() {
+        check_report_after_freshest_read(GAP_END.next());
     }
 }

@@ -62,9 +62,10 @@ impl Process {
         history_version: u64,
         contents: &Contents,
     ) {
-        // A source's writer may replay its offsets after a recovery, under a new history version.
-        let history_version =
-            if timestamp < Timestamp::TIMELINE_START { history_version } else { 0 };
+        // After a recovery, a source's writer may replay its offsets or close it again, under a new
+        // history version. The timeline reaches neither an offset nor the last timestamp.
+        let timeline = Timestamp::TIMELINE_START..Timestamp::MAX.previous();
+        let history_version = if timeline.contains(&timestamp) { 0 } else { history_version };
         let mut answers = self.fleet.answers.borrow_mut();
         let first = answers
             .entry((collection, timestamp, history_version))
