@@ -18,7 +18,8 @@ the recovery resumes at the same timestamp, which is too low for a large `d`. Ig
 runs have none until the end. Only a fixed bound on the timeline while one replica is down would, and it would stop all commits soon after the
 failure of any one node. So the bound must come from outside, as `--min-timestamp`.
 
-The simulator reaches this case too, since it passes no bound: in seed 7008475 at `2b4c750`, one node's clock stepped while the survivor was cut off for under 1 s.
+It takes a majority of clocks that are ahead at once: [one is not enough](stale-clock-sample-makes-majority.md). The simulator's operator passes the median clock, as the
+command does. It passes `--min-timestamp` only if the median was set back from 200 ms before the survivor was cut off, and then gives the median's reading before that step.
 
 **Tests.** `resume_above_lost_timestamps_although_the_clock_of_the_survivor_is_behind`, `take_median_clock_and_highest_timestamp_of_all_nodes` and
 `resume_above_the_given_timestamp`. `resume_above_a_clock_step_that_only_the_lost_disks_saw` is expected to fail.

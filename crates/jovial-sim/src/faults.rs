@@ -12,7 +12,7 @@ use futures::future::join_all;
 use jovial_core::replica::Trust;
 use jovial_core::storage::{DiskLevel, StorageEvent};
 use jovial_core::{Input, PlaneKind};
-use jovial_types::{GroupId, NodeId};
+use jovial_types::{GroupId, NodeId, Timestamp};
 
 pub use self::disks::force_recovery;
 use crate::connection::ConnectionFilter;
@@ -308,9 +308,9 @@ impl Injector {
                     .choose(&[50_000, 5_000_000, HOUR_MICROS])
                     .expect("the list is not empty");
                 let offset = simulation.draw(-limit..=limit);
-                self.with_node(id, |node, _| node.wall_offset_micros = offset);
+                self.set_clock_offset(id, offset);
                 simulation.sleep_until(until).await;
-                self.with_node(id, |node, _| node.wall_offset_micros = 0);
+                self.set_clock_offset(id, 0);
             }
             Fault::StepAllClocks => {
                 let limit = simulation.choose_millis(&[50, 5000, 120_000]).as_micros() as i64;
@@ -407,6 +407,28 @@ impl Injector {
         let (stalls, now) = (&mut environment.network.message_stalls, environment.now);
         stalls.retain(|stall| stall.until > now);
         stalls.push(stall);
+    }
+
+    fn read_median_clock(&self) -> Timestamp {
+        let world = self.simulation.world();
+        let mut clocks =
+            Vec::from_iter(world.nodes.values().map(|it| it.read_wall_clock(&world.environment)));
+        clocks.sort_unstable();
+        clocks[clocks.len() / 2]
+    }
+
+    fn set_clock_offset(&self, id: NodeId, offset_micros: i64) {
+        let (now, median) = (self.simulation.now(), self.read_median_clock());
+        self.with_node(id, |node, _| node.wall_offset_micros = offset_micros);
+        if self.read_median_clock() < median {
+            self.simulation
+                .world()
+                .environment
+                .invariants
+                .timeline
+                .backward_steps
+                .push((now, median));
+        }
     }
 
     async fn lag_timeline(&self, until: Duration) {

@@ -19,6 +19,7 @@ use jovial_core::replica::{
 use jovial_core::storage::{StorageCommand, StorageEvent};
 use jovial_core::{Caller, ConnectionId, Input, Now, Output, PeerMessage, Plane, PlaneKind};
 use jovial_link::WriteBudget;
+use jovial_proto::admin::TimelineBounds;
 use jovial_proto::control::{ClusterSecret, Topology};
 use jovial_proto::data::DataResponse;
 use jovial_proto::{Rejection, Response, ResponseFrame};
@@ -180,9 +181,13 @@ impl Node {
         self.process.as_ref().map(|_| ProcessId { node: self.id, start_count: self.start_count })
     }
 
-    fn read_clocks(&self, environment: &Environment, started_at: Duration) -> Now {
+    pub fn read_wall_clock(&self, environment: &Environment) -> Timestamp {
         let offset_micros = self.wall_offset_micros + environment.wall_offset_micros;
-        let wall = Timestamp((START_TIME + environment.now).0.saturating_add_signed(offset_micros));
+        Timestamp((START_TIME + environment.now).0.saturating_add_signed(offset_micros))
+    }
+
+    fn read_clocks(&self, environment: &Environment, started_at: Duration) -> Now {
+        let wall = self.read_wall_clock(environment);
         Now { monotonic: (environment.now - started_at) * self.clock_rate_percent / 100, wall }
     }
 
@@ -281,12 +286,17 @@ impl Node {
     }
 
     /// Makes this node the only voter of `group`. Returns `false` if the replica refuses.
-    pub fn force_sole_voter(&mut self, environment: &mut Environment, group: GroupId) -> bool {
+    pub fn force_sole_voter(
+        &mut self,
+        environment: &mut Environment,
+        group: GroupId,
+        bounds: TimelineBounds,
+    ) -> bool {
         let kind = PlaneKind::for_group(group);
         self.schedule_poll(environment, Lane::Plane(kind), Duration::ZERO);
         let process = self.process.as_mut().expect("the node is running");
         let host = process.planes.get_mut(&kind).expect("it has both planes").0.host();
-        force_quorum(host, group, Default::default())
+        force_quorum(host, group, bounds)
     }
 
     pub fn get_host(&mut self, group: GroupId) -> Option<&mut ReplicaHost> {

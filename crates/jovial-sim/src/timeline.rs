@@ -2,6 +2,7 @@
 //! rule only if a second call falls within the milliseconds in which the nodes disagree.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use jovial_core::timeline::TimelineClient;
 use jovial_types::{NodeId, Timestamp};
@@ -14,6 +15,8 @@ pub struct TimelineMonitor {
     majority: Option<usize>,
     /// The highest timestamp that any node knows to be published.
     pub published: Timestamp,
+    /// The time of each backward step of the median wall clock, and its reading before the step.
+    pub backward_steps: Vec<(Duration, Timestamp)>,
 }
 
 impl TimelineMonitor {

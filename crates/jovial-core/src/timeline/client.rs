@@ -358,9 +358,14 @@ impl TimelineClient {
         {
             // A first sample may span an outage, and a clock that runs ahead moves the timeline.
             let wall = report.wall + round_trip.min(PROBE_INTERVAL) / 2;
-            self.clock.add_sample(now.monotonic, from, wall, self.view.get_majority());
+            self.add_clock_sample(now, from, wall);
         }
         self.advance_clock(now, self.view.floor);
+    }
+
+    fn add_clock_sample(&mut self, now: Now, node: NodeId, wall: Timestamp) {
+        let max_used = self.ceiling.max(self.proposed_value).max(self.view.floor);
+        self.clock.add_sample(now.monotonic, node, wall, self.view.get_majority(), max_used);
     }
 
     /// Returns the value to pass to the replicas.
@@ -405,7 +410,7 @@ impl TimelineClient {
             }
         }
         if now.monotonic < self.reporting_until {
-            self.proposed_value = self.proposed_value.max(self.get_clock(now));
+            self.proposed_value = self.proposed_value.max(self.get_clock(now).min(self.ceiling));
         }
         let awaited_value = self.awaited_value.min(self.ceiling.previous());
         self.batch.number += u64::from(std::mem::take(&mut self.has_open_batch));
@@ -435,10 +440,11 @@ impl TimelineClient {
             return;
         };
         let Some(report) = self.replica.build_report(now) else { return };
+        let is_changed = (local.covered_number, local.value) != (self.batch.number, report.value);
         if should_sample_clock || self.clock.sample_count() < majority {
-            self.clock.add_sample(now.monotonic, node, now.wall, majority);
+            self.add_clock_sample(now, node, now.wall);
         }
-        if (local.covered_number, local.value) != (self.batch.number, report.value) {
+        if is_changed {
             self.record_report(now, (node, true), &Report { batches: vec![self.batch], ..report });
         }
     }

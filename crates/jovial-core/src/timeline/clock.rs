@@ -5,18 +5,33 @@ use std::time::Duration;
 
 use jovial_types::{NodeId, Timestamp};
 
+use super::view::get_majority_value;
 use crate::Monotonic;
 
 /// The furthest that the local monotonic clock is believed. A longer interval between two of its readings
 /// may be a step of that clock, and a smaller correction of the median is taken for its drift.
 const MAX_EXTRAPOLATION: Duration = Duration::from_secs(1);
+/// A larger rise of an origin is a step, which is followed only if a majority's clocks have it at once.
+const STEP_THRESHOLD: Duration = Duration::from_millis(500);
 
-/// Follows the median of the replicas' wall clocks, and never goes back. While it is ahead of that
-/// median, it runs at 90% of its speed. The local monotonic clock only bridges the time between samples.
+#[derive(Clone, Copy, Debug)]
+struct Sample {
+    /// The replica's wall clock at this process's monotonic origin.
+    origin: Timestamp,
+    received_at: Monotonic,
+    /// When the replica's latest forward step was seen, or zero.
+    stepped_at: Monotonic,
+    /// The lowest `origin` since `stepped_at`, so that a drift adds up to a step.
+    min_origin: Timestamp,
+}
+
+/// Follows the median of the replicas' wall clocks, and never goes back below a reading that was
+/// used. While it is ahead of that median, it runs at 90% of its speed. The local monotonic clock only
+/// bridges the time between samples.
 #[derive(Debug, Default)]
 pub(super) struct Clock {
-    /// For each replica, its wall clock at this process's monotonic origin.
-    origins: BTreeMap<NodeId, Timestamp>,
+    /// The latest of each replica.
+    samples: BTreeMap<NodeId, Sample>,
     /// The highest origin that a majority has reached, so that a minority cannot raise it.
     median_origin: Option<Timestamp>,
     /// A reading of this clock, and when it was taken.
@@ -44,7 +59,7 @@ impl Clock {
     }
 
     pub fn sample_count(&self) -> usize {
-        self.origins.len()
+        self.samples.len()
     }
 
     fn is_outdated(&self, now: Monotonic) -> bool {
@@ -70,25 +85,61 @@ impl Clock {
         }
     }
 
-    /// Records that the wall clock of `node` read `wall` shortly before `now`.
-    pub fn add_sample(&mut self, now: Monotonic, node: NodeId, wall: Timestamp, majority: usize) {
+    /// Records that the wall clock of `node` read `wall` shortly before `now`. No reading above
+    /// `max_used` has been used.
+    pub fn add_sample(
+        &mut self,
+        now: Monotonic,
+        node: NodeId,
+        wall: Timestamp,
+        majority: usize,
+        max_used: Timestamp,
+    ) {
         self.observe_time(now);
-        self.origins.insert(node, wall - now);
-        let median = super::view::get_majority_value(self.origins.values().copied(), majority);
+        self.insert_sample(now, node, wall - now);
+        let median = self.compute_median(majority);
         if let Some((previous, median)) = self.median_origin.zip(median) {
             self.minimum = self.get_time(now);
             let (gain, loss) = (median.duration_since(previous), previous.duration_since(median));
             if gain + loss < MAX_EXTRAPOLATION {
                 self.correction = (self.correction + loss).saturating_sub(gain);
             } else {
+                // The unused part of a reverted step would raise the timeline with each new ceiling.
+                self.minimum = self.minimum.min(max_used);
                 (self.anchor, self.correction) = ((self.minimum, now), Duration::ZERO);
             }
         }
         self.median_origin = median.or(self.median_origin);
     }
 
+    fn insert_sample(&mut self, now: Monotonic, node: NodeId, origin: Timestamp) {
+        let (min_origin, stepped_at) = match self.samples.get(&node) {
+            Some(previous) => (previous.min_origin, previous.stepped_at),
+            None => (self.median_origin.unwrap_or(origin), Monotonic::ZERO),
+        };
+        let (min_origin, stepped_at) = match origin > min_origin + STEP_THRESHOLD {
+            true => (origin, now),
+            false => (min_origin.min(origin), stepped_at),
+        };
+        self.samples.insert(node, Sample { origin, received_at: now, stepped_at, min_origin });
+    }
+
+    /// Returns the highest origin that a majority had reached at the same time, within 1 s. The latest
+    /// samples alone do not show that, since a silent replica's may be of any age.
+    fn compute_median(&self, majority: usize) -> Option<Timestamp> {
+        let get_median_at = |time| {
+            let samples =
+                self.samples.values().filter(|it| (it.stepped_at..=it.received_at).contains(&time));
+            get_majority_value(samples.map(|it| it.origin), majority)
+        };
+        let concurrent =
+            self.samples.values().filter_map(|it| get_median_at(it.stepped_at)).max()?;
+        let latest = get_majority_value(self.samples.values().map(|it| it.origin), majority)?;
+        Some(if latest > concurrent + STEP_THRESHOLD { concurrent } else { latest })
+    }
+
     pub fn retain_replicas(&mut self, replicas: &[NodeId]) {
-        self.origins.retain(|node, _| replicas.contains(node));
+        self.samples.retain(|node, _| replicas.contains(node));
     }
 }
 
@@ -109,7 +160,13 @@ mod tests {
             let now = index * STEP;
             clock.observe_time(now);
             clock.advance_to(now, clock.get_time(now) + Duration::from_micros(1));
-            clock.add_sample(now, NodeId(1), origin + now - get_sample_delay(index), 1);
+            clock.add_sample(
+                now,
+                NodeId(1),
+                origin + now - get_sample_delay(index),
+                1,
+                Timestamp::MAX,
+            );
         }
         clock.get_time(1000 * STEP).duration_since(origin + 1000 * STEP)
     }
@@ -133,7 +190,13 @@ mod tests {
         clock.advance_to(Duration::ZERO, start);
         for index in 1..=1000 {
             let now = index * STEP;
-            clock.add_sample(now, NodeId(1), origin + now - index % 2 * 5 * STEP, 1);
+            clock.add_sample(
+                now,
+                NodeId(1),
+                origin + now - index % 2 * 5 * STEP,
+                1,
+                Timestamp::MAX,
+            );
         }
         assert_eq!(clock.get_time(1000 * STEP), start + 900 * STEP);
     }

@@ -332,6 +332,62 @@ impl Network {
     fn get_lead(&self, node: usize) -> Duration {
         self.nodes[node].client.get_clock(self.get_now(node)).duration_since(START + self.now)
     }
+
+    fn list_leads(&self) -> Vec<Duration> {
+        let running = (0..self.nodes.len()).filter(|node| !self.paused.contains(node));
+        running.map(|node| self.get_lead(node)).collect()
+    }
+}
+
+#[test]
+fn count_no_outdated_sample_toward_a_majority_of_fast_clocks() {
+    // The second increment is a drift: no sample is a second above its predecessor.
+    for increment in [HOUR, Duration::from_millis(200)] {
+        let mut network = Network::new(1, 4, 3);
+        network.nodes[2].wall_origin = START + HOUR;
+        network.run_for(Duration::from_millis(500));
+        network.paused.insert(2);
+        for step_count in 1..=20 {
+            network.nodes[0].wall_origin = START + step_count * increment;
+            network.run_for(Duration::from_millis(100));
+        }
+        let leads = network.list_leads();
+        assert!(leads.iter().all(|lead| *lead <= Duration::from_secs(1)), "leads={leads:?}");
+    }
+}
+
+#[test]
+fn follow_a_step_of_a_majority_within_two_probes() {
+    for (replica_count, is_minority_silent) in
+        [(1, false), (3, false), (3, true), (5, false), (5, true)]
+    {
+        let mut network = Network::new(1, 6, replica_count as u32);
+        let majority = replica_count / 2 + 1;
+        network.paused.extend((majority..replica_count).filter(|_| is_minority_silent));
+        network.nodes[..majority].iter_mut().for_each(|node| node.wall_origin = START + HOUR);
+        network.run_for(Duration::from_millis(410));
+        let leads = network.list_leads();
+        assert!(leads.iter().all(|lead| lead.abs_diff(HOUR) < 10 * STEP), "leads={leads:?}");
+    }
+}
+
+#[test]
+fn discard_the_part_of_a_reverted_step_that_is_above_the_ceiling() {
+    let mut network = Network::new(1, 3, 3);
+    let mut stamp = Timestamp::MIN;
+    for origin in [START + HOUR, START] {
+        network.nodes.iter_mut().for_each(|node| node.wall_origin = origin);
+        network.run_for(Duration::from_millis(500));
+        stamp = network.get_timestamp(0);
+        assert_eq!(stamp, network.config.ceiling.previous());
+    }
+    network.config.ceiling = START + HOUR;
+    network.deliver_config(0);
+    let next_stamp = network.get_timestamp(0);
+    assert!(
+        (stamp..stamp + Duration::from_secs(1)).contains(&next_stamp),
+        "stamp={stamp}, next_stamp={next_stamp}"
+    );
 }
 
 #[test]

@@ -6,12 +6,16 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use jovial_core::replica::Trust;
 use jovial_core::storage::StorageEvent;
+use jovial_proto::admin::TimelineBounds;
 use jovial_types::{GroupId, NodeId};
 
 use super::{Fault, Injector};
 use crate::network::{Cut, CutMode};
 use crate::node::{Disk, Node};
 use crate::simulation::Simulation;
+
+/// How long a node may follow a clock reading after a step: the timeline's probe interval.
+const CLOCK_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Cuts off one of three nodes while the others commit, wipes those two, and forces every group onto it.
 pub async fn force_recovery(simulation: Simulation) {
@@ -24,7 +28,8 @@ pub async fn force_recovery(simulation: Simulation) {
     }
     let mut others = injector.list_nodes();
     let survivor = others.remove(simulation.draw(0..others.len()));
-    let until = simulation.now() + simulation.draw_delay(simulation.choose_millis(&[0, 100, 800]));
+    let cut_at = simulation.now();
+    let until = cut_at + simulation.draw_delay(simulation.choose_millis(&[0, 100, 800]));
     injector
         .apply_cut(Cut { until, mode: CutMode::Drop }, |from, to| {
             from == survivor || to == survivor
@@ -45,8 +50,9 @@ pub async fn force_recovery(simulation: Simulation) {
         // A replica refuses while it still knows a leader.
         while !groups.is_empty() {
             simulation.sleep_about(Duration::from_millis(300)).await;
+            let bounds = injector.compute_timeline_bounds(cut_at);
             injector.with_node(survivor, |node, environment| {
-                groups.retain(|group| !node.force_sole_voter(environment, *group))
+                groups.retain(|group| !node.force_sole_voter(environment, *group, bounds))
             });
         }
         simulation.record_coverage("forced recoveries");
@@ -55,6 +61,18 @@ pub async fn force_recovery(simulation: Simulation) {
 }
 
 impl Injector {
+    /// Returns the median clock, which `recover quorum` collects, and the operator's `--min-timestamp`.
+    /// That is given only if the median was set back since `cut_at`, and is its reading before the step.
+    fn compute_timeline_bounds(&self, cut_at: Duration) -> TimelineBounds {
+        let wall_clock = self.read_median_clock();
+        let world = self.simulation.world();
+        let steps = world.environment.invariants.timeline.backward_steps.iter();
+        let missed_steps =
+            steps.filter(|(stepped_at, _)| *stepped_at + CLOCK_SAMPLE_INTERVAL >= cut_at);
+        let min_timestamp = missed_steps.map(|(_, reading)| *reading).max().unwrap_or_default();
+        TimelineBounds { wall_clock, min_timestamp }
+    }
+
     pub(super) async fn lose_data(&self, fault: Fault, id: NodeId, until: Duration) {
         let simulation = &self.simulation;
 

@@ -426,6 +426,22 @@ fn resume_above_min_timestamp_after_a_crash_of_the_survivor() {
     }
 }
 
+#[test]
+fn resume_above_lost_timestamps_if_one_clock_at_a_time_was_ahead() {
+    let (mut cluster, survivor) = (Cluster::start(3), NodeId(3));
+    let origin = cluster.nodes[&survivor].wall_origin;
+    cluster.nodes.get_mut(&survivor).unwrap().wall_origin = origin + 3600 * SECOND;
+    cluster.run_for(SECOND);
+    cluster.stop_node(survivor);
+    cluster.nodes.get_mut(&survivor).unwrap().wall_origin = origin;
+    cluster.nodes.get_mut(&NodeId(1)).unwrap().wall_origin = origin + 3600 * SECOND;
+    cluster.run_for(5 * SECOND);
+    let lost = cluster.publish_stamp(1);
+    cluster.recover_from_last_node();
+    let resumed = cluster.publish_stamp(3);
+    assert!(resumed > lost, "resumed={resumed}, lost={lost}");
+}
+
 /// An open bug: see `journal/bugs/recover-misses-clock-step.md`.
 #[test]
 #[should_panic(expected = "the timeline resumed below a published timestamp")]

@@ -48,8 +48,8 @@ pub enum Command {
         /// Act, instead of only describing the plan and the risk
         #[arg(long)]
         accept_risk: bool,
-        /// If the authority is rebuilt, also resume above this timestamp. Pass it if the clocks
-        /// have been set back since the remaining nodes last ran
+        /// If the authority is rebuilt, also resume above this timestamp. Pass it if most clocks
+        /// were set back after, or just before, the remaining nodes lost contact with the others
         #[arg(long, value_name = "MICROSECONDS")]
         #[arg(value_parser = clap::value_parser!(u64).range(..1 << 53))]
         min_timestamp: Option<u64>,
