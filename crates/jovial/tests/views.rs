@@ -473,3 +473,19 @@ async fn recompute_output_whose_upper_is_inside_the_gap_of_its_publication() {
         .await;
     assert_eq!(fixture.read_count(&output, ReadTime::Latest).await.unwrap(), ["1"]);
 }
+
+#[tokio::test]
+async fn recompute_view_whose_stored_output_differs_from_its_function() {
+    let mut fixture = Fixture::start().await;
+    let [_, worker] = fixture.start_cluster().await;
+    fixture.assert_history(&[fixture.commit_row().await]).await;
+    fixture.send_signal(worker, Signal::SIGKILL);
+    let writer = fixture.fleet.lease.open_writer(&fixture.view).await.unwrap().mark_derived();
+    let (mut batch, upper) = (writer.begin_append(), writer.upper());
+    batch.write(upper, b"key", b"1", -1);
+    batch.write(upper, b"key", b"5", 1);
+    batch.compare_and_append(upper, upper.next()).await.unwrap();
+    fixture.commit_row().await;
+    fixture.fleet.spawn_worker("c1").unwrap();
+    assert_eq!(fixture.read_count(&fixture.view, ReadTime::Latest).await.unwrap(), ["2"]);
+}

@@ -3,10 +3,12 @@
 //! At every readable timestamp, the output equals the view's function of its inputs. Updates that
 //! another worker has already appended are therefore skipped.
 
+use std::hash::{BuildHasher, RandomState};
+
 use jovial_client::{
     AppendBatch, AppendError, Collection, CollectionDescription, CollectionId, Error, ErrorKind,
-    Lease, LeaseOptions, OwnerKind, QueryOptions, ReadTarget, ReadTime, Result, Rows, Timestamp,
-    WriteHandle,
+    Lease, LeaseOptions, OwnerKind, QueryOptions, ReadTarget, ReadTime, Result, Rows, Scan,
+    Timestamp, WriteHandle,
 };
 
 use super::dataflow_thread::Updates;
@@ -172,23 +174,51 @@ impl ViewOutput {
 
     /// Begins an append that empties the output at `timestamp`.
     async fn retract_contents(&self, timestamp: Timestamp) -> Result<AppendBatch<'_>> {
-        let (client, source) = (self.lease.client(), self.writer.source());
         let mut batch = self.writer.begin_append();
         if self.upper > Timestamp::MIN {
-            // The upper may be inside the gap that a publication or a forced recovery left.
-            let options = QueryOptions {
-                can_read_gaps: true,
-                history_version: Some(u64::MAX),
-                ..QueryOptions::default()
-            };
-            let time = ReadTime::At(self.upper.previous());
-            let mut contents = client.scan_with(&[ReadTarget::all(source)], time, options).await?;
+            let mut contents = self.scan_contents().await?;
             while let Some(chunk) = contents.next_chunk().await? {
                 write_rows(&mut batch, timestamp, &chunk.rows, -1).await?;
             }
         }
         Ok(batch)
     }
+
+    /// Returns whether the output just below its upper has the checksum of `contents`.
+    pub async fn matches_contents(&self, contents: &[(Timestamp, Rows)]) -> Result<bool> {
+        let (hasher, mut difference) = (RandomState::new(), 0i128);
+        for (_, rows) in contents {
+            difference = difference.wrapping_add(compute_checksum(&hasher, rows).await);
+        }
+        let mut stored = self.scan_contents().await?;
+        while let Some(chunk) = stored.next_chunk().await? {
+            difference = difference.wrapping_sub(compute_checksum(&hasher, &chunk.rows).await);
+        }
+        Ok(difference == 0)
+    }
+
+    async fn scan_contents(&self) -> Result<Scan> {
+        // The upper may be inside the gap that a publication or a forced recovery left.
+        let options = QueryOptions {
+            can_read_gaps: true,
+            history_version: Some(u64::MAX),
+            ..QueryOptions::default()
+        };
+        let (targets, time) =
+            ([ReadTarget::all(self.writer.source())], ReadTime::At(self.upper.previous()));
+        self.lease.client().scan_with(&targets, time, options).await
+    }
+}
+
+/// The checksum is linear in the counts, so the order and consolidation of `rows` do not affect it.
+async fn compute_checksum(hasher: &RandomState, rows: &Rows) -> i128 {
+    let mut checksum = 0i128;
+    for row in rows.iter() {
+        let hash = i128::from(hasher.hash_one((row.key, row.value)));
+        checksum = checksum.wrapping_add(hash * i128::from(row.diff));
+        tokio::task::coop::consume_budget().await;
+    }
+    checksum
 }
 
 async fn write_rows(

@@ -2,9 +2,10 @@
 //!
 //! It *resumes* if it can: it rebuilds the dataflow from the inputs at the output's `upper - 1`,
 //! and appends what follows, so every timestamp stays readable. If the inputs are compacted there,
-//! it *recomputes*: it builds the dataflow at the latest timestamp, replaces the output there, and
-//! marks the timestamps in between as never computed. It does the same at the end of an input's gap
-//! that it has reached, and for a new view, which has an upper of 0, at its creation time.
+//! or the output has other rows than it computes, it *recomputes*: it builds the dataflow at the
+//! latest timestamp, replaces the output there, and marks the timestamps in between as never
+//! computed. It does the same at the end of an input's gap that it has reached, and for a new view,
+//! which has an upper of 0, at its creation time.
 //!
 //! While the view cannot be computed at all, because of a limit, an input that is dropped or has
 //! offsets, or an upstream view in that state, the task *refuses reads*: it extends a gap to the
@@ -194,11 +195,24 @@ impl ViewTask {
         drop(resumption_token);
 
         let mut output = ViewOutput::open(&self.lease, &view.cluster, &source).await?;
+        let contents = updates.partition_point(|update| update.0 == snapshot_timestamp);
         if output.upper() <= snapshot_timestamp {
             tracing::info!(upper = %output.upper(), %snapshot_timestamp, "computed from a snapshot");
-            let contents = updates.partition_point(|update| update.0 == snapshot_timestamp);
             output.replace_contents(snapshot_timestamp, &updates[..contents]).await?;
         } else if has_contents(&client.describe_collection(&source).await?) {
+            // An earlier release may have computed other rows. A worker that has advanced the upper
+            // meanwhile has made this check itself.
+            if output.upper() == snapshot_timestamp.next()
+                && !retry_transient("compare the output", || {
+                    output.matches_contents(&updates[..contents])
+                })
+                .await?
+            {
+                let message = format!(
+                    "the stored rows differ from the computed ones: timestamp={snapshot_timestamp}"
+                );
+                return Err(Error::new(ErrorKind::Compacted, message));
+            }
             tracing::info!(upper = %output.upper(), "resumed");
         } else {
             let message = format!("another worker skipped timestamps: upper={}", output.upper());
