@@ -6,7 +6,8 @@
 
 **Cause.** The session answers at the first part and drops the unread body. That resets the connection before the caller reads the response.
 
-**Fix.** The session still answers at once, and discards the rest of the body as it arrives.
+**Fix.** The session discards the rest of the body as it arrives. A refusal is sent at once, and a success after the body.
+The first fix sent both at once, and the tester found that curl 7.88 then hangs over HTTP/2.
 
 **Cost.** The call stays in the budget of request bytes until its body ends or is idle.
 

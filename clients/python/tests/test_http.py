@@ -3,6 +3,7 @@
 import http.client
 import json
 import socket
+import subprocess
 from pathlib import Path
 from typing import Any
 
@@ -183,3 +184,7 @@ def test_early_response_reaches_caller_that_is_still_sending(cluster: Cluster, t
     _, repeat = post(cluster, "commit-stream", build_body(f"{table}-stream"))
     assert (repeat["is_duplicate"], repeat["timestamp"]) == (True, first["timestamp"])
     assert "TENANT/KEY" in post(cluster, "commit-stream", build_body("no-tenant"))[1]["message"]
+    command = ["curl", "-sS", "--max-time", "30", "--http2-prior-knowledge", "--data-binary", "@-"]
+    command.append(f"http://{cluster.sessions[0]}/v1/commit-stream")
+    output = subprocess.check_output(command, input=build_body(f"{table}-stream"))
+    assert json.loads(output) == repeat

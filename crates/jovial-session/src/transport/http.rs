@@ -161,8 +161,11 @@ async fn handle_commit_stream(
     let result = session.commit_stream(&caller, requests).await;
     // Dropping an unread body resets the connection, and a caller that is still sending then
     // loses the response.
-    tokio::spawn(chunks.try_for_each(|_| ready(Ok(()))));
-    Ok(to_response(JSON, encode_line(&result?)))
+    let drain = tokio::spawn(chunks.try_for_each(|_| ready(Ok(()))));
+    let response = result?;
+    // A refusal is prompt, but curl hangs over HTTP/2 if a success precedes the end of its request.
+    let _ = drain.await;
+    Ok(to_response(JSON, encode_line(&response)))
 }
 
 async fn handle_read(
