@@ -5,6 +5,8 @@ import sys
 
 from conftest import Cluster
 
+import jovial
+
 
 def run_program(source: str, *arguments: str) -> None:
     command = [sys.executable, "-c", f"import jovial, sys, time\n{source}", *arguments]
@@ -19,7 +21,7 @@ def generate_timestamps():
         yield hold.timestamp
 timestamps = generate_timestamps()
 next(timestamps)
-while client._connection.monitor._is_running:
+while client._connection.monitor._running_lock.locked():
     time.sleep(0.1)
 """
     run_program(source, cluster.sessions[0], table)
@@ -28,3 +30,45 @@ while client._connection.monitor._is_running:
 def test_timeout_beyond_any_deadline_is_accepted(cluster: Cluster) -> None:
     source = "jovial.Client(sys.argv[1], timeout=sys.maxsize).list_collections()"
     run_program(source, cluster.sessions[0])
+
+
+def test_signal_handler_makes_call_while_thread_starts(cluster: Cluster) -> None:
+    source = """
+import signal, threading
+client, start, listings = jovial.Client(sys.argv[1]), threading.Thread.start, []
+def start_with_signal(thread):
+    if thread.name == "jovial":
+        threading.Thread.start = start
+        signal.raise_signal(signal.SIGALRM)
+    start(thread)
+signal.signal(signal.SIGALRM, lambda *_: listings.append(client.list_collections()))
+threading.Thread.start = start_with_signal
+client.list_collections()
+assert listings
+"""
+    run_program(source, cluster.sessions[0])
+
+
+def test_scan_is_finalized_on_thread_that_is_starting(
+    cluster: Cluster, client: jovial.Client, table: str
+) -> None:
+    with client.transaction() as transaction:
+        transaction.write(table, "key", "value")
+    source = """
+import threading
+client, start = jovial.Client(sys.argv[1]), threading.Thread.start
+is_closed = threading.Event()
+def start_with_finalizer(thread):
+    if thread._target.__name__ == "_keep_hold":
+        is_suspended.wait()
+        start(finalizer := threading.Thread(target=rows.close, daemon=True))
+        finalizer.join()
+        is_closed.set()
+    start(thread)
+threading.Thread.start, is_suspended = start_with_finalizer, threading.Event()
+rows = client.scan(sys.argv[2])
+next(rows)
+is_suspended.set()
+is_closed.wait()
+"""
+    run_program(source, cluster.sessions[0], table)

@@ -102,6 +102,8 @@ class Session:
         # New calls use the last. The others stay open for the calls in progress on them.
         self._channels: list[_Channel] = []
         self._calls: set[Call] = set()
+        # One entry for each call that is being started, and is not in `_calls` yet.
+        self._starting_channels: list[_Channel] = []
         # Whether the session may have a certificate that the channel does not trust.
         self._has_lost_connection = False
 
@@ -109,9 +111,10 @@ class Session:
         return [call for call in list(self._calls) if call.rpc.is_active()]
 
     def close_unused_channels(self) -> None:
+        self._calls.difference_update([c for c in list(self._calls) if not c.rpc.is_active()])
         with self._lock:
-            self._calls.difference_update([c for c in list(self._calls) if not c.rpc.is_active()])
-            used = {call.channel for call in list(self._calls)}
+            used: set[object] = set(list(self._starting_channels))
+            used.update(call.channel for call in list(self._calls))
             self._close_channels([entry for entry in self._channels[:-1] if entry not in used])
 
     def close(self) -> None:
@@ -188,8 +191,20 @@ class Session:
                     if path == COMMIT_STREAM_PATH:
                         create_stub = channel.transport.stream_unary
                     channel.methods[path] = create_stub(path, _serialize, response_type.FromString)
+                self._starting_channels.append(channel)
+            # gRPC takes locks under which a finalizer may start a call, and so wait for `_lock`.
+            try:
                 call = Call(start(channel.methods[path]), channel)
                 self._calls.add(call)
+            except ValueError:
+                if channel in self._channels:
+                    raise
+                self._connection.check_open()
+                raise UnavailableError(f"the channel to {self._address} was closed") from None
+            finally:
+                self._starting_channels.remove(channel)
+            if channel not in self._channels:
+                call.cancel()
         except UnavailableError:
             self._connection.leave_session(self)
             raise

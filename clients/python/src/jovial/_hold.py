@@ -129,7 +129,8 @@ class DeferredHolds:
     """Acquires holds for blocks that run long. A short block costs no request and no thread."""
 
     def __init__(self) -> None:
-        # The garbage collector may end a generator's block on a thread that has the lock.
+        # The garbage collector may end a generator's block on a thread that has the lock, or on
+        # one that `start_thread` waits for. So no thread is started under the lock.
         self._lock = threading.RLock()
         # The start time and the function of each block that has no hold yet, by its end event.
         self._pending: dict[threading.Event, tuple[float, Callable[[], Hold]]] = {}
@@ -141,9 +142,12 @@ class DeferredHolds:
         has_ended = threading.Event()
         with self._lock:
             self._pending[has_ended] = (time.monotonic(), acquire_hold)
-            if not self._is_polling:
+            was_polling, self._is_polling = self._is_polling, True
+        if not was_polling:
+            try:
                 start_thread(self._poll_until_idle)
-                self._is_polling = True
+            except RuntimeError:
+                self._is_polling = False
         try:
             yield
         finally:
@@ -154,14 +158,17 @@ class DeferredHolds:
     def _poll_until_idle(self) -> None:
         while True:
             time.sleep(HOLD_DELAY_SECS)
+            due = []
             with self._lock:
                 for has_ended, (started_at, acquire_hold) in list(self._pending.items()):
                     if time.monotonic() - started_at >= HOLD_DELAY_SECS:
                         self._pending.pop(has_ended, None)
-                        start_thread(_keep_hold, acquire_hold, has_ended)
-                if not self._pending:
-                    self._is_polling = False
-                    return
+                        due.append((acquire_hold, has_ended))
+                is_polling = self._is_polling = bool(self._pending)
+            for acquire_hold, has_ended in due:
+                start_thread(_keep_hold, acquire_hold, has_ended)
+            if not is_polling:
+                return
 
 
 def _keep_hold(acquire_hold: Callable[[], Hold], has_ended: threading.Event) -> None:

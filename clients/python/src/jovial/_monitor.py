@@ -1,6 +1,5 @@
 """The calls in progress, and the thread that checks them."""
 
-import contextlib
 import sys
 import threading
 import time
@@ -35,24 +34,27 @@ class CallMonitor:
         self._check_calls = check_calls
         self._has_calls = has_calls
         self._interval_secs = interval_secs
-        self._lock = threading.Lock()
-        self._is_running = False
+        # Held while the thread runs. Nobody waits for it, since a finalizer or a signal handler
+        # may start a call within another.
+        self._running_lock = threading.Lock()
 
     def ensure_running(self) -> None:
         """Call it after a call has been added."""
-        # An interpreter that is exiting starts no thread, and its calls still work without one.
-        with self._lock, contextlib.suppress(RuntimeError):
-            if not self._is_running:
+        if self._running_lock.acquire(blocking=False):
+            try:
                 start_thread(self._check_until_idle)
-                self._is_running = True
+            except RuntimeError:
+                # An interpreter that is exiting starts no thread, and its calls work without one.
+                self._running_lock.release()
 
     def _check_until_idle(self) -> None:
         while True:
             time.sleep(self._interval_secs)
             self._check_calls()
-            with self._lock:
-                if not self._has_calls():
-                    self._is_running = False
+            if not self._has_calls():
+                self._running_lock.release()
+                # A call that was added before the release has started no thread.
+                if not (self._has_calls() and self._running_lock.acquire(blocking=False)):
                     return
 
 
