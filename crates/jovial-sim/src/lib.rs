@@ -94,6 +94,7 @@ async fn run_recovery(simulation: Simulation) {
         simulation.sleep(OPERATOR_DELAY).await;
         simulation.world().vouch_for_rebooted_disks();
         simulation.world().recover_partitions();
+        simulation.world().restore_sole_damaged_copies();
     }
 }
 

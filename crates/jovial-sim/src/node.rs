@@ -1,5 +1,6 @@
 //! A simulated node: the production planes and publisher, driven as the store drives them.
 
+mod damaged_copies;
 mod requests;
 
 use std::any::Any;
@@ -26,6 +27,7 @@ use jovial_proto::{Rejection, Response, ResponseFrame};
 use jovial_types::{GroupId, NodeId, Timestamp};
 use rand::Rng;
 
+pub use self::damaged_copies::SoleDamagedCopy;
 use self::requests::Requests;
 use crate::connection::ConnectionFilter;
 use crate::counter::CounterPlane;

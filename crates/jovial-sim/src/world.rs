@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::hash::{Hash, Hasher};
 use std::task::Waker;
 use std::time::Duration;
@@ -20,7 +20,7 @@ use rustc_hash::FxHasher;
 use crate::connection::InboundRequest;
 use crate::invariants::Invariants;
 use crate::network::Network;
-use crate::node::{Lane, Node};
+use crate::node::{Lane, Node, SoleDamagedCopy};
 use crate::scenario::Scenario;
 use crate::storage::Snapshot;
 
@@ -177,6 +177,8 @@ pub struct World {
     pub nodes: BTreeMap<NodeId, Node>,
     pub event_count: u64,
     pub last_obstacle: String,
+    /// Those that disk faults have caused.
+    pub sole_damaged_copies: BTreeSet<SoleDamagedCopy>,
     trace: FxHasher,
 }
 
@@ -213,6 +215,7 @@ impl World {
             nodes,
             event_count: 0,
             last_obstacle: "a client has not finished".into(),
+            sole_damaged_copies: BTreeSet::new(),
             trace,
         }
     }

@@ -171,6 +171,18 @@ fn keep_replicas_identical() {
     assert_covered(&run_seeds(Profile::Replica, None, 150), "snapshots");
 }
 
+/// See `journal/bugs/only-current-replica-is-damaged.md`.
+#[test]
+fn converge_after_a_sole_damaged_copy_is_readable_again() {
+    let summaries = [7016877, 7019603, 7043798, 7067213, 7097633].map(|seed| {
+        println!("seed={seed}");
+        run_seed(seed, Selection { profile: None, fault: None })
+    });
+    if jovial_sim::IS_REPLAYABLE {
+        assert_covered(&summaries, "restored sole damaged copies");
+    }
+}
+
 #[test]
 fn keep_revealed_since_after_crash_in_downgrade() {
     assert_commits_survive(Fault::CrashInDowngrade, 24);

@@ -271,6 +271,48 @@ async fn repair_one_replica_with_damaged_row_and_two_with_damaged_manifests() {
     read_after_damage_to_rows_and_manifests(&[250], Duration::from_secs(20)).await;
 }
 
+/// Damages a row that every node has on the first node, and reads every row. Before that, the third
+/// node misses more entries than a log retains if `has_lag`, and the second is wiped if `has_wipe`.
+async fn read_after_damage_to_row(has_lag: bool, has_wipe: bool, timeout: Duration) {
+    let mut cluster = start_cluster(None);
+    let (lease, table) = create_table(&cluster, "acme/orders").await;
+    commit_batch(&lease, &table, 0, 1).await.unwrap();
+    wait_for_checkpoint(&cluster, &table, &[0, 1, 2], 1);
+    if has_lag {
+        cluster.nodes[2].kill();
+    }
+    for batch in 1..16 {
+        commit_batch(&lease, &table, batch, 1).await.unwrap();
+    }
+    wait_for_checkpoint(&cluster, &table, if has_lag { &[0, 1] } else { &[0, 1, 2] }, 16);
+    cluster.nodes.iter_mut().for_each(|node| node.kill());
+    if has_wipe {
+        std::fs::remove_dir_all(cluster.get_data_directory(1)).unwrap();
+    }
+    restart_with_damaged_rows(&mut cluster, [500]);
+    let client = lease.client().with_timeout(timeout);
+    let result = client.read(&[ReadTarget::all(&table)], ReadTime::Latest).await;
+    result.expect("the partition is not repaired");
+    assert_batches(&lease, &table, ReadTime::Latest, 16).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repair_damaged_row_beside_lagging_replica() {
+    read_after_damage_to_row(true, false, TIMEOUT).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repair_damaged_row_beside_wiped_replica() {
+    read_after_damage_to_row(false, true, TIMEOUT).await;
+}
+
+/// See journal/bugs/only-current-replica-is-damaged.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the partition is not repaired")]
+async fn repair_damaged_row_beside_lagging_and_wiped_replicas() {
+    read_after_damage_to_row(true, true, Duration::from_secs(12)).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn free_the_space_of_retracted_rows_after_their_hold_is_released() {
     let cluster = start_cluster(None);

@@ -124,10 +124,14 @@ impl Injector {
                 Some(image) => (node.disk, node.trust) = (image, Trust::Unverified),
             }
         };
+        let previous_copies = simulation.world().list_sole_damaged_copies();
+        let record_copies = || simulation.world().record_sole_damaged_copies(&previous_copies);
         if fault == Fault::CorruptData && !may_overlap {
             self.corrupt_data(id);
+            record_copies();
         } else {
-            self.restart_node(id, until, change_disk).await;
+            // `join` polls in order, and the first poll of the restart changes the disk.
+            join(self.restart_node(id, until, change_disk), async { record_copies() }).await;
         }
     }
 

@@ -1,0 +1,43 @@
+# A partition stops if its only current replica is damaged (partly open)
+
+**Found by** the simulator, in five seeds of the `replica` profile.
+
+**Symptoms.** "No progress after the faults". A damaged replica wins each election, fails to send the snapshot that both followers need,
+and steps down. No safety check fails.
+
+**Cause.** Three faults meet in one group. One replica lags, one loses its disk, and the third is damaged after it has truncated its log.
+The simulator allows one disk loss at a time, but `corrupt-data` also damages the peers of that node. In seed 7043798 the wipe comes
+first, and in the others the damage. The guarantees cover one lost disk, or damage on every replica, but not both.
+
+**Proof that no intact copy exists.** These are all replicas of each group at the end of the run, at `6c948bf`:
+
+| Seed | Damaged: checkpoint, first log entry | Lagging: checkpoint, last log entry | Wiped or rolled back | Entries only in the damaged checkpoint |
+|---|---|---|---|---|
+| 7016877 | 874, 857 | 757, 758 | Checkpoint 757 | 759 to 856 |
+| 7019603 | 786, 780 | 705, 706 | Empty | 707 to 779 |
+| 7043798 | 91, 73 | 41, none | Checkpoint 41 | 42 to 72 |
+| 7067213 | 473, 471 | 450 (damaged too), 454 | Empty | 455 to 470 |
+| 7097633 | 793, 794 | 779, 783 | Empty | 784 to 793 |
+
+A leader sends a snapshot only if its archive lacks the follower's next entry too. The simulator's damage has no location, so it may be in
+the updates of that entry, which no other disk has. The simulator was therefore wrong to require a repair. This does not
+prove that every such damage is beyond repair: see below.
+
+**Fix of the simulator.** It compares the disks before and after each disk fault, and records a damaged checkpoint that the fault has made
+the only copy of an entry. If that still holds 8 s after the faults, the checkpoint becomes readable again, as after a transient read
+error. The group must then converge, with every check and no accepted loss. If a step of the product removes the second copy, nothing
+is recorded and the run fails. Skipping the fault instead would have changed the seeds in which a restart clears the damage.
+
+**Still open.** If the damaged block has only rows that the lagging replica has too, every row is intact somewhere, but the partition stays
+down. That repeats on real processes. A merge needs copies of one checkpoint, since an older copy cannot show that the block had no later
+update. The block's CRC could confirm a candidate from the older copy, as in [a reconstruction](overlapping-damage-is-not-repaired.md).
+That was not implemented. It needs a new kind of transfer, and an engine that keeps a copy which the merge must never read: a mistake
+there would turn a refusal into lost writes.
+
+`jovial recover quorum` does not rebuild the partition while the damaged replica keeps winning elections. It does after that node is wiped.
+
+**Tests.** `converge_after_a_sole_damaged_copy_is_readable_again` has the five seeds.
+`repair_damaged_row_beside_lagging_and_wiped_replicas` is expected to fail. `repair_damaged_row_beside_lagging_replica` and
+`repair_damaged_row_beside_wiped_replica` omit one fault each, and pass.
+
+**Cost.** None. The product is unchanged.
