@@ -75,7 +75,8 @@ pub enum LossUpdate {
     Record(Vec<LostInterval>),
     /// Every partition has recorded these intervals, so the ones that lost them may serve again.
     /// A leader proposes it only once its view of the catalog has reached `catalog_version`.
-    Resume { intervals: Vec<LostInterval>, catalog_version: u64 },
+    /// `last_moved_write` is the maximum of [`PartitionLosses::last_moved_write`] over all partitions.
+    Resume { intervals: Vec<LostInterval>, catalog_version: u64, last_moved_write: Timestamp },
     /// Makes the tables of these names readable with the transactions that they have.
     Accept(Vec<String>),
 }
@@ -96,6 +97,8 @@ pub struct PartitionLosses {
     pub intervals: Vec<LostInterval>,
     /// Those of its tables, for the intervals of the request.
     pub shared_commits: Vec<SharedCommit>,
+    /// The latest write to any table that has moved out of it, and whose copy it has removed.
+    pub last_moved_write: Timestamp,
 }
 
 /// What one node knows about itself.

@@ -129,8 +129,10 @@ impl World {
     /// Takes the next step of what `recover quorum` does after it has forced the groups. Returns the
     /// lost intervals once no partition is suspended.
     pub fn resume_partitions(&mut self) -> Option<Vec<LostInterval>> {
-        let intervals =
-            Vec::from_iter(self.list_losses(&[])?.into_iter().flat_map(|it| it.intervals));
+        let losses = self.list_losses(&[])?;
+        let last_moved_write =
+            losses.iter().map(|it| it.last_moved_write).max().unwrap_or_default();
+        let intervals = Vec::from_iter(losses.into_iter().flat_map(|it| it.intervals));
         self.update_losses(&LossUpdate::Record(intervals.clone()))?;
         let get_leader_version = |(id, node): (&NodeId, &mut Node)| {
             let stats = node.get_control_plane()?.get_stats();
@@ -138,7 +140,8 @@ impl World {
             stats.groups.iter().any(is_led).then_some(stats.catalog_version)
         };
         let catalog_version = self.nodes.iter_mut().filter_map(get_leader_version).max()?;
-        let update = LossUpdate::Resume { intervals: intervals.clone(), catalog_version };
+        let update =
+            LossUpdate::Resume { intervals: intervals.clone(), catalog_version, last_moved_write };
         let is_suspended = self.update_losses(&update)?;
         (!is_suspended).then_some(intervals)
     }

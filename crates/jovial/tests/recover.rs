@@ -12,7 +12,7 @@ use jovial_cluster::Signal;
 use jovial_proto::admin::{AdminRequest, AdminResponse, LossUpdate, ReplicaStatus};
 use jovial_proto::control::{CatalogRequest, ControlRequest, ControlResponse};
 use jovial_proto::{Request, Response};
-use jovial_types::{GroupId, NodeId};
+use jovial_types::{GroupId, NodeId, Timestamp};
 
 /// Waits until node `index` has applied all that the nodes `others` have now, in the groups of both.
 fn wait_until_caught_up(cluster: &TestCluster, index: usize, others: &[usize]) {
@@ -441,7 +441,11 @@ fn refuse_an_outdated_copy_until_its_survivor_has_the_current_catalog() {
         matches!(response, Some(AdminResponse::LossesUpdated(it)) if it.iter().any(|it| it.0 == origin))
     };
     // `Record` is sent last, so that it is applied after any `Resume` that the leader has proposed.
-    send_update(LossUpdate::Resume { intervals: intervals.clone(), catalog_version: u64::MAX });
+    send_update(LossUpdate::Resume {
+        intervals: intervals.clone(),
+        catalog_version: u64::MAX,
+        last_moved_write: Timestamp::MIN,
+    });
     wait_until("the interval to be recorded", || {
         send_update(LossUpdate::Record(intervals.clone()))
     });
@@ -627,7 +631,8 @@ fn acknowledge_no_write_on_the_last_disk_alone() {
             return false;
         };
         let intervals = losses.into_iter().flat_map(|it| it.intervals).collect();
-        let update = LossUpdate::Resume { intervals, catalog_version: 0 };
+        let update =
+            LossUpdate::Resume { intervals, catalog_version: 0, last_moved_write: Timestamp::MIN };
         let response = call(AdminRequest::UpdateLosses(update));
         matches!(response, Some(AdminResponse::LossesUpdated(it)) if it.contains(&(group, false)))
     });

@@ -193,6 +193,7 @@ impl DataPlane {
                     .state
                     .list_lost_intervals(partition, replica.leader.as_ref()?.term)?,
                 shared_commits: replica.state.list_shared_commits(partition, intervals)?,
+                last_moved_write: replica.state.get_last_moved_write(),
             })
         };
         self.partitions.iter().filter_map(describe).collect()

@@ -9,7 +9,9 @@
 //! 2. The operator's command records its interval in every partition. A table with a shared commit in
 //!    it is *partial*: it cannot be read from the interval's end on, or moved, until it is accepted.
 //! 3. The forced partition resumes, with a gap over all the times at which the others served those tables.
-//! 4. It serves once it has also applied the catalog, which alone knows the copies that are outdated.
+//!    Its own tables may have been written in other partitions meanwhile. They are partial too, unless
+//!    no partition has removed a moved table with so late a write.
+//! 4. It serves once it has also applied the catalog, which may know of more copies that are outdated.
 
 use std::collections::BTreeSet;
 
@@ -29,6 +31,8 @@ pub(super) struct LossCheck {
     awaits_catalog: bool,
     /// The lost intervals of all partitions.
     recorded: BTreeSet<LostInterval>,
+    /// See `PartitionLosses::last_moved_write`.
+    last_moved_write: Timestamp,
 }
 
 impl Collection {
@@ -225,7 +229,10 @@ impl Partition {
         match update {
             LossUpdate::None => {}
             LossUpdate::Record(intervals) => self.record_intervals(intervals, effects),
-            LossUpdate::Resume { .. } => self.resume_after_loss(effects),
+            LossUpdate::Resume { last_moved_write, .. } => {
+                self.mark_unverified_copies(*last_moved_write);
+                self.resume_after_loss(effects);
+            }
             LossUpdate::Accept(names) => self.accept_partial_tables(names),
         }
     }
@@ -251,6 +258,40 @@ impl Partition {
             && Some(state.move_count) < arrival
         {
             state.outdated_at = Some(start);
+        }
+    }
+
+    /// Call before the copy of `id` is removed. Afterwards, nothing else here shows that it had commits.
+    pub(super) fn record_moved_write(&mut self, id: CollectionId) {
+        if self.rules >= Rules::Version3
+            && let Some(state) = self.collections.get(&id)
+            && state.kind == CollectionKind::Table
+            && !state.is_dropped()
+            && !self.imports.contains_key(&id)
+        {
+            self.loss_check.last_moved_write = self.get_last_moved_write().max(state.last_write);
+        }
+    }
+
+    pub fn get_last_moved_write(&self) -> Timestamp {
+        self.loss_check.last_moved_write
+    }
+
+    /// Makes each table of this suspended partition partial that another partition may have served at
+    /// or below `last_moved_write`. It relies on no record of moves, since the catalog can lose those too.
+    fn mark_unverified_copies(&mut self, last_moved_write: Timestamp) {
+        let mut intervals = self.lost_intervals.iter();
+        let Some(&(start, _)) = intervals.find(|it| Some(it.1) >= self.loss_check.suspended_at)
+        else {
+            return;
+        };
+        let freeze_times = self.list_freeze_times();
+        for (id, state) in self.collections.iter_mut() {
+            let is_unverified = start <= last_moved_write
+                || freeze_times.get(id).is_some_and(|it| *it < last_moved_write);
+            if is_unverified && state.kind == CollectionKind::Table {
+                state.outdated_at.get_or_insert(start);
+            }
         }
     }
 

@@ -227,6 +227,8 @@ impl Partition {
         if self.imports.contains_key(&collection) {
             return self.remove_collections(&[collection], effects);
         }
+        // The assignment of `move_count` erases the evidence that the copy missed earlier moves.
+        self.mark_outdated_copy(collection, Some(export.move_id));
         let Some(state) = self.collections.get_mut(&collection) else { return };
         (state.export, state.move_count) = (Some(export), export.move_id);
         if self.frozen.insert(collection) {

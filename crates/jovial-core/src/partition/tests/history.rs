@@ -441,7 +441,7 @@ fn fail_an_unfinished_import_whose_origin_has_lost_an_interval() {
 }
 
 fn create_resume_update(intervals: Vec<LostInterval>) -> LossUpdate {
-    LossUpdate::Resume { intervals, catalog_version: 0 }
+    LossUpdate::Resume { intervals, catalog_version: 0, last_moved_write: Timestamp::MIN }
 }
 
 impl Fixture {
@@ -467,6 +467,72 @@ fn refuse_a_copy_from_before_the_table_left_and_returned() {
         fixture.apply(600, Command::UpdateLosses(LossUpdate::Accept(vec!["tenant/1".into()])));
         fixture.apply_placement(700, TABLE, placement);
         assert!(fixture.partition.check_atomicity(TABLE, Timestamp(700)).is_ok());
+    }
+}
+
+/// Returns the `last_moved_write` of a partition that wrote `TABLE` at `stamp`, and then removed it.
+fn write_and_remove_table(stamp: u64) -> Timestamp {
+    let mut fixture = Fixture::new();
+    fixture.apply(stamp, Command::Transaction(create_write(1, "a")));
+    fixture
+        .apply(stamp + 10, Command::ApplyCatalog { version: 1, placements: vec![(TABLE, None)] });
+    fixture.partition.get_last_moved_write()
+}
+
+impl Fixture {
+    /// Loses the history above 100, and resumes with a catalog that knows of no move.
+    fn recover_with_outdated_catalog(&mut self, last_moved_write: Timestamp) {
+        let term = 1 + FORCED_TERM_INCREMENT;
+        self.apply(100, Command::Barrier);
+        self.apply(110, Command::Barrier);
+        self.confirmed = Some(Timestamp(100));
+        self.apply(200, Command::BeginCheckedTerm { term });
+        let intervals = self.partition.list_lost_intervals(GroupId(2), term).unwrap();
+        self.apply(300, Command::UpdateLosses(LossUpdate::Record(intervals.clone())));
+        let update = LossUpdate::Resume { intervals, catalog_version: 0, last_moved_write };
+        self.apply(400, Command::UpdateLosses(update));
+        self.apply_placement(500, TABLE, create_placement(TABLE));
+    }
+
+    fn is_partial(&self, collection: CollectionId) -> bool {
+        self.partition.check_atomicity(collection, Timestamp::MAX).is_err()
+    }
+}
+
+#[test]
+fn refuse_every_table_if_a_moved_table_was_written_in_the_lost_interval() {
+    for (stamp, expected) in [(50, false), (150, true)] {
+        let mut fixture = Fixture::new();
+        fixture.recover_with_outdated_catalog(write_and_remove_table(stamp));
+        let actual = [TABLE, OTHER_TABLE, SOURCE].map(|it| fixture.is_partial(it));
+        assert_eq!(actual, [expected, expected, false]);
+        fixture.apply(600, Command::UpdateLosses(LossUpdate::Accept(vec!["tenant/1".into()])));
+        assert_eq!([TABLE, OTHER_TABLE].map(|it| fixture.is_partial(it)), [false, expected]);
+    }
+}
+
+#[test]
+fn refuse_a_frozen_copy_if_a_moved_table_was_written_after_its_freeze() {
+    for (stamp, expected) in [(20, false), (70, true)] {
+        let mut fixture = Fixture::new();
+        let role = PlacementRole::FormerOwner(Export { move_id: 0, destination: GroupId(3) });
+        fixture.apply_placement(50, TABLE, Placement { role, ..create_placement(TABLE) });
+        fixture.recover_with_outdated_catalog(write_and_remove_table(stamp));
+        assert_eq!([TABLE, OTHER_TABLE].map(|it| fixture.is_partial(it)), [expected, false]);
+    }
+}
+
+#[test]
+fn refuse_the_copy_of_a_former_owner_that_missed_earlier_moves() {
+    for (move_id, expected) in [(0, false), (2, true)] {
+        let mut fixture = Fixture::new();
+        fixture.complete_forced_recovery();
+        let role = PlacementRole::FormerOwner(Export { move_id, destination: GroupId(3) });
+        let (arrival, move_count) = (Some(move_id), move_id + 1);
+        let placement = Placement { arrival, move_count, ..create_placement(TABLE) };
+        fixture.apply_placement(500, TABLE, Placement { role, ..placement.clone() });
+        fixture.apply_placement(600, TABLE, placement);
+        assert_eq!(fixture.is_partial(TABLE), expected);
     }
 }
 

@@ -343,12 +343,16 @@ impl LossCheck<'_> {
             )));
         }
         *is_changed = true;
-        let intervals = self.list_intervals().await?;
+        let losses = self.list_losses(Vec::new()).await?;
+        let last_moved_write =
+            losses.iter().map(|it| it.last_moved_write).max().unwrap_or_default();
+        let intervals = Vec::from_iter(losses.into_iter().flat_map(|it| it.intervals));
         self.update_losses(LossUpdate::Record(intervals.clone())).await?;
         let Some(catalog_client) = catalog_client else { return Ok(()) };
         let catalog_version = catalog_client.get_cluster_status().await?.catalog_version;
-        let suspended =
-            self.update_losses(LossUpdate::Resume { intervals, catalog_version }).await?;
+        let suspended = self
+            .update_losses(LossUpdate::Resume { intervals, catalog_version, last_moved_write })
+            .await?;
         if !suspended.is_empty() {
             bail!(
                 "partitions {} were rebuilt again: repeat this command",
