@@ -223,12 +223,12 @@ impl ClientConnection {
     fn route_control_request(
         &self,
         id: u64,
-        request: ControlRequest,
+        mut request: ControlRequest,
         frame_bytes: usize,
     ) -> Result<(), Rejection> {
         let member = get_member(&self.node)?;
         let permit =
-            member.gate.check_control_request(&self.client.requester, &request, frame_bytes)?;
+            member.gate.check_control_request(&self.client.requester, &mut request, frame_bytes)?;
         self.node.counters.heartbeats.fetch_add(self.is_heartbeat.into(), Ordering::Relaxed);
         let responder = Responder::new(self.client.clone(), id, Some(permit));
         member.planes.control.push(Event::ControlRequest(responder, request));
@@ -238,14 +238,14 @@ impl ClientConnection {
     fn route_data_request(
         &mut self,
         id: u64,
-        request: DataRequest,
+        mut request: DataRequest,
         frame_bytes: usize,
     ) -> Result<(), Rejection> {
         let (member, requester) = (get_member(&self.node)?, &self.client.requester);
         let permit = member.gate.check_data_request(
             requester,
             &mut self.verified_tokens,
-            &request,
+            &mut request,
             frame_bytes,
         )?;
         self.has_reserved |= matches!(request, DataRequest::Reserve { .. });
@@ -264,6 +264,7 @@ impl ClientConnection {
         request: FrontierRequest,
     ) -> Result<(), Rejection> {
         let member = get_member(&self.node)?;
+        let mut masked_collections = Default::default();
         match &request {
             FrontierRequest::Subscribe { partitions, .. } => {
                 let entry_count =
@@ -278,7 +279,8 @@ impl ClientConnection {
                         self.subscriptions.len() + 1
                     ))));
                 }
-                member.gate.check_subscription(&self.client.requester, partitions)?;
+                masked_collections =
+                    member.gate.check_subscription(&self.client.requester, partitions)?;
                 let (pool, requester) =
                     (&self.node.client_limits.subscription_entries, &self.client.requester);
                 let share =
@@ -297,6 +299,7 @@ impl ClientConnection {
             caller,
             sender: self.client.sender.clone(),
             request,
+            masked_collections,
         });
         Ok(())
     }

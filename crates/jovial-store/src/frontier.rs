@@ -1,5 +1,6 @@
 //! Runs the frontier publisher. On a thread of its own, fan-out never delays a commit.
 
+use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -11,6 +12,7 @@ use jovial_link::WriteBudget;
 use jovial_net::FrameSender;
 use jovial_proto::frontier::FrontierRequest;
 use jovial_proto::{Response, ResponseFrame};
+use jovial_types::CollectionId;
 use rustc_hash::FxHashMap;
 
 use crate::client_limits::ClientLimits;
@@ -23,7 +25,12 @@ const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub enum FrontierEvent {
     Update(FrontierUpdate),
-    Request { caller: Caller, sender: FrameSender, request: FrontierRequest },
+    Request {
+        caller: Caller,
+        sender: FrameSender,
+        request: FrontierRequest,
+        masked_collections: BTreeSet<CollectionId>,
+    },
     ConnectionClosed(ConnectionId),
 }
 
@@ -85,10 +92,16 @@ impl FrontierDriver {
     fn handle_event(&mut self, event: FrontierEvent) {
         match event {
             FrontierEvent::Update(update) => self.publisher.apply_update(update),
-            FrontierEvent::Request { caller, sender, request } => match request {
+            FrontierEvent::Request { caller, sender, request, masked_collections } => match request
+            {
                 FrontierRequest::Subscribe { partitions, include_sinces } => {
                     self.senders.insert(caller.connection, sender);
-                    self.publisher.subscribe(caller, partitions, include_sinces);
+                    self.publisher.subscribe(
+                        caller,
+                        partitions,
+                        include_sinces,
+                        &masked_collections,
+                    );
                     if self.congested.contains(&caller.connection) {
                         self.publisher.set_congested(caller.connection, true);
                     }

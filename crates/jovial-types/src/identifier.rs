@@ -43,6 +43,11 @@ define_identifier! {
     Epoch(u64)
 }
 
+impl CollectionId {
+    /// An identifier that the catalog never assigns.
+    pub const UNASSIGNED: Self = Self(u32::MAX);
+}
+
 impl GroupId {
     /// The group that owns leases and elections.
     pub const AUTHORITY: Self = Self(0);

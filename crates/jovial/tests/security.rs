@@ -15,7 +15,7 @@ use jovial_proto::data::{
 };
 use jovial_proto::frontier::{FrontierRequest, PartitionSubscription};
 use jovial_proto::read::{Query, ReadRequest, ReadTarget, ReadTime};
-use jovial_proto::{LeaseToken, Rejection, Request, Response, ResponseFrame};
+use jovial_proto::{LeaseToken, Refusal, Rejection, Request, Response, ResponseFrame};
 use jovial_types::{CollectionKind, ErrorKind, KeyRange, LeaseId, NodeId, Row, Rows, Timestamp};
 
 fn start_cluster() -> TestCluster {
@@ -258,6 +258,45 @@ async fn confine_tenant_to_own_collections() {
         }
     }
     assert!(cluster.read_keys("rival/orders").is_empty());
+}
+
+#[tokio::test]
+async fn answer_tenant_like_operator_for_removed_collection() {
+    let cluster = start_cluster();
+    let [owner, rival, operator] =
+        [("shop", "tenant:acme"), ("app", "tenant:rival"), ("root", "operator")]
+            .map(|(name, role)| Requester::new(&cluster, name, role));
+    let entry = owner.resolve_name("acme/orders").await;
+    let commit = create_commit(owner.open_lease().await, &entry);
+    let expected = format!("{:?}", owner.send(commit.clone()).await.unwrap());
+    let drop = wrap_mutation(CatalogMutation::DropCollections(vec![entry.id; MAX_CATALOG_BATCH]));
+    owner.send(drop.clone()).await.unwrap();
+    let wait_for_removal = async {
+        while rival.is_denied(drop.clone()).await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, wait_for_removal).await.unwrap();
+    match owner.send(commit).await {
+        // The lease is not renewed, and its outcomes end with it.
+        Err(Rejection::Forgotten) => {}
+        result => assert_eq!(format!("{:?}", result.unwrap()), expected),
+    }
+    owner.send(drop).await.unwrap();
+
+    let fetch_answer = async |requester: &Requester, index| loop {
+        let request = list_collection_requests(requester.open_lease().await, &entry).remove(index);
+        break match requester.send(request).await {
+            Err(Rejection::Refused(Refusal::StaleLeaseToken) | Rejection::Forgotten) => continue,
+            Err(Rejection::Refused(Refusal::Moved { .. })) => "moved".to_owned(),
+            Ok(Response::Frontier(frame)) => format!("{:?}", frame.partitions[0].departed),
+            Ok(Response::Control(_)) => "answered".to_owned(),
+            result => format!("{result:?}"),
+        };
+    };
+    for index in 0..list_collection_requests(owner.open_lease().await, &entry).len() {
+        assert_eq!(fetch_answer(&owner, index).await, fetch_answer(&operator, index).await);
+    }
 }
 
 #[tokio::test]

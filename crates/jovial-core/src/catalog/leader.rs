@@ -640,7 +640,9 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
             | CatalogMutation::CancelMoves(collections)
             | CatalogMutation::SetRetention { collections, .. }
             | CatalogMutation::MoveCollections { collections, .. } => {
-                check_count(collections.len())
+                // The id with which a gateway masks a mutation does not count.
+                let is_masked = collections.last() == Some(&CollectionId::UNASSIGNED);
+                check_count(collections.len() - usize::from(is_masked))
             }
             CatalogMutation::Restore {
                 step: RestoreStep::Publish { collections, quotas }, ..

@@ -9,7 +9,7 @@ use jovial_types::limits::{
     MAX_METADATA_BYTES, MAX_MUTATION_COLLECTIONS, MAX_PRECONDITIONS, MAX_REQUEST_ROW_BYTES,
     MAX_TRANSACTION_COLLECTIONS,
 };
-use jovial_types::{Error, GroupId, KeyRange, Result, Rows};
+use jovial_types::{CollectionId, Error, GroupId, KeyRange, Result, Rows};
 
 use crate::partition::Transaction;
 
@@ -102,7 +102,10 @@ fn validate_transaction(parts: &[TransactionPart]) -> Result<()> {
         let table_count = BTreeSet::from_iter(written.chain(staged)).len();
         check_limit("collection_count", table_count, MAX_COMMIT_COLLECTIONS)?;
     }
-    let version_count = sum_over_parts(|part| part.metadata_versions.len());
+    // The entry with which a gateway masks a part does not count.
+    let version_count = sum_over_parts(|part| match &part.metadata_versions[..] {
+        [(CollectionId::UNASSIGNED, _), versions @ ..] | versions => versions.len(),
+    });
     check_limit("metadata_version_count", version_count, MAX_TRANSACTION_COLLECTIONS)?;
     let precondition_count = sum_over_parts(|part| part.preconditions.len());
     check_limit("precondition_count", precondition_count, MAX_COMMIT_PRECONDITIONS)?;

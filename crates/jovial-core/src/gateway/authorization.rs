@@ -109,6 +109,12 @@ fn authorize_name(
     })
 }
 
+/// Returns whether the `access` of `role` depends on a collection's catalog entry.
+pub(super) fn needs_entry(role: &Role, access: Access) -> bool {
+    !(is_unrestricted(role) || (access == Access::Read && can_read_all(role)))
+}
+
+/// Allows a removed `collection`, which the caller must then mask: see [`super::masking`].
 pub fn authorize_collection(
     principal: &Principal,
     access: Access,
@@ -116,8 +122,16 @@ pub fn authorize_collection(
     tenants: &TenantIndex,
 ) -> Verdict {
     let role = &principal.role;
-    if is_unrestricted(role) || (access == Access::Read && can_read_all(role)) {
+    if !needs_entry(role, access) {
         return Ok(());
+    }
+    // The catalog may lack a live collection, or have an uncommitted creation with the same id.
+    if tenants.is_recovering() {
+        let reason = format!(
+            "the recovered catalog cannot authorize access to collection {collection} until every \
+             partition has reported"
+        );
+        return Err(Rejection::NotReady { reason });
     }
     match tenants.get_collection(collection) {
         // A tenant's client must not learn another tenant's names from the message.
@@ -127,7 +141,6 @@ pub fn authorize_collection(
             })
         }
         Some(entry) => authorize_name(principal, access, &entry.name, entry.kind),
-        // Ids are never reused, so the partition will answer that it has no such collection.
         None if tenants.is_removed(collection) => Ok(()),
         None => Err(Rejection::NotReady {
             reason: format!("the node does not know collection {collection} yet"),
@@ -162,17 +175,18 @@ pub fn authorize_data(
         let is_allowed = can_read_all(&principal.role) || !collections.is_empty();
         require(is_allowed, principal, || "list the holds of all tenants".into())?;
     }
-    // A replica that lags behind the catalog still has a removed collection, whose tenant is no
-    // longer known. Only requests that the log orders are certain to find it absent.
-    let needs_known_tenant = !can_read_all(&principal.role)
-        && matches!(
-            access_set.0,
-            DataRequest::Read(_) | DataRequest::ListHolds { .. } | DataRequest::AwaitReader { .. }
-        );
+    // Any other request has no recorded outcome, and its partition would refuse it as a whole.
+    let is_maskable = matches!(
+        access_set.0,
+        DataRequest::Commit { .. } | DataRequest::Mutate { .. } | DataRequest::Describe { .. }
+    );
     access_set.try_visit(|touch| {
         let collection = touch.collection;
         authorize_collection(principal, touch.access, collection, tenants)?;
-        if needs_known_tenant && tenants.get_collection(collection).is_none() {
+        if !is_maskable
+            && needs_entry(&principal.role, touch.access)
+            && tenants.is_removed(collection)
+        {
             return Err(Rejection::Refused(Refusal::Moved { collection }));
         }
         Ok(())

@@ -15,11 +15,12 @@ mod disk_reserve;
 mod leader_admission;
 mod limiter;
 mod listen_pacer;
+mod masking;
 mod quotas;
 mod signature;
 mod tenants;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use jovial_proto::control::{ClusterSecret, ControlRequest, ControlResponse};
@@ -40,6 +41,7 @@ pub use self::control_requests::ControlForward;
 pub(crate) use self::control_requests::ControlRequests;
 pub(crate) use self::deferral::{Deferral, MAX_DEFERRAL};
 pub(crate) use self::leader_admission::LeaderAdmission;
+use self::masking::CollectionMask;
 pub use self::quotas::WriteCharge;
 use self::signature::Signer;
 pub use self::signature::VerifiedTokens;
@@ -94,12 +96,12 @@ impl RequestFilter {
         self.signer.get_or_init(|| Signer::new(secret));
     }
 
-    /// `frame_bytes` is the size of the encoded request.
+    /// `frame_bytes` is the size of the encoded request. Masks the removed collections in `request`.
     pub fn check_data_request(
         &self,
         requester: &Requester,
         verified: &mut VerifiedTokens,
-        request: &DataRequest,
+        request: &mut DataRequest,
         frame_bytes: usize,
     ) -> Result<Permit, Rejection> {
         let access_set = AccessSet(request);
@@ -115,18 +117,21 @@ impl RequestFilter {
             return Err(deny(&requester.principal, &action));
         }
         let byte_count = estimate_data_memory(request, frame_bytes);
-        crate::data::validate_request(request)
-            .and_then(|()| self.memory.admit(requester.connection.0, None, byte_count))
-            .map_err(Rejection::Failed)
+        crate::data::validate_request(request).map_err(Rejection::Failed)?;
+        CollectionMask::new(&requester.principal, &tenants).mask_data_request(request);
+        self.memory.admit(requester.connection.0, None, byte_count).map_err(Rejection::Failed)
     }
 
+    /// Masks the removed collections in `request`.
     pub fn check_control_request(
         &self,
         requester: &Requester,
-        request: &ControlRequest,
+        request: &mut ControlRequest,
         frame_bytes: usize,
     ) -> Result<Permit, Rejection> {
-        authorization::authorize_control(&requester.principal, request, &self.tenants.read())?;
+        let tenants = self.tenants.read();
+        authorization::authorize_control(&requester.principal, request, &tenants)?;
+        CollectionMask::new(&requester.principal, &tenants).mask_control_request(request);
         if matches!(request, ControlRequest::Authority(_)) {
             self.get_signer()?;
         }
@@ -134,21 +139,24 @@ impl RequestFilter {
         self.memory.admit(requester.connection.0, None, byte_count).map_err(Rejection::Failed)
     }
 
+    /// Returns the collections that the publisher must mask.
     pub fn check_subscription(
         &self,
         requester: &Requester,
         partitions: &[PartitionSubscription],
-    ) -> Result<(), Rejection> {
+    ) -> Result<BTreeSet<CollectionId>, Rejection> {
         let tenants = self.tenants.read();
-        let mut collections = partitions.iter().flat_map(|partition| &partition.collections);
-        collections.try_for_each(|collection| {
+        let collections = partitions.iter().flat_map(|partition| &partition.collections);
+        collections.clone().try_for_each(|collection| {
             authorization::authorize_collection(
                 &requester.principal,
                 Access::Read,
                 *collection,
                 &tenants,
             )
-        })
+        })?;
+        let mask = CollectionMask::new(&requester.principal, &tenants);
+        Ok(collections.copied().filter(|id| mask.is_masked(Access::Read, *id)).collect())
     }
 
     /// Signs the lease tokens in `response`, and removes what `requester` may not see.

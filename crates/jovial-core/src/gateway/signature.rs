@@ -40,7 +40,7 @@ impl Signer {
         }
     }
 
-    fn compute_signature(&self, lease_token: &LeaseToken, principal: &str) -> [u8; 16] {
+    pub(super) fn compute_signature(&self, lease_token: &LeaseToken, principal: &str) -> [u8; 16] {
         let mut context = hmac::Context::with_key(&self.0);
         context.update(&lease_token.lease.0.to_le_bytes());
         context.update(&lease_token.expiry.0.to_le_bytes());

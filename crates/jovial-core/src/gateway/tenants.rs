@@ -21,11 +21,13 @@ pub struct TenantIndex {
     tenants: FxHashMap<TenantId, TenantEntry>,
     highest_collection: Option<CollectionId>,
     has_quotas: bool,
+    is_recovering: bool,
 }
 
 impl TenantIndex {
     /// `delta` must be a snapshot, or follow the previous one.
     pub fn apply_delta(&mut self, delta: &CatalogDelta) {
+        self.is_recovering = delta.recovery_version.is_some();
         if delta.is_snapshot() {
             self.collections.clear();
         }
@@ -47,9 +49,15 @@ impl TenantIndex {
         self.collections.get(&collection)
     }
 
-    /// Returns whether a collection that is absent was removed, as opposed to not known yet.
+    /// Returns whether the entries may disagree with the partitions, after a forced recovery.
+    pub fn is_recovering(&self) -> bool {
+        self.is_recovering
+    }
+
+    /// Returns whether `collection` is absent and is not newer than this index. A partition may
+    /// still serve it, because a forced recovery can lose a drop.
     pub fn is_removed(&self, collection: CollectionId) -> bool {
-        Some(collection) <= self.highest_collection
+        Some(collection) <= self.highest_collection && !self.collections.contains_key(&collection)
     }
 
     pub fn get_owner(&self, collection: CollectionId) -> Option<&TenantEntry> {

@@ -145,6 +145,13 @@ pub struct TransactionId {
 
 impl TransactionId {
     pub fn from_commit(attempt: &Attempt, parts: &[TransactionPart]) -> Self {
+        // A gateway may mask one send of an attempt and not another, and both need the same digest.
+        let is_mask = |(id, _): &(CollectionId, u64)| *id == CollectionId::UNASSIGNED;
+        if parts.iter().flat_map(|part| &part.metadata_versions).any(is_mask) {
+            let mut parts = parts.to_vec();
+            parts.iter_mut().for_each(|part| part.metadata_versions.retain(|it| !is_mask(it)));
+            return Self::from_commit(attempt, &parts);
+        }
         let hasher =
             postcard::to_io(parts, Xxh3Default::new()).expect("a hasher accepts every write");
         Self { digest: hasher.digest(), ..attempt.into() }

@@ -89,12 +89,12 @@ impl Node {
         let process = self.process.as_mut().expect("the node is running");
         let (requests, publisher) = (&mut process.requests, &mut process.publisher);
         match request {
-            Request::Data(request) => {
+            Request::Data(mut request) => {
                 let verified = &mut VerifiedTokens::default();
                 let permit = requests.filter.check_data_request(
                     &requester,
                     verified,
-                    &request,
+                    &mut request,
                     frame_bytes,
                 )?;
                 let caller = requests.register_caller(&requester, id, permit);
@@ -104,9 +104,9 @@ impl Node {
                     Input::DataRequest { caller, request },
                 );
             }
-            Request::Control(request) => {
+            Request::Control(mut request) => {
                 let permit =
-                    requests.filter.check_control_request(&requester, &request, frame_bytes)?;
+                    requests.filter.check_control_request(&requester, &mut request, frame_bytes)?;
                 let caller = requests.register_caller(&requester, id, permit);
                 let input = Input::ControlRequest {
                     caller,
@@ -116,9 +116,9 @@ impl Node {
                 self.push_input(environment, PlaneKind::Control, input);
             }
             Request::Frontier(FrontierRequest::Subscribe { partitions, include_sinces }) => {
-                requests.filter.check_subscription(&requester, &partitions)?;
+                let masked = requests.filter.check_subscription(&requester, &partitions)?;
                 let caller = Caller::new(requester.connection, id);
-                publisher.subscribe(caller, partitions, include_sinces);
+                publisher.subscribe(caller, partitions, include_sinces, &masked);
                 self.schedule_poll(environment, Lane::Publisher, Duration::ZERO);
             }
             Request::Frontier(FrontierRequest::Unsubscribe { subscription }) => {

@@ -7,7 +7,7 @@
 mod partition;
 mod subscriber;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -69,19 +69,21 @@ impl Publisher {
         }
     }
 
-    /// Starts a stream of frames for `caller`.
+    /// Starts a stream of frames for `caller`. It reports each of `masked_collections` as departed,
+    /// even if a partition serves it.
     pub fn subscribe(
         &mut self,
         caller: Caller,
         partitions: Vec<PartitionSubscription>,
         include_sinces: bool,
+        masked_collections: &BTreeSet<CollectionId>,
     ) {
         let cursors = partitions.into_iter().map(
             |PartitionSubscription { partition, version, collections }| {
-                (
-                    partition,
-                    PartitionCursor::new(self.share_collections(partition, collections), version),
-                )
+                let (masked, collections) =
+                    collections.into_iter().partition(|id| masked_collections.contains(id));
+                let collections = self.share_collections(partition, collections);
+                (partition, PartitionCursor::new(collections, masked, version))
             },
         );
         let subscriber = Subscriber::new(cursors.collect(), include_sinces);

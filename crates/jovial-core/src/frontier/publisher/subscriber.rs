@@ -17,6 +17,8 @@ use crate::Monotonic;
 pub struct PartitionCursor {
     /// Sorted. A collection leaves it when it is reported as departed.
     collections: Arc<[CollectionId]>,
+    /// The first frontier reports these as departed.
+    masked: Vec<CollectionId>,
     version: u64,
     sent_revision: u64,
     /// No commit at or below this revision is still to be announced.
@@ -24,8 +26,8 @@ pub struct PartitionCursor {
 }
 
 impl PartitionCursor {
-    pub fn new(collections: Arc<[CollectionId]>, version: u64) -> Self {
-        Self { collections, version, sent_revision: 0, checked_revision: 0 }
+    pub fn new(collections: Arc<[CollectionId]>, masked: Vec<CollectionId>, version: u64) -> Self {
+        Self { collections, masked, version, sent_revision: 0, checked_revision: 0 }
     }
 
     fn contains(&self, collection: CollectionId) -> bool {
@@ -59,7 +61,7 @@ impl PartitionCursor {
             Some(changed) => changed.filter(|collection| self.contains(*collection)).collect(),
             None => self.collections.to_vec(),
         };
-        let (mut source_uppers, mut departed) = (Vec::new(), Vec::new());
+        let (mut source_uppers, mut departed) = (Vec::new(), std::mem::take(&mut self.masked));
         for collection in changed {
             match partition.collections.get(&collection) {
                 Some(Some((upper, version))) if *version > self.version => {

@@ -32,7 +32,7 @@ fn poll_frame(publisher: &mut Publisher, now_ms: u64) -> Option<FrontierFrame> {
 fn subscribe_caller(publisher: &mut Publisher, caller: Caller, version: u64) {
     let subscription =
         PartitionSubscription { partition: PARTITION, version, collections: vec![SOURCE, TABLE] };
-    publisher.subscribe(caller, vec![subscription], false);
+    publisher.subscribe(caller, vec![subscription], false, &BTreeSet::new());
 }
 
 /// Returns a publisher at version 10, and the first frame of a subscriber that presents `version`.
