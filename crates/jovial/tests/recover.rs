@@ -25,6 +25,27 @@ fn wait_until_caught_up(cluster: &TestCluster, index: usize, others: &[usize]) {
     });
 }
 
+/// Waits until each partition of the nodes `indexes` has logged that its writes so far are committed.
+/// A recovery refuses the tables of later writes.
+fn wait_until_writes_are_confirmed(cluster: &TestCluster, indexes: &[usize]) {
+    let iter_replicas = || {
+        let replicas = indexes.iter().flat_map(|it| cluster.get_node_status(*it).unwrap().replicas);
+        replicas.filter(|it| it.group.is_partition())
+    };
+    // The first new entry may have the decision of a distributed transaction.
+    for _ in 0..2 {
+        let mut pending = Vec::from_iter(iter_replicas());
+        wait_until("each partition to apply a new entry", || {
+            for replica in iter_replicas() {
+                pending.retain(|it| {
+                    it.group != replica.group || it.last_entry.1 >= replica.applied_index
+                });
+            }
+            pending.is_empty()
+        });
+    }
+}
+
 fn wait_until_groups_have_started(cluster: &TestCluster) {
     wait_until("no saved topology to have a new group", || {
         (0..cluster.nodes.len()).all(|index| {
@@ -39,6 +60,7 @@ fn create_stopped_cluster() -> TestCluster {
     let mut cluster = TestCluster::start(3);
     cluster.run(&["collection", "create", "acme/orders"]);
     cluster.commit_row("acme/orders", "a", "1");
+    wait_until_writes_are_confirmed(&cluster, &[0, 1, 2]);
     (0..3).for_each(|index| wait_until_caught_up(&cluster, index, &[0, 1, 2]));
     cluster.nodes.iter_mut().for_each(|node| node.kill());
     cluster
@@ -179,6 +201,7 @@ fn rebuild_from_a_node_that_the_returning_one_does_not_know() {
         replicas.len() >= 14 && replicas.iter().all(is_replaced)
     });
     cluster.commit_row("acme/orders", "a", "1");
+    wait_until_writes_are_confirmed(&cluster, &[0, 1, added]);
     wait_until_caught_up(&cluster, added, &[0, 1]);
 
     // The blank nodes learn the old topology, since the added node is in no --join.
@@ -495,6 +518,7 @@ fn create_cluster_with_replicated_row() -> TestCluster {
     cluster.run(&["collection", "create", "acme/orders", "--retention", "1h"]);
     cluster.commit_row("acme/orders", "a", "1");
     wait_until_groups_have_started(&cluster);
+    wait_until_writes_are_confirmed(&cluster, &[0, 1, 2, 3, 4]);
     (0..5).for_each(|index| wait_until_caught_up(&cluster, index, &[0, 1, 2, 3, 4]));
     cluster
 }
@@ -507,6 +531,7 @@ fn move_orders(cluster: &TestCluster, partition: GroupId) -> Finished {
 /// Rebuilds the partitions with the voters `indexes` from the first, which has been killed.
 fn rebuild_from_stopped_voter(cluster: &mut TestCluster, indexes: &[usize]) {
     let running = Vec::from_iter((0..5).filter(|index| *index != indexes[0]));
+    wait_until_writes_are_confirmed(cluster, &running);
     running.iter().for_each(|index| wait_until_caught_up(cluster, *index, &running));
     indexes[1..].iter().for_each(|index| cluster.nodes[*index].kill());
     restart_node(cluster, indexes[0]);

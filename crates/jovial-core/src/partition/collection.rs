@@ -62,7 +62,8 @@ pub struct Collection {
     /// `last_write` before the first write under the rules of version 3, or `None` until that write.
     #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub last_legacy_write: Option<Timestamp>,
-    /// The start of a lost interval in which another partition may have served the table, until it is accepted.
+    /// The start of a lost interval in which another partition may have served the table, or in which
+    /// it has a write that may have been refused, until it is accepted.
     #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub outdated_at: Option<Timestamp>,
 }

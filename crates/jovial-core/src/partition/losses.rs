@@ -6,6 +6,7 @@
 //! with every partition.
 //!
 //! 1. A forced partition is *suspended*: it refuses its clients, and neither imports nor exports.
+//!    The tables that its unconfirmed entries wrote are treated like those of step 2.
 //! 2. The operator's command records its interval in every partition. A table with a shared commit in
 //!    it is *partial*: it cannot be read from the interval's end on, or moved, until it is accepted.
 //! 3. The forced partition resumes, with a gap over all the times at which the others served those tables.
@@ -159,7 +160,7 @@ impl Partition {
             return Ok(());
         };
         let message = format!(
-            "collection {id} may have a part of a transaction that a recovery of partition {partition} lost, and is refused until `jovial recover accept`: gap_start={start}, gap_end={end}"
+            "collection {id} may have a partial transaction, or one that had failed, after a recovery of partition {partition}, and is refused until `jovial recover accept`: gap_start={start}, gap_end={end}"
         );
         Err(Error::new(ErrorKind::Unavailable, message))
     }

@@ -579,6 +579,8 @@ fn keep_a_table_readable_that_moves_to_a_partition_without_the_lost_interval() {
     origin.confirmed = Some(Timestamp(90));
     origin.apply(100, Command::Transaction(create_write(1, "a")));
     let intervals = origin.complete_forced_recovery();
+    // Unlike `LossUpdate::Accept`, this keeps `shared_commits` empty, so that only the move sets it.
+    origin.partition.collections.get_mut(&TABLE).unwrap().outdated_at = None;
     origin.move_table(&mut destination, 0);
     destination.apply(600, Command::UpdateLosses(LossUpdate::Record(intervals)));
     assert!(destination.partition.check_atomicity(TABLE, Timestamp(600)).is_ok());

@@ -14,6 +14,7 @@ use crate::transaction::{Coordinator, RecoveryTimer};
 
 mod history;
 mod moves;
+mod unconfirmed_tail;
 
 const TABLE: CollectionId = CollectionId(1);
 const OTHER_TABLE: CollectionId = CollectionId(2);

@@ -54,7 +54,7 @@ pub enum Command {
         #[arg(value_parser = clap::value_parser!(u64).range(..1 << 53))]
         min_timestamp: Option<u64>,
     },
-    /// Allow reads of tables that `recover quorum` has named as having a partial transaction
+    /// Allow reads of tables that `recover quorum` has named as having a partial or failed transaction
     Accept {
         /// Tables, each as TENANT/NAME
         #[arg(value_name = "NAME", required = true)]
@@ -193,8 +193,8 @@ async fn rebuild_groups(
             });
             bail!(Error::invalid(format!(
                 "nothing was changed. The plan is to rebuild {}. {}Whatever only the lost disks had is \
-                 lost for good: acknowledged transactions can vanish, tables with a part of a lost \
-                 transaction are refused until you accept them, and recently created or moved collections can be lost. \
+                 lost for good: acknowledged transactions can vanish, writes that had failed can take effect, tables with such \
+                 a write or with a part of a lost transaction are refused until you accept them, and recently created or moved collections can be lost. \
                  Stop all clients first, and never start a lost disk again. To proceed, pass --accept-risk",
                 steps.collect::<Vec<_>>().join("; "),
                 loss.map_or(String::new(), |loss| format!(
@@ -376,7 +376,7 @@ fn print_partial(commit: &SharedCommit, options: &GlobalOptions) -> Result<()> {
     let record =
         json!({"table": table, "lost_partition": partition, "gap_start": start, "gap_end": end});
     let text = format!(
-        "{} may have a partial transaction, whose part in partition {partition} was lost, and is \
+        "{} may have a partial transaction, or one that had failed, after the recovery of partition {partition}, and is \
          refused until `jovial recover accept`: gap_start={start}, gap_end={end}",
         escape_control_characters(table)
     );
@@ -394,7 +394,7 @@ async fn accept_partial_tables(
     if !is_risk_accepted {
         bail!(Error::invalid(
             "nothing was changed. Reads of these tables would show their parts of transactions whose \
-             other parts were lost, until you repair them. A table can be dropped without \
+             other parts were lost, or transactions that had failed, until you repair them. A table can be dropped without \
              acceptance, and only then restored. To proceed, pass --accept-risk"
         ));
     }
