@@ -56,6 +56,7 @@ same ones, so a failed partition does not keep out the commits of a healthy one.
 
 **What remains.** The commits sent before the first timeout still end as `indeterminate`, since until then the stall may be a failover. So do those within the
 limit, which find the recovery: 16 for each partition, or one for each tenant if that is more. Appends, of which a source has one in flight, have no such limit.
+`refuse_calls_before_first_timeout_if_nodes_have_almost_no_cpu` shows the first case, and is expected to fail.
 
 **Cost.** In any outage that outlasts the timeout and leaves commits unanswered, commits above the limit are refused although it might have ended before their deadline.
 

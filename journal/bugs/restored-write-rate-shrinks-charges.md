@@ -8,4 +8,5 @@
 - **Cost.** None.
 - **Not covered.** A charge that is sent between the two changes names the lower rate, so the raise shortens it on the other nodes.
   The node that admitted it keeps the whole debt.
+  `keep_whole_charge_that_is_sent_while_write_rate_is_lowered` shows this, and is expected to fail.
 - **Tests.** The four `*_after_write_rate_is_lowered_and_restored`.

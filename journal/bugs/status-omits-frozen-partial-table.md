@@ -7,4 +7,5 @@
 - **Cost.** None.
 - **Not covered.** Only leaders list tables, so a table is missing while its partition changes its leader. So is one that was already frozen for
   a move between two intact partitions, until that move ends. `recover quorum` names both.
+  `list_a_partial_table_that_moves_between_intact_partitions` shows the second case, and is expected to fail. The first has no test.
 - **Test.** `list_a_frozen_partial_table_only_if_its_destination_has_lost_an_interval`.

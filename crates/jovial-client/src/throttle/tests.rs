@@ -341,6 +341,25 @@ async fn refuse_calls_to_partition_whose_nodes_have_almost_no_cpu() {
     );
 }
 
+/// An open bug: see `journal/bugs/overload-ends-in-timeouts.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "commits before the first timeout ended as indeterminate")]
+async fn refuse_calls_before_first_timeout_if_nodes_have_almost_no_cpu() {
+    let (throttle, start) = (&Throttle::new(Handle::current()), Instant::now());
+    let run_call = |index: u32| async move {
+        sleep(TIMEOUT * index / 300).await;
+        run_stalled_call(throttle, build_key("a/t"), TIMEOUT, start + 3 * TIMEOUT).await
+    };
+    let results = futures::future::join_all((0..300).map(run_call)).await;
+    // These calls began after the partition had answered nothing for half of `TIMEOUT`.
+    let sent_count =
+        results[150..].iter().filter(|it| **it == Err(ErrorKind::Indeterminate)).count();
+    assert!(
+        sent_count <= 2 * MIN_IN_FLIGHT_COUNT,
+        "commits before the first timeout ended as indeterminate: sent_count={sent_count}"
+    );
+}
+
 /// Runs a call of `key` that gets no answer before `stalled_until`.
 async fn run_stalled_call(
     throttle: &Throttle,

@@ -661,6 +661,34 @@ fn send_whole_charge_after_write_rate_is_lowered_and_restored() {
     assert_eq!(results, [false, true]);
 }
 
+/// An open bug: see `journal/bugs/restored-write-rate-shrinks-charges.md`.
+#[test]
+#[should_panic(expected = "the peer's debt was shortened: interim_rate=10 B/s")]
+fn keep_whole_charge_that_is_sent_while_write_rate_is_lowered() {
+    // The first rate is the control, which changes nothing.
+    for interim_rate in [1000, 10] {
+        let mut nodes = [(); 2].map(|()| LeaderAdmission::new(AdmissionLimits::default()));
+        let set_write_rate = |nodes: &mut [LeaderAdmission; 2], version, rate| {
+            let catalog = build_catalog(version, Some(rate));
+            for node in nodes {
+                node.check_timeouts(NOW, &catalog, Duration::ZERO);
+            }
+            catalog
+        };
+        let catalog = set_write_rate(&mut nodes, 2, 1000);
+        admit_send(&mut nodes[0], &catalog, create_caller(1));
+        nodes[0].quotas.settle_charges(NOW, create_caller(1), true);
+        set_write_rate(&mut nodes, 3, interim_rate);
+        let charges = nodes[0].quotas.take_charges(NOW).unwrap();
+        nodes[1].quotas.add_charges(NOW, NodeId(1), &charges);
+        let catalog = set_write_rate(&mut nodes, 4, 1000);
+        let [sender, peer] = &mut nodes;
+        assert!(!admit_commit_after(sender, &catalog, 98, 2, 1));
+        let is_admitted = admit_commit_after(peer, &catalog, 98, 2, 1);
+        assert!(!is_admitted, "the peer's debt was shortened: interim_rate={interim_rate} B/s");
+    }
+}
+
 #[test]
 fn ignore_repeated_charge_after_write_rate_is_lowered_and_restored() {
     let [mut sender, mut peer] = [(); 2].map(|()| LeaderAdmission::new(AdmissionLimits::default()));

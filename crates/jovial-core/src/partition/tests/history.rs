@@ -422,6 +422,24 @@ fn list_a_frozen_partial_table_only_if_its_destination_has_lost_an_interval() {
     }
 }
 
+/// An open bug: see `journal/bugs/status-omits-frozen-partial-table.md`.
+#[test]
+#[should_panic(expected = "neither partition of the move lists the partial table")]
+fn list_a_partial_table_that_moves_between_intact_partitions() {
+    let (mut origin, mut destination) = (Fixture::new(), Fixture::default());
+    origin.apply(100, Command::Transaction(distribute(create_write(1, "a"))));
+    origin.decide(1, Decision::Commit(Timestamp(110)));
+    destination.place(TABLE, false, PlacementRole::Destination { move_id: 0, origin: GroupId(2) });
+    let export = Export { move_id: 0, destination: GroupId(4) };
+    origin.place(TABLE, false, PlacementRole::FormerOwner(export));
+    for fixture in [&mut origin, &mut destination] {
+        fixture.apply(600, Command::UpdateLosses(LossUpdate::Record(vec![LOST_INTERVAL])));
+    }
+    assert!(origin.partition.check_atomicity(TABLE, Timestamp(500)).is_err());
+    let counts = [origin, destination].map(|it| it.partition.iter_partial_table_names().count());
+    assert_ne!(counts, [0, 0], "neither partition of the move lists the partial table");
+}
+
 #[test]
 fn fail_an_unfinished_import_whose_origin_has_lost_an_interval() {
     for (origin, expected_count) in [(2, 0), (3, 1)] {
