@@ -96,7 +96,16 @@ async fn serve_within_budget(
             };
             result.inspect_err(|error| account.failure = Some(error.clone()))
         });
-        Body::from_stream(chunks)
+        // The timeout fires only once, so the body must end at its first error.
+        Body::from_stream(async_stream::stream! {
+            for await chunk in chunks {
+                let has_failed = chunk.is_err();
+                yield chunk;
+                if has_failed {
+                    break;
+                }
+            }
+        })
     });
     let response = next.run(request).await;
     // A call fails before it has any effect if its body does, with an error that hides the cause.
@@ -106,4 +115,27 @@ async fn serve_within_budget(
 
 fn describe_interruption(cause: impl std::fmt::Display) -> Error {
     Error::new(ErrorKind::Unavailable, format!("the request is incomplete: {cause}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use jovial_net::{Principal, Role};
+    use tower::ServiceExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn end_request_body_after_its_idle_timeout() {
+        let read_past_error = async |body: Body| {
+            let mut chunks = body.into_data_stream();
+            assert!(chunks.next().await.unwrap().is_err());
+            let end = tokio::time::timeout(10 * REQUEST_IDLE_TIMEOUT, chunks.next()).await;
+            assert!(end.expect("the failed body is still pending").is_none());
+        };
+        let body = Body::from_stream(tokio_stream::pending::<Result<bytes::Bytes>>());
+        let caller = Caller(Principal { name: "caller".into(), role: Role::Operator });
+        let request = Request::builder().extension(caller).body(body).unwrap();
+        let router = limit_requests(Router::new().fallback(read_past_error));
+        assert_eq!(router.oneshot(request).await.unwrap().status(), 503);
+    }
 }
