@@ -249,4 +249,9 @@ fn refuse_revocation_file_with_unparsed_list() {
     write_file(&security, Security::REVOCATION_FILE, lists);
     let error = Security::from_directory(directory.path()).map(drop).unwrap_err();
     assert!(error.message.contains("list_count=2, parsed_count=1"), "{error}");
+    let utf16_list =
+        String::from_iter(encode_list(&root, &[1, 7]).chars().flat_map(|it| [it, '\0']));
+    write_file(&security, Security::REVOCATION_FILE, encode_list(&root, &[1]) + &utf16_list);
+    let error = Security::from_directory(directory.path()).map(drop).unwrap_err();
+    assert!(error.message.contains("DER or UTF-16"), "{error}");
 }

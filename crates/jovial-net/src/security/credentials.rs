@@ -233,6 +233,9 @@ impl CredentialFiles {
         if lists.is_empty() {
             return Err("it has no PEM revocation list".into());
         }
+        if pem.contains(&0) {
+            return Err("a part of it is not PEM text, but perhaps DER or UTF-16".into());
+        }
         let list_count = String::from_utf8_lossy(pem).matches("-----BEGIN X509 CRL-----").count();
         if list_count != lists.len() {
             return Err(format!(
