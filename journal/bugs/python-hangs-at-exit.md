@@ -6,6 +6,6 @@
 
 **Cause.** Each call starts the thread that monitors calls. During shutdown, 3.12 raises `RuntimeError`, which the code expected, but 3.11 waits for the thread forever.
 
-**Fix.** `start_thread` raises that error in every version. **Cost.** None.
+**Fix.** `start_thread` raises that error in every version. A streamed transaction, for which gRPC starts a thread, is refused. **Cost.** None.
 
-**Test.** `test_hold_is_released_during_interpreter_shutdown`.
+**Tests.** The two `test_*_during_interpreter_shutdown`.

@@ -8,9 +8,9 @@ from conftest import Cluster
 import jovial
 
 
-def run_program(source: str, *arguments: str) -> None:
+def run_program(source: str, *arguments: str) -> str:
     command = [sys.executable, "-c", f"import jovial, sys, time\n{source}", *arguments]
-    subprocess.run(command, check=True, timeout=60)
+    return subprocess.check_output(command, text=True, timeout=60)
 
 
 def test_hold_is_released_during_interpreter_shutdown(cluster: Cluster, table: str) -> None:
@@ -72,3 +72,24 @@ is_suspended.set()
 is_closed.wait()
 """
     run_program(source, cluster.sessions[0], table)
+
+
+def test_streamed_commit_is_refused_during_interpreter_shutdown(
+    cluster: Cluster, table: str
+) -> None:
+    source = """
+client = jovial.Client(sys.argv[1])
+client.list_collections()
+while client._connection.monitor._running_lock.locked():
+    time.sleep(0.1)
+class Writer:
+    def __del__(self, client=client, table=sys.argv[2]):
+        try:
+            with client.transaction() as transaction:
+                for index in range(6):
+                    transaction.write(table, str(index), bytes(10**6))
+        except Exception as error:
+            print(error, flush=True)
+writer = Writer()
+"""
+    assert "interpreter shutdown" in run_program(source, cluster.sessions[0], table)

@@ -5,6 +5,7 @@ import itertools
 import math
 import queue
 import random
+import sys
 import threading
 import time
 from collections.abc import Callable, Generator, Iterator, Sequence
@@ -279,6 +280,10 @@ class Session:
     def start_commit_stream(
         self, requests: Iterator[api.CommitStreamRequest]
     ) -> "grpc.Future[api.CommitResponse]":
+        if sys.is_finalizing():
+            raise InvalidError(
+                "a streamed transaction needs a thread, which interpreter shutdown prevents"
+            )
         call = self._start_call(
             COMMIT_STREAM_PATH, api.CommitResponse, lambda method: method.future(requests)
         )
