@@ -362,7 +362,9 @@ impl CatalogLeader {
             Some(deltas) => deltas.cloned().collect(),
             None if follower.sent_version > state.view.version() => return,
             None => vec![
-                self.snapshot.get_or_insert_with(|| Arc::new(state.view.create_snapshot())).clone(),
+                self.snapshot
+                    .get_or_insert_with(|| Arc::new(create_follower_snapshot(state)))
+                    .clone(),
             ],
         };
         if !deltas.is_empty() {
@@ -713,4 +715,13 @@ fn validate_tenant(tenant: &str) -> Result<()> {
         return Err(Error::invalid(format!("tenant name has a slash: name={tenant:?}")));
     }
     Ok(())
+}
+
+/// Lists the highest id as removed if it has no entry, or gateways would wait for its creation.
+pub(super) fn create_follower_snapshot(state: &CatalogState) -> CatalogDelta {
+    let mut snapshot = state.view.create_snapshot();
+    if state.view.get_collection(state.last_collection).is_none() {
+        snapshot.removed_collections.push(state.last_collection);
+    }
+    snapshot
 }

@@ -166,3 +166,15 @@ fn recover_evicted_interval() {
         assert!(is_closed_source(recover_predecessor(catalog, Action::Recover, &partition)));
     }
 }
+
+#[test]
+fn list_highest_id_in_snapshot_once_it_is_removed() {
+    let list_removed =
+        |it: &TestCatalog| super::leader::create_follower_snapshot(&it.state).removed_collections;
+    let mut catalog = create_catalog(true);
+    catalog.mutate(CatalogMutation::DropCollections(vec![SOURCE])).unwrap();
+    assert_eq!(list_removed(&catalog), []);
+    let removal = Maintenance { removed_collections: vec![SOURCE], ..Default::default() };
+    catalog.apply(Action::Maintain(removal)).unwrap();
+    assert_eq!(list_removed(&catalog), [SOURCE]);
+}

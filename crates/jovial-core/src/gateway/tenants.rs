@@ -42,6 +42,7 @@ impl TenantIndex {
         }
         for collection in &delta.removed_collections {
             self.collections.remove(collection);
+            self.highest_collection = self.highest_collection.max(Some(*collection));
         }
     }
 
@@ -67,5 +68,18 @@ impl TenantIndex {
     /// Returns `false` only if no tenant has a quota.
     pub fn has_quotas(&self) -> bool {
         self.has_quotas
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn take_highest_id_from_removal_in_snapshot() {
+        let mut index = TenantIndex::default();
+        let removed_collections = vec![CollectionId(2)];
+        index.apply_delta(&CatalogDelta { version: 5, removed_collections, ..Default::default() });
+        assert_eq!([1, 2, 3].map(|id| index.is_removed(CollectionId(id))), [true, true, false]);
     }
 }
