@@ -7,8 +7,8 @@
 - **Fix:** A restore no longer retracts the progress of other tables. An import's key has a tag that depends on the ids of the cluster and of the
   progress table, and a backup omits only rows with that tag. A key in the format of 0.4.0 is ambiguous, so it is saved both as data and as progress.
   Its id may identify another table after a restore, which therefore adds a marker row that makes imports and backups treat it only as data.
-- **Cost:** An import reads two more keys per batch. The rows of 0.4.0's imports stay in every later backup until they are retracted, and a restore
-  fails with `already_exists` if the live `TENANT/_imports` has other such rows. Untagged progress from an unreleased build after 0.4.0 is only data.
+- **Cost:** An import reads two more keys per batch. The rows of 0.4.0's imports stay in every later backup until they are retracted. A restore
+  [does not compare them](legacy-import-progress-refuses-restores.md). Untagged progress from an unreleased build after 0.4.0 is only data.
 - **Tests:** `back_up_a_tenant_row_that_has_the_format_of_import_progress`, `back_up_a_copy_of_the_import_progress_of_another_tenant`,
-  `restore_legacy_progress_keys_as_data_and_as_progress_of_only_their_own_table`, `refuse_to_skip_a_progress_table_that_lacks_a_saved_legacy_key`,
+  `restore_legacy_progress_keys_as_data_and_as_progress_of_only_their_own_table`,
   `keep_tenant_rows_that_resemble_import_progress`

@@ -10,7 +10,7 @@ use jovial_reconciler::ViewDefinition;
 use crate::archive::{Backup, CollectionRecord, ViewRecord};
 use crate::checksum::{Contents, compute_scan_checksum, scan_stored_rows};
 use crate::idempotency::{is_idempotency_table, remove_annotations};
-use crate::import::{ProgressTag, is_progress_table};
+use crate::import::{ProgressTag, is_progress_table, remove_legacy_rows};
 
 /// Returns the latest contents of a table, or those of a source just below `record.upper`.
 pub(crate) async fn compute_contents(
@@ -80,7 +80,8 @@ pub(crate) async fn compare_updates(
         return Ok((checksum != record.compute_final_checksum()).then_some("its rows"));
     };
     let normalize_rows = |rows: &Rows| match &tag {
-        Some(tag) => tag.remove_tagged_rows(rows),
+        // A restore adds the progress of legacy keys to a live table too.
+        Some(tag) => remove_legacy_rows(&tag.remove_tagged_rows(rows)),
         None => remove_annotations(rows),
     };
     let (mut expected, mut actual) = (Contents::default(), Contents::default());

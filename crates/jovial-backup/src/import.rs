@@ -187,6 +187,11 @@ impl ProgressTag {
     }
 }
 
+/// Returns `rows` without those that have a legacy key.
+pub(crate) fn remove_legacy_rows(rows: &Rows) -> Rows {
+    rows.iter().filter(|row| decode_progress_row(*row, "").is_none()).collect()
+}
+
 /// Returns the table, the rest of the key and the row count. Returns `None` unless `row` has an
 /// exact format of [`PROGRESS_TABLE_NAME`] with `tag`, which is empty for a legacy key.
 fn decode_progress_row<'a>(row: Row<'a>, tag: &str) -> Option<(CollectionId, &'a str, u64)> {

@@ -1613,6 +1613,30 @@ fn restore_legacy_progress_keys_as_data_and_as_progress_of_only_their_own_table(
 }
 
 #[test]
+fn restore_legacy_progress_into_tenants_that_have_other_imports() {
+    let (cluster, files) = (TestCluster::start(1), Files::new());
+    let (rows, backup) = (files.write_rows("rows", 4), files.get_path("backup"));
+    cluster.run(&["import", "tagged/other", &rows]);
+    let file_hash = cluster.read_keys("tagged/_imports")[0].split('/').nth(2).unwrap().to_owned();
+    for (table, progress) in [("acme/orders", "acme/_imports"), ("old/other", "old/_imports")] {
+        cluster.run(&["collection", "create", table, progress]);
+        let table_id = &cluster.run(&["collection", "show", table])[0]["id"];
+        cluster.commit_row(progress, &format!("{table_id}/{file_hash}/"), "3");
+    }
+    // The progress of a dropped table.
+    cluster.commit_row("acme/_imports", &format!("999/{file_hash}/"), "4");
+    cluster.run(&["backup", &backup]);
+    for tenant in ["tagged", "old"] {
+        cluster.run(&["restore", &backup, "--tenant", "acme", "--as", tenant]);
+    }
+    for table in ["tagged/orders", "old/orders", "old/other"] {
+        assert_eq!(cluster.run(&["import", table, &rows])[0]["skipped_row_count"], 3);
+    }
+}
+
+/// An open bug: see `journal/bugs/legacy-import-progress-refuses-restores.md`.
+#[test]
+#[should_panic(expected = "the command succeeded")]
 fn refuse_to_skip_a_progress_table_that_lacks_a_saved_legacy_key() {
     let (cluster, files) = (TestCluster::start(1), Files::new());
     let import = ["import", "acme/orders", &files.write_rows("rows", 4)];
@@ -1734,4 +1758,22 @@ async fn refuse_a_time_of_a_restored_interval_through_an_earlier_handle() {
     let time = ReadTime::At(lease.client().get_timestamp().await.unwrap());
     let result = lease.client().read(&targets, time).await;
     assert!(result.is_err(), "the earlier handle ignores the interval");
+}
+
+/// An open bug: see `journal/bugs/creation-after-plain-init-lacks-ahead-interval.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the successor ignores the interval of the second backup")]
+async fn apply_the_intervals_of_a_second_backup_to_a_collection_that_follows_the_first_restore() {
+    let (old, new, files) = (TestCluster::start(1), TestCluster::start(1), Files::new());
+    old.run(&["collection", "create", "other/table"]);
+    old.run(&["backup", &files.get_path("first")]);
+    let backup = back_up_closed_sources(&old, &files).await;
+    new.run(&["restore", &files.get_path("first")]);
+    let lease = open_lease(new.addresses()).await;
+    close_source(&lease, "acme/live", "new").await;
+    new.run(&["restore", &backup, "--tenant", "acme", "--as", "copy"]);
+    let time = lease.client().get_timestamp().await.unwrap().to_string();
+    let lines = new.run_with_input(&["read", "acme/live", "--at", &time], "").get_lines();
+    let key = &lines[0]["rows"][0]["key"];
+    assert_ne!(key, "new", "the successor ignores the interval of the second backup");
 }

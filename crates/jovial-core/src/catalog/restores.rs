@@ -103,6 +103,7 @@ impl CatalogState {
         };
         let ids = collections
             .iter()
+            .filter(|id| Some(**id) > self.last_legacy_collection)
             .filter(|id| self.first_restored_collection.is_none_or(|it| **id < it));
         let mut change = Change::default();
         change.delta.collections =

@@ -138,6 +138,10 @@ pub(crate) struct CatalogState {
     /// The lowest id that a restore has published since the first `RecordEarlierCluster`.
     #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
     pub(super) first_restored_collection: Option<CollectionId>,
+    /// `last_collection` before the first entry of version 3. The earlier versions did not record
+    /// which collections a restore published.
+    #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
+    pub(super) last_legacy_collection: Option<CollectionId>,
     /// Replaces [`MAX_OUTCOMES`].
     #[serde(skip)]
     pub(crate) max_outcomes: Option<usize>,
@@ -192,6 +196,9 @@ impl CatalogState {
         version: StoredVersion,
         command: Command,
     ) -> Result<ControlResponse> {
+        if version >= StoredVersion::V3 {
+            self.last_legacy_collection.get_or_insert(self.last_collection);
+        }
         let Command { timestamp, action } = command;
         match action {
             Action::Initialize(bootstrap) => self.initialize(version, timestamp, &bootstrap),

@@ -2,8 +2,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use jovial_proto::control::{
-    Bootstrap, CatalogMutation, CollectionEntry, ControlResponse, DEFAULT_RETENTION, Floors,
-    NewCollection, NodeAddress, Predecessor, Quota, RestoreStep, create_catalog_token,
+    AheadInterval, Bootstrap, CatalogMutation, CollectionEntry, ControlResponse, DEFAULT_RETENTION,
+    Floors, NewCollection, NodeAddress, Predecessor, Quota, RestoreStep, create_catalog_token,
 };
 use jovial_types::{CollectionId, CollectionKind, ErrorKind, GroupId, NodeId, Result, Timestamp};
 
@@ -14,7 +14,9 @@ use super::reports::CollectionReports;
 use super::state::{Action, Command, MAX_OUTCOMES, Maintenance};
 use super::{CatalogState, CatalogView, DEFAULT_REBUILD_DELAY};
 use crate::Monotonic;
-use crate::control::{CollectionCopy, CollectionReport, CopyState, Stored, parse_golden_file};
+use crate::control::{
+    CollectionCopy, CollectionReport, CopyState, Stored, StoredVersion, parse_golden_file,
+};
 
 pub(super) struct TestCatalog {
     pub state: CatalogState,
@@ -672,4 +674,31 @@ fn open_stored_version_2() {
     assert!(state.view.find_collection("t/published").is_some());
     assert!(state.view.find_hidden_collection("t/hidden").is_some());
     assert!(state.tombstones.may_contain("t/b"));
+}
+
+#[test]
+fn mark_no_collection_of_an_earlier_release_as_a_successor() {
+    let mut state = CatalogState::default();
+    let nodes = vec![NodeAddress { address: "node:0".into(), zone: String::new() }];
+    let mutation = create_mutation(&["t/legacy"], false);
+    for action in [
+        Action::Initialize(Bootstrap { nodes, ..Bootstrap::default() }),
+        Action::Mutate { token: 1, principal: "operator".into(), mutation },
+    ] {
+        let command = Command { timestamp: Timestamp(1), action };
+        state.apply_command(StoredVersion::V2, command).unwrap();
+    }
+    let legacy = state.last_collection;
+    let mut catalog = TestCatalog { state, last_token: 1 };
+    let ids = [legacy, catalog.create(&["t/new"]).unwrap()[0].id];
+    catalog.state = CatalogState::decode(&catalog.state.encode()).1;
+    let interval = AheadInterval { start: Timestamp(1), end: Timestamp::MAX };
+    let intervals = ["t/legacy", "t/new"].map(|name| (name.to_owned(), interval)).into();
+    for step in
+        [RestoreStep::RecordAheadIntervals(intervals), RestoreStep::MarkSuccessors(ids.into())]
+    {
+        catalog.mutate(CatalogMutation::Restore { epoch: <_>::default(), step }).unwrap();
+    }
+    let predecessors = ids.map(|id| catalog.state.view.get_collection(id).unwrap().predecessor);
+    assert_eq!(predecessors.map(|it| matches!(it, Predecessor::Ahead { .. })), [false, true]);
 }

@@ -120,7 +120,8 @@ pub enum RestoreStep {
     /// recovery loses them.
     AwaitReplicas,
     /// Returns `Done`. Gives the recorded interval of its name to each of these collections that is
-    /// older than every published copy from another cluster, and so is no such copy itself.
+    /// older than every published copy from another cluster, and so is no such copy itself. Skips
+    /// those from release 0.4.0 or earlier, which did not record its copies.
     MarkSuccessors(Vec<CollectionId>),
 }
 
