@@ -24,9 +24,12 @@ the updates of that entry, which no other disk has. The simulator was therefore 
 prove that every such damage is beyond repair: see below.
 
 **Fix of the simulator.** It compares the disks before and after each disk fault, and records a damaged checkpoint that the fault has made
-the only copy of an entry. If that still holds 8 s after the faults, the checkpoint becomes readable again, as after a transient read
-error. The group must then converge, with every check and no accepted loss. If a step of the product removes the second copy, nothing
-is recorded and the run fails. Skipping the fault instead would have changed the seeds in which a restart clears the damage.
+the only copy of an entry, provided that a wipe or a rollback has removed that entry from a peer.
+If that still holds 8 s after the faults, the checkpoint becomes readable again, as after a transient read
+error. The group must then converge, with every check and no accepted loss. If no peer has lost the entry in that way, nothing
+is recorded and the run fails. The first version lacked that condition, as a tester of restores found by reading it: it also excused a product
+that dropped the second copy before the damage. That is still excused if the same entry was lost and replicated again earlier in the run.
+Skipping the fault instead would have changed the seeds in which a restart clears the damage.
 
 **Still open.** If the damaged block has only rows that the lagging replica has too, every row is intact somewhere, but the partition stays
 down. That repeats on real processes. A merge needs copies of one checkpoint, since an older copy cannot show that the block had no later

@@ -27,7 +27,7 @@ use jovial_proto::{Rejection, Response, ResponseFrame};
 use jovial_types::{GroupId, NodeId, Timestamp};
 use rand::Rng;
 
-pub use self::damaged_copies::SoleDamagedCopy;
+pub use self::damaged_copies::{DiskLoss, SoleDamagedCopy};
 use self::requests::Requests;
 use crate::connection::ConnectionFilter;
 use crate::counter::CounterPlane;

@@ -20,7 +20,7 @@ use rustc_hash::FxHasher;
 use crate::connection::InboundRequest;
 use crate::invariants::Invariants;
 use crate::network::Network;
-use crate::node::{Lane, Node, SoleDamagedCopy};
+use crate::node::{DiskLoss, Lane, Node, SoleDamagedCopy};
 use crate::scenario::Scenario;
 use crate::storage::Snapshot;
 
@@ -177,6 +177,7 @@ pub struct World {
     pub nodes: BTreeMap<NodeId, Node>,
     pub event_count: u64,
     pub last_obstacle: String,
+    pub disk_losses: Vec<DiskLoss>,
     /// Those that disk faults have caused.
     pub sole_damaged_copies: BTreeSet<SoleDamagedCopy>,
     trace: FxHasher,
@@ -215,6 +216,7 @@ impl World {
             nodes,
             event_count: 0,
             last_obstacle: "a client has not finished".into(),
+            disk_losses: Vec::new(),
             sole_damaged_copies: BTreeSet::new(),
             trace,
         }

@@ -11,7 +11,7 @@ use jovial_types::{GroupId, NodeId};
 
 use super::{Fault, Injector};
 use crate::network::{Cut, CutMode};
-use crate::node::{Disk, Node};
+use crate::node::{Disk, DiskLoss, Node};
 use crate::simulation::Simulation;
 
 /// How long a node may follow a clock reading after a step: the timeline's probe interval.
@@ -130,8 +130,15 @@ impl Injector {
             self.corrupt_data(id);
             record_copies();
         } else {
+            let clone_disk = || self.with_node(id, |node, _| node.disk.clone());
+            let before = clone_disk();
+            let record_loss = async {
+                let loss = DiskLoss { node: id, before, after: clone_disk() };
+                simulation.world().disk_losses.push(loss);
+                record_copies();
+            };
             // `join` polls in order, and the first poll of the restart changes the disk.
-            join(self.restart_node(id, until, change_disk), async { record_copies() }).await;
+            join(self.restart_node(id, until, change_disk), record_loss).await;
         }
     }
 

@@ -17,6 +17,13 @@ pub struct SoleDamagedCopy {
     truncated: Position,
 }
 
+/// The disk of `node` before and after a wipe or a rollback.
+pub struct DiskLoss {
+    pub node: NodeId,
+    pub before: Disk,
+    pub after: Disk,
+}
+
 impl Disk {
     /// Returns whether the log or the checkpoint, even a damaged one, has the committed entry at `position`.
     fn has_entry(&self, group: GroupId, position: Position) -> bool {
@@ -56,10 +63,23 @@ impl World {
         copies
     }
 
-    /// Records the copies that a disk fault has added to `previous_copies`. One that results from a
-    /// step of the product is never recorded, so it fails the run.
+    /// Returns whether a wipe or a rollback has removed the entry `truncated` from a peer of `node`.
+    fn has_peer_lost_entry(
+        &self,
+        SoleDamagedCopy { group, node, truncated }: SoleDamagedCopy,
+    ) -> bool {
+        self.disk_losses.iter().any(|loss| {
+            loss.node != node
+                && loss.before.has_entry(group, truncated)
+                && !loss.after.has_entry(group, truncated)
+        })
+    }
+
+    /// Records the copies that a disk fault has added to `previous_copies`, if a peer has lost the
+    /// entry with its disk. Any other sole copy results from a step of the product, and fails the run.
     pub fn record_sole_damaged_copies(&mut self, previous_copies: &BTreeSet<SoleDamagedCopy>) {
-        let copies = self.list_sole_damaged_copies();
+        let mut copies = self.list_sole_damaged_copies();
+        copies.retain(|copy| self.has_peer_lost_entry(*copy));
         self.sole_damaged_copies.extend(copies.difference(previous_copies));
     }
 
