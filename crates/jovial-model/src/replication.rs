@@ -157,8 +157,11 @@ fn has_quorum(voters: u8, pending_voters: u8, trusted: u8, recovering: u8) -> bo
         let discount = (recovering & !trusted & voters).count_ones().max(1);
         ((trusted | recovering) & voters).count_ones() >= voters.count_ones().div_ceil(2) + discount
     };
-    (trusted & voters).count_ones() > voters.count_ones() / 2
-        || (has_recovery_quorum(voters) && has_recovery_quorum(pending_voters))
+    let has_trusted_majority =
+        |voters: u8| (trusted & voters).count_ones() > voters.count_ones() / 2;
+    has_trusted_majority(voters)
+        || (has_recovery_quorum(voters)
+            && (has_trusted_majority(pending_voters) || has_recovery_quorum(pending_voters)))
 }
 
 fn select_nodes(predicate: impl Fn(usize) -> bool) -> u8 {

@@ -28,3 +28,8 @@ fn repeat_no_metadata_version_in_the_answer_to_a_resend() {
 fn read_a_source_that_was_closed_again_with_its_new_history_version() {
     run_seed(9001482, RECOVERY_WITH_CLOCK_STEPS);
 }
+
+#[test]
+fn elect_after_voter_removal_beside_a_damaged_log() {
+    run_seed(7203131, DRAWN_SCENARIO);
+}

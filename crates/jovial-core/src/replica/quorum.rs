@@ -19,14 +19,14 @@ impl Quorum<'_> {
     /// Returns whether `supporters` may confirm a leader.
     ///
     /// Other replicas may have applied a pending membership already. Its majorities are only known
-    /// to share one voter with ours, and that one may be stale, so a recovery quorum must hold in both.
+    /// to share one voter with ours, and that one may be stale, so a recovery quorum must be a quorum
+    /// of that membership too, of either kind.
     pub fn is_reached(&self, supporters: impl Iterator<Item = (NodeId, Trust)> + Clone) -> bool {
         has_trusted_majority(self.voters, supporters.clone())
             || (has_recovery_quorum(self.voters, supporters.clone())
-                && self
-                    .pending
-                    .last()
-                    .is_none_or(|next| has_recovery_quorum(&next.membership.voters, supporters)))
+                && self.pending.last().is_none_or(|next| {
+                    Quorum { voters: &next.membership.voters, pending: &[] }.is_reached(supporters)
+                }))
     }
 
     /// Returns whether `supporters` may elect a candidate whose log ends at `last_index`.

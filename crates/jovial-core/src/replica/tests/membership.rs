@@ -1,8 +1,8 @@
 use jovial_types::NodeId;
 
-use super::cluster::{Cluster, has_entry};
+use super::cluster::{Cluster, GROUP, has_entry};
 use crate::replica::membership::Membership;
-use crate::replica::{EntryKind, GroupLog, ReplicaState};
+use crate::replica::{EntryKind, GroupLog, ReplicaState, Trust};
 
 /// Returns a cluster of voters 1 to 3, whose leader has just appended the promotion of node 4.
 fn start_promotion() -> Cluster {
@@ -125,4 +125,67 @@ fn withhold_first_vote_until_founder_has_first_entry() {
     cluster.set_target(&[1, 2, 3], true);
     cluster.run_for(2000);
     assert!(cluster.find_leader().is_some());
+}
+
+/// Returns a cluster that has replaced voter 2 by node 4, and then committed "first" without node 3.
+/// Node 4 has restarted with a commit index below the removal. Node 1 has lost the entries after
+/// the first, and its `vote_floor` is an entry that no other node received.
+fn damage_leader_log_after_voter_removal() -> Cluster {
+    let mut cluster = start_promotion();
+    let promotion_index = cluster.get_status(1).last_entry.index;
+    let has_removal = (0..1000).any(|_| {
+        cluster.run_without(1, 3);
+        cluster.get_status(1).last_entry.index > promotion_index
+    });
+    assert!(has_removal, "node 1 did not append the removal of node 2");
+    cluster.propose("first");
+    cluster.run_without(3000, 3);
+    assert_eq!(cluster.nodes[&4].commands, ["first"]);
+    assert_eq!(cluster.nodes[&2].destruction_count, 1);
+
+    cluster.propose("unreplicated");
+    cluster.network.clear();
+    let mut log = cluster.nodes[&1].log.clone();
+    log.state.vote_floor = cluster.get_status(1).last_entry;
+    log.entries.truncate(1);
+    (log.state.commit, log.state.trust) = (1, Trust::Unverified);
+    cluster.start_node(1, log, None);
+    cluster.start_node(4, cluster.nodes[&4].log.clone(), None);
+    cluster
+}
+
+#[test]
+fn elect_after_voter_removal_beside_a_damaged_log() {
+    let mut cluster = damage_leader_log_after_voter_removal();
+    cluster.run_for(5000);
+    assert!(cluster.find_leader().is_some(), "two trusted voters of three elected no leader");
+    [1, 3, 4].iter().for_each(|id| assert_eq!(cluster.nodes[id].commands, ["first"]));
+}
+
+#[test]
+fn elect_no_leader_after_voter_removal_beside_a_damaged_log_and_a_reboot() {
+    let mut cluster = damage_leader_log_after_voter_removal();
+    let mut log = cluster.nodes[&3].log.clone();
+    log.state.trust = Trust::Unverified;
+    cluster.start_node(3, log, None);
+    cluster.run_for(5000);
+    assert_eq!(cluster.find_leader(), None);
+}
+
+/// An open bug: see `journal/bugs/damaged-log-after-voter-removal.md`.
+#[test]
+#[should_panic(expected = "two trusted voters of three elected no leader")]
+fn elect_without_the_removed_voter_beside_a_damaged_log() {
+    let mut cluster = damage_leader_log_after_voter_removal();
+    cluster.run_without(5000, 2);
+    assert!(cluster.find_leader().is_some(), "two trusted voters of three elected no leader");
+}
+
+#[test]
+fn force_the_longest_log_without_the_removed_voter_beside_a_damaged_log() {
+    let mut cluster = damage_leader_log_after_voter_removal();
+    cluster.run_without(5000, 2);
+    assert!(cluster.get_node(4).host.force_sole_voter(GROUP));
+    cluster.run_without(10_000, 2);
+    [1, 3, 4].iter().for_each(|id| assert_eq!(cluster.nodes[id].commands, ["first"]));
 }
