@@ -112,6 +112,11 @@ impl Invariants {
                     && *timestamp > last_offset;
                 let collections = query.targets.iter().map(|it| it.collection);
                 self.requested_reads.extend(collections.clone().map(|it| (it, *timestamp)));
+                // So does the gap before a replaced source's history, which ends at its history version.
+                let gap_end = query.options.history_version.map(Timestamp);
+                if is_past_offsets && gap_end.is_some_and(|end| end > last_offset) {
+                    self.requested_reads.extend(collections.clone().map(|it| (it, last_offset)));
+                }
                 self.listens_past_offsets.extend(collections.filter(|_| is_past_offsets));
             }
             // If a replaced source has no readable time, the read waits for the end of the gap that
@@ -240,17 +245,35 @@ mod tests {
     const GAP_END: Timestamp = Timestamp(Timestamp::TIMELINE_START.0 + 100);
 
     fn check_report_after_freshest_read(awaited: Timestamp) {
+        record_read_request(ReadTime::Freshest, None, Some(GAP_END.0)).check_reported_reader(
+            SOURCE,
+            Timestamp::TIMELINE_START,
+            awaited,
+        );
+    }
+
+    fn check_report_of_last_offset_after_listen(history_version: Option<u64>) {
+        record_read_request(ReadTime::At(GAP_END.next()), Some(Timestamp(0)), history_version)
+            .check_reported_reader(SOURCE, Timestamp(0), Timestamp::TIMELINE_START.previous());
+    }
+
+    fn record_read_request(
+        time: ReadTime,
+        updates_after: Option<Timestamp>,
+        history_version: Option<u64>,
+    ) -> Invariants {
+        let is_listen = updates_after.is_some();
         let query = Query {
             targets: vec![ReadTarget {
                 collection: SOURCE,
                 range: KeyRange::new("a", "b"),
                 shard: None,
             }],
-            updates_after: None,
+            updates_after,
             cursor: None,
-            options: QueryOptions { history_version: Some(GAP_END.0), ..QueryOptions::default() },
+            options: QueryOptions { history_version, is_listen, ..QueryOptions::default() },
         };
-        let (partition, time, max_wait) = (GroupId(2), ReadTime::Freshest, Duration::ZERO);
+        let (partition, max_wait) = (GroupId(2), Duration::ZERO);
         let mut invariants = Invariants::default();
         invariants.record_request(&DataRequest::Read(ReadRequest {
             partition,
@@ -258,7 +281,18 @@ mod tests {
             query,
             max_wait,
         }));
-        invariants.check_reported_reader(SOURCE, Timestamp::TIMELINE_START, awaited);
+        invariants
+    }
+
+    #[test]
+    fn accept_a_report_of_a_listen_before_the_gap_of_a_replaced_source() {
+        check_report_of_last_offset_after_listen(Some(GAP_END.0));
+    }
+
+    #[test]
+    #[should_panic(expected = "a writer was told of a read that does not wait")]
+    fn reject_a_report_of_the_last_offset_without_a_gap() {
+        check_report_of_last_offset_after_listen(Some(0));
     }
 
     #[test]

@@ -33,3 +33,8 @@ fn read_a_source_that_was_closed_again_with_its_new_history_version() {
 fn elect_after_voter_removal_beside_a_damaged_log() {
     run_seed(7203131, DRAWN_SCENARIO);
 }
+
+#[test]
+fn report_a_listen_before_the_gap_of_a_replaced_source_to_its_writer() {
+    run_seed(7245893, DRAWN_SCENARIO);
+}
