@@ -647,6 +647,7 @@ fn acknowledge_no_write_on_the_last_disk_alone() {
     create_table_with_other_majority(&cluster, &voters);
     // Otherwise the next move would wait for a killed voter, and fail for that reason.
     wait_until("the move to be on every voter", || is_move_replicated(&cluster, "acme/items"));
+    wait_until_writes_are_confirmed(&cluster, &voters);
     wait_until_caught_up(&cluster, voters[0], &voters);
     voters[1..].iter().for_each(|index| cluster.nodes[*index].kill());
     force_sole_voter(&cluster, voters[0], group);
