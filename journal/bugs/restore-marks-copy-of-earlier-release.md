@@ -6,5 +6,6 @@
 - **Cause:** [A restore marks the collections that precede the first restored one](creation-after-plain-init-lacks-ahead-interval.md), and 0.4.0 did not
   record which those are.
 - **Fix:** The catalog records its last collection id at its first entry of version 3, and a restore marks only later collections.
-- **Cost:** A true successor that 0.4.0 or earlier created gets no interval, as in that release.
+- **Open:** A true successor that 0.4.0 or earlier created gets no interval, as in that release, so it can answer for the old source's times.
+  `mark_a_successor_that_an_earlier_release_created` is expected to fail.
 - **Test:** `mark_no_collection_of_an_earlier_release_as_a_successor`

@@ -676,8 +676,8 @@ fn open_stored_version_2() {
     assert!(state.tombstones.may_contain("t/b"));
 }
 
-#[test]
-fn mark_no_collection_of_an_earlier_release_as_a_successor() {
+/// Returns whether a restore marks a collection from before an upgrade, and one from after it.
+fn mark_successors_across_upgrade() -> [bool; 2] {
     let mut state = CatalogState::default();
     let nodes = vec![NodeAddress { address: "node:0".into(), zone: String::new() }];
     let mutation = create_mutation(&["t/legacy"], false);
@@ -700,5 +700,17 @@ fn mark_no_collection_of_an_earlier_release_as_a_successor() {
         catalog.mutate(CatalogMutation::Restore { epoch: <_>::default(), step }).unwrap();
     }
     let predecessors = ids.map(|id| catalog.state.view.get_collection(id).unwrap().predecessor);
-    assert_eq!(predecessors.map(|it| matches!(it, Predecessor::Ahead { .. })), [false, true]);
+    predecessors.map(|it| matches!(it, Predecessor::Ahead { .. }))
+}
+
+#[test]
+fn mark_no_collection_of_an_earlier_release_as_a_successor() {
+    assert_eq!(mark_successors_across_upgrade(), [false, true]);
+}
+
+/// The catalog cannot distinguish such a successor from a restored copy, which must stay unmarked.
+#[test]
+#[should_panic(expected = "the successor has no ahead interval")]
+fn mark_a_successor_that_an_earlier_release_created() {
+    assert!(mark_successors_across_upgrade()[0], "the successor has no ahead interval");
 }
