@@ -6,7 +6,7 @@
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use jovial_types::{KeyRange, Timestamp};
+use jovial_types::Timestamp;
 
 use crate::update::{Abbreviation, Order, TimeBounds, Update, UpdateSpan, View, split_sum};
 
@@ -48,7 +48,7 @@ pub(crate) struct Segment {
     pub bounds: TimeBounds,
     /// One index for each `View`.
     indexes: OnceLock<Box<[OnceLock<Index>; 3]>>,
-    /// The calls of `select_range` since the last write.
+    /// The calls of `select_keys` since the last write.
     filter_count: AtomicU32,
 }
 
@@ -116,10 +116,10 @@ impl Segment {
         Arc::new(segment)
     }
 
-    /// Returns a segment with the rows in `range` alone, or `None` if it is better to use an index.
-    /// A segment that is written as often as it is read is thus never sorted. An index in time
-    /// order does not help to find a range.
-    pub fn select_range(&self, range: &KeyRange, order: Order) -> Option<Self> {
+    /// Returns a segment with only the keys that satisfy `is_selected`, or `None` if it is better to
+    /// use an index. A segment that is written as often as it is read is thus never sorted. An index
+    /// in time order does not help to find a key.
+    pub fn select_keys(&self, is_selected: impl Fn(&[u8]) -> bool, order: Order) -> Option<Self> {
         let is_often_read = || {
             self.indexes.get().is_some()
                 || self.filter_count.fetch_add(1, Relaxed) >= MAX_FILTER_COUNT
@@ -131,7 +131,7 @@ impl Segment {
         for (timestamp, rows) in self.list_writes() {
             let mut offset = 0;
             while let Some(span) = UpdateSpan::decode_row(rows, offset, timestamp) {
-                if range.contains(span.resolve(rows).key) {
+                if is_selected(span.resolve(rows).key) {
                     selected.push(timestamp, &rows[offset..span.end]);
                 }
                 offset = span.end;

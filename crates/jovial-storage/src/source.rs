@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use jovial_types::{KeyRange, Timestamp};
+use jovial_types::Timestamp;
 
 use crate::batch::{BatchFile, BlockReplacements, SectionReader};
 use crate::cursor::Cursor;
@@ -66,11 +66,16 @@ impl Source {
         }
     }
 
-    /// Returns a source with at least the rows in `range`, or `None` if there is no such row.
-    pub fn narrow_to_range(self, range: &KeyRange, order: Order) -> Option<Self> {
-        let Storage::Segment(segment) = &self.storage else { return Some(self) };
-        match segment.select_range(range, order) {
-            None => Some(self),
+    /// Returns a source with at least the rows whose keys satisfy `is_selected`, or `None` if there
+    /// is no such row.
+    pub fn narrow_to_keys(
+        &self,
+        is_selected: impl Fn(&[u8]) -> bool,
+        order: Order,
+    ) -> Option<Self> {
+        let Storage::Segment(segment) = &self.storage else { return Some(self.clone()) };
+        match segment.select_keys(is_selected, order) {
+            None => Some(self.clone()),
             Some(selected) if selected.row_bytes() == 0 => None,
             Some(selected) => Some(Self::from_segment(selected.into(), self.timestamp)),
         }
@@ -110,8 +115,9 @@ fn open_run(
     let create_reader = |section| SectionReader::new(batch.file.clone(), section);
     let Some(section) = run.get_section(view) else {
         let key = CacheKey::RunInTimeOrder(run.by_key.root.offset);
-        let block = batch.file.get_or_load(key, || create_reader(run.by_key).sort_by_time())?;
+        let sorted = batch.file.get_or_load(key, || create_reader(run.by_key).sort_by_time())?;
         let mut reader = create_reader(run.by_key);
+        let block = reader.seek_sorted(sorted, start.as_ref())?;
         reader.skip_to_end();
         return Cursor::open_blocks(block, reader, run.bounds, Order::Time, start);
     };

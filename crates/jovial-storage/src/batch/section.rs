@@ -308,7 +308,8 @@ impl SectionReader {
         self.file.describe_corruption(format!("{reason}: section={}", self.section.root.offset))
     }
 
-    /// Returns the whole section as one block, in time order.
+    /// Returns the whole section in time order, for `seek_sorted`. The updates are followed by the
+    /// offset of one update in each `block_bytes`, and then by their size, all as `u32`.
     pub fn sort_by_time(mut self) -> Result<Bytes> {
         let mut unsorted = Vec::with_capacity(self.section.byte_count as usize);
         while let Some(block) = self.read_next_block()? {
@@ -322,11 +323,35 @@ impl SectionReader {
         }
         // The offsets are in key order, which is also the order within a timestamp.
         updates.sort_unstable();
-        let mut sorted = Vec::with_capacity(unsorted.len());
+        let block_bytes = self.file.store.tuning.block_bytes;
+        let index_bytes = (unsorted.len() / block_bytes + 2) * size_of::<u32>();
+        let (mut sorted, mut offsets) = (Vec::with_capacity(unsorted.len() + index_bytes), vec![]);
         for (_, start, end) in updates {
+            if offsets.last().is_none_or(|offset| sorted.len() >= offset + block_bytes) {
+                offsets.push(sorted.len());
+            }
             sorted.extend_from_slice(&unsorted[start..end]);
         }
+        offsets.push(sorted.len());
+        offsets.into_iter().for_each(|offset| sorted.put_u32_le(offset as u32));
         Ok(sorted.into())
+    }
+
+    /// Returns the updates of a result of `sort_by_time`, without most of those below `target`.
+    pub fn seek_sorted(&self, sorted: Bytes, target: Option<&Update<'_>>) -> Result<Bytes> {
+        let decode_offset = |bytes: &[u8; 4]| u32::from_le_bytes(*bytes) as usize;
+        let (body, size) = sorted.split_last_chunk().expect("sort_by_time appends the size");
+        let (updates, index) = body.split_at(decode_offset(size));
+        let (mut offsets, mut start) = (index.as_chunks().0, 0);
+        while let (Some(target), Some(middle)) = (target, offsets.get(offsets.len() / 2)) {
+            let update = self.decode_update(updates, decode_offset(middle))?.resolve(updates);
+            if Order::Time.compare(&update, target).is_lt() {
+                (start, offsets) = (decode_offset(middle), &offsets[offsets.len() / 2 + 1..]);
+            } else {
+                offsets = &offsets[..offsets.len() / 2];
+            }
+        }
+        Ok(sorted.slice(start..updates.len()))
     }
 
     /// Makes `read_next_block` return `None`.

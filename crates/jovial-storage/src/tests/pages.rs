@@ -2,7 +2,7 @@
 
 use jovial_core::storage::{StageId, StorageCommand};
 use jovial_proto::read::{Query, ReadTarget};
-use jovial_types::{CollectionId, LeaseId, Row, Timestamp};
+use jovial_types::{CollectionId, KeyRange, LeaseId, Row, Timestamp};
 
 use super::harness::{GROUP, TABLE, TestEngine, get_default_tuning, list_page_rows, query_table};
 use super::simulated_disk::SimulatedDisk;
@@ -96,4 +96,61 @@ fn return_every_update_of_sources_that_exceed_their_memory() {
     node.write_checkpoint(1);
     let rows = node.read(400, &query_updates(TABLE_COUNT)).unwrap();
     assert!(rows.iter().map(|row| (row.0.0, row.4)).eq((1..=400).map(|timestamp| (timestamp, 1))));
+}
+
+/// Returns the row count of the updates of `targets`, and the bytes that were read from the disk.
+fn measure_update_read(node: &TestEngine, targets: Vec<ReadTarget>) -> (usize, u64) {
+    let query = Query { targets, ..query_updates(0) };
+    let initial_bytes = node.disk.lock().read_bytes;
+    let rows = node.read(SOURCE_COUNT, &query).unwrap();
+    assert!(rows.is_sorted());
+    (rows.len(), node.disk.lock().read_bytes - initial_bytes)
+}
+
+#[test]
+fn read_history_once_for_many_keys_ranges_and_shards() {
+    const ROW_COUNT: u32 = 60_000;
+    const TARGET_COUNT: u32 = 100;
+    let encode_key = |key: u32| key.to_be_bytes().to_vec();
+    let whole_table = ReadTarget { collection: TABLE, ..ReadTarget::default() };
+    let build_targets = |build_range: &dyn Fn(u32) -> KeyRange| {
+        let ranges = (0..TARGET_COUNT).rev().map(|index| build_range(index * 600));
+        Vec::from_iter(ranges.map(|range| ReadTarget { range, ..whole_table.clone() }))
+    };
+    let keys = build_targets(&|key| KeyRange::single(encode_key(key)));
+    let ranges = build_targets(&|key| KeyRange::new(encode_key(key), encode_key(key + 600)));
+    let shards = (0..TARGET_COUNT).map(|index| Some((index, TARGET_COUNT)));
+    let shards = Vec::from_iter(shards.map(|shard| ReadTarget { shard, ..whole_table.clone() }));
+    for timestamp_count in [600, 15] {
+        let node = TestEngine::new();
+        for timestamp in 1..=timestamp_count {
+            let keys = (timestamp - 1..ROW_COUNT).step_by(timestamp_count as usize);
+            node.write_keys(keys, timestamp.into(), 1);
+        }
+        node.write_checkpoint(1);
+        let (_, table_bytes) = measure_update_read(&node, vec![whole_table.clone()]);
+        for (targets, expected) in
+            [(&keys, TARGET_COUNT), (&ranges, ROW_COUNT), (&shards, ROW_COUNT)]
+        {
+            let (row_count, read_bytes) = measure_update_read(&node, targets.clone());
+            assert_eq!(row_count, expected as usize);
+            assert!(
+                read_bytes < 4 * table_bytes,
+                "read_bytes={read_bytes}, table_bytes={table_bytes}, target={:?}",
+                targets[0]
+            );
+        }
+    }
+}
+
+#[test]
+fn seek_to_each_key_within_large_timestamps() {
+    let node = TestEngine::new();
+    (1..=2).for_each(|timestamp| node.write_keys(0..100_000, timestamp, 1));
+    node.write_checkpoint(1);
+    let ranges = [90_000_u32, 5, 40_000].map(|key| KeyRange::single(key.to_be_bytes().to_vec()));
+    let targets = ranges.map(|range| ReadTarget { collection: TABLE, range, shard: None });
+    let (row_count, read_bytes) = measure_update_read(&node, targets.into());
+    assert_eq!(row_count, 6);
+    assert!(read_bytes < 1 << 20, "read_bytes={read_bytes}");
 }

@@ -51,7 +51,7 @@ impl Simulation {
             sortable_run_bytes: choose_size(&[0, 500, 1 << 20]) as u64,
             cancelled_limit_bytes: choose_size(&[0, 200]) as u64,
             page_bytes: choose_size(&[1, 200, 1 << 20]),
-            page_scan_bytes: choose_size(&[1, 20_000, 1 << 20]),
+            page_scan_bytes: choose_size(&[1, 300, 20_000, 1 << 20]),
             snapshot_chunk_bytes: choose_size(&[5, 300, 1 << 20]) as u64,
             ..get_default_tuning()
         };
@@ -119,19 +119,21 @@ impl Simulation {
 
     fn generate_read(&mut self) -> (u64, Query) {
         let mut query = Query::default();
-        for _ in 0..self.random.random_range(1..=3) {
+        for _ in 0..*[1, 2, 3, 12].choose(&mut self.random).unwrap() {
             let range = match self.random.random_range(0..4) {
                 0 => KeyRange::new(self.generate_bytes(2), self.generate_bytes(2)),
                 1 => KeyRange::single(self.generate_bytes(2)),
                 _ => KeyRange::all(),
             };
-            let shard = self.random.random_ratio(1, 5).then_some((1, 2));
+            let shards = [(0, 2), (1, 2), (2, 3)];
+            let shard = shards.get(self.random.random_range(0..9)).copied();
             query.targets.push(ReadTarget { collection: self.generate_collection(), range, shard });
         }
         let sinces = query.targets.iter().map(|target| self.model.get_since(target.collection).0);
         let readable_times = sinces.max().unwrap()..=MAX_TIMESTAMP;
         if self.random.random() {
             query.updates_after = Some(Timestamp(self.random.random_range(readable_times.clone())));
+            query.options.includes_cancelled_rows = self.random.random_ratio(1, 4);
         }
         let is_latest = self.random.random_ratio(1, 3);
         (if is_latest { MAX_TIMESTAMP } else { self.random.random_range(readable_times) }, query)
