@@ -6,11 +6,12 @@ use std::time::Duration;
 use jovial_proto::Refusal;
 use jovial_proto::data::{Append, DataRequest, DataResponse, Mutation, Outcome};
 use jovial_types::limits::MAX_REQUEST_ROW_BYTES;
-use jovial_types::{CollectionKind, Error, ErrorKind, Result, Rows, Timestamp};
+use jovial_types::{CollectionKind, Error, ErrorKind, Result, Row, Rows, Timestamp};
 use rustc_hash::FxHashSet;
 
 use crate::backoff::{Backoff, retry_transient};
 use crate::collection::require_all;
+use crate::keyed_append::KeyedUpdates;
 use crate::retry::Effect;
 use crate::staging::{RowBuffer, TIMESTAMP_OVERHEAD_BYTES};
 use crate::transport::{Call, Failure, extract_response};
@@ -226,7 +227,17 @@ impl WriteHandle {
     pub fn begin_append(&self) -> AppendBatch<'_> {
         let mut rows = RowBuffer::new(self.lease.clone());
         rows.is_derived = self.is_derived;
-        AppendBatch { handle: self, rows, readable_from: None }
+        AppendBatch { handle: self, rows, keyed: KeyedUpdates::default(), readable_from: None }
+    }
+
+    /// Fails with `UpperMismatch` unless the source's upper is `expected_upper` now.
+    pub(crate) async fn check_upper(&self, expected_upper: Timestamp) -> Result<(), AppendError> {
+        let current_upper = self.lease.client().describe_collection(&self.source).await?.upper;
+        self.upper.fetch_max(current_upper.0, Ordering::Relaxed);
+        if current_upper != expected_upper {
+            return Err(AppendError::UpperMismatch { current_upper });
+        }
+        Ok(())
     }
 
     async fn send_append(&self, append: Append) -> Result<(), AppendError> {
@@ -258,6 +269,7 @@ impl WriteHandle {
 pub struct AppendBatch<'a> {
     handle: &'a WriteHandle,
     rows: RowBuffer,
+    keyed: KeyedUpdates,
     readable_from: Option<Timestamp>,
 }
 
@@ -265,6 +277,27 @@ impl AppendBatch<'_> {
     /// Adds `diff` to the count of the row `(key, value)` at `timestamp`.
     pub fn write(&mut self, timestamp: Timestamp, key: &[u8], value: &[u8], diff: i64) {
         self.rows.push(&self.handle.source, timestamp, key, value, diff);
+    }
+
+    /// From `timestamp` on, replaces every row of `key` by one with `value`. Of several changes of a
+    /// key at one timestamp, the last counts.
+    ///
+    /// The append reads the old rows first. A batch has either writes, or upserts, deletes and
+    /// truncations, which it keeps in memory.
+    pub fn upsert(&mut self, timestamp: Timestamp, key: &[u8], value: &[u8]) {
+        self.rows.record_result(Row { key, value, diff: 1 }.validate());
+        self.keyed.set_value(timestamp, key, Some(value));
+    }
+
+    /// From `timestamp` on, removes every row of `key`. See [`Self::upsert`].
+    pub fn delete(&mut self, timestamp: Timestamp, key: &[u8]) {
+        self.rows.record_result(Row { key, value: b"", diff: 1 }.validate());
+        self.keyed.set_value(timestamp, key, None);
+    }
+
+    /// From `timestamp` on, removes every row of the source. See [`Self::upsert`].
+    pub fn truncate(&mut self, timestamp: Timestamp) {
+        self.keyed.add_truncation(timestamp);
     }
 
     /// Marks `expected_upper..readable_from` as never computed. Reads at those times, and listens
@@ -284,6 +317,15 @@ impl AppendBatch<'_> {
         expected_upper: Timestamp,
         new_upper: Timestamp,
     ) -> Result<(), AppendError> {
+        if !self.keyed.is_empty() {
+            self.rows.stage().await?;
+            if !self.rows.is_empty() {
+                let message = "an append has both writes and upserts, deletes or truncations";
+                return Err(Error::invalid(message).into());
+            }
+            let uppers = expected_upper..new_upper;
+            Box::pin(self.keyed.write_rows(self.handle, &uppers, &mut self.rows)).await?;
+        }
         let readable_from = self.readable_from;
         let mut append = Append { expected_upper, new_upper, readable_from, ..Append::default() };
         for write in self.rows.finish().await? {
