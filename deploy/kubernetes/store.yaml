@@ -55,7 +55,7 @@ spec:
                 matchLabels: {app: jovial-store}
       containers:
         - name: store
-          image: jovial:0.5.0
+          image: jovial:0.6.0
           args:
             - store
             - --listen=0.0.0.0:7400

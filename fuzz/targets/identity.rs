@@ -13,7 +13,7 @@ libfuzzer_sys::fuzz_target!(init: write_seed("identity", IDENTITY.as_bytes()), |
     let path = get_scratch_directory();
     static DIRECTORY: std::sync::OnceLock<directory::DataDirectory> = std::sync::OnceLock::new();
     let directory = DIRECTORY.get_or_init(|| directory::DataDirectory::open(path).unwrap());
-    let header = format!("jovial 4 {:08x}\n", crc32fast::hash(input));
+    let header = format!("jovial 5 {:08x}\n", crc32fast::hash(input));
     for contents in [input, &[header.as_bytes(), input].concat()] {
         std::fs::write(path.join("identity"), contents).unwrap();
         std::fs::write(path.join("identity.copy"), contents).unwrap();

@@ -26,7 +26,7 @@ use crate::files::{sync_file, write_atomically};
 
 /// Version 1 has no `later_updates` and no `imports`. Version 2 has no `cluster_id`, `later_gaps`,
 /// `dropped_inputs`, `predecessor_interval` or `ahead_intervals`.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 const MANIFEST_NAME: &str = "manifest.json";
 
 /// The number of collections that are read or written at a time.

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 /// The version of the `identity` file stands for the whole directory. It rises with every release
 /// that stores something that the previous one cannot read, which then refuses to start.
-const FORMAT_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
 const OLDEST_FORMAT_VERSION: u32 = 1;
 /// The identity cannot be recovered from peers, since it says which they are.
 const IDENTITY_COPY_NAME: &str = "identity.copy";
@@ -278,7 +278,7 @@ mod tests {
         let path = root.path().join("identity");
         let text = std::fs::read_to_string(&path).unwrap();
         for (from, to, expected) in
-            [("jovial 4", "jovial 9", "version"), ("a:1", "a:2", "checksum")]
+            [("jovial 5", "jovial 9", "version"), ("a:1", "a:2", "checksum")]
         {
             std::fs::write(&path, text.replace(from, to)).unwrap();
             let error = format!("{:#}", directory.read_identity().unwrap_err());

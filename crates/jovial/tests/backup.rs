@@ -535,7 +535,7 @@ fn refuse_a_damaged_backup_before_changing_anything() {
         ("part-0.rows", &|bytes| [&bytes[..99], b"x", &bytes[100..]].concat(), "is damaged"),
         ("part-0.rows", &|bytes| bytes[..bytes.len() - 1].to_vec(), "is damaged"),
         ("manifest.json", &replace_text("orders", "ordera"), "fails its checksum"),
-        ("manifest.json", &replace_text("format_version\":3", "format_version\":7"), "version=7"),
+        ("manifest.json", &replace_text("format_version\":4", "format_version\":7"), "version=7"),
     ];
     for (name, damage, expected_cause) in damages {
         let path = Path::new(&backup).join(name);

@@ -23,7 +23,11 @@ fn get_archive_directory() -> PathBuf {
 
 fn run_tar(options: &str, archive: &Path, directory: &Path, names: &[&str]) {
     let mut command = Command::new("tar");
-    command.args(["--owner=0", "--group=0", options]).arg(archive).arg("-C").arg(directory);
+    command
+        .args(["--owner=0", "--group=0", "--exclude=ballast", options])
+        .arg(archive)
+        .arg("-C")
+        .arg(directory);
     assert!(command.args(names).status().unwrap().success());
 }
 
@@ -306,17 +310,20 @@ fn check_archive(archive: &Path) {
 
     assert_eq!(node.read_keys(&["acme/orders"]), ["flushed", "logged"]);
     let identity = std::fs::read_to_string(directory.path().join("node/identity")).unwrap();
-    assert!(identity.starts_with("jovial 4 "), "an earlier release would open the directory");
+    assert!(identity.starts_with("jovial 5 "), "an earlier release would open the directory");
     let history_timestamp = expected["history_timestamp"].to_string();
     let history = node.read_keys(&["acme/orders", "--at", &history_timestamp]);
     assert_eq!(history, ["flushed", "retracted"]);
     assert_eq!(node.run(&["checksum", "acme/large"])["checksum"], expected["checksum"]);
     assert_eq!(node.run(&["collection", "show", "acme/events"])["kind"], "source");
-    // The archived release stored nothing for a commit that retracted and inserted one row.
+    // Releases before 0.5.0 stored nothing for a commit that retracted and inserted one row, so their
+    // writes conflict with every key.
+    let is_legacy = archive.file_name().unwrap().to_str().unwrap() < "0.5.0";
+    let key = if is_legacy { "flushed" } else { "retracted" };
     let commit_if_unchanged = |read_timestamp: &Value| {
         let conditional = json!({
             "writes": [{"table": "acme/orders", "key": "conditional", "value": ""}],
-            "preconditions": [{"table": "acme/orders", "key": "flushed", "read_timestamp": read_timestamp}],
+            "preconditions": [{"table": "acme/orders", "key": key, "read_timestamp": read_timestamp}],
         });
         node.run_with_input(&["commit"], &conditional.to_string())
     };

@@ -426,3 +426,9 @@ fn open_every_stored_version() {
         assert_eq!((state.lease_count(), role.candidates.len()), (5, 1));
     }
 }
+
+#[test]
+fn replay_stored_version_3() {
+    let file = include_bytes!("../control/golden/authority.v3");
+    crate::control::replay_golden_steps(file, AuthorityState::apply_command);
+}

@@ -35,7 +35,7 @@ pub(super) struct Reconciliation {
     /// The highest id that a partition has deleted.
     #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub last_deleted: CollectionId,
-    #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub ahead_intervals: Vec<HashedInterval>,
 }
 

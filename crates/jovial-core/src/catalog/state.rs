@@ -123,24 +123,24 @@ pub(crate) struct CatalogState {
     pub(super) last_known_collection: CollectionId,
     #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub(super) restores: Restores,
-    #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub(super) ahead_intervals: AheadIntervals,
     /// They serve no reads, so they get no new collections.
-    #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub(super) damaged_partitions: BTreeSet<GroupId>,
     /// The number of collection ids that the initialization left to an earlier cluster.
-    #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub(super) earlier_cluster_id_count: u32,
     /// A replica may lack the latest recovery. A recovery from it would skip to the same ids, so no
     /// collection or node gets one yet.
-    #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub(super) has_unconfirmed_recovery: bool,
     /// The lowest id that a restore has published since the first `RecordEarlierCluster`.
-    #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub(super) first_restored_collection: Option<CollectionId>,
     /// `last_collection` before the first entry of version 3. The earlier versions did not record
     /// which collections a restore published.
-    #[serde(deserialize_with = "jovial_types::deserialize_last_field")]
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub(super) last_legacy_collection: Option<CollectionId>,
     /// Replaces [`MAX_OUTCOMES`].
     #[serde(skip)]

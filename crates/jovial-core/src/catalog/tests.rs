@@ -676,6 +676,12 @@ fn open_stored_version_2() {
     assert!(state.tombstones.may_contain("t/b"));
 }
 
+#[test]
+fn replay_stored_version_3() {
+    let file = include_bytes!("../control/golden/catalog.v3");
+    crate::control::replay_golden_steps(file, CatalogState::apply_command);
+}
+
 /// Returns whether a restore marks a collection from before an upgrade, and one from after it.
 fn mark_successors_across_upgrade() -> [bool; 2] {
     let mut state = CatalogState::default();

@@ -18,10 +18,11 @@ pub(crate) enum StoredVersion {
     V1 = 1,
     V2 = 2,
     V3 = 3,
+    V4 = 4,
 }
 
 impl StoredVersion {
-    pub const CURRENT: Self = Self::V3;
+    pub const CURRENT: Self = Self::V4;
 }
 
 /// A log entry or a checkpoint.
@@ -49,6 +50,7 @@ pub(crate) trait Stored: Serialize + DeserializeOwned {
             None => Some((StoredVersion::V1, decode_stored::<Self::V1>(1, data)?.into())),
             Some([2, body @ ..]) => Some((StoredVersion::V2, decode_stored(2, body)?)),
             Some([3, body @ ..]) => Some((StoredVersion::V3, decode_stored(3, body)?)),
+            Some([4, body @ ..]) => Some((StoredVersion::V4, decode_stored(4, body)?)),
             Some(_) => None,
         }
     }
@@ -58,4 +60,39 @@ pub(crate) trait Stored: Serialize + DeserializeOwned {
 #[cfg(test)]
 pub(crate) fn parse_golden_file(file: &[u8]) -> (Vec<&[u8]>, &[u8]) {
     postcard::from_bytes(file).unwrap()
+}
+
+/// Returns the steps of a golden file: a checkpoint, an entry, and the checkpoint after it.
+#[cfg(test)]
+pub(crate) fn parse_golden_steps(mut file: &[u8]) -> Vec<(Bytes, Bytes, Bytes)> {
+    let mut steps = Vec::new();
+    while !file.is_empty() {
+        let step;
+        (step, file) = postcard::take_from_bytes(file).unwrap();
+        steps.push(step);
+    }
+    assert!(steps.len() > 20);
+    steps
+}
+
+/// Checks that `apply` takes each step of `file` from its first checkpoint to its second.
+#[cfg(test)]
+pub(crate) fn replay_golden_steps<State, Command, Output>(
+    file: &[u8],
+    apply: impl Fn(&mut State, StoredVersion, Command) -> Output,
+) where
+    State: Stored + std::fmt::Debug,
+    Command: Stored + std::fmt::Debug,
+{
+    for (before, entry, after) in parse_golden_steps(file) {
+        let (mut actual, expected) = (State::decode(&before).1, State::decode(&after).1);
+        assert!(State::try_decode(&before[..before.len() - 1]).is_none());
+        let (version, command) = Command::decode(&entry);
+        apply(&mut actual, version, command);
+        assert!(
+            actual.encode() == expected.encode(),
+            "entry={:?}\nactual={actual:?}\nexpected={expected:?}",
+            Command::decode(&entry)
+        );
+    }
 }

@@ -4,7 +4,7 @@
 //! Only until a version is released, write its file again after a change:
 //!
 //! ```sh
-//! export JOVIAL_GOLDEN_FILE=$PWD/crates/jovial-core/src/partition/stored/version_3.bin
+//! export JOVIAL_GOLDEN_FILE=$PWD/crates/jovial-core/src/partition/stored/version_4.bin
 //! rm $JOVIAL_GOLDEN_FILE && touch $JOVIAL_GOLDEN_FILE
 //! cargo test -p jovial-core --lib partition::tests -- --test-threads 1
 //! ```
@@ -12,6 +12,7 @@
 use std::io::Write;
 
 use super::*;
+use crate::control::parse_golden_steps;
 
 const MAX_STEP_BYTES: usize = 2048;
 
@@ -25,17 +26,6 @@ pub fn record_step(before: Bytes, entry: Bytes, after: Bytes) {
     }
 }
 
-fn list_steps(mut bytes: &[u8]) -> Vec<(Bytes, Bytes, Bytes)> {
-    let mut steps = Vec::new();
-    while !bytes.is_empty() {
-        let step;
-        (step, bytes) = postcard::take_from_bytes(bytes).unwrap();
-        steps.push(step);
-    }
-    assert!(steps.len() > 100);
-    steps
-}
-
 fn replay_entry(checkpoint: &[u8], entry: &Bytes) -> Bytes {
     let mut partition = Partition::decode(checkpoint);
     partition.apply_entry(&Entry::decode(entry), &mut Vec::new(), drop);
@@ -44,7 +34,7 @@ fn replay_entry(checkpoint: &[u8], entry: &Bytes) -> Bytes {
 
 #[test]
 fn replay_version_1_entries_to_the_migrated_checkpoints() {
-    for (before, entry, after) in list_steps(include_bytes!("version_1.bin")) {
+    for (before, entry, after) in parse_golden_steps(include_bytes!("version_1.bin")) {
         assert_eq!((before[0], entry[0]), (1, 1));
         assert_eq!(replay_entry(&before, &entry), Partition::decode(&after).encode());
     }
@@ -52,20 +42,47 @@ fn replay_version_1_entries_to_the_migrated_checkpoints() {
 
 #[test]
 fn replay_version_2_entries_to_the_migrated_checkpoints() {
-    for (before, entry, after) in list_steps(include_bytes!("version_2.bin")) {
+    for (before, entry, after) in parse_golden_steps(include_bytes!("version_2.bin")) {
         assert_eq!((before[0], Entry::decode(&entry).rules), (2, Rules::Version2));
         assert_eq!(replay_entry(&before, &entry), Partition::decode(&after).encode());
     }
 }
 
 #[test]
+fn replay_version_3_entries_to_the_migrated_checkpoints() {
+    for (before, entry, after) in parse_golden_steps(include_bytes!("version_3.bin")) {
+        assert_eq!((before[0], Entry::decode(&entry).rules), (3, Rules::Version3));
+        let (actual, expected) = (replay_entry(&before, &entry), Partition::decode(&after));
+        assert!(
+            actual == expected.encode(),
+            "entry={:?}\nactual={:?}\nexpected={expected:?}",
+            Entry::decode(&entry),
+            Partition::decode(&actual)
+        );
+    }
+}
+
+#[test]
 fn refuse_truncated_payloads_and_unknown_versions() {
-    let (_, entry, state) = list_steps(include_bytes!("version_1.bin")).remove(0);
     let PayloadValidator { is_command_valid, is_state_valid, .. } = PAYLOAD_VALIDATOR;
-    for (is_valid, payload) in [(is_command_valid, entry), (is_state_valid, state)] {
-        let is_valid = |payload: &Bytes| is_valid(jovial_types::GroupId(2), payload);
-        assert!(is_valid(&payload));
-        assert!((0..payload.len()).all(|length| !is_valid(&payload.slice(..length))));
-        assert!(!is_valid(&[&[CURRENT_VERSION + 1], &payload[1..]].concat().into()));
+    let files: [&[u8]; 3] = [
+        include_bytes!("version_1.bin"),
+        include_bytes!("version_2.bin"),
+        include_bytes!("version_3.bin"),
+    ];
+    for (_, entry, state) in files.map(|file| parse_golden_steps(file).remove(0)) {
+        let current = (Entry::decode(&entry).encode(), Partition::decode(&state).encode());
+        for (is_valid, payload) in [
+            (is_command_valid, entry),
+            (is_state_valid, state),
+            (is_command_valid, current.0),
+            (is_state_valid, current.1),
+        ] {
+            let is_valid = |payload: &Bytes| is_valid(jovial_types::GroupId(2), payload);
+            assert!(is_valid(&payload));
+            assert!((0..payload.len()).all(|length| !is_valid(&payload.slice(..length))));
+            assert!(!is_valid(&[&payload[..], &[0]].concat().into()));
+            assert!(!is_valid(&[&[CURRENT_VERSION + 1], &payload[1..]].concat().into()));
+        }
     }
 }

@@ -618,9 +618,3 @@ fn resume_only_after_the_latest_loss_and_with_a_gap_until_then() {
     assert!(!fixture.partition.is_suspended(term));
     assert_eq!(fixture.partition.collections()[&TABLE].skip_gaps(Timestamp(101)), Timestamp(500));
 }
-
-#[test]
-fn open_a_checkpoint_of_version_3_that_ends_before_the_loss_check() {
-    let encoded = Fixture::new().partition.encode();
-    assert_eq!(Partition::decode(&encoded[..encoded.len() - 2]).encode(), encoded);
-}
