@@ -1,4 +1,5 @@
-//! The engine's threads: flushes, compaction, scheduling, log archives, deletion and scrubbing.
+//! The engine's threads: flushes, compaction, scheduling, log archives, deletion, scrubbing and
+//! scans for live sizes.
 
 use std::convert::Infallible;
 use std::io;
@@ -17,6 +18,7 @@ use crate::engine::Shared;
 use crate::file_store::{FileName, FileStore};
 use crate::flush::flush_group;
 use crate::holes::reclaim_dropped_space;
+use crate::live_size::{LiveSizeScanner, ScanPriority};
 use crate::maintenance::{COMPACTION_THREAD_COUNT, Scheduler};
 use crate::manifest::ignore_not_found;
 use crate::salvage::salvage_group;
@@ -37,6 +39,10 @@ const SCRUB_PASS_PAUSE: Duration = Duration::from_secs(30);
 /// are merged at the same interval.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
 const RECHECK_STEP_PAUSE: Duration = Duration::from_millis(4);
+/// The scans for live sizes are planned at this interval.
+const LIVE_SIZE_INTERVAL: Duration = Duration::from_millis(500);
+/// Unless they are urgent, they pause for this multiple of their duration.
+const LIVE_SIZE_PAUSE_FACTOR: u32 = 9;
 
 /// Disconnects when the engine is dropped.
 #[derive(Clone)]
@@ -89,6 +95,7 @@ impl BackgroundThreads {
         threads.spawn("storage-reclaim", run_reclamation)?;
         threads.spawn("storage-scrub", run_scrubber)?;
         threads.spawn("storage-recheck", run_rechecker)?;
+        threads.spawn("storage-size", run_live_size_scans)?;
         Ok(threads)
     }
 
@@ -232,6 +239,27 @@ fn run_rechecker(shared: &Arc<Shared>, stop: &StopSignal) {
             }
             if let Err(error) = salvage_group(shared, &group, || stop.sleep(RECHECK_STEP_PAUSE)) {
                 tracing::error!(group = group.id.0, %error, "cannot rebuild the replica from damaged copies");
+            }
+        }
+    }
+}
+
+fn run_live_size_scans(shared: &Arc<Shared>, stop: &StopSignal) {
+    lower_thread_priority(10);
+    let (mut scanner, mut pause) = (LiveSizeScanner::default(), Duration::ZERO);
+    while stop.sleep(pause) {
+        let (planned_at, steps) = (Instant::now(), LiveSizeScanner::plan_steps(shared));
+        pause = if steps.is_empty() { LIVE_SIZE_INTERVAL } else { Duration::ZERO };
+        let mut step_start = planned_at;
+        for (priority, group, collection) in steps {
+            if let Err(error) = scanner.run_step(shared, &group, collection) {
+                tracing::warn!(group = group.id.0, %collection, %error, "cannot measure a live size");
+                pause += LIVE_SIZE_INTERVAL;
+            }
+            let factor = if priority == ScanPriority::Urgent { 1 } else { LIVE_SIZE_PAUSE_FACTOR };
+            pause += std::mem::replace(&mut step_start, Instant::now()).elapsed() * factor;
+            if planned_at.elapsed() + pause >= LIVE_SIZE_INTERVAL {
+                break;
             }
         }
     }

@@ -21,6 +21,7 @@ use crate::error::{Result, StorageError};
 use crate::file_store::FileStore;
 use crate::file_system::{Directory, LocalDirectory};
 use crate::group::{EventCallback, Group, GroupState};
+use crate::live_size::ScanPriority;
 use crate::options::{Options, Tuning};
 use crate::read::PinnedRead;
 use crate::snapshot::{SnapshotOffer, SnapshotSink, SnapshotSource};
@@ -237,6 +238,7 @@ impl Engine {
                 state.write(Owner::Stage(stage), timestamp, &rows);
             }
             StorageCommand::CommitStage { stage, collection, timestamp } => {
+                state.record_stage_commit(stage, collection);
                 state.active.commit_stage(stage, collection, timestamp);
             }
             StorageCommand::DropStage { stage } => state.active.drop_owner(Owner::Stage(stage)),
@@ -317,8 +319,22 @@ impl Engine {
         statistics
     }
 
-    /// Returns the stored bytes of each collection of `group`, in memory and on disk, in order of
-    /// collection. Staged rows count from their commit.
+    /// Returns the size without garbage of each collection of `group` for which `get_priority`
+    /// returns `Some`, in order of collection. Background scans find the garbage of those
+    /// collections until the next call, and what they have not found yet counts.
+    pub fn track_live_sizes(
+        &self,
+        group: GroupId,
+        get_priority: impl Fn(CollectionId) -> Option<ScanPriority>,
+    ) -> Vec<(CollectionId, u64)> {
+        let sizes = self.measure_collections(group).into_iter();
+        let tracked =
+            Vec::from_iter(sizes.filter_map(|(id, size)| Some((id, size, get_priority(id)?))));
+        self.shared.get_group(group).state.lock().live_sizes.track_collections(&tracked)
+    }
+
+    /// Returns the stored bytes of each collection of `group`, in memory and on disk and with its
+    /// garbage, in order of collection. Staged rows count from their commit.
     pub fn measure_collections(&self, group: GroupId) -> Vec<(CollectionId, u64)> {
         let group = self.shared.get_group(group);
         let state = group.state.lock();

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use crate::compaction::CompactionRecord;
 use crate::edits::Owner;
 use crate::error::StorageError;
+use crate::live_size::LiveSizes;
 use crate::manifest::ManifestFile;
 use crate::memtable::Memtable;
 use crate::salvage::DamagedCopies;
@@ -66,6 +67,7 @@ pub(crate) struct GroupState {
     pub is_flush_scheduled: bool,
     pub checkpoint_count: u64,
     pub ingested_bytes: u64,
+    pub live_sizes: LiveSizes,
 }
 
 impl Group {
@@ -87,6 +89,7 @@ impl Group {
             is_flush_scheduled: false,
             checkpoint_count: 0,
             ingested_bytes: 0,
+            live_sizes: LiveSizes::default(),
         };
         let (manifest, incoming_snapshot, incoming_bytes) = Default::default();
         Self { id, state: Mutex::new(state), manifest, incoming_snapshot, incoming_bytes }
@@ -96,6 +99,9 @@ impl Group {
 impl GroupState {
     pub fn write(&mut self, owner: Owner, timestamp: Timestamp, rows: &Rows) {
         self.ingested_bytes += rows.byte_count() as u64;
+        if let Owner::Collection(collection) = owner {
+            self.live_sizes.record_write(collection, rows.byte_count() as u64);
+        }
         self.active.write(owner, timestamp, rows.as_bytes());
     }
 
@@ -109,6 +115,7 @@ impl GroupState {
 
     pub fn drop_collection(&mut self, collection: CollectionId) {
         Arc::make_mut(&mut self.sinces).0.remove(&collection);
+        self.live_sizes.remove_collection(collection);
         self.active.drop_owner(Owner::Collection(collection));
     }
 
@@ -155,6 +162,7 @@ impl GroupState {
         (self.is_replaying, self.damaged_copies) = (false, DamagedCopies::default());
         self.active.take();
         self.frozen.clear();
+        self.live_sizes = LiveSizes::default();
         self.pending_checkpoint = None;
         self.needs_manifest_rewrite = false;
         self.compactions.clear();

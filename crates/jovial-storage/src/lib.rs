@@ -49,6 +49,7 @@ mod flush;
 mod frame;
 mod group;
 mod holes;
+mod live_size;
 mod maintenance;
 mod manifest;
 mod memtable;
@@ -71,6 +72,7 @@ mod version;
 
 pub use engine::{Engine, Statistics, WritePressure};
 pub use error::StorageError;
+pub use live_size::ScanPriority;
 pub use options::Options;
 pub use read::PinnedRead;
 pub use snapshot::{SnapshotChunk, SnapshotOffer, SnapshotProgress, SnapshotSink, SnapshotSource};

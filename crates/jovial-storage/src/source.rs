@@ -58,6 +58,14 @@ impl Source {
         }
     }
 
+    /// Returns about the size of its updates, in one order.
+    pub fn row_bytes(&self) -> u64 {
+        match &self.storage {
+            Storage::Segment(segment) => segment.row_bytes() as u64,
+            Storage::Run { batch, run_index, .. } => batch.runs[*run_index].by_key.byte_count,
+        }
+    }
+
     /// Returns the size of a source in memory, and `None` for one on disk.
     pub fn memory_bytes(&self) -> Option<usize> {
         match &self.storage {

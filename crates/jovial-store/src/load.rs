@@ -1,11 +1,12 @@
 //! Periodic measurements of the data plane: for the balancer and for quotas.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
 use jovial_core::control::{NodeUsage, REPORT_INTERVAL};
 use jovial_core::data::{DataPlane, PartitionStats};
+use jovial_core::gateway::TenantBytes;
+use jovial_storage::ScanPriority;
 use tokio::runtime::RuntimeMetrics;
 
 use crate::fitness::get_unfit_reason;
@@ -18,7 +19,7 @@ const SIZE_REPORT_PERIOD: u64 = 10;
 pub async fn measure_load(member: Arc<Member>, data_thread: RuntimeMetrics) {
     let sample = || (Instant::now(), data_thread.worker_total_busy_duration(0));
     let mut previous = sample();
-    let mut stored_bytes = Vec::new();
+    let (mut stored_bytes, mut has_quotas) = (Vec::new(), false);
     for round in 0u64.. {
         tokio::time::sleep(REPORT_INTERVAL).await;
         let (earlier, current) = (previous, sample());
@@ -38,24 +39,35 @@ pub async fn measure_load(member: Arc<Member>, data_thread: RuntimeMetrics) {
             plane.list_partition_stats()
         });
         let partitions = measurements.await;
-        let led = partitions.iter().filter(|stats| stats.is_leader);
         if round % SIZE_REPORT_PERIOD == 0 {
+            // The balancer needs the size with the garbage, which a new replica receives too.
             let measure = |partition| {
                 member.engine.measure_collections(partition).iter().map(|(_, bytes)| bytes).sum()
             };
-            stored_bytes = led.clone().map(|it| (it.partition, measure(it.partition))).collect();
+            let led = partitions.iter().filter(|stats| stats.is_leader);
+            stored_bytes = led.map(|it| (it.partition, measure(it.partition))).collect();
         }
-        if member.gate.has_quotas() {
-            let measure = |stats: &PartitionStats| {
-                let mut sizes = member.engine.measure_collections(stats.partition);
-                sizes.retain(|(id, _)| stats.exported_copies.binary_search(id).is_err());
-                (stats.partition, member.gate.sum_quota_bytes(&sizes))
-            };
-            let tenant_bytes: BTreeMap<_, _> = led.map(measure).collect();
+        // The round after the last quota was removed ends the scans.
+        if std::mem::replace(&mut has_quotas, member.gate.has_quotas()) || has_quotas {
+            let tenant_bytes = measure_tenants(&member, &partitions);
             member
                 .planes
                 .inspect(|plane: &mut DataPlane| plane.set_tenant_bytes(tenant_bytes))
                 .await;
         }
     }
+}
+
+/// Followers track the live sizes too, so that a new leader does not report garbage.
+fn measure_tenants(member: &Member, partitions: &[PartitionStats]) -> TenantBytes {
+    let get_priority = |collection| {
+        let is_over_quota = member.gate.is_over_storage_quota(collection)?;
+        Some(if is_over_quota { ScanPriority::Urgent } else { ScanPriority::Normal })
+    };
+    let measure = |stats: &PartitionStats| {
+        let mut sizes = member.engine.track_live_sizes(stats.partition, get_priority);
+        sizes.retain(|(id, _)| stats.exported_copies.binary_search(id).is_err());
+        stats.is_leader.then(|| (stats.partition, member.gate.sum_quota_bytes(&sizes)))
+    };
+    partitions.iter().filter_map(measure).collect()
 }

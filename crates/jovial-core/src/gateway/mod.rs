@@ -42,7 +42,7 @@ pub(crate) use self::control_requests::ControlRequests;
 pub(crate) use self::deferral::{Deferral, MAX_DEFERRAL};
 pub(crate) use self::leader_admission::LeaderAdmission;
 use self::masking::CollectionMask;
-pub use self::quotas::WriteCharge;
+pub use self::quotas::{TenantBytes, WriteCharge};
 use self::signature::Signer;
 pub use self::signature::VerifiedTokens;
 use self::tenants::TenantIndex;
@@ -73,6 +73,13 @@ impl RequestFilter {
 
     pub fn apply_catalog_delta(&self, delta: &CatalogDelta) {
         self.tenants.write().apply_delta(delta);
+    }
+
+    /// Returns whether the tenant of `collection` is over its storage quota, if it has one.
+    pub fn is_over_storage_quota(&self, collection: CollectionId) -> Option<bool> {
+        let tenants = self.tenants.read();
+        let owner = tenants.get_owner(collection)?;
+        owner.quota.storage_bytes.map(|_| owner.is_over_storage_quota)
     }
 
     /// Sums the bytes of collections by tenant, for the tenants that have a storage quota.

@@ -8,6 +8,8 @@ mod counts;
 mod faults;
 pub mod fuzzing;
 mod harness;
+#[cfg(test)]
+mod live_size;
 mod model;
 #[cfg(test)]
 mod pages;

@@ -32,6 +32,39 @@ async fn free_space_over_a_storage_quota() {
 }
 
 #[tokio::test]
+async fn accept_rows_after_deletion_beside_larger_collection_of_partition() {
+    let fixture = Fixture::start().await;
+    let table =
+        &fixture.create(CollectionSpec::table("a/jobs").with_retention(Duration::ZERO)).await;
+    let neighbour = &fixture.create_table("b/archive").await;
+    let (collections, partition) = (vec![neighbour.id()], table.partition());
+    let mutation = CatalogMutation::MoveCollections { collections, partition };
+    fixture.client.change_catalog(mutation).await.unwrap();
+    let write_rows = async |table, row_count: u32, diff| {
+        let mut transaction = fixture.lease.begin_transaction();
+        (0..row_count)
+            .for_each(|key| transaction.write(table, &key.to_be_bytes(), &[0; 1000], diff));
+        transaction.commit().await.unwrap()
+    };
+    let timestamp = write_rows(table, 100, 1).await;
+    fixture.wait_until_since_above(table, timestamp).await;
+    // This fills the memtable, so the retractions cancel rows of a file.
+    write_rows(neighbour, 30_000, 1).await;
+    fixture.cluster.run(&["tenant", "set-quota", "a", "--storage", "50kB"]);
+    let is_accepted = async || commit_key(&fixture.lease, &[table], "key").await.is_ok();
+    wait_until("the quota to be enforced", async || !is_accepted().await).await;
+
+    write_rows(table, 100, -1).await;
+    let is_nearly_empty = async || {
+        write_rows(neighbour, 1, 1).await;
+        let tenant = fixture.client.list_tenants().await.unwrap().remove(0);
+        tenant.stored_bytes.unwrap() < 1000
+    };
+    wait_until("the size without garbage", is_nearly_empty).await;
+    wait_until("an insert", is_accepted).await;
+}
+
+#[tokio::test]
 async fn finish_a_staged_write_whose_chunks_each_outlast_the_timeout_at_the_write_rate() {
     let fixture = Fixture::start().await;
     fixture.cluster.run(&["tenant", "set-quota", "a", "--write-rate", "45kB"]);

@@ -1,0 +1,208 @@
+//! The size of a collection without its garbage, for storage quotas.
+//!
+//! When garbage is removed depends on the whole group, and only a merge tells a retraction that
+//! cancels a row from one that does not. So a background scan merges each tracked collection without
+//! writing it. Its *live size* is the result of the last scan, plus all rows written since that began.
+
+use std::sync::Arc;
+
+use jovial_core::storage::StageId;
+use jovial_types::{CollectionId, Timestamp};
+use rustc_hash::FxHashMap;
+
+use crate::edits::Owner;
+use crate::engine::Shared;
+use crate::error::Result;
+use crate::group::{Group, GroupState};
+use crate::memtable::collect_segments;
+use crate::merge::Merge;
+use crate::source::Source;
+use crate::update::{TimeBounds, Update, View};
+
+/// A collection is scanned again once the updates that the last scan could not consolidate are this
+/// fraction of it. Each may cancel one row, so at most twice the fraction is garbage until then.
+const RESCAN_DIVISOR: u64 = 32;
+
+/// How soon the garbage of a collection must stop counting.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ScanPriority {
+    /// Any amount matters, and these scans precede the others.
+    Urgent,
+    /// A small fraction of the collection may remain.
+    #[default]
+    Normal,
+}
+
+/// A complete or a partial scan. Each step sees the data and the since of its own time.
+#[derive(Clone, Default)]
+struct Scan {
+    /// At the first step.
+    since: Timestamp,
+    initial_written_bytes: u64,
+    /// The consolidated rows at the since, and the updates above it.
+    base_bytes: u64,
+    history_bytes: u64,
+    /// The key and the value at which the next step starts.
+    next_row: Option<(Vec<u8>, Vec<u8>)>,
+}
+
+#[derive(Default)]
+struct TrackedCollection {
+    priority: ScanPriority,
+    /// The row bytes since it is tracked.
+    written_bytes: u64,
+    completed: Option<Scan>,
+    running: Option<Box<Scan>>,
+    /// The `LiveSizeScanner::step_count` of its latest step.
+    step_number: u64,
+}
+
+impl TrackedCollection {
+    /// Returns the bytes that the last scan has consolidated, and those that may have become garbage.
+    fn get_sizes(&self) -> Option<(u64, u64)> {
+        let scan = self.completed.as_ref()?;
+        let later_bytes = self.written_bytes - scan.initial_written_bytes;
+        Some((scan.base_bytes, scan.history_bytes + later_bytes))
+    }
+
+    fn needs_step(&self, since: Timestamp) -> bool {
+        let (Some(scan), Some((base_bytes, pending_bytes))) = (&self.completed, self.get_sizes())
+        else {
+            return true;
+        };
+        let threshold_bytes = match self.priority {
+            ScanPriority::Urgent => 0,
+            ScanPriority::Normal => base_bytes / RESCAN_DIVISOR,
+        };
+        self.running.is_some() || (since > scan.since && pending_bytes > threshold_bytes)
+    }
+}
+
+/// The tracked collections of one group.
+#[derive(Default)]
+pub(crate) struct LiveSizes(FxHashMap<CollectionId, TrackedCollection>);
+
+impl LiveSizes {
+    pub fn record_write(&mut self, collection: CollectionId, byte_count: u64) {
+        self.0.entry(collection).and_modify(|tracked| tracked.written_bytes += byte_count);
+    }
+
+    pub fn remove_collection(&mut self, collection: CollectionId) {
+        self.0.remove(&collection);
+    }
+
+    /// Tracks exactly `collections`, which are in order and have their stored bytes. Returns the
+    /// live size of each, which is at most that.
+    pub fn track_collections(
+        &mut self,
+        collections: &[(CollectionId, u64, ScanPriority)],
+    ) -> Vec<(CollectionId, u64)> {
+        self.0.retain(|id, _| collections.binary_search_by_key(id, |it| it.0).is_ok());
+        let track_collection = |&(id, stored_bytes, priority): &(_, u64, _)| {
+            let tracked = self.0.entry(id).or_default();
+            tracked.priority = priority;
+            let live_bytes = tracked.get_sizes().map(|(base, pending)| base + pending);
+            (id, live_bytes.map_or(stored_bytes, |live_bytes| live_bytes.min(stored_bytes)))
+        };
+        collections.iter().map(track_collection).collect()
+    }
+}
+
+impl GroupState {
+    /// Counts the rows of `stage` as written to `collection`. Must precede the commit.
+    pub fn record_stage_commit(&mut self, stage: StageId, collection: CollectionId) {
+        if self.live_sizes.0.contains_key(&collection) {
+            let byte_count =
+                self.list_sources(Owner::Stage(stage)).iter().map(Source::row_bytes).sum();
+            self.live_sizes.record_write(collection, byte_count);
+        }
+    }
+
+    fn list_sources(&self, owner: Owner) -> Vec<Source> {
+        let mut sources = Vec::new();
+        let aliases = collect_segments(self.list_memtables(), owner, TimeBounds::ALL, &mut sources);
+        self.version.collect_runs(&aliases, TimeBounds::ALL, &mut sources);
+        sources
+    }
+}
+
+/// Scans in steps, so that a large collection delays no other and keeps no obsolete file.
+#[derive(Default)]
+pub(crate) struct LiveSizeScanner {
+    step_count: u64,
+}
+
+impl LiveSizeScanner {
+    /// Returns the collections that need a step: the urgent first, and then the least recently scanned.
+    pub fn plan_steps(shared: &Shared) -> Vec<(ScanPriority, Arc<Group>, CollectionId)> {
+        let mut steps = Vec::new();
+        for group in shared.list_groups() {
+            let state = group.state.lock();
+            for (id, tracked) in state.live_sizes.0.iter().filter(|_| !state.is_corrupt) {
+                if tracked.needs_step(state.sinces.get(Owner::Collection(*id))) {
+                    steps.push((tracked.step_number, (tracked.priority, group.clone(), *id)));
+                }
+            }
+        }
+        steps.sort_by_key(|(step_number, (priority, ..))| (*priority, *step_number));
+        steps.into_iter().map(|(_, step)| step).collect()
+    }
+
+    /// Scans the next `page_scan_bytes` of `collection`, up to the end of a row.
+    pub fn run_step(
+        &mut self,
+        shared: &Shared,
+        group: &Group,
+        collection: CollectionId,
+    ) -> Result<()> {
+        self.step_count += 1;
+        let (owner, mut state) = (Owner::Collection(collection), group.state.lock());
+        let (since, generation) = (state.sinces.get(owner), state.generation);
+        let Some(tracked) = state.live_sizes.0.get_mut(&collection) else { return Ok(()) };
+        tracked.step_number = self.step_count;
+        let initial_written_bytes = tracked.written_bytes;
+        let start_scan = || Scan { since, initial_written_bytes, ..Scan::default() };
+        let mut scan = tracked.running.take().map_or_else(start_scan, |scan| *scan);
+        let sources = state.list_sources(owner);
+        drop(state);
+
+        let result = scan.scan_rows(&sources, since, shared.store.tuning.page_scan_bytes);
+        result.inspect_err(|error| shared.report_corruption(group, generation, error))?;
+        // A collection that was dropped or replaced meanwhile has another step number.
+        let mut state = group.state.lock();
+        match state.live_sizes.0.get_mut(&collection).filter(|it| it.step_number == self.step_count)
+        {
+            Some(tracked) if scan.next_row.is_some() => tracked.running = Some(Box::new(scan)),
+            Some(tracked) => tracked.completed = Some(scan),
+            None => {}
+        }
+        Ok(())
+    }
+}
+
+impl Scan {
+    fn scan_rows(&mut self, sources: &[Source], since: Timestamp, max_bytes: usize) -> Result<()> {
+        let (key, value) = self.next_row.take().unwrap_or_default();
+        let start = Update { key: &key, value: &value, ..Update::default() };
+        let (mut merge, mut base_sum) = (Merge::open(sources, View::Key, Some(start))?, 0);
+        while merge.advance()? {
+            let update = merge.update();
+            if update.timestamp <= since {
+                base_sum += merge.sum;
+            } else {
+                self.history_bytes += update.byte_count() as u64;
+            }
+            if merge.has_more_of_row {
+                continue;
+            }
+            if std::mem::take(&mut base_sum) != 0 {
+                self.base_bytes += update.byte_count() as u64;
+            }
+            if merge.scanned_bytes >= max_bytes {
+                self.next_row = Some((update.key.to_vec(), [update.value, &[0]].concat()));
+                break;
+            }
+        }
+        Ok(())
+    }
+}
