@@ -7,7 +7,8 @@ use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::history::{
-    Call, CollectionTimes, Event, Failure, Header, HistoryError, Observation, Reader, Record, Reply,
+    Call, CallId, CollectionTimes, Event, Failure, Header, HistoryError, Observation, Reader,
+    Record, Reply,
 };
 
 /// The real time in which a call took effect, widened by the clock error.
@@ -32,6 +33,7 @@ impl fmt::Display for Span<'_> {
 /// A call and its reply, which is `Failed(Indeterminate)` if the file has none.
 #[derive(Debug)]
 struct StoredOperation {
+    call_id: CallId,
     call: Call,
     reply: Reply,
     call_time: u64,
@@ -40,6 +42,7 @@ struct StoredOperation {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Operation<'a> {
+    pub call_id: CallId,
     pub call: &'a Call,
     pub reply: &'a Reply,
     pub span: Span<'a>,
@@ -103,7 +106,7 @@ impl Process {
             match event {
                 Event::Call(call_id, call) => {
                     pending_calls.insert(call_id, process.operations.len());
-                    process.add_call(time, call);
+                    process.add_call(time, call_id, call);
                 }
                 Event::Reply(call_id, reply) => {
                     let operation = pending_calls
@@ -125,13 +128,19 @@ impl Process {
         Ok(process)
     }
 
-    fn add_call(&mut self, call_time: u64, mut call: Call) {
+    fn add_call(&mut self, call_time: u64, call_id: CallId, mut call: Call) {
         self.has_holds |= matches!(call, Call::AcquireHolds { .. });
         if let Call::DowngradeHolds { sinces, .. } = &mut call {
             *sinces = CollectionTimes::default();
         }
         let reply = Reply::Failed(Failure::Indeterminate);
-        self.operations.push(StoredOperation { call, reply, call_time, reply_time: u64::MAX });
+        self.operations.push(StoredOperation {
+            call_id,
+            call,
+            reply,
+            call_time,
+            reply_time: u64::MAX,
+        });
     }
 
     fn add_observation(&mut self, time: u64, observation: Observation) {
@@ -152,6 +161,7 @@ impl Process {
 
     pub fn iter_operations(&self) -> impl Iterator<Item = Operation<'_>> + Clone {
         self.operations.iter().map(|stored| Operation {
+            call_id: stored.call_id,
             call: &stored.call,
             reply: &stored.reply,
             span: self.get_span(stored.call_time, stored.reply_time),

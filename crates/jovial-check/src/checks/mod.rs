@@ -8,6 +8,7 @@ mod linearizability;
 mod names;
 mod preconditions;
 mod release;
+mod streams;
 mod subset_sum;
 mod timeline;
 mod uppers;

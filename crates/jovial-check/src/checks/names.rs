@@ -51,7 +51,7 @@ impl<'a> Names<'a> {
         self.0.iter().filter(|(_, it)| is_live(it)).map(|(id, it)| (it.name, *id)).collect()
     }
 
-    fn add_operation(&mut self, Operation { call, reply, span }: Operation<'a>) {
+    fn add_operation(&mut self, Operation { call, reply, span, .. }: Operation<'a>) {
         match (call, reply) {
             (Call::DropCollection { collection }, _) => {
                 let Some(lifetime) = self.0.get_mut(collection) else { return };
@@ -134,7 +134,9 @@ impl<'a> Names<'a> {
     }
 }
 
-fn find_creation(Operation { call, reply, span }: Operation<'_>) -> Option<(u32, Lifetime<'_>)> {
+fn find_creation(
+    Operation { call, reply, span, .. }: Operation<'_>,
+) -> Option<(u32, Lifetime<'_>)> {
     let (Call::CreateCollection { name }, Reply::Created { collection }) = (call, reply) else {
         return None;
     };

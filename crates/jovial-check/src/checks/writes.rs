@@ -8,6 +8,7 @@ use super::contents::{Batch, Contents, Observation, Read};
 use super::leases::Leases;
 use super::names::Names;
 use super::preconditions::{TimestampBounds, check_preconditions};
+use super::streams::check_streams;
 use super::timeline::Timeline;
 use super::uppers::Uppers;
 use crate::history::{Call, Reply};
@@ -53,6 +54,7 @@ pub fn check_writes(
         coverage.indeterminate_writes_found = found_writes.len() as u64;
     });
     uppers.check_found_appends(|index| found_writes.contains_key(&index), findings);
+    check_streams(operations, &observations, &found_writes, findings);
     check_preconditions(operations, &collections, &found_writes, findings);
 }
 

@@ -163,6 +163,11 @@ pub enum Observation {
     OutageStarted,
     /// The store has its quorums again.
     OutageEnded,
+    /// An ordered stream was opened in `epoch`, after `position` transactions had committed.
+    StreamOpened { stream: u64, epoch: u64, position: u64 },
+    /// The `Commit` with the id `commit` follows `position` transactions of an ordered stream. If
+    /// `is_merged`, it may share the timestamp of its predecessor.
+    Submitted { commit: CallId, stream: u64, epoch: u64, position: u64, is_merged: bool },
 }
 
 /// The upper of every table of `group` that is not in `lagging_tables`.

@@ -4,3 +4,4 @@ mod builder;
 mod format;
 mod generated;
 mod planted;
+mod streams;
