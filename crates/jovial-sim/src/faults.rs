@@ -160,6 +160,9 @@ struct Injector {
 
 /// Injects faults for the fault phase. Returns once all have ended.
 pub async fn run_faults(simulation: Simulation) {
+    if simulation.scenario.profile == Profile::Burst {
+        return;
+    }
     let injector = Injector { simulation: simulation.clone(), state: Rc::default() };
     let is_single_fault = simulation.scenario.profile == Profile::SingleFault;
     let mut tasks = Vec::new();

@@ -38,6 +38,7 @@ use crate::history::History;
 pub use crate::scenario::{Profile, Scenario, Selection};
 pub use crate::simulation::IS_REPLAYABLE;
 use crate::simulation::{Simulation, create_runtime};
+pub use crate::workload::BurstReport;
 use crate::world::World;
 
 /// The time after the fault phase by which everything must work again.
@@ -55,6 +56,8 @@ pub struct Summary {
     pub simulated_time: Duration,
     /// The longest that a client waited for a commit, in `Profile::SingleFault` and `Profile::LostNode`.
     pub longest_commit_wait: Duration,
+    /// The measurements of `Profile::Burst`.
+    pub burst: Option<BurstReport>,
     /// How often each kind of event occurred.
     pub counts: BTreeMap<&'static str, u64>,
     /// The evidence that the history checker had.
@@ -98,8 +101,9 @@ async fn run_recovery(simulation: Simulation) {
     }
 }
 
-/// Returns the longest wait for a commit, if the profile measures it.
-async fn run_scenario(simulation: &Simulation, history: &History) -> Duration {
+/// Returns a summary with only the profile's own measurements.
+async fn run_scenario(simulation: &Simulation, history: &History) -> Summary {
+    let mut burst = None;
     let workload = async {
         match simulation.scenario.profile {
             Profile::Store | Profile::SingleFault => {
@@ -109,6 +113,7 @@ async fn run_scenario(simulation: &Simulation, history: &History) -> Duration {
                 return workload::run_lost_node_workload(simulation, history).await;
             }
             Profile::Recovery => workload::run_recovery_workload(simulation, history).await,
+            Profile::Burst => burst = Some(workload::run_burst_workload(simulation, history).await),
             Profile::Replica => {
                 simulation.spawn_detached(counter::run_placement(simulation.clone()))
             }
@@ -121,7 +126,7 @@ async fn run_scenario(simulation: &Simulation, history: &History) -> Duration {
         simulation.sleep(CONVERGENCE_POLL_INTERVAL).await;
         simulation.world().start_registered_nodes();
     }
-    longest_commit_wait
+    Summary { longest_commit_wait, burst, ..Summary::default() }
 }
 
 async fn run_simulation(
@@ -137,12 +142,12 @@ async fn run_simulation(
     let events = simulation.run_events(simulation.scenario.fault_phase + RECOVERY_TIMEOUT);
     let result = select(scenario, std::pin::pin!(events))
         .map(|result| match result {
-            Either::Left((longest_commit_wait, _)) => Some(longest_commit_wait),
+            Either::Left((measurements, _)) => Some(measurements),
             Either::Right(_) => None,
         })
         .await;
     let mut world = simulation.world();
-    let Some(longest_commit_wait) = result else {
+    let Some(measurements) = result else {
         let (convergence, obstacle) = (world.check_convergence(), world.last_obstacle.clone());
         drop(world);
         panic!(
@@ -153,9 +158,8 @@ async fn run_simulation(
         trace_digest: world.get_trace_digest(),
         event_count: world.event_count,
         simulated_time: world.environment.now,
-        longest_commit_wait,
         counts: std::mem::take(&mut world.environment.invariants.coverage),
-        coverage: Coverage::default(),
+        ..measurements
     }
 }
 

@@ -54,6 +54,9 @@ impl Totals {
     fn add_summary(&mut self, seed: u64, summary: &Summary) {
         let coverage = &summary.coverage;
         self.passed_count += 1;
+        if let Some(report) = &summary.burst {
+            println!("seed {seed}: {report}\nmisses: {:#?}", report.list_misses());
+        }
         self.longest_commit_wait =
             self.longest_commit_wait.max((summary.longest_commit_wait, seed));
         for (name, count) in [

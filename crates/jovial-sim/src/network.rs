@@ -6,6 +6,7 @@ use std::time::Duration;
 use jovial_core::{ConnectionId, Input, LARGE_MESSAGE_BYTES, PeerMessage, PlaneKind};
 use jovial_types::NodeId;
 use rand::Rng;
+use serde::Serialize;
 
 use crate::connection::{Connection, ConnectionFilter};
 use crate::world::{Environment, Event};
@@ -16,6 +17,12 @@ const LATE_DELAY: Duration = Duration::from_millis(700);
 /// A throttled link carries a packet of `PACKET_BYTES` in this time, which is 50 kB/s.
 const PACKET_INTERVAL: Duration = Duration::from_millis(30);
 const PACKET_BYTES: u32 = 1500;
+
+/// Returns the size of `value` when it is encoded.
+pub fn count_bytes(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("the value encodes")
+}
 
 /// A direction between two nodes that carries nothing for a while.
 #[derive(Clone, Copy)]
@@ -76,6 +83,8 @@ pub struct Network {
     pub link_delays: BTreeMap<(NodeId, NodeId), Duration>,
     /// The directions whose data plane has low bandwidth, each with the time at which its queue is empty.
     pub throttled_links: BTreeMap<(NodeId, NodeId), Duration>,
+    /// When each direction has sent its queue at `Scenario::link_bytes_per_sec`.
+    idle_times: BTreeMap<(NodeId, NodeId), Duration>,
     pub message_stalls: Vec<MessageStall>,
     /// The probability of each of loss, duplication and lateness.
     pub fault_probability: f64,
@@ -141,11 +150,18 @@ impl Environment {
             None if [source, plane] == [PlaneKind::Data; 2]
                 && self.network.throttled_links.contains_key(&(from, to)) =>
             {
-                let byte_count = postcard::experimental::serialized_size(&message);
-                self.queue_bytes((from, to), byte_count.expect("a message encodes"))
-                    .unwrap_or_default()
+                self.queue_bytes((from, to), count_bytes(&message)).unwrap_or_default()
             }
             None => self.network.link_delays.get(&(from, to)).copied().unwrap_or_default(),
+        };
+        let buffered = match self.scenario.link_bytes_per_sec {
+            Some(rate) if [source, plane] == [PlaneKind::Data; 2] => {
+                let idle_at = self.network.idle_times.entry((from, to)).or_default();
+                let duration = Duration::from_secs(count_bytes(&message) as u64) / rate;
+                *idle_at = self.now.max(*idle_at) + duration;
+                buffered + (*idle_at - self.now)
+            }
+            _ => buffered,
         };
         let class = MessageClass::of(plane, &message);
         let stalls = self.network.message_stalls.iter().filter(|stall| {

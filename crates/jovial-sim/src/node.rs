@@ -1,5 +1,6 @@
 //! A simulated node: the production planes and publisher, driven as the store drives them.
 
+mod cpu;
 mod damaged_copies;
 mod requests;
 
@@ -9,7 +10,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use jovial_core::control::{ControlOutput, ControlPlane, force_quorum};
+use jovial_core::control::{ControlOutput, ControlPlane, REPORT_INTERVAL, force_quorum};
 use jovial_core::data::DataPlane;
 use jovial_core::frontier::Publisher;
 use jovial_core::gateway::AdmissionLimits;
@@ -27,6 +28,8 @@ use jovial_proto::{Rejection, Response, ResponseFrame};
 use jovial_types::{GroupId, NodeId, Timestamp};
 use rand::Rng;
 
+pub use self::cpu::Arrival;
+use self::cpu::{FRAME_COST, LOG_SYNC_COST, Thread};
 pub use self::damaged_copies::{DiskLoss, SoleDamagedCopy};
 use self::requests::Requests;
 use crate::connection::ConnectionFilter;
@@ -66,6 +69,8 @@ impl HostedPlane for DataPlane {
 pub enum Lane {
     Plane(PlaneKind),
     Publisher,
+    /// Measures what the tenants store.
+    Measurement,
 }
 
 /// What survives a crash.
@@ -126,6 +131,7 @@ impl Disk {
 struct Process {
     started_at: Duration,
     planes: BTreeMap<PlaneKind, (Box<dyn HostedPlane>, Vec<Input>)>,
+    threads: BTreeMap<PlaneKind, Thread>,
     publisher: Publisher,
     requests: Requests,
     poll_times: BTreeMap<Lane, Duration>,
@@ -133,6 +139,12 @@ struct Process {
     is_storage_syncing: bool,
     syncing_commands: Vec<LogCommand>,
     queued_commands: Vec<LogCommand>,
+}
+
+impl Process {
+    fn get_thread(&mut self, plane: PlaneKind) -> &mut Thread {
+        self.threads.get_mut(&plane).expect("the process has the plane")
+    }
 }
 
 pub struct Node {
@@ -211,7 +223,9 @@ impl Node {
         let kinds: Vec<PlaneKind> = planes.iter().map(|(kind, _)| *kind).collect();
         let requests = Requests::new();
         self.disk.secret.inspect(|secret| requests.filter.set_secret(secret));
+        let create_thread = |kind: &_| (*kind, Thread::new(environment.scenario.cpu_cost_factor));
         self.process = Some(Process {
+            threads: kinds.iter().map(create_thread).collect(),
             started_at: environment.now,
             planes: planes.into_iter().map(|(kind, plane)| (kind, (plane, Vec::new()))).collect(),
             publisher: Publisher::new(WriteBudget::new(MAX_FRAMES_PER_SEC)),
@@ -225,6 +239,9 @@ impl Node {
         kinds
             .into_iter()
             .for_each(|kind| self.schedule_poll(environment, Lane::Plane(kind), Duration::ZERO));
+        if environment.scenario.has_quotas {
+            self.schedule_poll(environment, Lane::Measurement, REPORT_INTERVAL);
+        }
     }
 
     fn create_planes(
@@ -336,12 +353,48 @@ impl Node {
     }
 
     pub fn push_input(&mut self, environment: &mut Environment, plane: PlaneKind, input: Input) {
-        if let Some((_, inputs)) =
-            self.process.as_mut().and_then(|process| process.planes.get_mut(&plane))
-        {
-            inputs.push(input);
-            let delay = environment.draw_delay(self.scheduling_delay + MIN_POLL_INTERVAL);
-            self.schedule_poll(environment, Lane::Plane(plane), delay);
+        self.receive(environment, plane, Arrival::Input(input));
+    }
+
+    /// Passes `arrival` to the thread of `plane`.
+    pub fn receive(&mut self, environment: &mut Environment, plane: PlaneKind, arrival: Arrival) {
+        let Some(thread) = self.process.as_mut().and_then(|it| it.threads.get_mut(&plane)) else {
+            return;
+        };
+        let needs_poll = thread.has_cost() || matches!(arrival, Arrival::Input(_));
+        if thread.has_cost() {
+            thread.push_arrival(arrival);
+        } else {
+            self.deliver(environment, plane, arrival);
+        }
+        if needs_poll {
+            self.schedule_wake_up(environment, plane);
+        }
+    }
+
+    fn schedule_wake_up(&mut self, environment: &mut Environment, plane: PlaneKind) {
+        let delay = environment.draw_delay(self.scheduling_delay + MIN_POLL_INTERVAL);
+        self.schedule_poll(environment, Lane::Plane(plane), delay);
+    }
+
+    fn deliver(&mut self, environment: &mut Environment, plane: PlaneKind, arrival: Arrival) {
+        match arrival {
+            Arrival::Input(input) => self.queue_input(plane, input),
+            Arrival::Request(request) => self.handle_request(environment, request),
+            Arrival::ConnectionClosed(id) => self.handle_closed_connection(environment, id),
+        }
+    }
+
+    fn queue_input(&mut self, plane: PlaneKind, input: Input) {
+        let process = self.process.as_mut().expect("the node is running");
+        process.planes.get_mut(&plane).expect("the process has the plane").1.push(input);
+    }
+
+    /// Passes on an input that the thread of `plane` has produced in its current batch.
+    fn add_to_batch(&mut self, environment: &mut Environment, plane: PlaneKind, input: Input) {
+        self.queue_input(plane, input);
+        if environment.scenario.cpu_cost_factor == 0 {
+            self.schedule_wake_up(environment, plane);
         }
     }
 
@@ -394,7 +447,11 @@ impl Node {
         let started_at = process.started_at;
         let now = self.read_clocks(environment, started_at);
         let deadline = match lane {
-            Lane::Plane(plane) => Some(self.poll_plane(environment, plane, now)),
+            Lane::Plane(plane) => self.run_thread(environment, plane, now),
+            Lane::Measurement => {
+                self.measure_tenants();
+                Some(now.monotonic + REPORT_INTERVAL)
+            }
             Lane::Publisher => self.poll_publisher(environment, now),
         };
         if let Some(deadline) = deadline {
@@ -405,6 +462,41 @@ impl Node {
                     .max(MIN_POLL_INTERVAL),
             );
         }
+    }
+
+    /// Returns the plane's deadline, if its thread was free to poll it.
+    fn run_thread(
+        &mut self,
+        environment: &mut Environment,
+        kind: PlaneKind,
+        now: Now,
+    ) -> Option<Duration> {
+        let thread = self.process.as_mut()?.get_thread(kind);
+        let has_arrivals = thread.has_arrivals();
+        match thread.take_batch(environment.now) {
+            Ok(batch) => batch.into_iter().for_each(|it| self.deliver(environment, kind, it)),
+            Err(delay) => {
+                self.schedule_poll(environment, Lane::Plane(kind), delay);
+                return None;
+            }
+        }
+        let deadline = self.poll_plane(environment, kind, now);
+        Some(if has_arrivals { now.monotonic } else { deadline })
+    }
+
+    /// Stands for `load.rs` of `jovial-store`.
+    fn measure_tenants(&mut self) {
+        let process = self.process.as_mut().expect("the node is running");
+        let (plane, _) = process.planes.get_mut(&PlaneKind::Data).expect("it has both planes");
+        let plane: &mut DataPlane =
+            (&mut **plane as &mut dyn Any).downcast_mut().expect("it hosts partitions");
+        let led = plane.list_partition_stats().into_iter().filter(|stats| stats.is_leader);
+        let tenant_bytes = led.map(|stats| {
+            let mut sizes = process.engine.measure_collections(stats.partition);
+            sizes.retain(|(id, _)| stats.exported_copies.binary_search(id).is_err());
+            (stats.partition, process.requests.filter.sum_quota_bytes(&sizes))
+        });
+        plane.set_tenant_bytes(tenant_bytes.collect());
     }
 
     fn poll_plane(&mut self, environment: &mut Environment, kind: PlaneKind, now: Now) -> Duration {
@@ -419,6 +511,7 @@ impl Node {
         if let Some(plane) = (&**plane as &dyn Any).downcast_ref::<DataPlane>() {
             environment.invariants.timeline.observe_node(self.id, plane.link().timeline());
         }
+        process.get_thread(kind).charge_outputs(environment.now, &outputs);
         for output in outputs {
             tracing::trace!(?output);
             if let Some(trigger) =
@@ -466,6 +559,7 @@ impl Node {
         let mut frames = Vec::new();
         let deadline = process.publisher.poll(now.monotonic, &mut frames);
         for (Caller { connection, request_id: id, .. }, frame) in frames {
+            process.get_thread(PlaneKind::Data).spend_time(environment.now, FRAME_COST);
             let result = Ok(Response::Frontier(frame));
             environment.send_response(connection, ResponseFrame { id, result });
         }
@@ -571,6 +665,8 @@ impl Node {
         let (Some(id), Some(process)) = (self.get_process_id(), &mut self.process) else { return };
         if process.syncing_commands.is_empty() && !process.queued_commands.is_empty() {
             process.syncing_commands = std::mem::take(&mut process.queued_commands);
+            let plane = process.syncing_commands[0].plane;
+            process.get_thread(plane).spend_time(environment.now, LOG_SYNC_COST);
             let delay = self.draw_sync_delay(environment, environment.scenario.sync_latency);
             environment.schedule(delay, Event::LogSynced(id));
         }

@@ -24,6 +24,8 @@ pub enum Profile {
     Recovery,
     /// Six to ten nodes, each the only gateway of a client. One node is killed or removed.
     LostNode,
+    /// Three nodes that are limited by their CPU, no faults, and a burst of load. No seed selects it.
+    Burst,
 }
 
 /// The uppers to which writers advance a source.
@@ -68,6 +70,13 @@ pub struct Scenario {
     pub has_clock_drift: bool,
     pub has_busy_session: bool,
     pub has_late_release: bool,
+    pub has_quotas: bool,
+    /// Multiplies the CPU costs of the nodes. At 0, work takes no time.
+    pub cpu_cost_factor: u32,
+    /// Of each direction between two data planes. `None` is unlimited.
+    pub link_bytes_per_sec: Option<u32>,
+    /// In `Profile::Burst`, the load of the burst divided by the steady load.
+    pub burst_multiplier: f64,
     /// Of every source but that of the first tenant.
     pub source_mode: SourceMode,
     /// Of a client's request being overtaken or repeated.
@@ -107,6 +116,26 @@ impl Scenario {
         format!("zone-{}", node_number % ZONE_COUNT)
     }
 
+    /// Replaces the drawn limits with those of production.
+    fn configure_burst(self) -> Self {
+        Self {
+            cpu_cost_factor: 40,
+            has_clock_drift: false,
+            late_request_probability: 0.0,
+            zone_round_trip: Duration::ZERO,
+            network_latency: Duration::from_micros(200),
+            sync_latency: Duration::from_millis(2),
+            call_timeout: Duration::from_secs(10),
+            admission_limit: 4096,
+            max_catalog_outcomes: 1000,
+            log_memory_bytes: 128 << 20,
+            page_row_count: 1000,
+            rebuild_delay: Duration::from_secs(60),
+            retention: Duration::from_secs(2),
+            ..self
+        }
+    }
+
     pub fn draw(random: &mut ChaCha8Rng, selection: Selection) -> Self {
         let drawn_profile = match random.random_range(0..50) {
             0 => Profile::SingleFault,
@@ -120,7 +149,7 @@ impl Scenario {
         let candidates = match profile {
             Profile::SingleFault => Fault::OF_ONE_NODE,
             Profile::Recovery => Fault::OF_TIMING,
-            Profile::LostNode => &[Fault::StepClock, Fault::ResetClients],
+            Profile::LostNode | Profile::Burst => &[Fault::StepClock, Fault::ResetClients],
             Profile::Store | Profile::Replica => Fault::ALL,
         };
         let mut faults: Vec<Fault> =
@@ -131,16 +160,26 @@ impl Scenario {
             Profile::Store => (choose(random, &[3, 4, 4, 8]), &[200, 500, 1200], &[30, 100, 200]),
             Profile::Recovery => (6, &[1000], &[20, 60]),
             Profile::LostNode => (12, &[2000], &[100, 300]),
+            Profile::Burst => (50, &[2000], &[300]),
             Profile::SingleFault => (34, &[2000], &[300]),
             Profile::Replica => (20, &[100, 250, 600], &[10, 50, 400]),
         };
+        // A stream of its own, so that a seed without limits on resources has the same other draws.
+        let resources = &mut random.clone();
+        resources.set_stream(1);
+        let has_limits = matches!(profile, Profile::Store) && resources.random_bool(0.5);
         let scenario = Self {
+            has_quotas: has_limits && resources.random_bool(0.4),
+            cpu_cost_factor: if has_limits { choose(resources, &[0, 1, 5, 20]) } else { 0 },
+            link_bytes_per_sec: choose(resources, &[None, Some(100_000), Some(2_000_000)])
+                .filter(|_| has_limits),
+            burst_multiplier: 5.0,
             profile,
             node_count: choose(
                 random,
                 match profile {
                     Profile::Replica => &[3, 4, 5, 6],
-                    Profile::Recovery => &[3],
+                    Profile::Recovery | Profile::Burst => &[3],
                     Profile::LostNode => &[6, 7, 8, 10],
                     _ => &[3, 3, 3, 3, 4, 5, 6, 7],
                 },
@@ -182,6 +221,9 @@ impl Scenario {
             operation_interval: choose_millis(random, operation_intervals),
             source_mode: choose(random, &[Present, Present, Offsets, FarAhead, Closed]),
         };
+        if profile == Profile::Burst {
+            return scenario.configure_burst();
+        }
         if !matches!(scenario.faults[..], [Fault::SlowNetwork | Fault::LowBandwidth]) {
             return scenario;
         }

@@ -9,6 +9,8 @@ use jovial_core::storage::{Checkpoint, SnapshotId, StageId, StorageCommand, Stor
 use jovial_proto::read::{Cursor, Query, ReadChunk, ReadPage};
 use jovial_types::{CollectionId, Error, ErrorKind, GroupId, Result, Rows, RowsBuilder, Timestamp};
 
+use crate::network::count_bytes;
+
 const ARCHIVE_LOAD_ENTRY_COUNT: usize = 40;
 /// One load in this many fails.
 const ARCHIVE_LOSS_INTERVAL: u64 = 23;
@@ -188,6 +190,12 @@ impl Engine {
                 unreachable!("the node answers this command")
             }
         }
+    }
+
+    /// Returns the size of each collection's updates.
+    pub fn measure_collections(&self, group: GroupId) -> Vec<(CollectionId, u64)> {
+        let collections = self.groups.get(&group).into_iter().flat_map(|data| &data.writes);
+        collections.map(|(id, writes)| (*id, count_bytes(writes) as u64)).collect()
     }
 
     pub fn read_page(

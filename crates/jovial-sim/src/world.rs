@@ -20,7 +20,7 @@ use rustc_hash::FxHasher;
 use crate::connection::InboundRequest;
 use crate::invariants::Invariants;
 use crate::network::Network;
-use crate::node::{DiskLoss, Lane, Node, SoleDamagedCopy};
+use crate::node::{Arrival, DiskLoss, Lane, Node, SoleDamagedCopy};
 use crate::scenario::Scenario;
 use crate::storage::Snapshot;
 
@@ -254,7 +254,9 @@ impl World {
             environment
                 .schedule(node.paused_until - environment.now, Event::Request { process, request });
         } else {
-            node.handle_request(environment, request);
+            let is_control = matches!(request.frame.request, Request::Control(_));
+            let plane = if is_control { PlaneKind::Control } else { PlaneKind::Data };
+            node.receive(environment, plane, Arrival::Request(request));
         }
     }
 
@@ -301,7 +303,7 @@ impl World {
             }
             Event::ConnectionClosed { process, connection } => {
                 let (node, environment) = self.get_running_node(process)?;
-                node.handle_closed_connection(environment, connection);
+                node.receive(environment, PlaneKind::Data, Arrival::ConnectionClosed(connection));
             }
             Event::Poll { process, lane } => {
                 let (node, environment) = self.get_running_node(process)?;

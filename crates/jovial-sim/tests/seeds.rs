@@ -65,6 +65,7 @@ fn keep_promises_under_overlapping_faults() {
         "moves",
         "mutations that reached a node after their lease's end",
         "overtaken requests",
+        "quota changes",
         "re-created collections",
         "readers reported to writers",
         "reads of views",

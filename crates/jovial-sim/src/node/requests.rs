@@ -75,6 +75,8 @@ impl Node {
         let (connection, id) = (request.requester.connection, request.frame.id);
         environment.observe_request(self.id, &request.frame.request);
         if let Some(result) = self.route_request(environment, request).transpose() {
+            let process = self.process.as_mut().expect("the node is running");
+            process.get_thread(PlaneKind::Data).charge_response(environment.now);
             environment.send_response(connection, ResponseFrame { id, result });
         }
     }
@@ -98,7 +100,7 @@ impl Node {
                     frame_bytes,
                 )?;
                 let caller = requests.register_caller(&requester, id, permit);
-                self.push_input(
+                self.add_to_batch(
                     environment,
                     PlaneKind::Data,
                     Input::DataRequest { caller, request },
@@ -113,7 +115,7 @@ impl Node {
                     principal: requester.identity.clone(),
                     request,
                 };
-                self.push_input(environment, PlaneKind::Control, input);
+                self.add_to_batch(environment, PlaneKind::Control, input);
             }
             Request::Frontier(FrontierRequest::Subscribe { partitions, include_sinces }) => {
                 let masked = requests.filter.check_subscription(&requester, &partitions)?;
@@ -143,6 +145,6 @@ impl Node {
         connection: ConnectionId,
     ) {
         self.process.as_mut().expect("the node is running").publisher.close_connection(connection);
-        self.push_input(environment, PlaneKind::Data, Input::ClientDisconnected { connection });
+        self.add_to_batch(environment, PlaneKind::Data, Input::ClientDisconnected { connection });
     }
 }

@@ -3,12 +3,14 @@
 
 mod actor;
 mod backups;
+mod burst;
 mod holds;
 mod late_release;
 mod listener;
 mod lost_node;
 mod operator;
 mod process;
+mod quotas;
 mod reads;
 mod recovery;
 mod views;
@@ -26,6 +28,7 @@ use jovial_client::{ErrorKind, HoldDescription, LeaseState, ReadTime, Timestamp}
 use jovial_proto::Role;
 use jovial_proto::control::DEFAULT_LEASE_DURATION;
 
+pub use self::burst::{BurstReport, run_burst_workload};
 use self::holds::HoldSet;
 pub use self::lost_node::run_lost_node_workload;
 use self::process::{Fleet, Process};
@@ -251,6 +254,7 @@ pub async fn run_workload(simulation: &Simulation, history: &History) -> Duratio
     if scenario.has_membership_changes {
         tasks.push(operator.spawn_for_fault_phase(operator::run_membership_changes));
     }
+    tasks.extend(scenario.has_quotas.then(|| operator.spawn(quotas::run_quota_changes)));
     tasks.extend(scenario.has_backups.then(|| operator.spawn(backups::run_backups)));
     if scenario.has_moves {
         tasks.push(start_session("holder").await.spawn_for_fault_phase(holds::run_idle_holder));
