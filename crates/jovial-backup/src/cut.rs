@@ -71,7 +71,7 @@ pub(crate) async fn choose_cut(lease: &Lease, tenant: Option<&str>) -> Result<Cu
 /// Returns false for the system tables whose rows mean nothing in another cluster.
 fn is_backed_up(name: &str) -> bool {
     !matches!(name.split_once('/'), Some((SYSTEM_TENANT, name))
-        if matches!(name, "views" | "idempotency" | "restores") || name.starts_with("assignments."))
+        if matches!(name, "views" | "idempotency" | "restores") || name.starts_with("assignments.") || name.starts_with("replicas."))
 }
 
 impl CutBuilder<'_> {

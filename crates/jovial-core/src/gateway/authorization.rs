@@ -20,6 +20,8 @@ const VIEWS_TABLE: &str = "views";
 const IDEMPOTENCY_TABLE: &str = "idempotency";
 /// Followed by the name of a compute cluster.
 pub(super) const ASSIGNMENTS_TABLE_PREFIX: &str = "assignments.";
+/// Also followed by the name of a compute cluster. Workers record the states of their views there.
+const REPLICAS_TABLE_PREFIX: &str = "replicas.";
 
 type Verdict = Result<(), Rejection>;
 
@@ -79,10 +81,15 @@ fn is_allowed(role: &Role, access: Access, name: &str, kind: CollectionKind) -> 
             !is_system && kind == CollectionKind::Source
         }
         Role::Controller { cluster } => {
-            let is_own = name.strip_prefix(ASSIGNMENTS_TABLE_PREFIX) == Some(cluster);
+            let is_own = [ASSIGNMENTS_TABLE_PREFIX, REPLICAS_TABLE_PREFIX]
+                .iter()
+                .any(|prefix| name.strip_prefix(prefix) == Some(cluster));
             is_system && (is_own || (name == VIEWS_TABLE && access == Access::Create))
         }
-        Role::Worker => !is_system && access == Access::Write && kind == CollectionKind::Source,
+        Role::Worker if is_system => {
+            access == Access::Write && name.starts_with(REPLICAS_TABLE_PREFIX)
+        }
+        Role::Worker => access == Access::Write && kind == CollectionKind::Source,
     }
 }
 
