@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use jovial_client::{
-    Client, Collection, CollectionKind, CollectionSpec, Error, ErrorKind, KeyRange, Lease,
-    ReadTarget, ReadTime, Result, Row, Timestamp,
+    Client, Collection, CollectionKind, CollectionSpec, Error, ErrorKind, Lease, ReadTarget,
+    ReadTime, Result, Row, Timestamp,
 };
 use jovial_reconciler::{SYSTEM_TENANT, ensure_table};
 use tokio::sync::watch;
@@ -157,50 +157,70 @@ async fn retract_old_keys(lease: &Lease, table: &Collection, cutoff: Timestamp) 
         return Ok(());
     }
     // The update that adds `committed_at` does not make a key more recent. That of a restore does.
-    let has_own_timestamp = |row: &Row<'_>| matches!(Record::decode(row.value), Ok(Record::V1 { committed_at: Some(time), .. }) if time > created_at);
+    let has_own_timestamp = |record: &Record| matches!(record, Record::V1 { committed_at: Some(time), .. } if *time > created_at);
+    let is_old = |record: &Record| record.estimate_commit_timestamp() <= cutoff;
+    let mut updated_keys = None;
     let mut scan = lease.client().scan(&[ReadTarget::all(table)], ReadTime::Latest).await?;
     while let Some(chunk) = scan.next_chunk().await? {
-        let candidates = chunk.rows.iter().filter(|row| {
-            Record::decode(row.value).is_ok_and(|it| it.estimate_commit_timestamp() <= cutoff)
-        });
-        for rows in candidates.collect::<Vec<_>>().chunks(MAX_BATCH_KEYS) {
-            let mut recent_indexes = find_updated_rows(lease.client(), table, rows, cutoff).await?;
-            recent_indexes.retain(|index| !has_own_timestamp(&rows[*index as usize]));
-            if recent_indexes.len() == rows.len() {
-                continue;
+        let mut expired_rows = Vec::new();
+        for row in chunk.rows.iter() {
+            let Some(record) = Record::decode(row.value).ok().filter(is_old) else { continue };
+            if !has_own_timestamp(&record) {
+                if updated_keys.is_none() {
+                    let is_match = |record: &Record| is_old(record) && !has_own_timestamp(record);
+                    updated_keys =
+                        Some(find_updated_keys(lease.client(), table, cutoff, is_match).await?);
+                }
+                if updated_keys.as_ref().is_some_and(|keys| keys.contains(row.key)) {
+                    continue;
+                }
             }
-            let mut transaction = lease.begin_transaction();
-            for (_, row) in (0..).zip(rows).filter(|(index, _)| !recent_indexes.contains(index)) {
-                // An earlier retraction with an unknown outcome must not be repeated.
-                let range = KeyRange::single(row.key.to_vec());
-                transaction.require_unchanged(table, range, scan.timestamp());
-                transaction.write(table, row.key, row.value, row.diff.wrapping_neg());
-            }
-            transaction.commit().await?;
+            expired_rows.push(row);
+        }
+        for rows in expired_rows.chunks(MAX_BATCH_KEYS) {
+            retract_rows(lease, table, rows).await?;
         }
     }
     Ok(())
 }
 
-/// Returns the indexes of the `rows` that have an update in the retained history above `cutoff`. A
-/// record's own timestamps were taken before its commit, which may have been slow.
-async fn find_updated_rows(
+/// Reads `rows` again, so that an earlier retraction with an unknown outcome is not repeated, and
+/// the preconditions cover only a short history however long the scan has taken.
+async fn retract_rows(lease: &Lease, table: &Collection, rows: &[Row<'_>]) -> Result<()> {
+    let targets: Vec<_> = rows.iter().map(|row| ReadTarget::key(table, row.key)).collect();
+    let retract = lease.read_then_write(&targets, |snapshot, transaction| {
+        for (index, expired) in rows.iter().enumerate() {
+            for row in snapshot.rows(index).filter(|row| row.value == expired.value) {
+                transaction.write(table, row.key, row.value, row.diff.wrapping_neg());
+            }
+        }
+        Ok(())
+    });
+    retract.await.map(drop)
+}
+
+/// Returns the keys that a record with `is_match` was added to in the retained history above
+/// `cutoff`. A record's estimated timestamp was taken before its commit, which may have been slow.
+async fn find_updated_keys(
     client: &Client,
     table: &Collection,
-    rows: &[Row<'_>],
     cutoff: Timestamp,
-) -> Result<HashSet<u32>> {
-    let targets: Vec<_> = rows.iter().map(|row| ReadTarget::key(table, row.key)).collect();
-    let mut indexes = HashSet::new();
-    let collect_indexes = async {
+    is_match: impl Fn(&Record) -> bool,
+) -> Result<HashSet<Vec<u8>>> {
+    let mut keys = HashSet::new();
+    let collect_keys = async {
+        let targets = [ReadTarget::all(table)];
         let mut scan = client.scan_updates(&targets, cutoff, ReadTime::Latest).await?;
         while let Some(chunk) = scan.next_chunk().await? {
-            indexes.insert(chunk.target_index);
+            let rows = chunk.rows.iter().filter(|row| {
+                row.diff > 0 && Record::decode(row.value).is_ok_and(|record| is_match(&record))
+            });
+            keys.extend(rows.map(|row| row.key.to_vec()));
         }
         Ok::<_, Error>(())
     };
-    match collect_indexes.await {
+    match collect_keys.await {
         Err(error) if error.kind != ErrorKind::Compacted => Err(error),
-        _ => Ok(indexes),
+        _ => Ok(keys),
     }
 }
