@@ -30,6 +30,11 @@ pub const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 /// How long `connect` waits for one seed, at first, before it tries the next.
 const MIN_SEED_TIMEOUT: Duration = Duration::from_millis(250);
 
+tokio::task_local! {
+    /// See [`Client::run_with_deadline`].
+    static SCOPE_DEADLINE: Instant;
+}
+
 /// A connection to the store. Clones share connections and caches, so a process needs one.
 ///
 /// It finds the nearest nodes, retries and reconnects by itself, within the timeout of each call. Its tasks
@@ -122,6 +127,20 @@ impl Client {
         self.timeout
     }
 
+    /// Runs `future`, in which no call of any client has a deadline after `deadline`. Unlike
+    /// [`Self::with_timeout`], it does not affect the later work of the handles that `future` makes.
+    pub fn run_with_deadline<F: Future>(
+        deadline: Instant,
+        future: F,
+    ) -> impl Future<Output = F::Output> {
+        SCOPE_DEADLINE.scope(deadline, future)
+    }
+
+    /// Returns the deadline of the innermost [`Self::run_with_deadline`] that runs the caller.
+    pub fn get_scope_deadline() -> Option<Instant> {
+        SCOPE_DEADLINE.try_get().ok()
+    }
+
     /// Returns the traffic counters.
     pub fn get_statistics(&self) -> Statistics {
         let counters = &self.shared.counters;
@@ -157,7 +176,8 @@ impl Client {
     }
 
     pub(crate) fn get_deadline(&self) -> Instant {
-        Instant::now() + self.timeout
+        let deadline = Instant::now() + self.timeout;
+        Self::get_scope_deadline().map_or(deadline, |limit| limit.min(deadline))
     }
 
     pub(crate) fn spawn_cleanup(&self, cleanup: impl Future<Output = ()> + Send + 'static) {
