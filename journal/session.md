@@ -56,6 +56,8 @@ The peaks of listeners and reads remain high, because the library fetches up to 
 stream before the session can see that its caller is slow. One backlog for streams and connections
 failed: its oldest entry was a frame, so slow listens closed a connection that had commits on it.
 
+Eviction by age was later replaced by admission: see `bugs/snapshots-evict-each-other.md`.
+
 ## Transfers on hot keys
 
 30 sessions, 5 accounts, read-then-write with a reservation after the first conflict.

@@ -1,16 +1,19 @@
 //! The response bytes that wait for callers to read them.
 //!
-//! A refusal of new responses would let slow callers stop fast ones. So at capacity the entries that
-//! have waited the longest are evicted, which ends their stream or connection and frees its buffers.
+//! At capacity, new large responses are refused, and those in progress go on. Only an entry that has
+//! waited for `CALLER_TIMEOUT` is evicted then, which closes its connection and frees its buffers.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
+use jovial_client::{Error, Result};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::access::Caller;
-use crate::limits::TENANT_SHARE_DIVISOR;
+use crate::budget::RETRY_AFTER;
+use crate::limits::{CALLER_TIMEOUT, TENANT_SHARE_DIVISOR};
 
 #[derive(Clone)]
 pub struct Backlog(Arc<Mutex<State>>);
@@ -35,6 +38,7 @@ struct Queue {
 struct Entry {
     tenant: Option<String>,
     byte_count: usize,
+    added_at: Instant,
     eviction: CancellationToken,
 }
 
@@ -49,8 +53,7 @@ impl Backlog {
         Self(Arc::new(Mutex::new(State { limit_bytes, ..State::default() })))
     }
 
-    /// Adds an entry whose eviction cancels `eviction`. Evicts older entries while the caller's
-    /// tenant is above its share, or the session above its limit.
+    /// Adds an entry whose eviction cancels `eviction`.
     pub fn add_entry(
         &self,
         caller: &Caller,
@@ -58,29 +61,48 @@ impl Backlog {
         eviction: &CancellationToken,
     ) -> BacklogGuard {
         let mut state = self.0.lock();
-        let (sequence, limit_bytes) = (state.next_sequence, state.limit_bytes);
+        let sequence = state.next_sequence;
         state.next_sequence += 1;
         let tenant = caller.tenant().map(str::to_owned);
-        let entry = Entry { tenant, byte_count, eviction: eviction.clone() };
+        let entry =
+            Entry { tenant, byte_count, added_at: Instant::now(), eviction: eviction.clone() };
         state.total.insert_entry(sequence, entry.clone());
-        let mut evicted = Vec::new();
         if let Some(tenant) = caller.tenant() {
             state.tenants.entry(tenant.to_owned()).or_default().insert_entry(sequence, entry);
-            let share_bytes = limit_bytes / TENANT_SHARE_DIVISOR;
-            while let Some(oldest) = state.tenants[tenant].find_excess_entry(share_bytes) {
-                evicted.extend(state.remove_entry(oldest));
-            }
         }
-        while let Some(oldest) = state.total.find_excess_entry(limit_bytes) {
-            evicted.extend(state.remove_entry(oldest));
-        }
-        drop(state);
-        evicted.iter().for_each(|entry| entry.eviction.cancel());
+        state.evict_unread_entries(caller);
         BacklogGuard { backlog: self.clone(), sequence }
+    }
+
+    /// Fails with `overloaded` if the caller's tenant is above its share, or the session above its limit.
+    pub fn check_capacity(&self, caller: &Caller) -> Result<()> {
+        self.0.lock().evict_unread_entries(caller).map_or(Ok(()), |limit_bytes| {
+            let message = format!(
+                "earlier responses wait for their callers: max_unsent_response_bytes={limit_bytes}"
+            );
+            Err(Error::overloaded(message, RETRY_AFTER))
+        })
     }
 }
 
 impl State {
+    /// Evicts entries that are older than `CALLER_TIMEOUT` while a limit of `caller` is exceeded.
+    /// Returns a limit that is still exceeded.
+    fn evict_unread_entries(&mut self, caller: &Caller) -> Option<usize> {
+        loop {
+            let share = caller.tenant().and_then(|tenant| self.tenants.get(tenant));
+            let share = share.map(|queue| (queue, self.limit_bytes / TENANT_SHARE_DIVISOR));
+            let is_exceeded = |(queue, limit): &(&Queue, usize)| queue.byte_count > *limit;
+            let total = Some((&self.total, self.limit_bytes));
+            let (queue, limit_bytes) = share.filter(is_exceeded).or(total.filter(is_exceeded))?;
+            let (sequence, oldest) = queue.entries.first_key_value()?;
+            if oldest.added_at.elapsed() < CALLER_TIMEOUT {
+                return Some(limit_bytes);
+            }
+            self.remove_entry(*sequence)?.eviction.cancel();
+        }
+    }
+
     fn remove_entry(&mut self, sequence: u64) -> Option<Entry> {
         let entry = self.total.remove_entry(sequence)?;
         if let Some(queue) = entry.tenant.as_ref().and_then(|tenant| self.tenants.get_mut(tenant)) {
@@ -99,12 +121,6 @@ impl Queue {
     fn remove_entry(&mut self, sequence: u64) -> Option<Entry> {
         self.entries.remove(&sequence).inspect(|entry| self.byte_count -= entry.byte_count)
     }
-
-    /// Returns the oldest entry if the queue exceeds `limit_bytes`, unless it is the only one.
-    fn find_excess_entry(&self, limit_bytes: usize) -> Option<u64> {
-        let has_excess = self.byte_count > limit_bytes && self.entries.len() > 1;
-        self.entries.keys().next().copied().filter(|_| has_excess)
-    }
 }
 
 impl Drop for BacklogGuard {
@@ -119,22 +135,29 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn evict_oldest_entry_of_tenant_and_then_of_session() {
+    #[tokio::test(start_paused = true)]
+    async fn refuse_new_responses_and_evict_only_unread_entries() {
         let backlog = Backlog::new(2 * TENANT_SHARE_DIVISOR);
-        let add_entry = |role: &str, byte_count| {
-            let caller = Caller(Principal { role: role.parse().unwrap(), ..Principal::local() });
+        let [first, second, operator] = ["tenant:a", "tenant:b", "operator"]
+            .map(|role| Caller(Principal { role: role.parse().unwrap(), ..Principal::local() }));
+        let add_entry = |caller, byte_count| {
             let eviction = CancellationToken::new();
-            (backlog.add_entry(&caller, byte_count, &eviction), eviction)
+            (backlog.add_entry(caller, byte_count, &eviction), eviction)
         };
-        drop(add_entry("tenant:a", 2));
-        let mut entries = vec![add_entry("tenant:b", 1)];
-        entries.extend([1, 1, 1].map(|byte_count| add_entry("tenant:a", byte_count)));
         let list_evictions = |entries: &[(_, CancellationToken)]| -> Vec<_> {
             entries.iter().map(|(_, eviction)| eviction.is_cancelled()).collect()
         };
+        drop(add_entry(&first, 2));
+        let mut entries = vec![add_entry(&second, 1)];
+        entries.extend([1, 1, 1].map(|byte_count| add_entry(&first, byte_count)));
+        assert!(backlog.check_capacity(&first).is_err());
+        assert!(backlog.check_capacity(&second).is_ok());
+        assert_eq!(list_evictions(&entries), [false; 4]);
+
+        tokio::time::advance(CALLER_TIMEOUT).await;
+        assert!(backlog.check_capacity(&first).is_ok());
         assert_eq!(list_evictions(&entries), [false, true, false, false]);
-        entries.push(add_entry("operator", 2 * TENANT_SHARE_DIVISOR - 2));
+        entries.push(add_entry(&operator, 2 * TENANT_SHARE_DIVISOR - 2));
         assert_eq!(list_evictions(&entries), [true, true, false, false, false]);
     }
 }

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use jovial_client::{Error, Result};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -11,7 +12,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::access::Caller;
 use crate::limits::TENANT_SHARE_DIVISOR;
 
-const RETRY_AFTER: Duration = Duration::from_millis(100);
+pub const RETRY_AFTER: Duration = Duration::from_millis(100);
+const SLOT_RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Budget {
     /// The name of the limit, for errors.
@@ -43,15 +45,41 @@ impl Budget {
                 Error::overloaded(message, RETRY_AFTER)
             })
         };
-        let mut tenant_permit = None;
-        if let Some(tenant) = caller.tenant() {
-            let limit = self.limit / TENANT_SHARE_DIVISOR;
-            let mut tenants = self.tenants.lock();
-            let share =
-                tenants.entry(tenant.to_owned()).or_insert_with(|| Semaphore::new(limit).into());
-            tenant_permit = Some(take(share, "the tenant's share of the session", limit)?);
-        }
-        Ok(Permit { total: take(&self.total, "the session", self.limit)?, tenant: tenant_permit })
+        let share = self.get_share(caller);
+        let subject = "the tenant's share of the session";
+        let tenant = share.map(|share| take(&share, subject, self.share_limit())).transpose()?;
+        Ok(Permit { total: take(&self.total, "the session", self.limit)?, tenant })
+    }
+
+    /// Waits in order of arrival. A tenant's calls beyond its share wait in a queue of its own. More
+    /// units than a share count as one share.
+    pub async fn wait_for_units(&self, caller: &Caller, unit_count: usize) -> Permit {
+        let acquire = async |semaphore: Arc<Semaphore>| {
+            let permit = semaphore.acquire_many_owned(unit_count.min(self.share_limit()) as u32);
+            permit.await.expect("the semaphore is never closed")
+        };
+        let tenant = OptionFuture::from(self.get_share(caller).map(&acquire)).await;
+        Permit { total: acquire(Arc::clone(&self.total)).await, tenant }
+    }
+
+    /// Like [`Self::wait_for_units`] for one unit, and fails with `overloaded` after `timeout`.
+    pub async fn wait_for_slot(&self, caller: &Caller, timeout: Duration) -> Result<Permit> {
+        tokio::time::timeout(timeout, self.wait_for_units(caller, 1)).await.map_err(|_| {
+            let (name, limit) = (self.name, self.limit);
+            let message =
+                format!("earlier calls are still running: {name}={limit}, timeout={timeout:?}");
+            Error::overloaded(message, SLOT_RETRY_AFTER)
+        })
+    }
+
+    pub fn share_limit(&self) -> usize {
+        self.limit.div_ceil(TENANT_SHARE_DIVISOR)
+    }
+
+    fn get_share(&self, caller: &Caller) -> Option<Arc<Semaphore>> {
+        let (tenant, create_share) =
+            (caller.tenant()?, || Semaphore::new(self.share_limit()).into());
+        Some(self.tenants.lock().entry(tenant.to_owned()).or_insert_with(create_share).clone())
     }
 }
 
@@ -74,6 +102,18 @@ mod tests {
     use jovial_net::Principal;
 
     use super::*;
+
+    #[tokio::test]
+    async fn leave_slots_for_other_tenants() {
+        let slots = Budget::new("max_running_view_calls", TENANT_SHARE_DIVISOR);
+        let [busy, other] = ["tenant:a", "tenant:b"]
+            .map(|role| Caller(Principal { role: role.parse().unwrap(), ..Principal::local() }));
+        let slot = slots.wait_for_slot(&busy, Duration::ZERO).await.unwrap();
+        assert!(slots.wait_for_slot(&busy, Duration::ZERO).await.is_err());
+        assert!(slots.wait_for_slot(&other, Duration::ZERO).await.is_ok());
+        drop(slot);
+        assert!(slots.wait_for_slot(&busy, Duration::ZERO).await.is_ok());
+    }
 
     #[test]
     fn leave_capacity_for_other_tenants() {

@@ -14,7 +14,6 @@ mod limits;
 mod metrics;
 mod registry;
 mod session;
-mod slots;
 mod transport;
 
 use std::sync::Arc;

@@ -19,7 +19,11 @@ pub const MAX_READ_STATE_BYTES: usize = 256 << 20;
 pub const TARGET_OVERHEAD_BYTES: usize = 256;
 /// The most bytes of the pages that reads of several pages have in flight.
 pub const MAX_SCAN_BYTES: usize = 192 << 20;
-/// The most bytes that wait for callers to read them: in connections, and separately in listens.
+/// The most bytes of the pages that listens have in flight. Further listens with large batches wait.
+pub const MAX_LISTEN_BYTES: usize = 128 << 20;
+/// A read or a batch of a listen up to this size is served whatever waits for other callers.
+pub const SMALL_RESPONSE_BYTES: usize = 32 << 10;
+/// While more bytes wait in connections for callers to read them, no large response is begun.
 pub const MAX_UNSENT_RESPONSE_BYTES: usize = 128 << 20;
 /// The size at which a message of a read or a listen ends.
 pub const PAGE_BYTES: usize = 256 << 10;

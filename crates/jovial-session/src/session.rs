@@ -16,12 +16,11 @@ use tokio_util::task::TaskTracker;
 use crate::backlog::Backlog;
 use crate::budget::{Budget, Permit};
 use crate::limits::{
-    CALLER_TIMEOUT, MAX_LISTINGS, MAX_READ_STATE_BYTES, MAX_RUNNING_LISTINGS,
+    CALLER_TIMEOUT, MAX_LISTEN_BYTES, MAX_LISTINGS, MAX_READ_STATE_BYTES, MAX_RUNNING_LISTINGS,
     MAX_RUNNING_VIEW_CALLS, MAX_SCAN_BYTES, MAX_STREAMS, MAX_UNSENT_RESPONSE_BYTES,
     MAX_WRITE_STATE_BYTES,
 };
 use crate::registry::Registry;
-use crate::slots::Slots;
 use crate::{SessionOptions, idempotency};
 
 /// Longer than a reservation lasts in the store.
@@ -48,13 +47,13 @@ pub struct Session {
     pub reservations: Registry<Reservation>,
     pub streams: Budget,
     pub listings: Budget,
-    pub listing_slots: Slots,
-    pub view_slots: Slots,
+    pub listing_slots: Budget,
+    pub view_slots: Budget,
     pub read_state: Budget,
     pub write_state: Budget,
     pub scan_pages: Budget,
     pub connection_backlog: Backlog,
-    pub listen_backlog: Backlog,
+    pub listen_pages: Arc<Budget>,
     /// The sources of the streams that `shutdown` has ended. Like `holds`, they keep their holds
     /// until the lease expires, so that their callers can resume through another session.
     pub interrupted_sources: Arc<Mutex<Vec<Box<dyn Send>>>>,
@@ -73,13 +72,13 @@ impl Session {
             reservations: Registry::new("max_reservations", RESERVATION_TIMEOUT),
             streams: Budget::new("max_streams", MAX_STREAMS),
             listings: Budget::new("max_listings", MAX_LISTINGS),
-            listing_slots: Slots::new("listings", MAX_RUNNING_LISTINGS),
-            view_slots: Slots::new("calls on views", MAX_RUNNING_VIEW_CALLS),
+            listing_slots: Budget::new("max_running_listings", MAX_RUNNING_LISTINGS),
+            view_slots: Budget::new("max_running_view_calls", MAX_RUNNING_VIEW_CALLS),
             read_state: Budget::new("max_read_state_bytes", MAX_READ_STATE_BYTES),
             write_state: Budget::new("max_write_state_bytes", MAX_WRITE_STATE_BYTES),
             scan_pages: Budget::new("max_scan_bytes", MAX_SCAN_BYTES),
             connection_backlog: Backlog::new(MAX_UNSENT_RESPONSE_BYTES),
-            listen_backlog: Backlog::new(MAX_UNSENT_RESPONSE_BYTES),
+            listen_pages: Budget::new("max_listen_bytes", MAX_LISTEN_BYTES).into(),
             interrupted_sources: Arc::default(),
             detached_calls: TaskTracker::new(),
             lease: watch::Sender::default(),

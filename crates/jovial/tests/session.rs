@@ -11,6 +11,8 @@ use jovial_cluster::Signal;
 use jovial_services_bench::{Fleet, SessionStub};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+use tonic::Streaming;
+use tonic::transport::Endpoint;
 
 const TIMEOUT: Duration = Duration::from_secs(90);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -166,38 +168,75 @@ async fn leave_no_source_without_view_after_cancelled_calls() {
     timeout(TIMEOUT, wait).await.unwrap();
 }
 
-#[tokio::test]
-async fn evict_unread_streams_at_capacity() {
-    let (mut fleet, _) = start_store().await;
-    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
-    for index in 0..40 {
-        session.commit(create_commit(&index.to_string(), 300_000)).await.unwrap();
-    }
+/// Opens `count` listens on `t/table`, each on a connection of its own with a small window.
+async fn open_listens(
+    fleet: &Fleet,
+    index: usize,
+    count: usize,
+) -> Vec<Streaming<api::ListenResponse>> {
+    let address = fleet.cluster.services[index].spec.address.clone().unwrap();
+    let endpoint = Endpoint::from_shared(format!("http://{address}")).unwrap();
+    let endpoint = endpoint.initial_stream_window_size(64 << 10);
     let targets = vec![api::Target { collection: "t/table".into(), ..Default::default() }];
     let request = api::ListenRequest { targets, ..Default::default() };
     let mut listens = Vec::new();
-    for _ in 0..120 {
+    for _ in 0..count {
+        let mut session = api::session_client::SessionClient::new(endpoint.connect_lazy());
         listens.push(session.listen(request.clone()).await.unwrap().into_inner());
     }
-    sleep(Duration::from_secs(2)).await;
-    let mut reads = JoinSet::new();
-    for mut listen in listens {
-        reads.spawn(async move {
-            let mut update_count = 0;
-            loop {
-                let message = listen.message().await.map_err(|status| status.to_string())?.unwrap();
-                update_count += message.updates.len();
-                if message.upper.is_some() {
-                    assert_eq!(update_count, 40);
-                    return Ok(());
-                }
+    listens
+}
+
+/// Returns the keys of each listen through its first upper that follows an update.
+async fn receive_keys(listens: &mut [Streaming<api::ListenResponse>]) -> Vec<Vec<Vec<u8>>> {
+    let reads = listens.iter_mut().map(async |listen| {
+        let mut keys = Vec::new();
+        loop {
+            let message = listen.message().await.unwrap().unwrap();
+            keys.extend(message.updates.iter().map(|update| update.key.to_vec()));
+            if message.upper.is_some() && !keys.is_empty() {
+                return keys;
             }
-        });
-    }
-    let results: Vec<Result<(), String>> = timeout(TIMEOUT, reads.join_all()).await.unwrap();
-    let is_evicted = |error: &String| error.contains("max_unsent_response");
-    assert!(results.iter().any(|result| result.as_ref().is_err_and(is_evicted)));
-    session.commit(create_commit("last", 1)).await.unwrap();
+        }
+    });
+    timeout(TIMEOUT, futures::future::join_all(reads)).await.unwrap()
+}
+
+/// Commits `row_count` rows in one transaction, and returns their keys.
+async fn commit_rows(
+    fleet: &Fleet,
+    table: &Collection,
+    row_count: u8,
+    value_bytes: usize,
+) -> Vec<Vec<u8>> {
+    let keys: Vec<_> = (0..row_count).map(|index| vec![index]).collect();
+    let mut transaction = fleet.lease.begin_transaction();
+    keys.iter().for_each(|key| transaction.write(table, key, &vec![0; value_bytes], 1));
+    transaction.commit().await.unwrap();
+    keys
+}
+
+#[tokio::test]
+async fn complete_snapshots_and_large_transactions_of_listens_above_capacity() {
+    let (mut fleet, table) = start_store().await;
+    let (index, mut session) = fleet.spawn_session(&[]).await.unwrap();
+    let snapshot_keys = commit_rows(&fleet, &table, 20, 100_000).await;
+    let mut listens = open_listens(&fleet, index, 120).await;
+    sleep(Duration::from_secs(2)).await;
+    // Small calls and batches do not wait for the unread listens.
+    let target = api::Target {
+        collection: "t/table".into(),
+        key: Some("none".into()),
+        ..Default::default()
+    };
+    let request = api::ListenRequest { targets: vec![target], ..Default::default() };
+    let mut small = session.listen(request).await.unwrap().into_inner();
+    assert!(small.message().await.unwrap().unwrap().upper.is_some());
+    assert!(receive_keys(&mut listens).await.iter().all(|keys| *keys == snapshot_keys));
+
+    let transaction_keys = commit_rows(&fleet, &table, 21, 100_001).await;
+    sleep(Duration::from_secs(2)).await;
+    assert!(receive_keys(&mut listens).await.iter().all(|keys| *keys == transaction_keys));
 }
 
 #[tokio::test]
@@ -637,36 +676,19 @@ async fn read_held_offset_of_dropped_source_only_with_its_history_version() {
 
 #[tokio::test]
 async fn count_large_rows_of_unread_listens() {
-    let (mut fleet, _) = start_store().await;
-    let (_, mut session) = fleet.spawn_session(&[]).await.unwrap();
-    for index in 0..30 {
-        session.commit(create_commit(&index.to_string(), 1_000_000)).await.unwrap();
-    }
-    let table = fleet.client.resolve_collection("t/table").await.unwrap();
-    let targets = vec![api::Target { collection: "t/table".into(), ..Default::default() }];
-    let request = api::ListenRequest { targets, ..Default::default() };
+    let (mut fleet, table) = start_store().await;
+    let (index, _) = fleet.spawn_session(&[]).await.unwrap();
+    let expected_keys = commit_rows(&fleet, &table, 8, 1_000_000).await;
     // At the size of small rows, 30 listens take a third of the capacity.
-    let mut listens = Vec::new();
-    for _ in 0..30 {
-        listens.push(session.listen(request.clone()).await.unwrap().into_inner());
+    let mut listens = open_listens(&fleet, index, 30).await;
+    let wait = Duration::from_secs(3);
+    let firsts = listens.iter_mut().map(|listen| timeout(wait, listen.message()));
+    let firsts = futures::future::join_all(firsts).await;
+    let started_count = firsts.iter().flatten().count();
+    assert!((1..=16).contains(&started_count), "started_count={started_count}");
+    for (first, keys) in firsts.iter().zip(receive_keys(&mut listens).await) {
+        assert_eq!(keys, expected_keys[usize::from(first.is_ok())..]);
     }
-    poll_until(async || {
-        fleet.client.list_holds(std::slice::from_ref(&table)).await.unwrap().len() < 30
-    })
-    .await;
-    let reads = listens.into_iter().map(async |mut listen| {
-        loop {
-            match listen.message().await {
-                Ok(message) if message.as_ref().unwrap().upper.is_none() => {}
-                result => {
-                    return result
-                        .is_err_and(|status| status.message().contains("max_unsent_response"));
-                }
-            }
-        }
-    });
-    let evictions = timeout(TIMEOUT, futures::future::join_all(reads)).await.unwrap();
-    assert!(evictions.contains(&true));
 }
 
 #[tokio::test]

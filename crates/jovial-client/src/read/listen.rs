@@ -8,6 +8,7 @@
 //! batch either raises the upper above everything delivered, or leaves the upper as it was.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -108,7 +109,6 @@ impl ListenBatch {
 }
 
 /// A stream of updates. It is complete, or it ends with an error. See [`Lease::listen`].
-#[derive(Debug)]
 pub struct Listen {
     lease: Lease,
     /// What ended the listen. Every later call returns it.
@@ -121,9 +121,55 @@ pub struct Listen {
     hold_delay: Duration,
     /// The uppers that the hold has yet to move to, and when each was consumed.
     delayed_uppers: VecDeque<(Instant, Timestamp)>,
-    batches: mpsc::Receiver<Result<ListenBatch>>,
     controls: watch::Sender<Controls>,
-    task: AbortOnDropHandle<()>,
+    plan: FetchPlan,
+    /// `None` while the listen is paused, and after an error.
+    fetcher: Option<Fetcher>,
+}
+
+/// What a [`Fetcher`] reads.
+#[derive(Clone)]
+struct FetchPlan {
+    targets: Vec<ReadTarget>,
+    start: ListenStart,
+    start_timestamp: Timestamp,
+    ambiguous_time: Option<Arc<AmbiguousTime>>,
+    options: QueryOptions,
+    progress_interval: Duration,
+}
+
+/// The task that fetches batches ahead of the caller.
+struct Fetcher {
+    batches: mpsc::Receiver<Result<ListenBatch>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl FetchPlan {
+    fn spawn_fetcher(
+        &self,
+        client: &Client,
+        controls: watch::Receiver<Controls>,
+    ) -> Result<Fetcher> {
+        let Self { targets, start, start_timestamp, ambiguous_time, options, progress_interval } =
+            self.clone();
+        let pagers = Pager::partition_targets(&targets, Some(start_timestamp), options)?;
+        let (sender, batches) = mpsc::channel(1);
+        let mut merger = Merger {
+            client: client.clone(),
+            feeds: pagers.into_iter().map(Feed::new).collect(),
+            progress_interval,
+            controls,
+            next_poll_at: Instant::now(),
+            upper: start_timestamp.next(),
+            sender,
+        };
+        let task = client.router().runtime().spawn(async move {
+            let Err(error) =
+                merger.deliver_all(&targets, start, start_timestamp, ambiguous_time, options).await;
+            let _ = merger.sender.send(Err(error)).await;
+        });
+        Ok(Fetcher { batches, _task: AbortOnDropHandle::new(task) })
+    }
 }
 
 /// What the owner of a listen can change while it runs.
@@ -205,33 +251,20 @@ impl Lease {
             stops_at_present: options.stops_at_present || sources.len() < collections.len(),
             ..QueryOptions::default()
         };
-        let feeds = Pager::partition_targets(targets, Some(start_timestamp), query_options)?
-            .into_iter()
-            .map(Feed::new)
-            .collect();
-        let targets = targets.to_vec();
-        let (sender, batches) = mpsc::channel(1);
         let progress_interval =
             options.progress_interval.clamp(Duration::from_millis(1), MAX_PROGRESS_INTERVAL);
-        let (controls, control_receiver) = watch::channel(Controls {
+        let controls = watch::Sender::new(Controls {
             min_poll_interval: options.min_poll_interval,
             required_timestamp: Timestamp::MIN,
         });
-        let mut merger = Merger {
-            client: client.clone(),
-            feeds,
+        let plan = FetchPlan {
+            targets: targets.to_vec(),
+            start,
+            start_timestamp,
+            ambiguous_time: ambiguous_time.map(Arc::new),
+            options: query_options,
             progress_interval,
-            controls: control_receiver,
-            next_poll_at: Instant::now(),
-            upper: start_timestamp.next(),
-            sender,
         };
-        let task = client.router().runtime().spawn(async move {
-            let Err(error) = merger
-                .deliver_all(&targets, start, start_timestamp, ambiguous_time, query_options)
-                .await;
-            let _ = merger.sender.send(Err(error)).await;
-        });
         Ok(Listen {
             lease: self.clone(),
             error: None,
@@ -241,9 +274,9 @@ impl Lease {
             hold,
             hold_delay: Duration::ZERO,
             delayed_uppers: VecDeque::new(),
-            batches,
+            fetcher: Some(plan.spawn_fetcher(client, controls.subscribe())?),
             controls,
-            task: AbortOnDropHandle::new(task),
+            plan,
         })
     }
 
@@ -301,6 +334,18 @@ impl Listen {
         self.hold_delay = delay;
     }
 
+    /// Frees the pages that were fetched ahead, and keeps the hold. The next [`Self::next_batch`]
+    /// continues with the updates at `upper`, so it repeats those that were returned at or above it.
+    ///
+    /// `upper` is the progress of the last batch or the one before it, or else the start timestamp.
+    pub fn pause_at(&mut self, upper: Timestamp) {
+        if upper > self.start_timestamp {
+            self.plan.start = ListenStart::From(upper);
+            self.plan.start_timestamp = upper.previous();
+        }
+        (self.upper, self.fetcher) = (upper, None);
+    }
+
     /// Waits, without a deadline, for updates or progress. The hold moves up to the previous batch.
     /// Cancelling the call loses nothing.
     ///
@@ -313,7 +358,7 @@ impl Listen {
         let result = self.receive_batch().await;
         if let Err(error) = &result {
             self.error = Some(error.clone());
-            self.task.abort();
+            self.fetcher = None;
         }
         result
     }
@@ -329,15 +374,26 @@ impl Listen {
                 hold.downgrade_all(upper.previous());
             }
         }
+        let fetcher = match &mut self.fetcher {
+            Some(fetcher) => fetcher,
+            paused => paused
+                .insert(self.plan.spawn_fetcher(self.lease.client(), self.controls.subscribe())?),
+        };
         let batch = tokio::select! {
             biased;
-            batch = self.batches.recv() => batch,
+            batch = fetcher.batches.recv() => batch,
             () = self.lease.wait_until_ended() => None,
         };
         self.lease.get_lease_token()?;
         let batch = batch.ok_or_else(build_stopped_error)??;
         self.upper = batch.upper;
         Ok(batch)
+    }
+}
+
+impl std::fmt::Debug for Listen {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Listen").field("upper", &self.upper).finish_non_exhaustive()
     }
 }
 
@@ -429,7 +485,7 @@ impl Merger {
         targets: &[ReadTarget],
         start: ListenStart,
         start_timestamp: Timestamp,
-        ambiguous_time: Option<AmbiguousTime>,
+        ambiguous_time: Option<Arc<AmbiguousTime>>,
         options: QueryOptions,
     ) -> Result<std::convert::Infallible> {
         match start {

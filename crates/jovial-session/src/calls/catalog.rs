@@ -9,7 +9,7 @@ use jovial_reconciler::ViewSpec;
 
 use super::{check_entry_count, retry_stale_names};
 use crate::access::Caller;
-use crate::limits::MAX_CHANGED_COLLECTIONS;
+use crate::limits::{MAX_CHANGED_COLLECTIONS, SMALL_RESPONSE_BYTES};
 use crate::session::{Session, translate_fenced};
 
 /// The memory of a description in flight: its metadata in the store's frames and in the response.
@@ -61,6 +61,7 @@ impl Session {
         let tenant = caller.authorize_listing(&request.tenant)?;
         let _permit = self.listings.take_units(caller, 1)?;
         let _slot = self.listing_slots.wait_for_slot(caller, self.client.timeout()).await?;
+        self.connection_backlog.check_capacity(caller)?;
         let mut entries = self.client.list_catalog_entries(tenant).await?;
         entries.retain(|entry| caller.authorize_collection(&entry.name).is_ok());
         let collections = entries.into_iter().map(|entry| api::Collection {
@@ -79,6 +80,9 @@ impl Session {
         let collection =
             self.resolve_current_collections(caller, &[&request.name]).await?.remove(0);
         let description = self.client.describe_collection(&collection).await?;
+        if description.metadata.len() > SMALL_RESPONSE_BYTES {
+            self.connection_backlog.check_capacity(caller)?;
+        }
         Ok(api::DescribeCollectionResponse {
             name: request.name,
             kind: to_api_kind(collection.kind()),
@@ -151,6 +155,7 @@ impl Session {
         let tenant = caller.authorize_listing(&request.tenant)?;
         let _permit = self.listings.take_units(caller, 1)?;
         let _slot = self.view_slots.wait_for_slot(caller, self.client.timeout()).await?;
+        self.connection_backlog.check_capacity(caller)?;
         let mut views = jovial_reconciler::list_views(&self.client).await?;
         views.retain(|view| {
             let name = split_collection_name(&view.output.name);

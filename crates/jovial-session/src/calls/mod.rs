@@ -3,6 +3,7 @@
 mod catalog;
 mod commit;
 mod hold;
+mod listen;
 mod page;
 mod read;
 mod stream;

@@ -15,6 +15,7 @@ const OVERHEAD_BYTES: usize = 40;
 pub struct Page {
     batches: Vec<api::RowBatch>,
     as_batches: bool,
+    pub byte_count: usize,
 }
 
 impl Page {
@@ -75,6 +76,12 @@ impl PageBuilder {
         Self { targets, as_batches, batches: Vec::new(), byte_count: 0 }
     }
 
+    /// Returns an upper bound on the bytes that `chunk` adds to the pages.
+    pub fn count_chunk_bytes(&self, chunk: &ReadChunk) -> usize {
+        let name = self.targets[chunk.target_index as usize].collection.name();
+        chunk.rows.byte_count() + (chunk.rows.iter().count() + 1) * (OVERHEAD_BYTES + name.len())
+    }
+
     /// Adds the rows of `chunk`, and returns the pages that they fill.
     pub fn add_chunk(&mut self, chunk: &ReadChunk) -> Vec<Page> {
         let buffer = Bytes::from_owner(SharedRows(chunk.rows.clone()));
@@ -105,7 +112,7 @@ impl PageBuilder {
 
     /// Returns the rows that no page has had.
     pub fn take_page(&mut self) -> Page {
-        self.byte_count = 0;
-        Page { batches: mem::take(&mut self.batches), as_batches: self.as_batches }
+        let (batches, byte_count) = (mem::take(&mut self.batches), mem::take(&mut self.byte_count));
+        Page { batches, as_batches: self.as_batches, byte_count }
     }
 }

@@ -1,8 +1,6 @@
 //! `Read`, the calls on its reservation, and `Listen`.
 
 use std::collections::HashSet;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
@@ -12,8 +10,8 @@ use jovial_client::{
     ReadChunk, ReadTarget, ReadTime, Reservation, Result, Timestamp,
 };
 
+use super::listen::ListenForwarder;
 use super::page::{Page, PageBuilder};
-use super::stream::StreamKind;
 use super::{
     ResponseStream, check_entry_count, count_key_bytes, retry_stale_names, to_key_range,
     to_read_time,
@@ -22,9 +20,9 @@ use crate::access::Caller;
 use crate::budget::Permit;
 use crate::limits::{
     CALLER_TIMEOUT, MAX_STREAMS, MAX_TARGETS, PAGE_BYTES, PARTITIONS_PER_STREAM,
-    TARGET_OVERHEAD_BYTES, TENANT_SHARE_DIVISOR,
+    SMALL_RESPONSE_BYTES, TARGET_OVERHEAD_BYTES, TENANT_SHARE_DIVISOR,
 };
-use crate::session::{Session, run_under_lease, translate_fenced};
+use crate::session::{Session, translate_fenced};
 
 const TARGET_COPY_COUNT: usize = 3;
 /// The pages per partition that a long read has in flight.
@@ -143,20 +141,21 @@ impl Session {
             move |page: Page| page.into_read_response(timestamp.0, reservation, updates_after);
         let first: Result<_> = pages.next().await.expect("a read has at least one page");
         let (page, excess_bytes) = first?;
+        if page.byte_count > SMALL_RESPONSE_BYTES {
+            self.connection_backlog.check_capacity(caller)?;
+        }
         let first = futures::stream::iter([Ok(to_response(page))]);
         let Some(excess_bytes) = excess_bytes else { return Ok(first.boxed()) };
         let page_permit =
             self.scan_pages.take_units(caller, SCAN_PAGE_COUNT * page_bytes + excess_bytes)?;
-        let responses = first.chain(pages.map_ok(move |(page, _)| {
-            let _permit = &page_permit;
-            to_response(page)
-        }));
-        Ok(self.spawn_stream(
-            caller,
-            self.streams.take_units(caller, 1)?,
-            StreamKind::Read { timestamp },
-            responses,
-        ))
+        let mut responses = first.chain(pages.map_ok(move |(page, _)| to_response(page)));
+        Ok(self.spawn_stream(caller, self.streams.take_units(caller, 1)?, async move |sender| {
+            let _permit = page_permit;
+            while let Some(response) = responses.try_next().await? {
+                sender.send_held_message(response, Some(timestamp)).await?;
+            }
+            Ok(())
+        }))
     }
 
     pub async fn extend_reservation(
@@ -209,34 +208,15 @@ impl Session {
             lease.listen_with(&targets, start, options).await.map_err(translate_fenced)?;
         // What was sent may be lost in a connection that has failed silently.
         listen.set_hold_delay(CALLER_TIMEOUT);
-        let min_prefetch_bytes = PREFETCH_PAGE_COUNT * count_page_bytes(&targets);
-        let prefetch_bytes = Arc::new(AtomicUsize::new(min_prefetch_bytes));
-        Ok(self.spawn_stream(
-            caller,
-            stream_permit,
-            StreamKind::Listen { prefetch_bytes: prefetch_bytes.clone() },
-            async_stream::try_stream! {
-                let _permit = permit;
-                // The start is not progress, and during a snapshot there is none.
-                let mut sent_upper = listen.start_timestamp();
-                let mut builder = PageBuilder::new(targets, as_batches);
-                loop {
-                    let batch = run_under_lease(&lease, listen.next_batch()).await?;
-                    for chunk in &batch.updates {
-                        let byte_count = min_prefetch_bytes + count_excess_bytes(chunk);
-                        prefetch_bytes.fetch_max(byte_count, Ordering::Relaxed);
-                        for page in builder.add_chunk(chunk) {
-                            yield page.into_listen_response(None, None);
-                        }
-                    }
-                    if let Some(upper) = batch.get_progress().filter(|upper| *upper > sent_upper) {
-                        sent_upper = upper;
-                        let page = builder.take_page();
-                        yield page.into_listen_response(Some(upper.0), listen.history_version());
-                    }
-                }
-            },
-        ))
+        let (page_budget, prefetch_bytes) =
+            (self.listen_pages.clone(), PREFETCH_PAGE_COUNT * count_page_bytes(&targets));
+        let builder = PageBuilder::new(targets, as_batches);
+        Ok(self.spawn_stream(caller, stream_permit, async move |sender| {
+            let _permit = permit;
+            ListenForwarder { lease, listen, builder, sender, page_budget, prefetch_bytes }
+                .run()
+                .await
+        }))
     }
 
     /// Takes the memory of `targets`, of which the library and its requests keep several copies.
@@ -248,7 +228,7 @@ impl Session {
 
 /// A page has at least one row, so it can exceed `PAGE_BYTES`. Returns the memory that this adds to
 /// a stream whose pages are like `chunk`.
-fn count_excess_bytes(chunk: &ReadChunk) -> usize {
+pub(super) fn count_excess_bytes(chunk: &ReadChunk) -> usize {
     BUFFERED_PAGE_COUNT * chunk.rows.byte_count().saturating_sub(PAGE_BYTES)
 }
 

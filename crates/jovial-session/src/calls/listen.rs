@@ -1,0 +1,132 @@
+//! Passes the batches of a listen to its caller, within the session's memory for listens.
+//!
+//! A snapshot or a transaction cannot be resumed from its middle. So a listen takes its memory
+//! before it sends the first row of a large batch, and keeps it until it has sent an upper. While it
+//! waits for memory, it keeps only its hold and its position. Small batches need no memory.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use jovial_api as api;
+use jovial_client::{Lease, Listen, ListenBatch, Result, Timestamp};
+use tokio::time::{Instant, timeout};
+
+use super::page::PageBuilder;
+use super::read::count_excess_bytes;
+use super::stream::ResponseSender;
+use crate::budget::{Budget, Permit};
+use crate::limits::SMALL_RESPONSE_BYTES;
+use crate::session::run_under_lease;
+
+/// How long a listen without memory fetches ahead of a caller who does not read, and how long one
+/// with memory keeps it without a further batch.
+const IDLE_TIMEOUT: Duration = Duration::from_millis(20);
+/// A listen that stays behind returns its memory at its first upper after this long.
+const TIME_SLICE: Duration = Duration::from_secs(1);
+
+pub(super) struct ListenForwarder {
+    pub lease: Lease,
+    pub listen: Listen,
+    pub builder: PageBuilder,
+    pub sender: ResponseSender<api::ListenResponse>,
+    pub page_budget: Arc<Budget>,
+    /// The memory of the pages in flight, if none exceeds `PAGE_BYTES`.
+    pub prefetch_bytes: usize,
+}
+
+impl ListenForwarder {
+    /// Returns only with an error.
+    pub async fn run(mut self) -> Result<()> {
+        // The start is not progress, and during a snapshot there is none.
+        let mut sent_upper = self.listen.start_timestamp();
+        let mut batch = self.receive_batch().await?;
+        loop {
+            let sizes = batch.updates.iter().map(|chunk| self.builder.count_chunk_bytes(chunk));
+            if sizes.sum::<usize>() <= SMALL_RESPONSE_BYTES && batch.get_progress().is_some() {
+                self.send_batch(batch, &mut sent_upper, false).await?;
+            } else if let Some(next) = self.send_large_batches(batch, &mut sent_upper).await? {
+                batch = next;
+                continue;
+            }
+            batch = self.receive_batch().await?;
+        }
+    }
+
+    /// Sends batches for one time slice, and through an upper. Returns a batch that is still unsent.
+    async fn send_large_batches(
+        &mut self,
+        mut batch: ListenBatch,
+        sent_upper: &mut Timestamp,
+    ) -> Result<Option<ListenBatch>> {
+        let (budget, caller) = (self.page_budget.clone(), self.sender.caller.clone());
+        let mut wait = pin!(budget.wait_for_units(&caller, self.count_required_bytes(&batch)));
+        let mut permit = match (&mut wait).now_or_never() {
+            Some(permit) => permit,
+            None => {
+                drop(batch);
+                self.listen.pause_at(*sent_upper);
+                let permit = run_under_lease(&self.lease, wait.map(Ok)).await?;
+                batch = self.receive_batch().await?;
+                permit
+            }
+        };
+        let started_at = Instant::now();
+        loop {
+            self.extend_permit(&mut permit, &batch);
+            let has_upper = batch.get_progress().is_some();
+            self.send_batch(batch, sent_upper, true).await?;
+            batch = match has_upper {
+                false => self.receive_batch().await?,
+                true => match timeout(IDLE_TIMEOUT, self.receive_batch()).await {
+                    Ok(next) if started_at.elapsed() < TIME_SLICE => next?,
+                    next => return next.ok().transpose(),
+                },
+            };
+        }
+    }
+
+    fn count_required_bytes(&self, batch: &ListenBatch) -> usize {
+        self.prefetch_bytes + batch.updates.iter().map(count_excess_bytes).max().unwrap_or(0)
+    }
+
+    /// Takes more memory for larger rows, if there is any. A wait with memory could deadlock.
+    fn extend_permit(&self, permit: &mut Permit, batch: &ListenBatch) {
+        let missing_bytes = self.count_required_bytes(batch).saturating_sub(permit.unit_count());
+        if let Ok(more) = self.page_budget.take_units(&self.sender.caller, missing_bytes) {
+            permit.merge(more);
+        }
+    }
+
+    async fn receive_batch(&mut self) -> Result<ListenBatch> {
+        run_under_lease(&self.lease, self.listen.next_batch()).await
+    }
+
+    async fn send_batch(
+        &mut self,
+        batch: ListenBatch,
+        sent_upper: &mut Timestamp,
+        has_memory: bool,
+    ) -> Result<()> {
+        for chunk in &batch.updates {
+            for page in self.builder.add_chunk(chunk) {
+                self.sender.send_message(page.into_listen_response(None, None)).await?;
+            }
+        }
+        let Some(upper) = batch.get_progress().filter(|upper| upper > sent_upper) else {
+            return Ok(());
+        };
+        *sent_upper = upper;
+        let page = self.builder.take_page();
+        let message = page.into_listen_response(Some(upper.0), self.listen.history_version());
+        let mut send = pin!(self.sender.send_message(message));
+        if !has_memory {
+            match timeout(IDLE_TIMEOUT, &mut send).await {
+                Ok(result) => return result,
+                Err(_) => self.listen.pause_at(upper),
+            }
+        }
+        send.await
+    }
+}
