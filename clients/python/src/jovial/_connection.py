@@ -238,9 +238,14 @@ class Session:
                 response = next(call.rpc, None)
                 call.repeatable_since = None
                 if response is None:
-                    return
+                    break
                 yield response
+            call.free_response_stream()
+        except GeneratorExit:
+            call.free_response_stream()
+            raise
         except grpc.RpcError as failure:
+            call.free_response_stream()
             error = self.handle_failure(failure)
             if isinstance(request, api.ListenRequest) and _has_listen_started(call):
                 # An idle listen has no response. This one ends the retries of its start, so that

@@ -20,6 +20,17 @@ class Call:
     def cancel(self) -> None:
         self.rpc.cancel()
 
+    def free_response_stream(self) -> None:
+        """Cancels a unary-stream call, and receives its remaining events on the receiving thread.
+
+        With `SingleThreadedUnaryStream`, gRPC keeps a call until then, and has no public way to
+        receive them. After an exception within its wait for an event, it has freed the call
+        already, and this must not be called.
+        """
+        self.cancel()
+        while self.rpc._state.due and not sys.is_finalizing():
+            self.rpc._consume_next_event()
+
     def has_waited(self, duration_secs: float) -> bool:
         since = self.repeatable_since
         return since is not None and time.monotonic() - since >= duration_secs
