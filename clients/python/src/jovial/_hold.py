@@ -3,6 +3,7 @@
 import contextlib
 import threading
 import time
+import weakref
 from collections.abc import Callable, Iterator
 from typing import Self
 
@@ -24,7 +25,8 @@ class Hold:
     """Keeps `timestamp` readable in some collections, until the block ends or `release`.
 
     If its session fails, the hold moves to another. If none can be reached for about 20 s, it ends
-    early. A read at `timestamp` is then still exact, or raises `CompactedError`.
+    early. A read at `timestamp` is then still exact, or raises `CompactedError`. A hold
+    that loses its last reference is no longer renewed, and ends within 20 s.
     """
 
     def __init__(
@@ -47,7 +49,7 @@ class Hold:
         self.timestamp = self._grant[1].timestamp
         self._interval = self._grant[1].timeout_ms / 1000 / RENEWALS_PER_TIMEOUT
         self._is_released = threading.Event()
-        start_thread(self._renew_until_released)
+        start_thread(_renew_until_released, weakref.ref(self), self._is_released, self._interval)
 
     def __enter__(self) -> Self:
         return self
@@ -97,18 +99,19 @@ class Hold:
                 request = api.ReleaseHoldRequest(hold=response.hold)
                 session.call(request, api.ReleaseHoldResponse, self._interval)
 
-    def _renew_until_released(self) -> None:
-        delay = self._interval
-        while not (self._is_released.wait(delay) or self._connection.is_closed):
-            delay = self._interval
-            try:
-                if self._is_in_use():
-                    self._renew_or_move()
-            except TRANSIENT_ERRORS:
-                delay = RETRY_DELAY_SECS
-            except JovialError:
-                # The next renewal may succeed.
-                continue
+    def _renew_once(self) -> float | None:
+        """Returns the seconds until the next renewal, or None if the client is closed."""
+        if self._connection.is_closed:
+            return None
+        try:
+            if self._is_in_use():
+                self._renew_or_move()
+        except TRANSIENT_ERRORS:
+            return RETRY_DELAY_SECS
+        except JovialError:
+            # The next renewal may succeed.
+            pass
+        return self._interval
 
     def _renew_or_move(self) -> None:
         previous = [self._partial_grant, self._grant]
@@ -123,6 +126,14 @@ class Hold:
         if self._is_released.is_set():
             self._release_grants(*current)
         self._release_grants(*(grant for grant in previous if grant not in current))
+
+
+def _renew_until_released(
+    reference: weakref.ref[Hold], is_released: threading.Event, delay: float | None
+) -> None:
+    while delay is not None and not is_released.wait(delay) and (hold := reference()):
+        delay = hold._renew_once()
+        del hold
 
 
 class DeferredHolds:
