@@ -413,7 +413,6 @@ async fn keep_worker_alive_when_many_views_buffer_large_rows() {
 
 /// See journal/bugs/retraction-buffers-end-worker.md.
 #[tokio::test]
-#[should_panic(expected = "the retraction buffers aborted the worker")]
 async fn keep_worker_alive_when_many_failed_views_retract_their_contents() {
     let fixture = Fixture::start().await;
     let (mut worker, log) = fixture.spawn_worker_with_log(LIMIT_MIB);

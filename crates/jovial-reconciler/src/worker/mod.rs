@@ -7,6 +7,7 @@
 mod dataflow_thread;
 mod inputs;
 mod output;
+mod retraction_slots;
 mod split_points;
 mod view;
 
@@ -18,6 +19,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
+use self::retraction_slots::RetractionSlots;
 use crate::definition::{get_assignments_table_spec, validate_cluster_name};
 use crate::mirror::follow_table;
 use crate::retry::serve_under_leases;
@@ -66,6 +68,7 @@ struct ViewTasks {
     tasks: BTreeMap<CollectionId, (watch::Sender<Assignment>, AbortOnDropHandle<()>)>,
     /// Has a token for each new task that may still resume its view.
     resumptions: TaskTracker,
+    retraction_slots: RetractionSlots,
 }
 
 impl ViewTasks {
@@ -84,7 +87,8 @@ impl ViewTasks {
             } else if assignment.worker == lease.id() {
                 let (sender, receiver) = watch::channel(assignment);
                 let (workload, token) = (Arc::clone(workload), self.resumptions.token());
-                let task = view::maintain_view(lease.clone(), workload, receiver, token);
+                let slots = self.retraction_slots.clone();
+                let task = view::maintain_view(lease.clone(), workload, receiver, token, slots);
                 self.tasks.insert(output, (sender, AbortOnDropHandle::new(tokio::spawn(task))));
             }
         }

@@ -12,9 +12,13 @@ use jovial_client::{
 };
 
 use super::dataflow_thread::Updates;
+use super::retraction_slots::{RetractionSlot, RetractionSlots};
 use crate::list_assignments;
 use crate::metrics::METRICS;
 use crate::retry::{RETRY_DELAY, is_transient};
+
+/// A retraction of at most this many bytes takes no slot.
+const SMALL_RETRACTION_BYTES: usize = 64 << 10;
 
 pub(super) struct ViewOutput {
     lease: Lease,
@@ -22,6 +26,7 @@ pub(super) struct ViewOutput {
     upper: Timestamp,
     /// Whether `skip_through` has failed to retract the contents.
     is_retraction_refused: bool,
+    retraction_slots: RetractionSlots,
 }
 
 /// Returns whether the output has a readable timestamp just below its upper.
@@ -70,7 +75,12 @@ impl ViewOutput {
     /// A worker that is paused in here cannot supersede its successor. It reads the generation,
     /// then the assignment, and then opens by compare-and-set. If the successor opened before the
     /// first step, the second sees the new assignment; otherwise the third fails.
-    pub async fn open(lease: &Lease, cluster: &str, source: &Collection) -> Result<Self> {
+    pub async fn open(
+        lease: &Lease,
+        cluster: &str,
+        source: &Collection,
+        retraction_slots: &RetractionSlots,
+    ) -> Result<Self> {
         let description = lease.client().describe_collection(source).await?;
         let generation = description.writer.map_or(0, |(generation, _)| generation);
         let assignments = list_assignments(lease.client(), cluster).await?;
@@ -83,6 +93,7 @@ impl ViewOutput {
             upper: writer.upper(),
             writer,
             is_retraction_refused: false,
+            retraction_slots: retraction_slots.clone(),
         })
     }
 
@@ -130,7 +141,7 @@ impl ViewOutput {
         timestamp: Timestamp,
         contents: &[(Timestamp, Rows)],
     ) -> Result<()> {
-        let mut batch = self.retract_contents(timestamp).await?;
+        let (mut batch, _slot) = self.retract_contents(timestamp).await?;
         for (_, rows) in contents {
             write_rows(&mut batch, timestamp, rows, 1).await?;
         }
@@ -149,7 +160,8 @@ impl ViewOutput {
         }
         if !self.is_retraction_refused {
             match async {
-                self.append_gap(self.retract_contents(timestamp).await?, timestamp).await
+                let (batch, _slot) = self.retract_contents(timestamp).await?;
+                self.append_gap(batch, timestamp).await
             }
             .await
             {
@@ -172,16 +184,31 @@ impl ViewOutput {
         Ok(batch.compare_and_append(self.upper, timestamp.next()).await?)
     }
 
-    /// Begins an append that empties the output at `timestamp`.
-    async fn retract_contents(&self, timestamp: Timestamp) -> Result<AppendBatch<'_>> {
-        let mut batch = self.writer.begin_append();
-        if self.upper > Timestamp::MIN {
-            let mut contents = self.scan_contents().await?;
-            while let Some(chunk) = contents.next_chunk().await? {
-                write_rows(&mut batch, timestamp, &chunk.rows, -1).await?;
+    /// Begins an append that empties the output at `timestamp`. Keep the slot until the append has ended.
+    async fn retract_contents(
+        &self,
+        timestamp: Timestamp,
+    ) -> Result<(AppendBatch<'_>, Option<RetractionSlot>)> {
+        let name = self.writer.source().name();
+        let tenant = name.split_once('/').map_or(name, |(tenant, _)| tenant);
+        let mut slot = None;
+        'scan: loop {
+            let (mut batch, mut byte_count) = (self.writer.begin_append(), 0);
+            if self.upper > Timestamp::MIN {
+                let mut contents = self.scan_contents().await?;
+                while let Some(chunk) = contents.next_chunk().await? {
+                    byte_count += chunk.rows.byte_count();
+                    if byte_count > SMALL_RETRACTION_BYTES && slot.is_none() {
+                        // A view that waits keeps no rows in memory.
+                        drop((batch, contents, chunk));
+                        slot = Some(self.retraction_slots.acquire_slot(tenant).await);
+                        continue 'scan;
+                    }
+                    write_rows(&mut batch, timestamp, &chunk.rows, -1).await?;
+                }
             }
+            return Ok((batch, slot));
         }
-        Ok(batch)
     }
 
     /// Returns whether the output just below its upper has the checksum of `contents`.

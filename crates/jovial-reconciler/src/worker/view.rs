@@ -26,6 +26,7 @@ use tracing::Instrument;
 use super::dataflow_thread::DataflowThread;
 use super::inputs::{PROGRESS_INTERVAL, ViewInputs, find_gap_end};
 use super::output::{ViewOutput, has_contents, is_maintained_by_other_worker, release_writer};
+use super::retraction_slots::RetractionSlots;
 use super::split_points::SplitPoints;
 use crate::catalog::{check_inputs, select_live_ids};
 use crate::metrics::{GaugeShare, METRICS};
@@ -51,6 +52,7 @@ struct ViewTask {
     resumptions: TaskTracker,
     /// Taken by the first run.
     resumption_token: Option<TaskTrackerToken>,
+    retraction_slots: RetractionSlots,
 }
 
 /// Maintains the view whenever it is assigned to `lease`, and after that until it is superseded.
@@ -59,6 +61,7 @@ pub(super) async fn maintain_view(
     workload: Arc<dyn Workload>,
     assignment: watch::Receiver<Assignment>,
     resumption_token: TaskTrackerToken,
+    retraction_slots: RetractionSlots,
 ) {
     let span = tracing::info_span!("view", name = assignment.borrow().view.output.name);
     let task = ViewTask {
@@ -71,6 +74,7 @@ pub(super) async fn maintain_view(
         split_points: SplitPoints::default(),
         resumptions: resumption_token.task_tracker().clone(),
         resumption_token: Some(resumption_token),
+        retraction_slots,
     };
     task.restart_while_assigned().instrument(span).await;
 }
@@ -138,7 +142,8 @@ impl ViewTask {
             tracing::info!("leaving the view to its previous worker");
             return Ok(());
         }
-        let mut output = ViewOutput::open(&self.lease, &view.cluster, &source).await?;
+        let mut output =
+            ViewOutput::open(&self.lease, &view.cluster, &source, &self.retraction_slots).await?;
         loop {
             let present = client.get_timestamp().await?;
             output.skip_through(present).await?;
@@ -194,7 +199,8 @@ impl ViewTask {
         };
         drop(resumption_token);
 
-        let mut output = ViewOutput::open(&self.lease, &view.cluster, &source).await?;
+        let mut output =
+            ViewOutput::open(&self.lease, &view.cluster, &source, &self.retraction_slots).await?;
         let contents = updates.partition_point(|update| update.0 == snapshot_timestamp);
         if output.upper() <= snapshot_timestamp {
             tracing::info!(upper = %output.upper(), %snapshot_timestamp, "computed from a snapshot");
