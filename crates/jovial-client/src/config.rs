@@ -18,7 +18,7 @@ pub struct ClientConfig {
     /// through the first one that responds, and are direct while none does. Empty by default.
     pub relays: Vec<String>,
     /// The id of the cluster. Nodes of any other are refused. Without it, the cluster is the one
-    /// that most addresses in `store` belong to, or else the only one that answers.
+    /// that most addresses in `store` belong to.
     pub cluster_id: Option<u64>,
     /// The deadline of each call, 10 s by default.
     pub timeout: Duration,

@@ -2,14 +2,15 @@
 //!
 //! A seed *supports* a cluster if it answers as one of its nodes, or has not answered and is listed
 //! in its topology. A cluster that most seeds support is the one that was meant, so usually the
-//! first answer decides. Otherwise every seed is asked, and two clusters are an error.
+//! first answer decides. Otherwise every seed is asked. Half of them then suffice, if they are at
+//! least two and no other cluster answers, as in a list of old nodes and their replacements.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use jovial_proto::control::Topology;
-use jovial_types::{Error, Result};
+use jovial_types::{Error, ErrorKind, Result};
 
 /// The topologies that seeds have sent.
 pub struct SeedAnswers<'a> {
@@ -51,24 +52,36 @@ impl<'a> SeedAnswers<'a> {
 
     /// Returns the newest topology of the cluster that more than half of the seeds support.
     pub fn find_majority(&self) -> Option<&Topology> {
-        self.find_newest(|topology| {
-            let supporters = self.seeds.iter().filter(|seed| match self.answers.get(**seed) {
-                Some(answer) => answer.cluster_id == topology.cluster_id,
-                None => topology.find_node(seed).is_some(),
-            });
-            2 * supporters.count() > self.seeds.len()
-        })
+        self.find_newest(|topology| 2 * self.count_supporters(topology) > self.seeds.len())
     }
 
-    /// Returns the topology of the majority, or else of the only cluster that answered. Fails with
-    /// `Invalid` if several answered and none has a majority.
+    fn count_supporters(&self, topology: &Topology) -> usize {
+        let supporters = self.seeds.iter().filter(|seed| match self.answers.get(**seed) {
+            Some(answer) => answer.cluster_id == topology.cluster_id,
+            None => topology.find_node(seed).is_some(),
+        });
+        supporters.count()
+    }
+
+    /// Returns the topology of the cluster that was meant, or `None` if no seed has answered. Fails with
+    /// `Unavailable` if one cluster answered with too little support, and with `Invalid` if several did.
     pub fn choose_topology(&self) -> Result<Option<&Topology>> {
         if let Some(topology) = self.find_majority() {
             return Ok(Some(topology));
         }
         let Some(newest) = self.find_newest(|_| true) else { return Ok(None) };
         if self.answers.values().all(|topology| topology.cluster_id == newest.cluster_id) {
-            return Ok(Some(newest));
+            if self.count_supporters(newest) >= self.seeds.len().div_ceil(2).max(2) {
+                return Ok(Some(newest));
+            }
+            let answered = Vec::from_iter(self.answers.keys().map(String::as_str));
+            let message = format!(
+                "too many addresses do not answer and are not nodes of cluster {}, which answers at {}. \
+                 Correct them, or pass --cluster-id",
+                newest.cluster_id,
+                answered.join(", ")
+            );
+            return Err(Error::new(ErrorKind::Unavailable, message));
         }
         let describe_answer = |(seed, topology): (_, &Topology)| {
             format!("{seed} has cluster_id={}", topology.cluster_id)

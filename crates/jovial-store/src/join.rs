@@ -335,11 +335,8 @@ async fn fetch_topology(
         let topology = answers.find_newest(|topology| topology.cluster_id == id).cloned();
         return failure.filter(|_| topology.is_none()).map_or(Ok(topology), Err);
     }
-    match answers.choose_topology().map_err(|error| error.message)? {
-        Some(Topology { cluster_id, .. }) => Err(format!(
-            "most addresses in --join do not answer and are not nodes of cluster {cluster_id}: \
-             correct them, or pass --cluster-id"
-        )),
+    match answers.choose_topology().map_err(|error| format!("--join: {}", error.message))? {
+        Some(topology) => Ok(Some(topology.clone())),
         None => failure.map_or(Ok(None), Err),
     }
 }

@@ -61,6 +61,27 @@ fn use_cluster_of_most_seeds() {
 }
 
 #[test]
+fn refuse_a_cluster_that_lists_a_minority_of_the_seeds() {
+    let (mut own, other) = (start_with_row(3, "own"), start_with_row(1, "other"));
+    let seeds = [&other.addresses()[..], &own.addresses()[..2]].concat().join(",");
+    (0..2).for_each(|index| own.nodes[index].kill());
+    let relay = own.allocate_address().unwrap();
+    let _relay = Running::spawn(create_command(&["relay", "--listen", &relay, "--store", &seeds]));
+    wait_until("the relay to listen", || TcpStream::connect(&relay).is_ok());
+    let read_identity = |arguments: &[&str]| {
+        let read = ["read", "acme/identity", "--timeout", "2s", "--store", &seeds];
+        run_command(create_command(&[&read, arguments].concat()), "").expect_error("unavailable")
+    };
+    wait_until("the error to name the option", || read_identity(&[]).contains("--cluster-id"));
+    read_identity(&["--relay", &relay]);
+
+    let option = format!("--cluster-id={}", other.get_node_status(0).unwrap().cluster_id.unwrap());
+    assert_eq!(read_key(&seeds, &[&option]).unwrap(), "other");
+    own.nodes[0].restart().unwrap();
+    assert_eq!(read_key(&seeds, &[]).unwrap(), "own");
+}
+
+#[test]
 fn reach_each_node_when_its_address_leads_to_another() {
     let mut cluster = start_with_row(3, "first");
     let addresses = cluster.addresses().to_vec();
@@ -82,7 +103,7 @@ fn refuse_to_join_with_unreachable_address() {
     let index =
         cluster.add_node(vec![format!("--advertise={}", closed_port.get_address())]).unwrap();
     wait_until("the warning", || cluster.nodes[index].read_log_tail().contains("--advertise"));
-    assert_eq!(cluster.run(&["node", "list"]).len(), 1);
+    assert_eq!(cluster.run(&["node", "list", "--store", &cluster.addresses()[0]]).len(), 1);
 }
 
 #[test]
