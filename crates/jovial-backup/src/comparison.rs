@@ -80,7 +80,7 @@ pub(crate) async fn compare_updates(
         return Ok((checksum != record.compute_final_checksum()).then_some("its rows"));
     };
     let normalize_rows = |rows: &Rows| match &tag {
-        // A restore adds the progress of legacy keys to a live table too.
+        // A restore adds the rows with legacy keys to a live table too.
         Some(tag) => remove_legacy_rows(&tag.remove_tagged_rows(rows)),
         None => remove_annotations(rows),
     };

@@ -1,15 +1,18 @@
-//! Saves the commit timestamps of idempotency keys.
+//! Saves the commit timestamps of idempotency keys, and finds the keys that a restore would falsify.
 //!
 //! A session takes a key's commit timestamp from the history of its row, which a backup does not
 //! have. So the backup writes it into the row, as the field `committed_at`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use jovial_client::{
-    Client, Collection, CollectionDescription, CollectionKind, QueryOptions, ReadTarget, ReadTime,
-    Result, Rows, RowsBuilder, Timestamp,
+    Client, Collection, CollectionDescription, CollectionKind, Error, ErrorKind, QueryOptions,
+    ReadTarget, ReadTime, Result, Rows, RowsBuilder, Timestamp, split_collection_name,
 };
 use serde_json::Value;
+
+use crate::archive::Backup;
+use crate::import::is_progress_table;
 
 const TABLE_NAME: &str = "_idempotency";
 const TIMESTAMP_FIELD: &str = "committed_at";
@@ -91,4 +94,54 @@ pub(crate) fn remove_annotations(rows: &Rows) -> Rows {
         plain.push(row.key, remove_annotation(row.value).as_deref().unwrap_or(row.value), row.diff);
     }
     plain.finish()
+}
+
+/// Fails with `already_exists` if the restore returns all tables of a tenant to `backup`, which has
+/// no idempotency table for it, while the live one has a committed key. The repeat of that commit
+/// would be a duplicate without its rows. `visible` has the store's collections by name.
+pub(crate) async fn check_unsaved_keys(
+    client: &Client,
+    backup: &Backup,
+    visible: &HashMap<String, Collection>,
+) -> Result<()> {
+    let records = &backup.manifest.collections;
+    let saved_names: HashSet<_> = records.iter().map(|record| record.name.as_str()).collect();
+    let mut replaced_tenants = HashSet::new();
+    for record in records {
+        if record.kind == CollectionKind::Table && !visible.contains_key(&record.name) {
+            replaced_tenants.insert(split_collection_name(&record.name)?.0);
+        }
+    }
+    let unsaved = visible.values().filter(|it| !saved_names.contains(it.name()));
+    let (key_tables, others): (Vec<_>, Vec<_>) = unsaved.partition(|it| is_idempotency_table(it));
+    for collection in others {
+        if collection.kind() == CollectionKind::Table && !is_progress_table(collection) {
+            replaced_tenants.remove(split_collection_name(collection.name())?.0);
+        }
+    }
+    for table in key_tables {
+        if replaced_tenants.contains(split_collection_name(table.name())?.0)
+            && has_committed_key(client, table).await?
+        {
+            let name = table.name();
+            let message = format!(
+                "collection {name} has idempotency keys of commits that the backup lacks, so nothing \
+                 was restored. A repeat of such a commit would succeed without its rows. Run `jovial \
+                 collection drop {name}`, and repeat the restore"
+            );
+            return Err(Error::new(ErrorKind::AlreadyExists, message));
+        }
+    }
+    Ok(())
+}
+
+async fn has_committed_key(client: &Client, table: &Collection) -> Result<bool> {
+    let mut scan = client.scan(&[ReadTarget::all(table)], ReadTime::Latest).await?;
+    while let Some(chunk) = scan.next_chunk().await? {
+        let records = chunk.rows.iter().map(|row| serde_json::from_slice::<Value>(row.value));
+        if records.flatten().any(|record| record["v1"]["is_committed"] == true) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -4,7 +4,7 @@
 //! that no import of the same rows and label has committed meanwhile. So neither a repeat nor a
 //! concurrent import adds a row twice.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::path::Path;
 
@@ -12,7 +12,7 @@ use anyhow::{Result, ensure};
 use jovial_client::limits::MAX_KEY_BYTES;
 use jovial_client::{
     Client, Collection, CollectionId, CollectionKind, CollectionSpec, Error, ErrorKind, KeyRange,
-    Lease, ReadTarget, ReadTime, Row, Rows, Snapshot, Timestamp, Transaction,
+    Lease, ReadTarget, ReadTime, Row, Rows, RowsBuilder, Snapshot, Timestamp, Transaction,
     split_collection_name,
 };
 use serde::Serialize;
@@ -250,6 +250,18 @@ pub(crate) async fn read_import_progress(
     Ok((imports, has_untagged_rows))
 }
 
+/// Returns the saved rows of a progress table that have a legacy key.
+async fn read_legacy_rows(backup: &Backup, record: &CollectionRecord) -> Result<Rows> {
+    let mut legacy_rows = RowsBuilder::default();
+    let mut reader = backup.read_rows(&record.name, record.get_snapshot());
+    while let Some(rows) = reader.read_chunk().await? {
+        for row in rows.iter().filter(|row| decode_progress_row(*row, "").is_some()) {
+            legacy_rows.push(row.key, row.value, row.diff);
+        }
+    }
+    Ok(legacy_rows.finish())
+}
+
 /// Adds the marker row to the hidden `progress_table`, if a restore has loaded legacy keys into it.
 pub(crate) async fn mark_restored_legacy_keys(
     lease: &Lease,
@@ -257,19 +269,53 @@ pub(crate) async fn mark_restored_legacy_keys(
     record: &CollectionRecord,
     progress_table: &Collection,
 ) -> Result<()> {
-    let mut reader = backup.read_rows(&record.name, record.get_snapshot());
-    while let Some(rows) = reader.read_chunk().await? {
-        if rows.iter().any(|row| decode_progress_row(row, "").is_some()) {
-            let key = ProgressTag::new(lease.client(), progress_table).build_marker_key();
-            let commit_marker = async || {
-                let mut transaction = lease.begin_transaction();
-                transaction.write(progress_table, key.as_bytes(), b"", 1);
-                transaction.commit().await
-            };
-            retry_overloaded(commit_marker).await?;
-            break;
-        }
+    if read_legacy_rows(backup, record).await?.iter().next().is_some() {
+        let key = ProgressTag::new(lease.client(), progress_table).build_marker_key();
+        let commit_marker = async || {
+            let mut transaction = lease.begin_transaction();
+            transaction.write(progress_table, key.as_bytes(), b"", 1);
+            transaction.commit().await
+        };
+        retry_overloaded(commit_marker).await?;
     }
+    Ok(())
+}
+
+/// Adds the saved rows with a legacy key that the visible `progress_table` lacks, and the marker
+/// row. That row voids the table's own legacy keys as progress, so they get tagged copies.
+pub(crate) async fn add_missing_legacy_rows(
+    lease: &Lease,
+    backup: &Backup,
+    record: &CollectionRecord,
+    progress_table: &Collection,
+) -> Result<()> {
+    let saved_rows = read_legacy_rows(backup, record).await?;
+    if saved_rows.iter().next().is_none() {
+        return Ok(());
+    }
+    let tag = ProgressTag::new(lease.client(), progress_table);
+    let add_rows = |snapshot: &Snapshot, transaction: &mut Transaction| {
+        let live_rows = BTreeSet::from_iter(snapshot.rows(0).map(|row| (row.key, row.value)));
+        let mut add_if_missing = |key: &[u8], value: &[u8]| {
+            let is_missing = key.len() <= MAX_KEY_BYTES && !live_rows.contains(&(key, value));
+            if is_missing {
+                transaction.write(progress_table, key, value, 1);
+            }
+            is_missing
+        };
+        let added_count =
+            saved_rows.iter().filter(|row| add_if_missing(row.key, row.value)).count();
+        if added_count > 0 && add_if_missing(tag.build_marker_key().as_bytes(), b"") {
+            for row in snapshot.rows(0) {
+                if let Some((table, import_id, _)) = decode_progress_row(row, "") {
+                    add_if_missing(tag.build_key(table, import_id).as_bytes(), row.value);
+                }
+            }
+        }
+        Ok(())
+    };
+    let targets = [ReadTarget::all(progress_table)];
+    retry_overloaded(async || lease.read_then_write(&targets, add_rows).await).await?;
     Ok(())
 }
 

@@ -28,7 +28,10 @@ use crate::archive::{Backup, CONCURRENCY, CollectionRecord, Manifest, ViewRecord
 use crate::backup::read_wall_clock;
 use crate::checksum::Contents;
 use crate::comparison::{compare_definitions, compare_settings, compare_updates, compute_contents};
-use crate::import::{is_progress_table, mark_restored_legacy_keys, restore_import_progress};
+use crate::idempotency::check_unsaved_keys;
+use crate::import::{
+    add_missing_legacy_rows, is_progress_table, mark_restored_legacy_keys, restore_import_progress,
+};
 use crate::load::{load_rows, mark_incomplete, retry_overloaded};
 use crate::replaced_cluster::ReplacedCluster;
 use crate::restore_progress::RestoreProgress;
@@ -128,6 +131,7 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
     let existing = Vec::from_iter(restore.iter_visible_pairs().map(|(_, it)| it.clone()));
     progress.read_history_versions(&existing).await?;
     restore.check_visible_collections(&progress).await?;
+    check_unsaved_keys(client, backup, &restore.visible).await?;
     let deferred_views = restore.find_deferred_views();
     let records = backup.manifest.collections.iter();
     let missing = Vec::from_iter(records.filter(|record| {
@@ -177,6 +181,9 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
                 result.with_context(|| format!("cannot restore {}", destination.collection))
             })
             .await?;
+        for (record, table) in restore.iter_visible_pairs().filter(|it| is_progress_table(it.1)) {
+            add_missing_legacy_rows(&leadership, backup, record, table).await?;
+        }
         let hidden = destinations.iter().map(|it| &it.collection);
         let progress_tables = Vec::from_iter(hidden.filter(|it| is_progress_table(it)));
         let loaded = destinations.iter().map(|it| (it.record, &it.collection));

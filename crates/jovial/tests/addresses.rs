@@ -63,7 +63,7 @@ fn use_cluster_of_most_seeds() {
 #[test]
 fn refuse_a_cluster_that_lists_a_minority_of_the_seeds() {
     let (mut own, other) = (start_with_row(3, "own"), start_with_row(1, "other"));
-    let seeds = [&other.addresses()[..], &own.addresses()[..2]].concat().join(",");
+    let seeds = [other.addresses(), &own.addresses()[..2]].concat().join(",");
     (0..2).for_each(|index| own.nodes[index].kill());
     let relay = own.allocate_address().unwrap();
     let _relay = Running::spawn(create_command(&["relay", "--listen", &relay, "--store", &seeds]));

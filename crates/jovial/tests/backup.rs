@@ -1634,20 +1634,21 @@ fn restore_legacy_progress_into_tenants_that_have_other_imports() {
     }
 }
 
-/// An open bug: see `journal/bugs/legacy-import-progress-refuses-restores.md`.
 #[test]
-#[should_panic(expected = "the command succeeded")]
-fn refuse_to_skip_a_progress_table_that_lacks_a_saved_legacy_key() {
+fn add_a_saved_legacy_key_to_a_progress_table_that_lacks_it() {
     let (cluster, files) = (TestCluster::start(1), Files::new());
     let import = ["import", "acme/orders", &files.write_rows("rows", 4)];
     cluster.run(&import);
-    cluster.commit_row("acme/_imports", &format!("7/{}/", "a0".repeat(32)), "1");
+    let key = format!("7/{}/", "a0".repeat(32));
+    cluster.commit_row("acme/_imports", &key, "1");
     cluster.run(&["backup", &files.get_path("backup")]);
     cluster.run(&["collection", "drop", "acme/_imports", "acme/orders"]);
     cluster.run(&import);
-    cluster
-        .run_with_input(&["restore", &files.get_path("backup")], "")
-        .expect_error("already_exists");
+    for _ in 0..2 {
+        cluster.run(&["restore", &files.get_path("backup")]);
+        let rows = &cluster.run(&["read", "acme/_imports", "--key", &key])[0]["rows"];
+        assert_eq!((&rows[0]["value"], &rows[0]["count"]), (&json!("1"), &json!(1)), "rows={rows}");
+    }
 }
 
 /// Backs up a cluster that has the closed source `acme/live`, and had the closed source
@@ -1728,7 +1729,7 @@ async fn keep_the_intervals_of_a_finished_restore_across_a_forced_recovery() {
     wait_until("the nodes to start", || {
         (0..3).all(|index| new.get_node_status(index).is_ok_and(|it| it.node.is_some()))
     });
-    new.run(&["recover", "quorum", "--accept-risk"]);
+    new.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
     let lease = open_lease(new.addresses()).await;
     for name in ["acme/dropped", "acme/live"] {
         let successor = lease.client().create_collections(&[CollectionSpec::table(name)]).await;

@@ -51,7 +51,8 @@ fn recover_from_survivor(fleet: &mut Fleet) {
     wait_until("the nodes to start", || {
         (0..3).all(|index| fleet.cluster.get_node_status(index).is_ok_and(|it| it.node.is_some()))
     });
-    let lines = run_jovial(fleet, &["recover", "quorum", "--accept-risk"]).expect_success();
+    let lines = run_jovial(fleet, &["recover", "quorum", "--accept-risk", "--trust-clocks"])
+        .expect_success();
     // The command names each table that the last entries of node 0 wrote.
     for table in lines.iter().filter_map(|it| it["table"].as_str()) {
         run_jovial(fleet, &["recover", "accept", table, "--accept-risk"]).expect_success();

@@ -209,7 +209,7 @@ fn rebuild_from_a_node_that_the_returning_one_does_not_know() {
     restart_node(&mut cluster, 2);
     wipe_nodes(&mut cluster, &[0, 1]);
     let store = cluster.addresses()[..3].join(",");
-    cluster.run(&["recover", "quorum", "--accept-risk", "--store", &store]);
+    cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks", "--store", &store]);
     assert_serves(&cluster);
 }
 
@@ -219,6 +219,10 @@ fn resume_above_the_given_timestamp() {
     restart_node(&mut cluster, 2);
     wipe_nodes(&mut cluster, &[0, 1]);
     let min_timestamp = cluster.get_node_status(2).unwrap().wall_clock.0 + 3_600_000_000;
+    let finished = cluster.run_with_input(&["recover", "quorum", "--accept-risk"], "");
+    let message = finished.expect_error("invalid");
+    assert!(message.starts_with("nothing was changed"), "{message}");
+    assert!(message.contains("--trust-clocks") && message.contains("--min-timestamp"), "{message}");
     let argument = format!("--min-timestamp={min_timestamp}");
     cluster.run(&["recover", "quorum", "--accept-risk", &argument]);
     assert!(cluster.commit_row("acme/orders", "b", "2") > min_timestamp);
@@ -232,7 +236,7 @@ fn fail_a_repeated_recovery_whose_timeline_is_below_the_given_timestamp() {
     let mut cluster = create_stopped_cluster();
     restart_node(&mut cluster, 2);
     wipe_nodes(&mut cluster, &[0, 1]);
-    cluster.run(&["recover", "quorum", "--accept-risk"]);
+    cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
     let min_timestamp = cluster.get_node_status(2).unwrap().wall_clock.0 + 3_600_000_000;
     let argument = format!("--min-timestamp={min_timestamp}");
     let finished = cluster.run_with_input(&["recover", "quorum", "--accept-risk", &argument], "");
@@ -247,7 +251,7 @@ fn fence_leases_when_only_partitions_are_rebuilt() {
     holder.read_line();
     let (_, voters) = find_partition(&cluster);
     wipe_nodes(&mut cluster, &voters[1..]);
-    cluster.run(&["recover", "quorum", "--accept-risk"]);
+    cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
     assert!(!holder.wait_for_exit().success());
 }
 
@@ -283,7 +287,9 @@ fn lose_part_of_a_transaction() -> (TestCluster, GroupId, usize) {
 #[test]
 fn name_the_table_that_has_part_of_a_lost_transaction() {
     let (cluster, ..) = lose_part_of_a_transaction();
-    for arguments in [&["recover", "quorum", "--accept-risk"][..], &["recover", "quorum"]] {
+    for arguments in
+        [&["recover", "quorum", "--accept-risk", "--trust-clocks"][..], &["recover", "quorum"]]
+    {
         let lines = cluster.run(arguments);
         assert_eq!(
             Vec::from_iter(lines.iter().filter_map(|it| it["table"].as_str())),
@@ -311,7 +317,7 @@ fn assert_read_is_unavailable(cluster: &TestCluster, arguments: &[&str], expecte
 #[test]
 fn refuse_the_rest_of_a_lost_transaction_until_it_is_accepted() {
     let (mut cluster, ..) = lose_part_of_a_transaction();
-    let lines = cluster.run(&["recover", "quorum", "--accept-risk"]);
+    let lines = cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
     assert_eq!(cluster.read_keys("acme/orders"), [""; 0]);
     assert_read_is_unavailable(&cluster, &["acme/items"], "recover accept");
     assert_read_is_unavailable(&cluster, &["acme/orders", "acme/items"], "recover accept");
@@ -366,7 +372,7 @@ fn refuse_a_rebuilt_partition_until_an_interrupted_recovery_is_repeated() {
         })
     });
     assert_eq!(cluster.read_keys("acme/items"), ["a"]);
-    cluster.run(&["recover", "quorum", "--accept-risk"]);
+    cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
     assert_eq!(cluster.read_keys("acme/orders"), [""; 0]);
     assert_read_is_unavailable(&cluster, &["acme/items"], "recover accept");
 }
@@ -389,7 +395,7 @@ fn list_a_partial_table_in_the_status_until_it_is_accepted() {
         let mut problems = status["attention"].as_array().unwrap().iter();
         problems.any(|it| it.as_str().unwrap().ends_with("`jovial recover accept`: acme/items"))
     };
-    cluster.run(&["recover", "quorum", "--accept-risk"]);
+    cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
     wait_until("the status to list the table", is_listed);
     cluster.run(&["recover", "accept", "acme/items", "--accept-risk"]);
     assert!(!is_listed());
@@ -484,7 +490,7 @@ fn refuse_an_outdated_copy_until_its_survivor_has_the_current_catalog() {
 fn name_a_table_once_whose_survivor_missed_its_move_and_return() {
     let (cluster, origin, _) =
         lose_move_and_return(|cluster, index| cluster.nodes[index].kill(), restart_node);
-    let lines = cluster.run(&["recover", "quorum", "--accept-risk"]);
+    let lines = cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
     let named = lines.iter().filter(|it| it["table"] == "acme/orders");
     assert_eq!(Vec::from_iter(named.map(|it| it["lost_partition"].clone())), [origin.0]);
 }
@@ -502,7 +508,7 @@ fn undo_a_move_whose_import_only_lost_disks_had() {
     indexes[1..].iter().for_each(|index| cluster.nodes[*index].kill());
     restart_node(&mut cluster, indexes[0]);
     wipe_nodes(&mut cluster, &indexes[1..]);
-    cluster.run(&["recover", "quorum", "--accept-risk"]);
+    cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
     wait_until("the move to be undone", || {
         cluster.run_with_input(&["read", "acme/orders"], "").0.status.success()
     });
@@ -536,7 +542,7 @@ fn rebuild_from_stopped_voter(cluster: &mut TestCluster, indexes: &[usize]) {
     indexes[1..].iter().for_each(|index| cluster.nodes[*index].kill());
     restart_node(cluster, indexes[0]);
     wipe_nodes(cluster, &indexes[1..]);
-    cluster.run(&["recover", "quorum", "--accept-risk"]);
+    cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
 }
 
 fn wait_until_orders_are_in(cluster: &TestCluster, partition: GroupId) {
@@ -603,7 +609,9 @@ fn name_groups_without_a_replica_before_and_after_acting() {
     wait_until_groups_have_started(&cluster);
     let (_, voters) = find_partition(&cluster);
     wipe_nodes(&mut cluster, &voters);
-    for (flags, kind) in [(&[][..], "invalid"), (&["--accept-risk"], "indeterminate")] {
+    for (flags, kind) in
+        [(&[][..], "invalid"), (&["--accept-risk", "--trust-clocks"], "indeterminate")]
+    {
         let arguments = [&["recover", "quorum"], flags].concat();
         let message = cluster.run_with_input(&arguments, "").expect_error(kind);
         assert!(message.contains("no node has an intact replica"), "{message}");
@@ -620,7 +628,8 @@ fn refuse_a_node_of_another_cluster_at_a_lost_address() {
     argv[join_index + 1] = address.clone();
     cluster.nodes[2].restart().unwrap();
     cluster.run(&["init", "--store", &address]);
-    let finished = cluster.run_with_input(&["recover", "quorum", "--accept-risk"], "");
+    let finished =
+        cluster.run_with_input(&["recover", "quorum", "--accept-risk", "--trust-clocks"], "");
     assert!(finished.expect_error("invalid").contains("must be node 3 of cluster"));
 }
 
@@ -678,7 +687,7 @@ fn rebuild_from_last_disk() {
     let mut cluster = create_stopped_cluster();
     restart_node(&mut cluster, 2);
     let message = cluster
-        .run_with_input(&["recover", "quorum", "--accept-risk"], "")
+        .run_with_input(&["recover", "quorum", "--accept-risk", "--trust-clocks"], "")
         .expect_error("unavailable");
     assert!(message.contains("every node must run"), "{message}");
 
@@ -688,7 +697,7 @@ fn rebuild_from_last_disk() {
     }
     let message = cluster.run_with_input(&["recover", "quorum"], "").expect_error("invalid");
     assert!(message.contains(&format!("from {}", cluster.addresses()[2])), "{message}");
-    cluster.run(&["recover", "quorum", "--accept-risk"]);
+    cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
     cluster.wait_until_ready().unwrap();
     cluster.nodes[2].kill();
     assert_serves(&cluster);
@@ -704,7 +713,7 @@ fn rebuild_every_group_directly_after_loss_of_two_disks() {
         std::fs::remove_dir_all(cluster.get_data_directory(index)).unwrap();
     }
     (0..2).for_each(|index| restart_node(&mut cluster, index));
-    cluster.run(&["recover", "quorum", "--accept-risk"]);
+    cluster.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
     let replicas = cluster.get_node_status(2).unwrap().replicas;
     assert!(replicas.iter().all(|replica| replica.term > 1 << 20), "{replicas:?}");
     assert_serves(&cluster);

@@ -99,3 +99,31 @@ async fn restore_the_maximum_gap_count_while_a_hold_delays_compaction() {
     let descriptions = client.describe_collections(&[source, copy]).await.unwrap();
     assert_eq!(descriptions[0].gaps, descriptions[1].gaps);
 }
+
+#[test]
+fn refuse_to_replace_all_tables_of_a_tenant_beside_the_key_of_a_later_commit() {
+    let cluster = TestCluster::start(1);
+    let backup = cluster.directory().join("backup").display().to_string();
+    let restore_orders = || {
+        cluster.run_with_input(&["collection", "drop", "acme/orders"], "");
+        cluster.run_with_input(&["restore", &backup], "")
+    };
+    let commit_record = |key, is_committed| {
+        let record = serde_json::json!({"v1": {"is_committed": is_committed}});
+        cluster.commit_row("acme/_idempotency", key, &record.to_string());
+    };
+    cluster.run(&["collection", "create", "acme/orders"]);
+    cluster.run(&["backup", &backup]);
+    cluster.run(&["collection", "create", "acme/_idempotency"]);
+    commit_record("aborted", false);
+    restore_orders().expect_success();
+
+    commit_record("committed", true);
+    let message = restore_orders().expect_error("already_exists");
+    assert!(message.contains("collection drop acme/_idempotency"), "{message}");
+    // The keys may protect the commits of a table that stays.
+    cluster.run(&["collection", "create", "acme/items"]);
+    restore_orders().expect_success();
+    cluster.run(&["collection", "drop", "acme/items", "acme/_idempotency"]);
+    restore_orders().expect_success();
+}

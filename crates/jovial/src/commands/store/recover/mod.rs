@@ -1,0 +1,76 @@
+//! `jovial recover`. Each command says what it risks, and acts only when that is accepted.
+
+mod losses;
+mod plan;
+mod quorum;
+mod vouch;
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use clap::Subcommand;
+use jovial_cluster::AdminClient;
+use jovial_proto::admin::{AdminRequest, AdminResponse};
+use jovial_types::GroupId;
+
+use crate::options::GlobalOptions;
+use crate::runtime;
+
+/// How long one step waits for the groups that are recovering unaided.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(150);
+
+#[derive(Debug, Subcommand)]
+pub enum Command {
+    /// Declare that a restarted node's disk has lost nothing, so that its replicas may vote
+    Vouch {
+        /// The node's address
+        #[arg(value_name = "HOST:PORT")]
+        node: String,
+        /// Act, instead of only describing the risk
+        #[arg(long)]
+        accept_risk: bool,
+    },
+    /// Rebuild the groups that have lost a majority of their disks from the best remaining replica
+    Quorum(quorum::QuorumArgs),
+    /// Allow reads of tables that `recover quorum` has named as having a partial or failed transaction
+    Accept {
+        /// Tables, each as TENANT/NAME
+        #[arg(value_name = "NAME", required = true)]
+        names: Vec<String>,
+        /// Act, instead of only describing the risk
+        #[arg(long)]
+        accept_risk: bool,
+    },
+}
+
+impl Command {
+    pub fn run(self, options: &GlobalOptions) -> Result<()> {
+        match self {
+            Self::Vouch { node, accept_risk } => {
+                runtime::block_on(vouch::vouch_for_disk(&node, accept_risk, options))
+            }
+            Self::Quorum(arguments) => {
+                runtime::block_on(quorum::recover_quorum(&arguments, options))
+            }
+            Self::Accept { names, accept_risk } => {
+                runtime::block_on(losses::accept_partial_tables(names, accept_risk, options))
+            }
+        }
+    }
+}
+
+async fn request_repair(
+    client: &AdminClient,
+    address: &str,
+    request: AdminRequest,
+) -> Result<Vec<GroupId>> {
+    match client.call(address, request).await? {
+        AdminResponse::Groups(groups) => Ok(groups),
+        other => bail!("unexpected response from {address}: {other:?}"),
+    }
+}
+
+fn format_groups(groups: &[GroupId]) -> String {
+    groups.iter().map(GroupId::to_string).collect::<Vec<_>>().join(", ")
+}
