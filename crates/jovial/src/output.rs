@@ -10,11 +10,19 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use jovial_types::{Error, ErrorKind};
 use serde::Serialize;
 use serde_json::json;
 use tabwriter::TabWriter;
+
+/// The most bytes of one write to standard output, so that a slow reader's progress shows.
+const MAX_WRITE_BYTES: usize = 8 << 10;
+
+/// Rises before and after each write to standard output, so it is odd during one.
+static WRITE_SEQUENCE: AtomicU64 = AtomicU64::new(0);
 
 /// Writes to standard output. Every call flushes.
 #[derive(Clone, Copy, Debug)]
@@ -55,7 +63,7 @@ impl Output {
         let result = if self.is_json {
             print_json_lines(records)
         } else {
-            let mut stdout = io::BufWriter::new(io::stdout().lock());
+            let mut stdout = open_stdout();
             (records.into_iter())
                 .try_for_each(|record| writeln!(stdout, "{}", to_text(&record)))
                 .and_then(|()| stdout.flush())
@@ -140,8 +148,42 @@ fn find_store_error<'a>(cause: &'a (dyn std::error::Error + 'static)) -> Option<
     cause.downcast_ref().or_else(|| cause.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref())
 }
 
+struct MonitoredStdout(io::StdoutLock<'static>);
+
+fn open_stdout() -> impl Write {
+    io::BufWriter::new(MonitoredStdout(io::stdout().lock()))
+}
+
+fn record_write<T>(write: impl FnOnce() -> T) -> T {
+    WRITE_SEQUENCE.fetch_add(1, Ordering::Relaxed);
+    let result = write();
+    WRITE_SEQUENCE.fetch_add(1, Ordering::Relaxed);
+    result
+}
+
+impl Write for MonitoredStdout {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        record_write(|| self.0.write(&bytes[..bytes.len().min(MAX_WRITE_BYTES)]))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        record_write(|| self.0.flush())
+    }
+}
+
+/// Returns once one write to standard output has lasted for `duration`.
+pub fn wait_until_blocked(duration: Duration) {
+    loop {
+        let sequence = WRITE_SEQUENCE.load(Ordering::Relaxed);
+        std::thread::sleep(duration);
+        if sequence % 2 == 1 && sequence == WRITE_SEQUENCE.load(Ordering::Relaxed) {
+            return;
+        }
+    }
+}
+
 fn print_json_lines(records: impl IntoIterator<Item = impl Serialize>) -> io::Result<()> {
-    let mut stdout = io::BufWriter::new(io::stdout().lock());
+    let mut stdout = open_stdout();
     for record in records {
         serde_json::to_writer(&mut stdout, &record)?;
         stdout.write_all(b"\n")?;

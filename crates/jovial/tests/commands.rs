@@ -456,20 +456,33 @@ fn fail_listen_that_is_stopped_before_its_end() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the listen ignores SIGTERM")]
-fn stop_listen_whose_output_is_blocked() {
-    let cluster = TestCluster::start(1);
-    cluster.run(&["collection", "create", "a/t"]);
-    cluster.commit_row("a/t", "key", &"v".repeat(500_000));
-    let (mut reader, writer) = std::io::pipe().unwrap();
-    let mut child = cluster.create_command(&["listen", "a/t"]).stdout(writer).spawn().unwrap();
-    std::io::Read::read_exact(&mut reader, &mut [0; 1000]).unwrap();
+/// Starts `command`, and sends SIGTERM once it has printed a part of its output.
+fn stop_during_output(mut command: std::process::Command) -> std::process::Child {
+    let mut child = command.stdout(std::process::Stdio::piped()).spawn().unwrap();
+    std::io::Read::read_exact(child.stdout.as_mut().unwrap(), &mut [0; 1000]).unwrap();
     let pid = nix::unistd::Pid::from_raw(child.id().cast_signed());
     nix::sys::signal::kill(pid, Signal::SIGTERM).unwrap();
-    std::thread::sleep(Duration::from_secs(3));
-    let has_exited = child.try_wait().unwrap().is_some();
-    drop(reader);
-    child.wait().unwrap();
-    assert!(has_exited, "the listen ignores SIGTERM");
+    child
+}
+
+#[test]
+fn stop_listen_whose_output_is_blocked() {
+    let cluster = TestCluster::start(1);
+    let names = Vec::from_iter((0..500).map(|index| format!("a/{index:0200}")));
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    cluster.run(&[&["collection", "create"], &names[..]].concat());
+    cluster.commit_row(names[0], "key", &"v".repeat(500_000));
+    for arguments in [vec!["listen", names[0]], [&["frontiers"], &names[..]].concat()] {
+        let mut child = stop_during_output(cluster.create_command(&arguments));
+        let status = wait_for("the command to exit", || child.try_wait().unwrap());
+        assert_eq!(status.code(), Some(1));
+    }
+
+    // A slow reader still gets whole lines.
+    let mut child = stop_during_output(cluster.create_command(&["listen", names[0]]));
+    let (mut stdout, mut buffer) = (child.stdout.take().unwrap(), [0; 16 << 10]);
+    while std::io::Read::read(&mut stdout, &mut buffer).unwrap() > 0 {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    assert!(child.wait().unwrap().success());
 }
