@@ -45,6 +45,11 @@ impl Metrics {
 
 /// Registers the metrics of [`run_relay`](crate::run_relay).
 pub fn register_relay_metrics(registry: &mut Registry) {
+    // Prometheus takes the first sample of a series as its baseline, so each must start at 0.
+    for kind in [ErrorKind::Denied, ErrorKind::Invalid, ErrorKind::NotFound, ErrorKind::Overloaded]
+    {
+        drop(METRICS.refused_connections.get_or_create(&[("reason", kind.as_str())]));
+    }
     let registry = registry.sub_registry_with_prefix("relay");
     let help = "Open connections of clients";
     registry.register("client_connections", help, METRICS.client_connections.clone());
