@@ -33,8 +33,11 @@ class Cluster:
     sessions: list[str]
 
     def signal_session(self, index: int, signal_number: signal.Signals) -> None:
+        self.signal_process(self.sessions[index], signal_number)
+
+    def signal_process(self, address: str, signal_number: signal.Signals) -> None:
         processes = json.loads((self.directory / "cluster.json").read_text())["processes"]
-        (pid,) = [entry["pid"] for entry in processes if entry["address"] == self.sessions[index]]
+        (pid,) = [entry["pid"] for entry in processes if entry["address"] == address]
         os.kill(pid, signal_number)
 
 

@@ -9,6 +9,7 @@ mod access;
 mod backlog;
 mod budget;
 mod calls;
+mod deadline;
 mod idempotency;
 mod limits;
 mod metrics;

@@ -11,6 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::access::Caller;
 use crate::budget::Permit;
+use crate::deadline::limit_to_deadline;
 use crate::limits::CALLER_TIMEOUT;
 use crate::registry::Registry;
 use crate::session::{CallerHold, Session, translate_fenced};
@@ -68,7 +69,7 @@ impl Session {
         let sender = ResponseSender { caller: caller.clone(), messages, holds: self.holds.clone() };
         let (shutdown, interrupted_sources) =
             (self.shutdown.clone(), self.interrupted_sources.clone());
-        let mut producer = Box::pin(produce(sender));
+        let mut producer = Box::pin(limit_to_deadline(produce(sender)));
         let task = tokio::spawn(async move {
             let result = shutdown.run_until_cancelled(&mut producer).await;
             if result.is_none() {

@@ -8,7 +8,7 @@ use axum::response::Response;
 use jovial_client::ErrorKind;
 
 use super::for_unary_calls;
-use crate::metrics::METRICS;
+use crate::metrics::{CANCELLED_OUTCOME, METRICS, OK_OUTCOME};
 
 macro_rules! list_call_names {
     ($($name:ident($request:ident) -> $response:ident;)*) => {
@@ -16,7 +16,7 @@ macro_rules! list_call_names {
     };
 }
 
-const CALL_NAMES: &[&str] = for_unary_calls!(list_call_names);
+pub const CALL_NAMES: &[&str] = for_unary_calls!(list_call_names);
 
 /// Records a call when it is dropped, which also happens if the caller gives up before the response.
 struct CallRecord {
@@ -33,14 +33,14 @@ impl Drop for CallRecord {
 
 pub async fn record_call(request: Request, next: Next) -> Response {
     let Some(call) = find_call_name(request.uri().path()) else { return next.run(request).await };
-    let mut record = CallRecord { call, outcome: "cancelled", started_at: Instant::now() };
+    let mut record = CallRecord { call, outcome: CANCELLED_OUTCOME, started_at: Instant::now() };
     let response = next.run(request).await;
-    record.outcome = get_failure(&response).map_or("ok", ErrorKind::as_str);
+    record.outcome = get_failure(&response).map_or(OK_OUTCOME, ErrorKind::as_str);
     response
 }
 
 /// Returns the call at the end of `path`, which is `CommitStream` or `commit-stream`.
-fn find_call_name(path: &str) -> Option<&'static str> {
+pub fn find_call_name(path: &str) -> Option<&'static str> {
     fn normalize(name: &str) -> impl Iterator<Item = u8> {
         name.bytes().filter(u8::is_ascii_alphabetic).map(|byte| byte.to_ascii_lowercase())
     }

@@ -17,6 +17,7 @@ use tonic_health::ServingStatus;
 use super::for_unary_calls;
 use crate::access::{Caller, translate_store_denial};
 use crate::calls::ResponseStream;
+use crate::deadline::is_deadline_error;
 use crate::limits::MAX_MESSAGE_BYTES;
 use crate::session::Session;
 
@@ -57,6 +58,7 @@ pub fn create_router(session: &Arc<Session>) -> (Router, impl Future<Output = ()
 pub fn to_status(error: Error) -> Status {
     let mut error = translate_store_denial(error);
     let code = match error.kind {
+        _ if is_deadline_error(&error) => Code::DeadlineExceeded,
         ErrorKind::Invalid => Code::InvalidArgument,
         ErrorKind::NotFound => Code::NotFound,
         ErrorKind::AlreadyExists => Code::AlreadyExists,

@@ -14,6 +14,8 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio_util::task::TaskTracker;
 
+pub use self::accounting::{CALL_NAMES, find_call_name};
+pub use self::admission::get_error_encoder;
 use self::connection::ConnectionServer;
 use crate::budget::Budget;
 use crate::limits::MAX_CONNECTIONS;
@@ -52,6 +54,7 @@ use for_unary_calls;
 pub async fn serve_connections(listener: TcpListener, session: Arc<Session>) {
     let (grpc_router, report_health) = grpc::create_router(&session);
     let router = admission::limit_requests(grpc_router.merge(http::create_router(&session)));
+    let router = router.layer(axum::middleware::from_fn(crate::deadline::enforce_deadline));
     let router = router.layer(axum::middleware::from_fn(accounting::record_call));
     let connections = TaskTracker::new();
     let max_connections = get_connection_limit();

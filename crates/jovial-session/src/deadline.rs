@@ -1,0 +1,92 @@
+//! Applies the header `grpc-timeout` to a call of either protocol, and to its calls to the store.
+
+use std::time::Duration;
+
+use axum::extract::Request;
+use axum::middleware::Next;
+use axum::response::Response;
+use futures::future::OptionFuture;
+use jovial_client::{Client, Error, ErrorKind, MAX_TIMEOUT, Result};
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use crate::transport::{find_call_name, get_error_encoder};
+
+const TIMEOUT_HEADER: &str = "grpc-timeout";
+const MAX_DIGIT_COUNT: usize = 8;
+const DEADLINE_MESSAGE: &str = "the deadline in grpc-timeout has passed";
+
+/// The calls that leave no effect that their callers depend on, if they are cancelled.
+const QUERY_CALLS: &[&str] = &[
+    "read",
+    "listen",
+    "acquire_hold",
+    "renew_hold",
+    "list_collections",
+    "describe_collection",
+    "list_views",
+];
+
+pub async fn enforce_deadline(request: Request, next: Next) -> Response {
+    let Some(value) = request.headers().get(TIMEOUT_HEADER) else { return next.run(request).await };
+    let encode_error = get_error_encoder(&request);
+    let Some(timeout) = value.to_str().ok().and_then(parse_timeout) else {
+        return encode_error(Error::invalid(format!(
+            "{TIMEOUT_HEADER} must be up to {MAX_DIGIT_COUNT} digits and one of H, M, S, m, u and n: value={value:?}"
+        )));
+    };
+    let is_query = find_call_name(request.uri().path()).is_none_or(|it| QUERY_CALLS.contains(&it));
+    let kind = if is_query { ErrorKind::Unavailable } else { ErrorKind::Indeterminate };
+    let deadline = Instant::now() + timeout.min(MAX_TIMEOUT);
+    let response = timeout_at(deadline, Client::run_with_deadline(deadline, next.run(request)));
+    response.await.unwrap_or_else(|_| encode_error(describe_deadline(kind)))
+}
+
+/// Makes the producer of a response stream fail at the deadline of the current call, if it has one.
+pub fn limit_to_deadline(
+    producer: impl Future<Output = Result<()>>,
+) -> impl Future<Output = Result<()>> {
+    let expiry = OptionFuture::from(Client::get_scope_deadline().map(sleep_until));
+    async {
+        tokio::select! {
+            result = producer => result,
+            Some(()) = expiry => Err(describe_deadline(ErrorKind::Unavailable)),
+        }
+    }
+}
+
+fn describe_deadline(kind: ErrorKind) -> Error {
+    Error::new(kind, DEADLINE_MESSAGE)
+}
+
+pub fn is_deadline_error(error: &Error) -> bool {
+    error.message == DEADLINE_MESSAGE
+}
+
+fn parse_timeout(text: &str) -> Option<Duration> {
+    let (digits, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
+    let is_valid = digits.len() <= MAX_DIGIT_COUNT && digits.bytes().all(|it| it.is_ascii_digit());
+    let count = digits.parse().ok().filter(|_| is_valid)?;
+    match unit {
+        "H" => Some(Duration::from_hours(count)),
+        "M" => Some(Duration::from_mins(count)),
+        "S" => Some(Duration::from_secs(count)),
+        "m" => Some(Duration::from_millis(count)),
+        "u" => Some(Duration::from_micros(count)),
+        "n" => Some(Duration::from_nanos(count)),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parse_timeout_by_grammar_of_grpc() {
+        assert_eq!(parse_timeout("200m"), Some(Duration::from_millis(200)));
+        assert_eq!(parse_timeout("99999999H"), Some(Duration::from_secs(99_999_999 * 3600)));
+        for text in ["", "m", "5", "+5S", "5s", "100000000n", "1.5S"] {
+            assert_eq!(parse_timeout(text), None, "text={text:?}");
+        }
+    }
+}
