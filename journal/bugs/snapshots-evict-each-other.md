@@ -1,0 +1,17 @@
+# Concurrent snapshots evicted each other
+
+- **Showed as** none of 200 listens completing a snapshot of 20 MB in 135 s and 5,000 attempts, at 2 MB/s each. One needed 11 s.
+- **Cause:** at 128 MiB the session ended the listen that had waited the longest, and still admitted new ones. A snapshot has
+  no upper to resume from, so each retry began again and evicted another. Unsent bytes closed connections in the same way.
+- **Fix:** a listen takes its memory before the first row of a batch above 32 KiB, in order of arrival, and keeps it through an upper.
+  While it waits it keeps only its hold (`Listen::pause_at`). Unsent bytes refuse new large responses, and close only a connection that was not read for 20 s.
+- **Result:** all 200 complete in 36 s, with 200 attempts. One run, on four shared cores.
+
+| Option, none of them measured | Why not |
+|---|---|
+| Evict only the pages fetched ahead, and resume at a cursor | A steady slow reader would fetch each page several times, and the frames in its connection stay unbounded |
+| Fetch only on demand | About three pages for each of 1,024 listens remain, and far more with rows of 1 MB |
+| Evict a listen that is unread for 1 or 2 s while others wait | Socket buffers hide a slow reader's progress for longer than that, so the evictions would return |
+
+- **Cost:** callers that never read delay other large batches, by 20 s for each 85 of them, or 21 within a tenant's share. Small batches, small reads and commits do not wait.
+- **Tests:** `complete_snapshots_and_large_transactions_of_listens_above_capacity` and `refuse_new_responses_and_evict_only_unread_entries`.
