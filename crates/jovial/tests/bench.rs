@@ -273,6 +273,10 @@ fn merge_parts_from_network_and_from_directories() {
     let page = built.render_html();
     assert!(page.contains(r#"<p class="pass">0 violations"#));
     assert!(page.contains("largest node at 0 s") && !page.contains("largest node at 1 s"));
+    (built.failure_ms.count, built.commit_ms.count) = (5, 10);
+    assert!(
+        built.render_html().contains(r#"</h1><p class="warning">5 of 10 measured commits failed"#)
+    );
     built.collections_not_audited = 1;
     assert!(built.render_html().contains(r#"<p class="fail">Not verified: the final audit"#));
     let incomplete = cluster.run_with_input(&["bench", "merge", &format_path("1")], "");

@@ -1,5 +1,7 @@
 //! The report as one HTML page with no scripts and no outside assets.
 
+use std::ops::Range;
+
 use html_escape::encode_text;
 
 use super::text::{FAULT_HEADER, LATENCY_HEADER, ROUND_TRIP_HEADER, format_number};
@@ -8,6 +10,9 @@ use super::{Report, TimelineEntry};
 const STYLE: &str = include_str!("report.css");
 const CHART_WIDTH: f64 = 900.0;
 const CHART_HEIGHT: f64 = 160.0;
+/// Of the labels of faults, above a chart.
+const LABEL_HEIGHT: f64 = 14.0;
+const LABEL_CHARACTER_WIDTH: f64 = 6.5;
 
 /// A name, and its value in each second. `None` is infinite.
 type Series = (&'static str, fn(&TimelineEntry) -> Option<f64>);
@@ -38,6 +43,15 @@ impl Axis {
         let (min, max) = (self.ticks[0], self.ticks[self.ticks.len() - 1]);
         CHART_HEIGHT * (scale(max) - scale(value.clamp(min, max))) / (scale(max) - scale(min))
     }
+}
+
+/// Adds the horizontal `extent` of a label to the first of `lines` that has room, and returns its index.
+fn allocate_label_line(lines: &mut Vec<Vec<Range<f64>>>, extent: Range<f64>) -> usize {
+    let is_disjoint = |other: &Range<f64>| other.end <= extent.start || extent.end <= other.start;
+    let index = lines.iter().position(|line| line.iter().all(is_disjoint)).unwrap_or(lines.len());
+    lines.resize_with(lines.len().max(index + 1), Vec::new);
+    lines[index].push(extent);
+    index
 }
 
 fn has_node_sample(entry: &TimelineEntry) -> bool {
@@ -100,11 +114,18 @@ impl Report {
             }
             Err(error) => ("fail", format!("Not verified: {error}")),
         };
+        let failures = match (self.failure_ms.count, self.failed_operations) {
+            (0, 0) => String::new(),
+            (commit_count, call_count) => format!(
+                "<p class=\"warning\">{commit_count} of {} measured commits failed, and {call_count} calls in the whole run</p>",
+                self.commit_ms.count
+            ),
+        };
         format!(
             "<!doctype html>\n<html lang=\"en\"><meta charset=\"utf-8\">\
              <meta name=\"viewport\" content=\"width=device-width\">\
              <title>jovial bench: {name}</title><style>{STYLE}</style>\
-             <h1>{name}</h1><p class=\"{class}\">{}</p>\
+             <h1>{name}</h1>{failures}<p class=\"{class}\">{}</p>\
              <div class=\"columns\">{}{}{}</div>{}{}<h2>History check</h2><pre>{}</pre>\
              <details><summary>Workload</summary><pre>{}</pre></details></html>\n",
             encode_text(&verdict),
@@ -130,7 +151,7 @@ impl Report {
             series.iter().flat_map(|(_, get_value)| self.timeline.iter().filter_map(get_value));
         let axis = Axis::new(values.fold(0.0, f64::max), is_logarithmic);
         let compute_x = |secs: f64| secs / self.timeline.len() as f64 * CHART_WIDTH;
-        let mut shapes = Vec::new();
+        let (mut shapes, mut label_lines) = (Vec::new(), Vec::new());
         for fault in &self.faults {
             let (x, width) = (
                 compute_x(fault.start_secs),
@@ -138,8 +159,13 @@ impl Report {
             );
             let label = encode_text(&fault.description);
             shapes.push(format!(r#"<rect x="{x:.1}" width="{width:.1}" height="{CHART_HEIGHT}"><title>{label}</title></rect>"#));
-            if width > 6.0 * label.len() as f64 {
-                shapes.push(format!(r#"<text x="{:.1}" y="-4">{label}</text>"#, x + width / 2.0));
+            let label_width = LABEL_CHARACTER_WIDTH * fault.description.len() as f64;
+            if width > label_width {
+                let (center, half_width) = (x + width / 2.0, label_width / 2.0);
+                let line =
+                    allocate_label_line(&mut label_lines, center - half_width..center + half_width);
+                let y = -4.0 - LABEL_HEIGHT * line as f64;
+                shapes.push(format!(r#"<text x="{center:.1}" y="{y}">{label}</text>"#));
             }
         }
         for tick in &axis.ticks {
@@ -172,10 +198,23 @@ impl Report {
                 ));
             }
         }
-        let view_box = format!("-60 -18 {} {}", CHART_WIDTH + 85.0, CHART_HEIGHT + 42.0);
+        let top = 4.0 + LABEL_HEIGHT * label_lines.len().max(1) as f64;
+        let view_box = format!("-60 -{top} {} {}", CHART_WIDTH + 85.0, top + CHART_HEIGHT + 24.0);
         format!(
             r#"<h2>{title}{legend}</h2><svg role="img" aria-label="{title}" viewBox="{view_box}">{}</svg>"#,
             shapes.join("\n")
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn put_overlapping_labels_on_separate_lines() {
+        let mut lines = Vec::new();
+        let extents = [0.0..50.0, 10.0..60.0, 20.0..30.0, 50.0..90.0, 55.0..70.0];
+        assert_eq!(extents.map(|it| allocate_label_line(&mut lines, it)), [0, 1, 2, 0, 2]);
     }
 }
