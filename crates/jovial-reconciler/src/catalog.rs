@@ -9,7 +9,7 @@
 //! The mark commits only if the view has no reader, and a reader's definition only if the view has
 //! no mark, so one of two concurrent calls fails.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::slice;
 
 use jovial_client::{
@@ -352,7 +352,30 @@ pub async fn list_assignments(client: &Client, cluster: &str) -> Result<Vec<Assi
     read_records(client, &get_assignments_table_spec(cluster).name).await
 }
 
-async fn read_records<T: DeserializeOwned>(client: &Client, table_name: &str) -> Result<Vec<T>> {
+/// Writes the updates that turn `snapshot` into `rows`, and returns their number.
+pub(crate) fn replace_contents<'a>(
+    transaction: &mut Transaction,
+    table: &Collection,
+    snapshot: &'a Snapshot,
+    rows: impl Iterator<Item = (&'a [u8], Vec<u8>)>,
+) -> usize {
+    let mut diffs: BTreeMap<_, i64> = rows.map(|row| (row, 1)).collect();
+    for row in snapshot.rows(0) {
+        let diff = diffs.entry((row.key, row.value.to_vec())).or_default();
+        // The next reconciliation writes the rest of a saturated difference.
+        *diff = diff.saturating_sub(row.diff);
+    }
+    diffs.retain(|_, diff| *diff != 0);
+    for ((key, value), diff) in &diffs {
+        transaction.write(table, key, value, *diff);
+    }
+    diffs.len()
+}
+
+pub(crate) async fn read_records<T: DeserializeOwned>(
+    client: &Client,
+    table_name: &str,
+) -> Result<Vec<T>> {
     let Some(table) = ignore_not_found(client.resolve_collection(table_name).await)? else {
         return Ok(Vec::new());
     };

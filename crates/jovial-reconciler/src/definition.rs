@@ -1,4 +1,5 @@
-//! The rows of the system tables. The key is the view's name, and the value is versioned JSON.
+//! The rows of the system tables. The key of a definition or an assignment is the view's name. Each
+//! value is versioned JSON.
 
 use std::time::Duration;
 
@@ -94,6 +95,10 @@ pub(crate) fn get_views_table_spec() -> CollectionSpec {
 pub(crate) fn get_assignments_table_spec(cluster: &str) -> CollectionSpec {
     CollectionSpec::table(format!("{SYSTEM_TENANT}/{ASSIGNMENTS_PREFIX}{cluster}"))
         .with_retention(SYSTEM_TABLE_RETENTION)
+}
+
+pub(crate) fn get_replicas_table_spec(cluster: &str) -> CollectionSpec {
+    CollectionSpec::table(format!("{SYSTEM_TENANT}/replicas.{cluster}"))
 }
 
 /// Fails with `invalid` unless `cluster` is a name that also fits in that of its table.

@@ -8,7 +8,8 @@
 //!    resume. The elected one writes the definition and a live worker to the table
 //!    `system/assignments.CLUSTER`, under its epoch.
 //! 3. That worker ([`run_worker`]) listens to the inputs, runs the workload's [`Dataflow`], and
-//!    appends the result through the output's write handle.
+//!    appends the result through the output's write handle. It records the view's state in the
+//!    table `system/replicas.CLUSTER`, for [`list_view_statuses`].
 //!
 //! Correctness does not depend on the controller. Every worker computes the same updates for a
 //! timestamp, and compare-and-append accepts them once.
@@ -19,8 +20,10 @@ mod creation_hold;
 mod definition;
 pub mod metrics;
 mod mirror;
+mod replica;
 mod retry;
 mod status;
+mod view_state;
 mod worker;
 mod workload;
 
@@ -30,8 +33,10 @@ pub use catalog::{
 };
 pub use controller::run_controller;
 pub use definition::{Assignment, CollectionReference, SYSTEM_TENANT, ViewDefinition};
+pub use replica::ViewState;
 pub use retry::{retry_transient, serve_under_leases};
 pub use status::report_status;
 pub use tokio_util::sync::CancellationToken;
+pub use view_state::{ViewStatus, list_view_statuses};
 pub use worker::run_worker;
 pub use workload::{Dataflow, DataflowTask, ProcessOptions, Workload};

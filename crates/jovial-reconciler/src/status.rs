@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use jovial_client::diagnosis::{QUERY_TIMEOUT, StatusReport, format_duration};
-use jovial_client::{Client, Error, ErrorKind, Member, OwnerKind, Result, Timestamp};
+use jovial_client::diagnosis::{QUERY_TIMEOUT, StatusReport, ViewReport, format_duration};
+use jovial_client::{Client, Error, ErrorKind, OwnerKind, Result};
 
-use crate::{ViewDefinition, list_views};
+use crate::view_state::Observation;
+use crate::{ViewState, ViewStatus, list_views};
 
 /// A view that is further behind the present needs attention.
 const STALE_VIEW_LAG: Duration = Duration::from_secs(30);
@@ -16,111 +17,104 @@ pub async fn report_status(client: &Client) -> Result<StatusReport> {
     let mut report = client.report_status().await?;
     let client = client.with_timeout(client.timeout().min(QUERY_TIMEOUT));
     let unavailable = |cause| Err(Error::new(ErrorKind::Unavailable, cause));
+    let observe = async {
+        let views = list_views(&client).await?;
+        Ok((Observation::collect(&client, &views).await?, views))
+    };
     let result = if report.available {
-        let inspect = tokio::time::timeout(2 * QUERY_TIMEOUT, inspect_views(&client));
-        inspect.await.unwrap_or_else(|_| unavailable("timed out"))
+        let observe = tokio::time::timeout(2 * QUERY_TIMEOUT, observe);
+        observe.await.unwrap_or_else(|_| unavailable("timed out"))
     } else {
         unavailable("a group is unavailable")
     };
-    if let Some(Findings { view_count, cluster_problems, view_problems }) =
-        report.note_unknown("views", result)
-    {
-        report.view_count = Some(view_count);
-        report.add_problems(cluster_problems.into_iter());
-        report.add_problems(view_problems.into_iter());
+    if let Some((observation, views)) = report.note_unknown("views", result) {
+        if !views.is_empty() && observation.descriptions.is_empty() {
+            report.unknown.push("the lags of views: a partition does not answer".into());
+        }
+        add_views(&mut report, &observation, &observation.compute_statuses(views));
     }
     Ok(report)
 }
 
-#[derive(Default)]
-struct Findings {
-    view_count: usize,
-    cluster_problems: Vec<String>,
-    /// Only for clusters without a problem of their own, the most serious first.
-    view_problems: Vec<String>,
+fn add_views(report: &mut StatusReport, observation: &Observation, views: &[ViewStatus]) {
+    report.view_count = Some(views.len());
+    let mut views_by_cluster = BTreeMap::<&str, Vec<_>>::new();
+    for view in views {
+        views_by_cluster.entry(&view.definition.cluster).or_default().push(view);
+    }
+    report.add_problems(
+        views_by_cluster
+            .into_iter()
+            .filter_map(|(cluster, views)| describe_cluster_problem(cluster, &views, observation)),
+    );
+
+    let has_failed = |view: &ViewStatus| matches!(view.state, ViewState::Failed { .. });
+    let mut unhealthy =
+        Vec::from_iter(views.iter().filter(|it| has_failed(it) || it.lag > Some(STALE_VIEW_LAG)));
+    // Among the failed views, an input precedes its readers.
+    unhealthy
+        .sort_by_key(|it| (!has_failed(it), std::cmp::Reverse(it.lag), it.definition.created_at));
+    report.unhealthy_views = unhealthy.iter().map(|view| view.to_report()).collect();
+    let describe_view = |view: &&ViewStatus| {
+        let (name, cause) =
+            (&view.definition.output.name, view.cause.as_deref().unwrap_or_default());
+        match view.lag {
+            None => format!("failed view {name} has stopped, because {cause}"),
+            Some(lag) => format!("view {name} is {} behind: {cause}", format_duration(lag)),
+        }
+    };
+    let (failed, stale) = unhealthy.split_at(unhealthy.partition_point(|it| has_failed(it)));
+    report.add_problems(failed.iter().map(describe_view));
+
+    let is_ahead = |view: &&ViewStatus| {
+        let description = observation.descriptions.get(&view.definition.output.id);
+        description.is_some_and(|it| it.upper > observation.present + STALE_VIEW_LAG)
+    };
+    report.add_problems(views.iter().filter(is_ahead).map(|view| {
+        format!(
+            "view {} is ahead of the present, so it would not follow a drop or a recovery of an \
+             input. Drop it and create it again",
+            view.definition.output.name
+        )
+    }));
+    // A cluster without a worker has one entry for all its views.
+    let has_worker =
+        |it: &&&ViewStatus| observation.has_process(&it.definition.cluster, OwnerKind::Worker);
+    report.add_problems(stale.iter().filter(has_worker).map(describe_view));
 }
 
-async fn inspect_views(client: &Client) -> Result<Findings> {
-    let views = list_views(client).await?;
-    let mut findings = Findings { view_count: views.len(), ..Findings::default() };
-    if views.is_empty() {
-        return Ok(findings);
-    }
-    let members = client.watch_membership(None).next_membership().await?.members;
-    let mut views_by_cluster = BTreeMap::<&str, Vec<_>>::new();
-    for view in &views {
-        views_by_cluster.entry(&view.cluster).or_default().push(view);
-    }
-    let mut served_views = Vec::new();
-    for (cluster, views) in views_by_cluster {
-        match describe_cluster_problem(cluster, &views, &members) {
-            Some(problem) => findings.cluster_problems.push(problem),
-            None => served_views.extend(views),
+impl ViewStatus {
+    /// Returns what commands and the console show of the view.
+    pub fn to_report(&self) -> ViewReport {
+        ViewReport {
+            name: self.definition.output.name.clone(),
+            cluster: self.definition.cluster.clone(),
+            state: self.state.to_string(),
+            lag_secs: self.lag.map(|lag| lag.as_secs_f64()),
+            cause: self.cause.clone(),
         }
     }
-    findings.view_problems = list_view_problems(client, &served_views).await?;
-    Ok(findings)
 }
 
 fn describe_cluster_problem(
     cluster: &str,
-    views: &[&ViewDefinition],
-    members: &[Member],
+    views: &[&ViewStatus],
+    observation: &Observation,
 ) -> Option<String> {
-    let has_member = |kind| {
-        members.iter().any(|member| {
-            !member.is_leaving && member.kind == kind && member.cluster.as_deref() == Some(cluster)
-        })
+    let name = &views[0].definition.output.name;
+    let subject = match views.len() {
+        1 => format!("view {name}"),
+        view_count => format!("{view_count} views, such as {name}"),
     };
-    let subject = match views {
-        [view] => format!("view {}", view.output.name),
-        _ => format!("{} views, such as {}", views.len(), views[0].output.name),
-    };
-    let problem = match (has_member(OwnerKind::Controller), has_member(OwnerKind::Worker)) {
-        (true, true) => return None,
-        (true, false) => "no live worker, so no view advances",
-        (false, true) => "no controller, so no view is assigned, or moved off a failed worker",
-        (false, false) => {
+    let problem = match [OwnerKind::Controller, OwnerKind::Worker]
+        .map(|kind| observation.has_process(cluster, kind))
+    {
+        [true, true] => return None,
+        [true, false] => "no live worker, so no view advances",
+        [false, true] => "no controller, so no view is assigned, or moved off a failed worker",
+        [false, false] => {
             "no controller and no live worker, so no view advances. Start them, or correct the name"
         }
     };
     Some(format!("cluster {cluster}, with {subject}, has {problem}"))
-}
-
-async fn list_view_problems(client: &Client, views: &[&ViewDefinition]) -> Result<Vec<String>> {
-    let collections = client.list_collections(None).await?;
-    let by_id: BTreeMap<_, _> = collections.iter().map(|entry| (entry.id(), entry)).collect();
-    let (mut problems, mut intact_views, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
-    for view in views {
-        if let Some(dropped) = view.iter_collections().find(|it| !by_id.contains_key(&it.id)) {
-            let (name, dropped) = (&view.output.name, &dropped.name);
-            problems.push(format!("view {name} has stopped, because {dropped} was dropped"));
-        } else {
-            intact_views.push(view);
-            outputs.push(by_id[&view.output.id].clone());
-        }
-    }
-    let (present, descriptions) =
-        tokio::try_join!(client.get_timestamp(), client.describe_collections(&outputs))?;
-    for (view, description) in intact_views.iter().zip(&descriptions) {
-        if description.upper > present + STALE_VIEW_LAG {
-            problems.push(format!(
-                "view {} is ahead of the present, so it would not follow a drop or a recovery of an \
-                 input. Drop it and create it again",
-                view.output.name
-            ));
-        }
-    }
-    let get_lag = |view: &ViewDefinition, upper: Timestamp| {
-        present.duration_since(upper.max(view.created_at))
-    };
-    let lags = intact_views.iter().zip(descriptions);
-    let mut lags: Vec<_> =
-        lags.map(|(view, it)| (get_lag(view, it.upper), &view.output.name)).collect();
-    lags.retain(|(lag, _)| *lag > STALE_VIEW_LAG);
-    lags.sort();
-    problems.extend(lags.into_iter().rev().map(|(lag, name)| {
-        format!("view {name} is {} behind: see jovial explain {name}", format_duration(lag))
-    }));
-    Ok(problems)
 }

@@ -10,7 +10,7 @@ use super::{HoldReport, LeaseReport, QUERY_TIMEOUT, format_duration, join_values
 use crate::{Client, Collection, name_group};
 
 /// An upper within this of the present is current.
-const CURRENT_UPPER_LAG: Duration = Duration::from_secs(2);
+pub const CURRENT_UPPER_LAG: Duration = Duration::from_secs(2);
 /// How far compaction may trail its bound before that is worth a remark.
 const NORMAL_COMPACTION_LAG: Duration = Duration::from_secs(10);
 
@@ -25,7 +25,7 @@ pub struct Explanation {
     pub partition: GroupId,
     /// `None` if the partition does not answer.
     pub upper: Option<Timestamp>,
-    /// The upper is within 2 s of the present.
+    /// The upper is within 2 s of the present, and not at the end of a gap.
     pub is_upper_current: bool,
     /// What the upper waits for.
     pub upper_reason: String,
@@ -73,7 +73,8 @@ impl Client {
         let holds = self.report_holds(std::slice::from_ref(collection)).await?;
         Ok(Explanation {
             upper: Some(description.upper),
-            is_upper_current: present.duration_since(description.upper) <= CURRENT_UPPER_LAG,
+            is_upper_current: present.duration_since(description.upper) <= CURRENT_UPPER_LAG
+                && !is_upper_in_gap(&description),
             upper_reason: explain_upper(collection.kind(), &description, present, &writer_name),
             since: Some(description.since),
             since_reason: explain_since(
@@ -99,6 +100,11 @@ impl Client {
     }
 }
 
+/// Returns whether the timestamp just below the upper is in a gap, so that its reads are refused.
+pub fn is_upper_in_gap(description: &CollectionDescription) -> bool {
+    description.gaps.iter().any(|(_, end)| *end == description.upper)
+}
+
 fn explain_upper(
     kind: CollectionKind,
     description: &CollectionDescription,
@@ -108,6 +114,9 @@ fn explain_upper(
     let lag = present.duration_since(description.upper);
     let position = match lag {
         _ if description.upper == Timestamp::MIN => "never advanced".into(),
+        _ if is_upper_in_gap(description) => {
+            "at the end of a gap, in which reads are refused".into()
+        }
         _ if lag <= CURRENT_UPPER_LAG => format!("current ({} behind)", format_duration(lag)),
         _ => format!("{} behind", format_duration(lag)),
     };

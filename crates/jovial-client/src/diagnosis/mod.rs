@@ -10,9 +10,11 @@ use std::time::Duration;
 use jovial_proto::control::{LeaseDescription, LeaseState};
 use serde::{Serialize, Serializer};
 
-pub use self::explain::Explanation;
+pub use self::explain::{CURRENT_UPPER_LAG, Explanation, is_upper_in_gap};
 pub use self::holds::HoldReport;
-pub use self::status::{Availability, GroupReport, NodeReport, RoleReport, StatusReport};
+pub use self::status::{
+    Availability, GroupReport, NodeReport, RoleReport, StatusReport, ViewReport,
+};
 
 /// How long a report waits for a query that needs a quorum.
 pub const QUERY_TIMEOUT: Duration = Duration::from_secs(2);

@@ -63,6 +63,9 @@ pub struct StatusReport {
     pub collection_count: Option<u64>,
     /// The number of views. [`Client::report_status`] does not know views, and leaves it `None`.
     pub view_count: Option<usize>,
+    /// All views that have failed or are over 30 s behind, most serious first. It is filled together
+    /// with `view_count`.
+    pub unhealthy_views: Vec<ViewReport>,
     /// The number of live processes of each kind.
     pub process_counts: Option<BTreeMap<String, usize>>,
     /// The roles that have a leader.
@@ -141,6 +144,21 @@ pub struct RoleReport {
     pub leader: LeaseReport,
 }
 
+/// The state of a view.
+#[derive(Clone, Debug, Serialize)]
+pub struct ViewReport {
+    /// `TENANT/NAME`.
+    pub name: String,
+    /// The compute cluster that maintains it.
+    pub cluster: String,
+    /// `hydrating`, `current` or `failed`.
+    pub state: String,
+    /// How far it is behind the present. `None` if it has failed, or a partition does not answer.
+    pub lag_secs: Option<f64>,
+    /// Why it has failed, is hydrating or is behind.
+    pub cause: Option<String>,
+}
+
 type NodeAnswer = (NodeEntry, Result<NodeStatus>);
 
 impl Client {
@@ -213,6 +231,7 @@ impl StatusReport {
             tenant_count: None,
             collection_count: None,
             view_count: None,
+            unhealthy_views: Vec::new(),
             process_counts: None,
             roles: Vec::new(),
             hold_count: None,
@@ -482,7 +501,7 @@ impl GroupReport {
 fn describe_stuck_hold(hold: &HoldReport) -> String {
     let remedy = match hold.owner.as_ref().map(|owner| owner.kind) {
         Some(OwnerKind::Controller | OwnerKind::Worker) => {
-            "A view of it is stale: see jovial explain VIEW".into()
+            "A view of it is stale: see jovial view list".into()
         }
         _ => format!("To release it: jovial lease revoke {}", hold.lease),
     };

@@ -10,25 +10,26 @@
 mod holds;
 mod placement;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use jovial_client::{
-    Client, Collection, CollectionId, ErrorKind, Leadership, Lease, LeaseId, Member, OwnerKind,
-    ReadTarget, Result, Snapshot, Transaction,
+    Client, CollectionId, ErrorKind, Leadership, Lease, LeaseId, Member, OwnerKind, ReadTarget,
+    ReadTime, Result, Snapshot, Transaction,
 };
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use self::holds::InputHolds;
-use crate::catalog::ensure_table;
+use crate::catalog::{ensure_table, replace_contents};
 use crate::definition::{
-    decode_records, encode_record, get_assignments_table_spec, get_views_table_spec,
-    validate_cluster_name,
+    decode_records, encode_record, get_assignments_table_spec, get_replicas_table_spec,
+    get_views_table_spec, validate_cluster_name,
 };
 use crate::metrics::{GaugeShare, METRICS};
 use crate::mirror::follow_table;
+use crate::replica::encode_worker_key;
 use crate::retry::{RETRY_DELAY, serve_under_leases};
 use crate::{ProcessOptions, ViewDefinition, Workload, retry_transient};
 
@@ -133,6 +134,7 @@ impl Controller<'_> {
                         return Err(error);
                     }
                 }
+                () = self.maintain_replica_table(&leadership) => {}
                 () = leadership.wait_until_ended() => {}
                 () = self.hand_over_after(shutdown, &leadership) => {}
             }
@@ -188,6 +190,40 @@ impl Controller<'_> {
         }
     }
 
+    /// Creates the table of the workers' reports, and removes those of workers that have left. No
+    /// assignment waits for that.
+    async fn maintain_replica_table(&self, leadership: &Leadership) {
+        let mut changes = self.members.subscribe();
+        loop {
+            let members = changes.borrow_and_update().clone();
+            if let Some(members) = members
+                && let Err(error) = self.remove_old_reports(leadership, &members).await
+            {
+                tracing::warn!(%error, "retrying to remove the reports of old workers");
+                changes.mark_changed();
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+            let _ = changes.changed().await;
+        }
+    }
+
+    async fn remove_old_reports(&self, leadership: &Leadership, members: &[Member]) -> Result<()> {
+        let table =
+            ensure_table(self.lease.client(), get_replicas_table_spec(self.cluster)).await?;
+        let targets = [ReadTarget::all(&table)];
+        let snapshot = self.lease.client().read(&targets, ReadTime::Latest).await?;
+        let mut keys = BTreeSet::from_iter(snapshot.rows(0).map(|row| row.key));
+        members.iter().for_each(|member| _ = keys.remove(&encode_worker_key(member.lease)[..]));
+        // One key at a time, so that the reports of live workers cause no conflict.
+        for key in keys {
+            let plan = |snapshot: &Snapshot, transaction: &mut Transaction| {
+                Ok(replace_contents(transaction, &table, snapshot, std::iter::empty()))
+            };
+            leadership.read_then_write(&[ReadTarget::key(&table, key)], plan).await?;
+        }
+        Ok(())
+    }
+
     /// Reads the assignments and commits the difference, so a retry or a successor needs no state.
     async fn write_assignments(
         &self,
@@ -217,24 +253,4 @@ impl Controller<'_> {
         }
         Ok(())
     }
-}
-
-/// Writes the updates that turn `snapshot` into `rows`, and returns their number.
-fn replace_contents<'a>(
-    transaction: &mut Transaction,
-    table: &Collection,
-    snapshot: &'a Snapshot,
-    rows: impl Iterator<Item = (&'a [u8], Vec<u8>)>,
-) -> usize {
-    let mut diffs: BTreeMap<_, i64> = rows.map(|row| (row, 1)).collect();
-    for row in snapshot.rows(0) {
-        let diff = diffs.entry((row.key, row.value.to_vec())).or_default();
-        // The next reconciliation writes the rest of a saturated difference.
-        *diff = diff.saturating_sub(row.diff);
-    }
-    diffs.retain(|_, diff| *diff != 0);
-    for ((key, value), diff) in &diffs {
-        transaction.write(table, key, value, *diff);
-    }
-    diffs.len()
 }

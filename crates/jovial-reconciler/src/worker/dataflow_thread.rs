@@ -1,15 +1,18 @@
-//! Runs a [`Dataflow`](crate::Dataflow) on its own thread, so that a large view does not delay the
+//! Runs a [`Dataflow`] on its own thread, so that a large view does not delay the
 //! other views of the worker.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use jovial_client::{Error, ErrorKind, ListenBatch, Result, Rows, Timestamp};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::metrics::METRICS;
-use crate::{ViewDefinition, Workload};
+use crate::{Dataflow, ViewDefinition, Workload};
 
 pub(super) type Updates = Vec<(Timestamp, Rows)>;
+
+const PANIC_PREFIX: &str = "the dataflow panicked: ";
 
 /// Dropping it ends the thread after the current batch.
 pub(super) struct DataflowThread {
@@ -24,25 +27,15 @@ impl DataflowThread {
         let (build_sender, build_result) = oneshot::channel();
         let builder = Arc::clone(&workload);
         let run = move || async move {
-            let mut dataflow = match builder.build_dataflow(&view) {
+            let mut dataflow = match catch_panic(|| builder.build_dataflow(&view)) {
                 Ok(dataflow) => dataflow,
                 Err(error) => return drop(build_sender.send(Err(error))),
             };
             let _ = build_sender.send(Ok(()));
             let mut upper = Timestamp::MIN;
             while let Some((batch, reply)) = receiver.recv().await {
-                for chunk in &batch.updates {
-                    dataflow.insert_rows(chunk.target_index as usize, chunk.timestamp, &chunk.rows);
-                    METRICS.input_bytes.inc_by(chunk.rows.byte_count() as u64);
-                }
-                let has_advanced = batch.upper > upper;
-                upper = batch.upper;
-                let updates = if has_advanced { dataflow.advance_to(upper) } else { vec![] };
-                let result = dataflow.check_output().map_err(|error| match error.kind {
-                    ErrorKind::Overloaded => error,
-                    _ => Error::invalid(error.message),
-                });
-                let _ = reply.send(result.map(|()| updates));
+                let has_advanced = batch.upper > std::mem::replace(&mut upper, batch.upper);
+                let _ = reply.send(catch_panic(|| run_batch(&mut *dataflow, &batch, has_advanced)));
             }
         };
         workload.spawn_dataflow(Box::new(move || Box::pin(run()))).map_err(describe_failure)?;
@@ -51,7 +44,8 @@ impl DataflowThread {
     }
 
     /// Returns `batch.upper` and the new output updates below it. Progress alone does not wake the
-    /// thread. Fails with `invalid` if the output cannot be computed.
+    /// thread. Fails with `invalid` if the output cannot be computed or the dataflow panics, and
+    /// must not be called after an error.
     pub async fn process_batch(&mut self, batch: ListenBatch) -> Result<(Updates, Timestamp)> {
         let upper = batch.upper;
         let last_timestamp = batch.updates.iter().map(|chunk| chunk.timestamp).max();
@@ -63,6 +57,35 @@ impl DataflowThread {
         self.batches.send((batch, reply)).await.map_err(describe_failure)?;
         Ok((updates.await.map_err(describe_failure)??, upper))
     }
+}
+
+fn run_batch(
+    dataflow: &mut dyn Dataflow,
+    batch: &ListenBatch,
+    has_advanced: bool,
+) -> Result<Updates> {
+    for chunk in &batch.updates {
+        dataflow.insert_rows(chunk.target_index as usize, chunk.timestamp, &chunk.rows);
+        METRICS.input_bytes.inc_by(chunk.rows.byte_count() as u64);
+    }
+    let updates = if has_advanced { dataflow.advance_to(batch.upper) } else { vec![] };
+    dataflow.check_output().map(|()| updates).map_err(|error| match error.kind {
+        ErrorKind::Overloaded => error,
+        _ => Error::invalid(error.message),
+    })
+}
+
+/// Converts a panic in `call` to `invalid`.
+fn catch_panic<T>(call: impl FnOnce() -> Result<T>) -> Result<T> {
+    catch_unwind(AssertUnwindSafe(call)).unwrap_or_else(|payload| {
+        let formatted = payload.downcast_ref::<String>().map(String::as_str);
+        let message = formatted.or(payload.downcast_ref().copied()).unwrap_or("no message");
+        Err(Error::invalid(format!("{PANIC_PREFIX}{message}")))
+    })
+}
+
+pub(super) fn is_panic(error: &Error) -> bool {
+    error.message.starts_with(PANIC_PREFIX)
 }
 
 fn describe_failure(cause: impl std::fmt::Display) -> Error {

@@ -7,6 +7,7 @@
 mod dataflow_thread;
 mod inputs;
 mod output;
+mod reporter;
 mod retraction_slots;
 mod split_points;
 mod view;
@@ -19,6 +20,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
+use self::reporter::Reporter;
 use self::retraction_slots::RetractionSlots;
 use crate::definition::{get_assignments_table_spec, validate_cluster_name};
 use crate::mirror::follow_table;
@@ -42,11 +44,14 @@ pub async fn run_worker(
     let serve = |lease: Lease| async move {
         let mut highest_epoch = Epoch::default();
         let mut tasks = ViewTasks::default();
+        let reporter = tasks.reporter.clone();
         let follow = follow_table(&lease, table_name, |mut assignments| {
             refuse_old_epochs(&mut assignments, &mut highest_epoch);
             tasks.apply_assignments(assignments, &lease, workload);
         });
-        shutdown.run_until_cancelled(follow).await.transpose().map(|_| ())
+        let run =
+            async { tokio::try_join!(follow, reporter.write_changes(&lease, &options.cluster)) };
+        shutdown.run_until_cancelled(run).await.transpose().map(|_| ())
     };
     serve_under_leases(client, options.to_lease_options(OwnerKind::Worker), shutdown, serve).await
 }
@@ -69,6 +74,7 @@ struct ViewTasks {
     /// Has a token for each new task that may still resume its view.
     resumptions: TaskTracker,
     retraction_slots: RetractionSlots,
+    reporter: Reporter,
 }
 
 impl ViewTasks {
@@ -78,6 +84,7 @@ impl ViewTasks {
         lease: &Lease,
         workload: &Arc<dyn Workload>,
     ) {
+        self.reporter.request_comparison();
         let mut previous = std::mem::take(&mut self.tasks);
         for assignment in assignments {
             let output = assignment.view.output.id;
@@ -88,7 +95,9 @@ impl ViewTasks {
                 let (sender, receiver) = watch::channel(assignment);
                 let (workload, token) = (Arc::clone(workload), self.resumptions.token());
                 let slots = self.retraction_slots.clone();
-                let task = view::maintain_view(lease.clone(), workload, receiver, token, slots);
+                let reporter = self.reporter.add_view(output);
+                let task =
+                    view::maintain_view(lease.clone(), workload, receiver, token, slots, reporter);
                 self.tasks.insert(output, (sender, AbortOnDropHandle::new(tokio::spawn(task))));
             }
         }

@@ -7,10 +7,11 @@
 //! computed. It does the same at the end of an input's gap that it has reached, and for a new view,
 //! which has an upper of 0, at its creation time.
 //!
-//! While the view cannot be computed at all, because of a limit, an input that is dropped or has
-//! offsets, or an upstream view in that state, the task *refuses reads*: it extends a gap to the
-//! present, and tries to recompute with a backoff. A gap is permanent, so no transient error leaves one.
-//! Nor does a limit of this worker, while the previous one still maintains the view.
+//! While the view cannot be computed at all, because of a limit, a panic, an input that is dropped or
+//! has offsets, or an upstream view in that state, it has *failed* and the task *refuses reads*: it
+//! extends a gap to the present, and tries to recompute with a backoff. A gap is permanent, so no
+//! transient error leaves one. Nor does a panic that does not recur, or a limit of this worker while
+//! the previous one still maintains the view.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -23,9 +24,10 @@ use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use tracing::Instrument;
 
-use super::dataflow_thread::DataflowThread;
+use super::dataflow_thread::{DataflowThread, is_panic};
 use super::inputs::{PROGRESS_INTERVAL, ViewInputs, find_gap_end};
 use super::output::{ViewOutput, has_contents, is_maintained_by_other_worker, release_writer};
+use super::reporter::ReplicaReporter;
 use super::retraction_slots::RetractionSlots;
 use super::split_points::SplitPoints;
 use crate::catalog::{check_inputs, select_live_ids};
@@ -53,6 +55,9 @@ struct ViewTask {
     /// Taken by the first run.
     resumption_token: Option<TaskTrackerToken>,
     retraction_slots: RetractionSlots,
+    reporter: ReplicaReporter,
+    /// When the dataflow last panicked, until the view is computed beyond that time.
+    panicked_at: Option<Timestamp>,
 }
 
 /// Maintains the view whenever it is assigned to `lease`, and after that until it is superseded.
@@ -62,6 +67,7 @@ pub(super) async fn maintain_view(
     assignment: watch::Receiver<Assignment>,
     resumption_token: TaskTrackerToken,
     retraction_slots: RetractionSlots,
+    reporter: ReplicaReporter,
 ) {
     let span = tracing::info_span!("view", name = assignment.borrow().view.output.name);
     let task = ViewTask {
@@ -75,6 +81,8 @@ pub(super) async fn maintain_view(
         resumptions: resumption_token.task_tracker().clone(),
         resumption_token: Some(resumption_token),
         retraction_slots,
+        reporter,
+        panicked_at: None,
     };
     task.restart_while_assigned().instrument(span).await;
 }
@@ -103,9 +111,18 @@ impl ViewTask {
                     self.unresumable_upper = self.initial_upper;
                     self.is_recomputing
                 }
-                ErrorKind::Invalid => !self.split_points.divide_failed_batch(),
+                ErrorKind::Invalid => {
+                    let is_first_panic = is_panic(&error)
+                        && self.panicked_at.replace(client.estimate_timestamp()).is_none();
+                    !self.split_points.divide_failed_batch() && !is_first_panic
+                }
                 kind => kind == ErrorKind::NotFound,
             };
+            if is_uncomputable {
+                self.reporter.report_failure(&error);
+            } else {
+                self.reporter.report_restart(&error);
+            }
             self.split_points.end_batch();
             if started_at.elapsed() > MAX_RESTART_DELAY && !self.is_recomputing {
                 delay = MIN_RESTART_DELAY;
@@ -124,11 +141,12 @@ impl ViewTask {
     /// Returns `false` if the view has no assignment any more.
     async fn wait_for_assignment(&mut self) -> bool {
         let (worker, assignment) = (self.lease.id(), self.assignment.borrow().clone());
-        let release = || release_writer(&self.lease, assignment.view.output.id);
-        if assignment.worker != worker
-            && let Err(error) = retry_transient("release the write handle", release).await
-        {
-            tracing::warn!(%error, "cannot release the write handle");
+        if assignment.worker != worker {
+            self.reporter.remove_state();
+            let release = || release_writer(&self.lease, assignment.view.output.id);
+            if let Err(error) = retry_transient("release the write handle", release).await {
+                tracing::warn!(%error, "cannot release the write handle");
+            }
         }
         self.assignment.wait_for(|assignment| assignment.worker == worker).await.is_ok()
     }
@@ -226,7 +244,9 @@ impl ViewTask {
         }
         output.append_updates(updates, upper).await?;
         self.is_recomputing = false;
+        self.reporter.report_current();
         loop {
+            self.panicked_at.take_if(|timestamp| *timestamp < upper);
             for batch in self.split_points.split_batch(upper, inputs.next_batch().await?) {
                 self.split_points.begin_batch(upper, &batch);
                 let updates;

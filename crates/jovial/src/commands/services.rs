@@ -11,8 +11,8 @@ use jovial_services::metrics::{
 };
 use jovial_services::{
     CancellationToken, OperatorWorkload, ProcessOptions, SessionOptions, ViewSpec, create_views,
-    drop_view, list_views, register_session_metrics, retry_transient, run_controller, run_session,
-    run_worker,
+    drop_view, list_view_statuses, register_session_metrics, retry_transient, run_controller,
+    run_session, run_worker,
 };
 use serde_json::json;
 
@@ -281,21 +281,22 @@ async fn print_views(
 ) -> anyhow::Result<()> {
     #[derive(serde::Serialize)]
     struct Record {
-        name: String,
-        cluster: String,
+        #[serde(flatten)]
+        report: jovial_client::diagnosis::ViewReport,
         op: String,
         inputs: Vec<String>,
     }
-    let mut views = list_views(client).await?;
-    views.retain(|view| cluster.as_ref().is_none_or(|cluster| view.cluster == *cluster));
+    let mut views = list_view_statuses(client).await?;
+    views.retain(|view| cluster.as_ref().is_none_or(|cluster| view.definition.cluster == *cluster));
     let records = views.into_iter().map(|view| Record {
-        name: view.output.name,
-        cluster: view.cluster,
-        op: view.plan,
-        inputs: view.inputs.into_iter().map(|input| input.name).collect(),
+        report: view.to_report(),
+        op: view.definition.plan,
+        inputs: view.definition.inputs.into_iter().map(|input| input.name).collect(),
     });
-    let header = ["NAME", "CLUSTER", "OP", "INPUTS"];
+    let header = ["NAME", "CLUSTER", "OP", "INPUTS", "STATE", "CAUSE"];
     Ok(options.output().print_table(&records.collect::<Vec<_>>(), header, |view| {
-        [view.name.clone(), view.cluster.clone(), view.op.clone(), view.inputs.join(" ")]
+        let report = view.report.clone();
+        let (inputs, cause) = (view.inputs.join(" "), report.cause.unwrap_or_default());
+        [report.name, report.cluster, view.op.clone(), inputs, report.state, cause]
     })?)
 }

@@ -1,10 +1,10 @@
-//! The `explain` command. It adds what only the services know, a view's cluster and inputs, to the
-//! library's explanation.
+//! The `explain` command. It adds what only the services know, a view's state, cluster and inputs,
+//! to the library's explanation.
 
 use clap::Args;
 use jovial_client::diagnosis::{Explanation, format_variant};
 use jovial_client::{Client, Collection, CollectionKind, ErrorKind, OwnerKind, Result, Timestamp};
-use jovial_services::{ViewDefinition, list_views};
+use jovial_services::{ViewDefinition, ViewStatus, list_view_statuses};
 use serde::Serialize;
 
 use super::format_optional;
@@ -28,12 +28,14 @@ struct Report {
 
 #[derive(Serialize)]
 struct ViewReport {
+    /// `hydrating`, `current` or `failed`.
+    state: String,
     cluster: String,
     /// The name of the elected controller.
     controller: Option<String>,
     worker_count: usize,
     inputs: Vec<InputReport>,
-    /// What keeps the view behind, if it is.
+    /// Why the view has failed, is hydrating or is behind.
     cause: Option<String>,
 }
 
@@ -67,8 +69,10 @@ async fn explain_if_view(
     if collection.kind() != CollectionKind::Source || explanation.upper.is_none() {
         return Ok(None);
     }
-    let views = list_views(client).await?;
-    let Some(view) = views.into_iter().find(|view| view.output.id == collection.id()) else {
+    let views = list_view_statuses(client).await?;
+    let Some(ViewStatus { definition: view, state, cause, .. }) =
+        views.into_iter().find(|view| view.definition.output.id == collection.id())
+    else {
         return Ok(None);
     };
     let leases = client.list_leases(&[]).await?;
@@ -78,17 +82,16 @@ async fn explain_if_view(
                 && lease.owner.cluster.as_ref() == Some(&view.cluster)
         })
     };
-    let mut report = ViewReport {
+    Ok(Some(ViewReport {
+        state: state.to_string(),
         cluster: view.cluster.clone(),
         controller: members()
             .find(|lease| lease.election.is_some())
             .map(|lease| lease.owner.name.clone()),
         worker_count: members().filter(|lease| lease.owner.kind == OwnerKind::Worker).count(),
         inputs: explain_inputs(client, &view).await?,
-        cause: None,
-    };
-    report.cause = (!explanation.is_upper_current).then(|| report.find_cause());
-    Ok(Some(report))
+        cause,
+    }))
 }
 
 async fn explain_inputs(client: &Client, view: &ViewDefinition) -> Result<Vec<InputReport>> {
@@ -111,25 +114,6 @@ async fn explain_inputs(client: &Client, view: &ViewDefinition) -> Result<Vec<In
     view.inputs.iter().map(|input| input.name.clone()).zip(explanations).map(convert).collect()
 }
 
-impl ViewReport {
-    fn find_cause(&self) -> String {
-        let cluster = &self.cluster;
-        let lagging_inputs = self.inputs.iter().filter(|input| !input.is_upper_current);
-        match lagging_inputs.min_by_key(|input| input.upper) {
-            _ if self.worker_count == 0 => format!("cluster {cluster} has no live worker"),
-            Some(InputReport { name, .. }) => {
-                format!("input {name} is behind; see `jovial explain {name}`")
-            }
-            None if self.controller.is_none() => {
-                format!("cluster {cluster} has no controller to assign it")
-            }
-            None => {
-                "its inputs are current, so its worker is rebuilding it, overloaded or stuck".into()
-            }
-        }
-    }
-}
-
 fn format_report(Report { explanation, view }: &Report) -> String {
     let Explanation { name, partition, upper, upper_reason, since, since_reason, holds, .. } =
         explanation;
@@ -138,7 +122,8 @@ fn format_report(Report { explanation, view }: &Report) -> String {
         format!("{name} is a {kind} on partition {partition}."),
         format!("Upper {}: {upper_reason}", format_optional(*upper)),
     ];
-    if let Some(ViewReport { cluster, controller, worker_count, inputs, cause }) = view {
+    if let Some(ViewReport { state, cluster, controller, worker_count, inputs, cause }) = view {
+        lines.push(format!("  State: {state}"));
         lines.extend(cause.iter().map(|cause| format!("  Cause: {cause}")));
         let controller = controller.as_deref().unwrap_or("none");
         lines.push(format!(

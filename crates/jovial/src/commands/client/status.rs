@@ -48,7 +48,15 @@ fn format_health(report: &StatusReport) -> String {
     };
     let health = if report.health == Availability::Healthy { "Healthy" } else { "Degraded" };
     let noun = if failure_count == 1 { "failure" } else { "failures" };
-    format!("{health}: the store is available, and can survive {failure_count} more node {noun}.")
+    let summary =
+        format!("the store is available, and can survive {failure_count} more node {noun}.");
+    let views = match &report.unhealthy_views[..] {
+        [] => return format!("{health}: {summary}"),
+        [_] => "1 view has failed or is stale".into(),
+        views => format!("{} views have failed or are stale", views.len()),
+    };
+    let health = if report.health == Availability::Healthy { "Needs attention" } else { health };
+    format!("{health}: {summary} {views}: see jovial view list.")
 }
 
 fn format_list(title: &str, items: &[String]) -> Option<String> {

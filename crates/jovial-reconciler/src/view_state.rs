@@ -1,0 +1,196 @@
+//! The state of each view and its cause, for every interface that shows them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use jovial_client::diagnosis::{CURRENT_UPPER_LAG, QUERY_TIMEOUT, is_upper_in_gap};
+use jovial_client::{
+    Client, CollectionDescription, CollectionId, LeaseId, Member, OwnerKind, Result, Timestamp,
+};
+
+use crate::catalog::{read_records, select_live_ids};
+use crate::definition::get_replicas_table_spec;
+use crate::replica::{Replica, Report, ViewState};
+use crate::{ViewDefinition, list_views};
+
+/// See [`list_view_statuses`].
+#[derive(Clone, Debug)]
+pub struct ViewStatus {
+    /// What the view computes.
+    pub definition: ViewDefinition,
+    /// What its workers have recorded. A view that depends on a failed view has failed too.
+    pub state: ViewState,
+    /// How far its upper, or its creation if that is later, is behind the present. `None` if it has
+    /// failed, or if a partition does not answer.
+    pub lag: Option<Duration>,
+    /// Why it has failed, is hydrating or is over 2 s behind.
+    pub cause: Option<String>,
+}
+
+/// Returns every view with its state, in order of name.
+pub async fn list_view_statuses(client: &Client) -> Result<Vec<ViewStatus>> {
+    let views = list_views(client).await?;
+    let observation = Observation::collect(client, &views).await?;
+    Ok(observation.compute_statuses(views))
+}
+
+/// What the store has about a set of views.
+#[derive(Default)]
+pub(crate) struct Observation {
+    /// The clusters and kinds that have a process which is not leaving.
+    processes: Vec<(String, OwnerKind)>,
+    /// The replica with the highest rank on a live worker, by output.
+    replicas: BTreeMap<CollectionId, Replica>,
+    live_ids: BTreeSet<CollectionId>,
+    /// Empty if a partition does not answer.
+    pub descriptions: BTreeMap<CollectionId, CollectionDescription>,
+    pub present: Timestamp,
+}
+
+impl Observation {
+    pub async fn collect(client: &Client, views: &[ViewDefinition]) -> Result<Self> {
+        if views.is_empty() {
+            return Ok(Self::default());
+        }
+        let clusters = BTreeSet::from_iter(views.iter().map(|view| &view.cluster));
+        let read_reports = async |cluster: &String| {
+            read_records::<Report>(client, &get_replicas_table_spec(cluster).name).await
+        };
+        let ids = Vec::from_iter(views.iter().flat_map(|it| it.iter_collections()).map(|it| it.id));
+        let mut membership = client.watch_membership(None);
+        let (reports, membership, live_ids) = tokio::try_join!(
+            try_join_all(Vec::from_iter(clusters.into_iter().map(read_reports))),
+            membership.next_membership(),
+            select_live_ids(client, ids.into_iter())
+        )?;
+        let mut members: Vec<Member> = membership.members;
+        members.retain(|member| !member.is_leaving);
+        let leases: BTreeSet<LeaseId> = members.iter().map(|member| member.lease).collect();
+        let mut reports = Vec::from_iter(reports.into_iter().flatten().filter_map(
+            |Report::Replica { worker, view, replica }| {
+                leases.contains(&worker).then_some((view, replica))
+            },
+        ));
+        reports.sort_by_key(|(_, replica)| replica.get_rank());
+        let present = client.get_timestamp().await?;
+        let describe = async {
+            let client = client.with_timeout(client.timeout().min(QUERY_TIMEOUT));
+            let found = client.find_collections(&Vec::from_iter(live_ids.iter().copied())).await?;
+            let collections = Vec::from_iter(found.into_iter().flatten());
+            let descriptions = client.describe_collections(&collections).await?;
+            Result::<_>::Ok(collections.iter().map(|it| it.id()).zip(descriptions).collect())
+        };
+        let descriptions = describe.await.unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot determine the lags of the views");
+            BTreeMap::new()
+        });
+        let processes = members.into_iter().filter_map(|it| Some((it.cluster?, it.kind))).collect();
+        Ok(Self {
+            processes,
+            replicas: reports.into_iter().collect(),
+            live_ids,
+            descriptions,
+            present,
+        })
+    }
+
+    pub fn has_process(&self, cluster: &str, kind: OwnerKind) -> bool {
+        self.processes.iter().any(|process| process.1 == kind && process.0 == cluster)
+    }
+
+    pub fn compute_statuses(&self, views: Vec<ViewDefinition>) -> Vec<ViewStatus> {
+        let mut errors = self.find_failures(&views);
+        let compute_status = |definition: ViewDefinition| {
+            let id = definition.output.id;
+            if let Some(error) = errors.remove(&id) {
+                let (cause, state) = (Some(error.clone()), ViewState::Failed { error });
+                return ViewStatus { definition, state, lag: None, cause };
+            }
+            let replica = self.replicas.get(&id).cloned().unwrap_or_default();
+            let upper = self.descriptions.get(&id).map(|it| it.upper.max(definition.created_at));
+            let lag = upper.map(|upper| self.present.duration_since(upper));
+            let has_cause = replica.state != ViewState::Current || lag > Some(CURRENT_UPPER_LAG);
+            let cause = has_cause.then(|| self.explain_delay(&definition, &replica));
+            ViewStatus { definition, state: replica.state, lag, cause }
+        };
+        views.into_iter().map(compute_status).collect()
+    }
+
+    /// Returns the error of each failed view. Downstream of one, it names the first that has failed.
+    fn find_failures(&self, views: &[ViewDefinition]) -> BTreeMap<CollectionId, String> {
+        let mut readers = BTreeMap::<_, Vec<_>>::new();
+        for view in views {
+            view.inputs
+                .iter()
+                .for_each(|it| readers.entry(it.id).or_default().push(view.output.id));
+        }
+        let mut failed =
+            Vec::from_iter(views.iter().filter_map(|it| Some((it, self.find_own_error(it)?))));
+        // An input is older than its reader, so it comes first.
+        failed.sort_by_key(|(view, _)| (view.created_at, view.output.id));
+        let mut errors = BTreeMap::new();
+        for (view, error) in failed {
+            if errors.contains_key(&view.output.id) {
+                continue;
+            }
+            let inherited =
+                format!("it depends on view {}, which has failed: {error}", view.output.name);
+            errors.insert(view.output.id, error);
+            let mut pending = vec![view.output.id];
+            while let Some(id) = pending.pop() {
+                for reader in readers.remove(&id).unwrap_or_default() {
+                    errors.insert(reader, inherited.clone());
+                    pending.push(reader);
+                }
+            }
+        }
+        errors
+    }
+
+    fn find_own_error(&self, view: &ViewDefinition) -> Option<String> {
+        if let Some(input) = view.inputs.iter().find(|input| !self.live_ids.contains(&input.id)) {
+            return Some(format!("{} was dropped", input.name));
+        }
+        match &self.replicas.get(&view.output.id)?.state {
+            ViewState::Failed { error } => Some(error.clone()),
+            // A full disk refuses the record of a failure, but not the gap.
+            ViewState::Current
+                if self.descriptions.get(&view.output.id).is_some_and(is_upper_in_gap) =>
+            {
+                Some(
+                    "its latest timestamps are in a gap, and its worker has recorded no cause"
+                        .into(),
+                )
+            }
+            ViewState::Current | ViewState::Hydrating => None,
+        }
+    }
+
+    fn explain_delay(&self, view: &ViewDefinition, replica: &Replica) -> String {
+        let cluster = &view.cluster;
+        let uppers = view
+            .inputs
+            .iter()
+            .filter_map(|it| Some((self.descriptions.get(&it.id)?.upper, &it.name)));
+        let lagging = uppers
+            .min()
+            .filter(|(upper, _)| self.present.duration_since(*upper) > CURRENT_UPPER_LAG);
+        match (&replica.restart_cause, lagging) {
+            _ if !self.has_process(cluster, OwnerKind::Worker) => {
+                format!("cluster {cluster} has no live worker")
+            }
+            (Some(error), _) => format!("its worker is rebuilding it after an error: {error}"),
+            (None, Some((_, name))) => {
+                format!("input {name} is behind; see `jovial explain {name}`")
+            }
+            _ if replica.state == ViewState::Current => {
+                "its inputs are current, so its worker is overloaded or stuck".into()
+            }
+            _ if !self.has_process(cluster, OwnerKind::Controller) => {
+                format!("cluster {cluster} has no controller to assign it")
+            }
+            _ => "its worker is building its state from the inputs".into(),
+        }
+    }
+}
