@@ -3,16 +3,23 @@
 const POLL_INTERVAL_MS = 1000;
 // Figures are out of date after this long without a report.
 const MAX_REPORT_AGE_MS = 5000;
+const LOOKUP_INTERVAL_MS = 5000;
 const CHART_PERIOD_MS = 120_000;
 const CHART = { width: 400, height: 150, left: 44, top: 8, bottom: 18 };
 
 const points = [];
 let previousSamples = new Map();
+let isStoreUnavailable = false;
+let lookupCount = 0;
+
+// These characters in a name would reorder the text after it.
+const escapeBidiControls = (text) => text.replace(/\p{Bidi_Control}/gu, (control) => `\\u{${control.codePointAt(0).toString(16)}}`);
+const escapeChild = (child) => (typeof child === "string" ? escapeBidiControls(child) : child);
 
 function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
   element.className = className;
-  element.append(...children);
+  element.append(...children.map(escapeChild));
   return element;
 }
 
@@ -23,24 +30,47 @@ function createSvgElement(tag, attributes, ...children) {
   return element;
 }
 
-const setContent = (id, ...children) => document.getElementById(id).replaceChildren(...children);
+// An element is not refreshed while text in it is selected, so that the text can be copied.
+function setContent(id, ...children) {
+  const element = document.getElementById(id);
+  const selection = document.getSelection();
+  if (element.classList.toggle("paused", !selection.isCollapsed && selection.containsNode(element, true))) return;
+  const updated = element.cloneNode();
+  updated.append(...children.map(escapeChild));
+  if (!updated.isEqualNode(element)) element.replaceChildren(...updated.childNodes);
+}
+
+const showSection = (id, isShown) => (document.getElementById(id).closest("section").hidden = !isShown);
+const createLink = (name) => Object.assign(createElement("a", "", name), { href: `#${encodeURIComponent(name)}` });
+const createProse = (...children) => createElement("span", "prose", ...children);
+const createLinks = (names) => names.flatMap((name, index) => [index ? ", " : "", createLink(name)]);
+const createState = (view) => view && createElement("span", view.state, view.state);
 const setNote = (id, text) => setContent(id, createElement("span", "note", text));
 const formatNumber = (value) => value.toLocaleString("en", { maximumSignificantDigits: 3 });
-const formatBytes = (count) => (count < 2 ** 30 ? `${formatNumber(count / 2 ** 20)} MiB` : `${formatNumber(count / 2 ** 30)} GiB`);
 const formatProcess = (lease) => `${lease.name} (pid ${lease.pid} on ${lease.host})`;
-const compareClusters = (left, right) => (left.cluster ?? "").localeCompare(right.cluster ?? "", "en", { numeric: true });
+const compareBy = (field) => (left, right) => (left[field] ?? "").localeCompare(right[field] ?? "", "en", { numeric: true });
+
+function formatBytes(count) {
+  const [divisor, unit] = [[2 ** 30, "GiB"], [2 ** 20, "MiB"], [2 ** 10, "KiB"]].find(([size]) => count >= size) ?? [1, "B"];
+  return `${formatNumber(count / divisor)} ${unit}`;
+}
 
 function formatSeconds(seconds) {
   const [divisor, unit] = [[86400, "d"], [3600, "h"], [60, "min"]].find(([size]) => seconds >= 2 * size) ?? [1, "s"];
   return `${(seconds / divisor).toFixed(1)} ${unit}`;
 }
 
+const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
+
 // `columns` maps each heading to the function that gives a row's cell.
+function createTable(rows, columns) {
+  const body = rows.map((row) => createRow("td", Object.values(columns).map((getCell) => getCell(row) ?? "")));
+  return createElement("table", "", createRow("th", Object.keys(columns)), ...body);
+}
+
 function renderTable(id, rows, columns) {
   if (!rows?.length) return setNote(id, rows ? "None." : "Unknown: the authority does not answer.");
-  const createRow = (tag, cells) => createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
-  const body = rows.map((row) => createRow("td", Object.values(columns).map((getCell) => getCell(row) ?? "")));
-  setContent(id, createElement("table", "", createRow("th", Object.keys(columns)), ...body));
+  setContent(id, createTable(rows, columns));
 }
 
 // `series` maps each label to a field of the points.
@@ -115,7 +145,8 @@ function computePoint({ status, samples, latency_bounds_secs: bounds }) {
 }
 
 function renderHealth(health, summary, attention) {
-  Object.assign(document.getElementById("health"), { textContent: health, className: `badge ${health}` });
+  const [textContent, style] = health === "healthy" && attention.length ? ["needs attention", "attention"] : [health, health];
+  Object.assign(document.getElementById("health"), { textContent, className: `badge ${style}` });
   document.querySelector("main").classList.toggle("outdated", health === "unknown");
   setContent("summary", summary);
   setContent("attention", ...attention.map((text) => createElement("li", "", text)));
@@ -131,6 +162,16 @@ function renderOverview(overview) {
   });
   const summary = facts.map(([name, value]) => `${name}: ${value?.toLocaleString("en") ?? "unknown"}`).join(" · ");
   renderHealth(status.health, summary, [...status.attention, ...status.unknown.map((text) => `Unknown: ${text}`)]);
+  isStoreUnavailable = !status.available;
+  if (isStoreUnavailable) renderFrontiersError("a group is unavailable.");
+  showSection("views", status.unhealthy_views.length > 0);
+  renderTable("views", status.unhealthy_views, {
+    View: (view) => createLink(view.name),
+    Cluster: (view) => view.cluster,
+    State: createState,
+    "Behind by": (view) => (view.lag_secs == null ? "–" : formatSeconds(view.lag_secs)),
+    Cause: (view) => createProse(view.cause ?? ""),
+  });
   appendPoint(computePoint(overview));
   const ifAnswering = (getCell) => (node) => (previousSamples.has(node.id) ? getCell(node) : "–");
   renderTable("nodes", status.nodes, {
@@ -144,31 +185,96 @@ function renderOverview(overview) {
     Memory: ifAnswering((node) => formatBytes(node.rss_bytes)),
     Disk: ifAnswering((node) => formatBytes(node.disk_used_bytes)),
   });
-  renderTable("roles", leases && status.roles, {
+  renderTable("roles", leases && status.roles.sort(compareBy("role")), {
     Role: (role) => role.role,
     Epoch: (role) => role.epoch,
     Leader: (role) => formatProcess(role.leader),
   });
-  renderTable("workers", leases?.filter((lease) => lease.kind === "worker" && lease.state !== "ended").sort(compareClusters), {
+  renderTable("workers", leases?.filter((lease) => lease.kind === "worker" && lease.state !== "ended").sort(compareBy("cluster")), {
     Cluster: (lease) => lease.cluster,
     Worker: formatProcess,
     Silent: (lease) => formatSeconds(lease.silence_secs),
   });
 }
 
+function formatLag(row) {
+  if (row.is_in_gap) return createElement("span", "failed", "reads are refused");
+  return row.lag_secs != null ? formatSeconds(row.lag_secs) : row.upper ? `at offset ${row.upper}` : "never written";
+}
+
+const HOLD_COLUMNS = {
+  Owner: (hold) => (hold.owner ? formatProcess(hold.owner) : `lease ${hold.lease}`),
+  Lease: (hold) => hold.lease,
+  Holds: (hold) => hold.hold_count.toLocaleString("en"),
+  "Oldest on": (hold) => createLink(hold.collection),
+  "Also on": (hold) => createElement("span", "", ...createLinks(hold.other_collections), hold.has_more_collections ? " and more" : ""),
+  "Behind by": (hold) => formatSeconds(hold.lag_secs),
+  "Age of the hold set": (hold) => formatSeconds(hold.age_secs),
+};
+
 function renderFrontiers({ holds, lagging }) {
-  renderTable("holds", holds, {
-    Owner: (hold) => (hold.owner ? formatProcess(hold.owner) : `lease ${hold.lease}`),
-    Lease: (hold) => hold.lease,
-    Holds: (hold) => hold.hold_count.toLocaleString("en"),
-    "Oldest on": (hold) => hold.collection,
-    "Behind by": (hold) => formatSeconds(hold.lag_secs),
-    "Age of the hold set": (hold) => formatSeconds(hold.age_secs),
-  });
-  renderTable("lagging", lagging, {
-    Collection: (row) => row.collection,
-    "Behind by": (row) => (row.lag_secs != null ? formatSeconds(row.lag_secs) : row.upper ? `at offset ${row.upper}` : "never written"),
-  });
+  // The node may answer from its cache.
+  if (isStoreUnavailable) return;
+  renderTable("holds", holds, HOLD_COLUMNS);
+  renderTable("lagging", lagging, { Collection: (row) => createLink(row.collection), "Behind by": formatLag });
+}
+
+function renderFrontiersError(message) {
+  ["holds", "lagging"].forEach((id) => setNote(id, `Unknown: ${message}`));
+}
+
+function createLookupTables({ tenant, match_count: matchCount, collections, explanation }) {
+  const formatQuota = (count, suffix = "") => (count == null ? "none" : formatBytes(count) + suffix);
+  const formatStored = () => (tenant.stored_bytes == null ? "measured only with a quota" : formatBytes(tenant.stored_bytes));
+  const tables = [
+    createTable([tenant], {
+      Tenant: () => createLink(tenant.name),
+      Collections: () => tenant.collection_count.toLocaleString("en"),
+      Stored: () => (tenant.is_over_storage_quota ? createElement("span", "failed", `${formatStored()}, over its quota`) : formatStored()),
+      "Storage quota": () => formatQuota(tenant.storage_quota_bytes),
+      "Write quota": () => formatQuota(tenant.write_quota_bytes_per_sec, "/s"),
+    }),
+    createTable(collections.sort(compareBy("name")), {
+      Collection: (row) => createLink(row.name),
+      Kind: (row) => row.kind,
+      Partition: (row) => row.partition,
+      Cluster: (row) => row.view?.cluster,
+      Inputs: (row) => createElement("span", "", ...createLinks(row.inputs ?? [])),
+      State: (row) => createState(row.view),
+      Cause: (row) => row.view?.cause && createProse(row.view.cause),
+    }),
+  ];
+  if (matchCount > collections.length) {
+    tables.push(createElement("p", "note", `${collections.length} of ${matchCount} collections. Look up a prefix for the others.`));
+  }
+  if (explanation) {
+    tables.push(createTable(["upper", "since"], {
+      Frontier: (field) => field,
+      Timestamp: (field) => explanation[field] ?? "unknown",
+      Reason: (field) => createProse(explanation[`${field}_reason`]),
+    }));
+    if (explanation.holds.length) tables.push(createTable(explanation.holds, HOLD_COLUMNS));
+  }
+  return tables;
+}
+
+// Looks up the name in the fragment of the page's address, and repeats that until the name changes.
+async function startLookup() {
+  const lookupNumber = ++lookupCount;
+  const name = new URLSearchParams(`name=${location.hash.slice(1).replaceAll("+", "%2B")}`).get("name");
+  document.forms.search.elements.name.value = name;
+  document.getSelection().removeAllRanges();
+  showSection("lookup", name !== "");
+  setContent("lookup-title", name);
+  setNote("lookup", "Loading.");
+  if (name) window.scrollTo(0, 0);
+  // Without the slash, the browser would resolve a tenant named `..` as a path.
+  const path = `api/lookup/${encodeURIComponent(name.includes("/") ? name : `${name}/`)}`;
+  while (name && lookupNumber === lookupCount) {
+    const children = await fetchReport(path).then(createLookupTables, (error) => [createElement("span", "note", error.message)]);
+    if (lookupNumber === lookupCount) setContent("lookup", ...children);
+    await new Promise((resolve) => setTimeout(resolve, LOOKUP_INTERVAL_MS));
+  }
 }
 
 function renderOverviewError(message) {
@@ -176,15 +282,19 @@ function renderOverviewError(message) {
   appendPoint({});
 }
 
+async function fetchReport(path) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(30_000) }).catch((error) => {
+    throw new Error(`The node does not answer: ${error.message}`);
+  });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
 // Calls `renderError` when a request fails, and repeatedly while one is pending for `maxAgeMs`.
 async function pollReport(path, maxAgeMs, renderReport, renderError) {
   const timer = setInterval(renderError, maxAgeMs - POLL_INTERVAL_MS, "The node has not answered yet.");
   try {
-    const response = await fetch(path, { signal: AbortSignal.timeout(30_000) }).catch((error) => {
-      throw new Error(`The node does not answer: ${error.message}`);
-    });
-    if (!response.ok) throw new Error(await response.text());
-    renderReport(await response.json());
+    renderReport(await fetchReport(path));
   } catch (error) {
     renderError(error.message);
   }
@@ -194,5 +304,11 @@ async function pollReport(path, maxAgeMs, renderReport, renderError) {
 
 pollReport("api/overview", MAX_REPORT_AGE_MS, renderOverview, renderOverviewError);
 // This report visits every collection, so it may take longer.
-pollReport("api/frontiers", 2 * MAX_REPORT_AGE_MS, renderFrontiers, (message) =>
-  ["holds", "lagging"].forEach((id) => setNote(id, `Unknown: ${message}`)));
+pollReport("api/frontiers", 2 * MAX_REPORT_AGE_MS, renderFrontiers, renderFrontiersError);
+
+document.forms.search.addEventListener("submit", (event) => {
+  event.preventDefault();
+  location.hash = encodeURIComponent(event.target.elements.name.value.trim());
+});
+window.addEventListener("hashchange", startLookup);
+startLookup();

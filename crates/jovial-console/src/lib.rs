@@ -8,6 +8,7 @@
 //! needs the role `operator` or `store`.
 
 mod exposition;
+mod lookup;
 mod metrics;
 mod probe;
 mod reports;
@@ -77,6 +78,7 @@ fn create_router(console: Arc<Console>) -> Router {
         .route("/console.js", serve_asset("text/javascript", include_str!("../assets/console.js")))
         .route("/api/overview", get(reports::get_overview))
         .route("/api/frontiers", get(reports::get_frontiers))
+        .route("/api/lookup/{*name}", get(lookup::get_lookup))
         .route("/metrics", get(metrics::get_metrics))
         .with_state(console)
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use jovial_client::diagnosis::LeaseReport;
+use jovial_client::diagnosis::{LeaseReport, is_upper_in_gap};
 use jovial_client::{Client, ClientConfig};
 use jovial_cluster::AdminClient;
 use jovial_proto::admin::LatencyHistogram;
@@ -45,6 +45,10 @@ impl Reports {
         }
     }
 
+    pub async fn get_client(&self, console: &Console) -> Result<&Client> {
+        self.client.get_or_try_init(|| self.connect(console)).await
+    }
+
     /// Connects only to the node's own cluster, wherever its advertised address leads.
     async fn connect(&self, console: &Console) -> Result<Client> {
         let status = console.get_node_status().await?;
@@ -68,7 +72,7 @@ impl Reports {
         let report = match cached.take().filter(|(built_at, _)| built_at.elapsed() < period) {
             Some(report) => report,
             None => {
-                let report = match self.client.get_or_try_init(|| self.connect(console)).await {
+                let report = match self.get_client(console).await {
                     Ok(client) => build(client.clone()).await.map(|report| report.to_string()),
                     Err(error) => Err(error),
                 };
@@ -133,12 +137,12 @@ async fn build_frontiers(client: Client) -> Result<Value> {
         (client.list_collections(None).await?, client.get_timestamp().await?);
     let descriptions = client.describe_collections(&collections).await?;
     let mut uppers: Vec<_> =
-        descriptions.iter().map(|description| description.upper).zip(&collections).collect();
-    uppers.sort_by_key(|(upper, _)| (*upper < MIN_CLOCK_UPPER, *upper));
-    let lagging = uppers.iter().take(MAX_LISTED_ROWS).map(|(upper, collection)| {
-        let lag_secs =
-            (*upper >= MIN_CLOCK_UPPER).then(|| present.duration_since(*upper).as_secs_f64());
-        json!({"collection": collection.to_string(), "upper": upper, "lag_secs": lag_secs})
+        descriptions.iter().map(|it| (is_upper_in_gap(it), it.upper)).zip(&collections).collect();
+    uppers.sort_by_key(|((is_in_gap, upper), _)| (!is_in_gap, *upper < MIN_CLOCK_UPPER, *upper));
+    let lagging = uppers.iter().take(MAX_LISTED_ROWS).map(|((is_in_gap, upper), collection)| {
+        let has_lag = !is_in_gap && *upper >= MIN_CLOCK_UPPER;
+        let lag_secs = has_lag.then(|| present.duration_since(*upper).as_secs_f64());
+        json!({"collection": collection.to_string(), "upper": upper, "lag_secs": lag_secs, "is_in_gap": is_in_gap})
     });
     let mut holds = client.report_holds(&[]).await?;
     holds.truncate(MAX_LISTED_ROWS);

@@ -341,7 +341,7 @@ async fn show_state_to_operators_only() {
         let directory =
             cluster.issue_credential("viewer", &role.parse().unwrap()).unwrap().unwrap();
         let security = Security::from_directory(&directory).unwrap();
-        for path in ["/", "/metrics", "/api/overview", "/api/frontiers"] {
+        for path in ["/", "/metrics", "/api/overview", "/api/frontiers", "/api/lookup/acme"] {
             assert_eq!(
                 get_path(&security, &address, "localhost", path).await.0,
                 expected,
@@ -380,23 +380,38 @@ fn render_page(cluster: &TestCluster, url: &str, duration_ms: u32) -> String {
     String::from_utf8(browser.output().unwrap().stdout).unwrap()
 }
 
+/// Writes the console's page with `prelude` before its script, and returns its URL. Virtual time stops
+/// during a real request, so `prelude` must replace `fetch`.
+async fn write_page(cluster: &TestCluster, address: &str, prelude: &str) -> String {
+    let script = wait_for_body(address, "/console.js", "fetch").await;
+    let document = wait_for_body(address, "/", "console.js").await;
+    let path = cluster.directory().join("console.html");
+    let inline_script = format!(">{prelude}\n{script}");
+    std::fs::write(&path, document.replace(r#"src="console.js">"#, &inline_script)).unwrap();
+    format!("file://{}", path.display())
+}
+
+/// Returns a real overview that has nothing to attend to, whatever this machine's free disk space.
+async fn get_healthy_overview(address: &str) -> Value {
+    let mut overview: Value =
+        wait_for_body(address, "/api/overview", r#""healthy""#).await.parse().unwrap();
+    overview["status"]["attention"] = Value::Array(Vec::new());
+    overview["status"]["unknown"] = Value::Array(Vec::new());
+    overview
+}
+
 #[tokio::test]
 #[ignore = "needs chromium on the PATH"]
 async fn show_unknown_health_in_browser_once_node_hangs() {
     let (cluster, address) = start_cluster(1, false);
-    let overview = wait_for_body(&address, "/api/overview", r#""healthy""#).await;
-    let script = wait_for_body(&address, "/console.js", "fetch").await;
-    // Virtual time stops during a real request, so `fetch` is replaced: only its first call returns.
-    let inline_script = format!(
-        r#">const responses = [{{ ok: true, json: async () => ({overview}) }}];
-        window.fetch = async () => responses.pop() ?? new Promise(() => {{}});
-        {script}"#
+    let overview = get_healthy_overview(&address).await;
+    let prelude = format!(
+        r#"const responses = [{{ ok: true, json: async () => ({overview}) }}];
+        window.fetch = async () => responses.pop() ?? new Promise(() => {{}});"#
     );
-    let document = wait_for_body(&address, "/", "console.js").await;
-    let path = cluster.directory().join("console.html");
-    std::fs::write(&path, document.replace(r#"src="console.js">"#, &inline_script)).unwrap();
+    let url = write_page(&cluster, &address, &prelude).await;
     for (duration_ms, expected) in [(3000, ">healthy</strong>"), (6000, ">unknown</strong>")] {
-        let page = render_page(&cluster, &format!("file://{}", path.display()), duration_ms);
+        let page = render_page(&cluster, &url, duration_ms);
         assert!(page.contains(expected), "duration_ms={duration_ms}: {page}");
     }
 }
@@ -408,7 +423,64 @@ fn render_names_as_text_in_browser() {
     let hold = cluster.spawn(&["hold", "acquire", MARKUP_NAME]);
     hold.read_line();
     let page = render_page(&cluster, &format!("http://{address}/"), 3000);
-    assert!(page.contains(">healthy<") && page.contains(&cluster.addresses()[0]), "{page}");
+    assert!(page.contains("Tenants: 1") && page.contains(&cluster.addresses()[0]), "{page}");
     assert_eq!(page.matches("acme/&lt;img src=x&gt;").count(), 2, "{page}");
     assert!(!page.contains("<img"), "{page}");
+}
+
+#[tokio::test]
+#[ignore = "needs chromium on the PATH"]
+async fn keep_selection_and_hide_outdated_frontiers_in_browser() {
+    let (cluster, address) = start_cluster(1, false);
+    let overview = get_healthy_overview(&address).await;
+    let frontiers = wait_for_body(&address, "/api/frontiers", "lagging").await;
+    // Each overview has another warning, and from the fifth on the store is unavailable.
+    let prelude = format!(
+        r#"let overviewCount = 0;
+        const buildOverview = (overview = {overview}) => {{
+          overview.status.attention = [`warning ${{++overviewCount}}`];
+          overview.status.available = overviewCount < 5;
+          overview.status.roles = ["c1", "c10", "c2"].map((role) => ({{ role, epoch: 1, leader: {{}} }}));
+          return overview;
+        }};
+        window.fetch = async (path) => ({{ ok: true, json: async () => path.endsWith("overview") ? buildOverview() : {frontiers} }});
+        setTimeout(() => document.getSelection().selectAllChildren(document.querySelector("li")), 1500);
+        setInterval(() => document.body.dataset.selection = document.getSelection(), 100);"#
+    );
+    let url = write_page(&cluster, &address, &prelude).await;
+    let page = render_page(&cluster, &url, 3500);
+    assert!(page.contains(r#"data-selection="warning 2""#), "{page}");
+    assert!(page.contains(">needs attention</strong>"), "{page}");
+    assert!(page.find(">c2<").unwrap() < page.find(">c10<").unwrap(), "{page}");
+    let unknown = ">Unknown: a group is unavailable.</span>";
+    assert!(!page.contains(unknown), "{page}");
+    assert_eq!(render_page(&cluster, &url, 6500).matches(unknown).count(), 2);
+}
+
+#[tokio::test]
+#[ignore = "needs chromium on the PATH"]
+async fn look_up_tenant_and_collection_and_name_failed_view_in_browser() {
+    let (cluster, address) = start_cluster(1, false);
+    let names = ["acme/a\u{202e}b", "acme/50%+&?#", "acme/input"];
+    cluster.run(&[&["collection", "create"], &names[..]].concat());
+    cluster.run(&["tenant", "set-quota", "acme", "--storage", "2MiB"]);
+    cluster.run(&["view", "create", "acme/v", "--cluster=c1", "--op=count", "--input=acme/input"]);
+    cluster.run(&["collection", "drop", "acme/input"]);
+    let hold = cluster.spawn(&["hold", "acquire", names[0], names[1], MARKUP_NAME]);
+    hold.read_line();
+    wait_for_body(&address, "/api/overview", "acme/input was dropped").await;
+    for (fragment, section_id, expected) in [
+        ("", "views", &[">acme/v<", ">failed<", "acme/input was dropped"][..]),
+        ("", "holds", &[r"acme/a\u{202e}b", "acme/50%+&amp;?#", "acme/&lt;img"]),
+        ("acme", "lookup", &[">2 MiB<", ">acme/v<", ">failed<", r"acme/a\u{202e}b"]),
+        ("acme%2F50%25%2B%26%3F%23", "lookup", &[">table<", "current (", "Oldest on"]),
+        ("acme/x", "lookup", &["there is no collection"]),
+        ("..", "lookup", &["there is no tenant"]),
+    ] {
+        let page = render_page(&cluster, &format!("http://{address}/#{fragment}"), 500);
+        let (_, section) = page.split_once(&format!(r#"id="{section_id}""#)).unwrap();
+        let (section, _) = section.split_once("</section>").unwrap();
+        assert!(expected.iter().all(|text| section.contains(text)), "{fragment}: {section}");
+        assert!(!page.contains('\u{202e}'), "{page}");
+    }
 }

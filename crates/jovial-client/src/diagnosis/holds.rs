@@ -14,6 +14,9 @@ use crate::{Client, Collection};
 /// A hold this close to the present is reported without asking for the upper of its collection.
 const CURRENT_HOLD_LAG: Duration = Duration::from_secs(10);
 
+/// The most collections that a report names beside its first.
+const MAX_OTHER_COLLECTIONS: usize = 4;
+
 /// The holds of one lease.
 #[derive(Clone, Debug, Serialize)]
 pub struct HoldReport {
@@ -27,6 +30,10 @@ pub struct HoldReport {
     pub collection: String,
     /// The timestamp of that hold.
     pub since: Timestamp,
+    /// Up to four other collections that the lease holds.
+    pub other_collections: Vec<String>,
+    /// It holds further ones.
+    pub has_more_collections: bool,
     /// The history that the hold keeps: from `since` to the present, or to a source's upper if that
     /// is earlier. A hold at 0 counts from its acquisition.
     #[serde(rename = "lag_secs", serialize_with = "serialize_seconds")]
@@ -48,7 +55,15 @@ impl std::fmt::Display for HoldReport {
         let (owner, lag, age) =
             (self.describe_owner(), format_duration(self.lag), format_duration(self.age));
         let Self { collection, since, .. } = self;
-        write!(formatter, "{owner} holds {collection} at {since}, {lag} behind; acquired {age} ago")
+        write!(
+            formatter,
+            "{owner} holds {collection} at {since}, {lag} behind; acquired {age} ago"
+        )?;
+        if !self.other_collections.is_empty() {
+            let more = if self.has_more_collections { " and more" } else { "" };
+            write!(formatter, "; also holds {}{more}", self.other_collections.join(", "))?;
+        }
+        Ok(())
     }
 }
 
@@ -112,11 +127,26 @@ impl Client {
         let source_uppers = lookup.find_source_uppers(&sets, present - CURRENT_HOLD_LAG).await;
         let by_lease = summarize_holds(&sets, &source_uppers.unwrap_or_default(), present);
         let lease_ids: Vec<_> = by_lease.keys().copied().collect();
-        let collection_ids: Vec<_> =
-            by_lease.values().map(|(_, lowest)| lowest.collection).collect();
+        // The lowest hold comes first, and one more than is named shows that there are more.
+        let mut ids_by_lease = BTreeMap::from_iter(
+            by_lease.iter().map(|(lease, (_, it))| (*lease, vec![it.collection])),
+        );
+        for set in &sets {
+            let Some(ids) = ids_by_lease.get_mut(&set.lease) else { continue };
+            for (id, _) in set.sinces.iter() {
+                if ids.len() < MAX_OTHER_COLLECTIONS + 2 && !ids.contains(id) {
+                    ids.push(*id);
+                }
+            }
+        }
+        let collection_ids =
+            Vec::from_iter(BTreeSet::from_iter(ids_by_lease.values().flatten().copied()));
         let (leases, found) =
             tokio::join!(lookup.list_leases(&lease_ids), lookup.find_collections(&collection_ids));
-        let mut found = found.unwrap_or_default().into_iter();
+        let found = found.unwrap_or_default().into_iter().flatten();
+        let names = BTreeMap::from_iter(found.map(|found| (found.id(), found.to_string())));
+        let get_name =
+            |id: &CollectionId| names.get(id).cloned().unwrap_or_else(|| format!("#{id}"));
         let mut owners: BTreeMap<_, _> = leases
             .unwrap_or_default()
             .into_iter()
@@ -127,10 +157,13 @@ impl Client {
                 lease,
                 owner: owners.remove(&lease),
                 hold_count,
-                collection: found
-                    .next()
-                    .flatten()
-                    .map_or_else(|| format!("#{}", lowest.collection), |found| found.to_string()),
+                collection: get_name(&lowest.collection),
+                other_collections: ids_by_lease[&lease][1..]
+                    .iter()
+                    .take(MAX_OTHER_COLLECTIONS)
+                    .map(get_name)
+                    .collect(),
+                has_more_collections: ids_by_lease[&lease].len() > MAX_OTHER_COLLECTIONS + 1,
                 since: lowest.since,
                 lag: lowest.lag.0,
                 age: present.duration_since(lowest.acquired_at),
