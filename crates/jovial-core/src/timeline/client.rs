@@ -27,9 +27,8 @@ const MIN_HEDGE_TIMEOUT: Duration = Duration::from_millis(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 /// How long a batch waits for exact reports before it accepts estimates.
 const ESTIMATE_TIMEOUT: Duration = Duration::from_millis(300);
-/// While a replica is silent, the timeline jumps no further than this ahead of the wall clocks
-/// without first waiting as long as a jump can be. A forced recovery from that replica's node knows
-/// of no jump, and must skip them all.
+/// The timeline jumps no further than this ahead of the wall clocks without first waiting as long as
+/// a jump can be. A forced recovery or a restore may know of no jump, and must skip them all.
 pub(crate) const MAX_UNSEEN_LEAD: Duration = Duration::from_secs(45);
 /// How often every replica is asked, to sample its clock and its round-trip time.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
@@ -374,7 +373,7 @@ impl TimelineClient {
     }
 
     fn get_estimate_timeout(&self, now: Now) -> Duration {
-        match self.view.find_estimate_beside_silent_replica() {
+        match self.view.find_pending_estimate() {
             Some(estimate) if self.get_lead(now, estimate) > MAX_UNSEEN_LEAD => CEILING_MARGIN,
             _ => ESTIMATE_TIMEOUT,
         }

@@ -169,13 +169,10 @@ impl TimelineView {
         self.witnessed_number = self.witnessed_number.max(witnessed_number);
     }
 
-    /// Returns the highest estimate for a batch that is not witnessed, if some replica has not
-    /// reported on that batch at all.
-    pub fn find_estimate_beside_silent_replica(&self) -> Option<Timestamp> {
-        let is_pending = |number| number > self.witnessed_number;
-        let is_silent = |it: &ReplicaProgress| !is_pending(it.covered_number.max(it.estimated.0));
-        let estimates = self.replicas.iter().filter(|it| is_pending(it.estimated.0));
-        estimates.map(|it| it.estimated.1).max().filter(|_| self.replicas.iter().any(is_silent))
+    /// Returns the highest estimate that covers a batch which is not witnessed yet.
+    pub fn find_pending_estimate(&self) -> Option<Timestamp> {
+        let estimates = self.replicas.iter().map(|replica| replica.estimated);
+        estimates.filter(|(number, _)| *number > self.witnessed_number).map(|it| it.1).max()
     }
 
     /// Witnesses the next batch with the lowest estimates that make up a majority. Returns the

@@ -186,6 +186,7 @@ fn keep_the_order_through_a_restart_with_clocks_an_hour_behind() {
     let mut cluster = Cluster::start(3);
     let silent = cluster.open_lease(DEFAULT_LEASE_DURATION);
     let before = cluster.publish_stamp(1);
+    let restarted_at = cluster.now;
     for id in (1..=3).map(NodeId) {
         let node = cluster.nodes.get_mut(&id).unwrap();
         node.wall_origin = node.wall_origin - 3600 * SECOND;
@@ -193,8 +194,11 @@ fn keep_the_order_through_a_restart_with_clocks_an_hour_behind() {
     }
     let after = cluster.publish_stamp(2);
     assert!(before < after && after < before + 13 * SECOND);
-    assert!(cluster.run_until(|it| it.is_released(3, silent)) < 22 * SECOND);
-    assert!(cluster.publish_stamp(3) > after + 17 * SECOND);
+    // The timeline is over `MAX_UNSEEN_LEAD` ahead, so it waits for `CEILING_MARGIN` before its jump.
+    assert!(cluster.now < restarted_at + 13 * SECOND);
+    let release_delay = cluster.run_until(|it| it.is_released(3, silent));
+    assert!(cluster.now >= restarted_at + 20 * SECOND && release_delay < 22 * SECOND);
+    assert!(cluster.publish_stamp(3) > after + release_delay.mul_f64(0.89));
 }
 
 #[test]
@@ -381,6 +385,18 @@ fn resume_above_the_jumps_that_a_survivor_missed() {
 }
 
 #[test]
+fn bound_the_lead_of_the_timeline_in_a_crash_loop_of_all_nodes() {
+    let mut cluster = Cluster::start(3);
+    for restart_count in 1..=12 {
+        (1..=3).for_each(|node| cluster.restart_node(NodeId(node)));
+        let lead = cluster.publish_stamp(1).duration_since(cluster.get_now(NodeId(1)).wall);
+        let limit = crate::timeline::MAX_UNSEEN_LEAD + crate::authority::CEILING_MARGIN;
+        assert!(lead <= limit, "lead={lead:?}, restart_count={restart_count}");
+        cluster.run_for(SECOND);
+    }
+}
+
+#[test]
 fn resume_above_a_timeline_that_was_ahead_of_the_clocks() {
     let mut cluster = Cluster::start(3);
     let origin = cluster.nodes[&NodeId(1)].wall_origin;
@@ -442,9 +458,8 @@ fn resume_above_lost_timestamps_if_one_clock_at_a_time_was_ahead() {
     assert!(resumed > lost, "resumed={resumed}, lost={lost}");
 }
 
-/// An open bug: see `journal/bugs/recover-misses-clock-step.md`.
+/// Only the operator's bound can cover this step, so `recover quorum` asks for one.
 #[test]
-#[should_panic(expected = "the timeline resumed below a published timestamp")]
 fn resume_above_a_clock_step_that_only_the_lost_disks_saw() {
     let mut cluster = Cluster::start(3);
     cluster.stop_node(NodeId(3));
@@ -454,7 +469,7 @@ fn resume_above_a_clock_step_that_only_the_lost_disks_saw() {
         cluster.run_for(15 * SECOND);
     }
     let lost = cluster.publish_stamp(1);
-    cluster.recover_from_last_node();
+    cluster.recover_with_bounds(TimelineBounds { min_timestamp: lost, ..<_>::default() });
     let resumed = cluster.publish_stamp(3);
     assert!(
         resumed > lost,
