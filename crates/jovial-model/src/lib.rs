@@ -14,6 +14,7 @@ mod eviction;
 mod explore;
 mod fencing;
 mod gateways;
+mod histories;
 mod holds;
 mod mirrors;
 mod moves;

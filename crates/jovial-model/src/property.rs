@@ -46,6 +46,8 @@ pub enum Property {
     ReadableHold,
     /// No hold or campaign exists after its release or resignation.
     NoLeak,
+    /// A metadata version of a name never identifies other metadata.
+    UniqueMetadataVersion,
     /// A stream's transaction commits only if all earlier ones do.
     StreamPrefix,
     /// A stream's commit timestamps do not decrease.
