@@ -53,6 +53,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         .build_transport(false)
         .codec_path("crate::codec::BoundedCodec")
         .bytes(".")
+        .btree_map(".")
         .type_attribute(".", "#[derive(serde::Serialize, serde::Deserialize)]")
         .enum_attribute(".", r#"#[serde(rename_all = "snake_case")]"#)
         .message_attribute(".", "#[serde(deny_unknown_fields)]");
@@ -85,6 +86,9 @@ fn list_serde_options(field: &FieldDescriptor) -> Vec<String> {
         (!is_required).then(|| "default".to_owned()),
         is_non_null.then(|| r#"skip_serializing_if = "Option::is_none""#.to_owned()),
         is_non_empty.then(|| r#"skip_serializing_if = "String::is_empty""#.to_owned()),
+        field
+            .is_map()
+            .then(|| r#"skip_serializing_if = "std::collections::BTreeMap::is_empty""#.to_owned()),
         is_row_batch.then(|| r#"skip_serializing_if = "Vec::is_empty""#.to_owned()),
         module.map(|module| format!(r#"with = "crate::json::{module}""#)),
     ];

@@ -334,13 +334,34 @@ def test_write_table_that_replaces_cached_source(cluster: Cluster, table: str) -
         assert read_keys(second, name) == [b"key"]
 
 
+def test_carry_history_versions_in_positions(client: jovial.Client, table: str) -> None:
+    source = f"{table}-offsets"
+    client.create_collections(source, kind="source")
+    version = client.describe_collection(source).history_version
+    with pytest.raises(jovial.CompactedError):
+        client.hold(source, timestamp=0)
+    with client.hold(source, freshness="available") as hold:
+        assert isinstance(hold.timestamp, jovial.Position)
+        assert (hold.timestamp, hold.timestamp.history_versions) == (0, {source: version})
+        client.hold(source, timestamp=hold.timestamp).release()
+
+    client.drop_collections(source)
+    client.create_collections(source)
+    position = jovial.Position(client.read(source).timestamp, hold.timestamp.history_versions)
+    with pytest.raises(jovial.CompactedError):
+        client.read(source, timestamp=position)
+    with pytest.raises(jovial.ConflictError), client.transaction() as transaction:
+        transaction.require_unchanged(source, position)
+
+
 def test_resume_listen_only_with_current_history_version(client: jovial.Client, table: str) -> None:
     assert next(client.listen(table)).history_version is None
     view = f"{table}-view"
     client.create_view(view, cluster="c1", op="union", inputs=[table])
     batch = next(client.listen(view))
     version = client.describe_collection(view).history_version
-    assert batch.history_version == version
+    assert batch.history_version == version == client.read(view).history_version
+    assert next(client.listen(view, from_timestamp=batch.upper)).history_version == version
     resumed = client.listen(view, from_timestamp=batch.upper, history_version=version)
     assert next(resumed).history_version == version
     with pytest.raises(jovial.CompactedError):

@@ -15,7 +15,6 @@ use futures::{StreamExt, TryStreamExt};
 use jovial_api::json::text;
 use jovial_client::limits::MAX_FRAME_BYTES;
 use jovial_client::{CollectionKind, Quota, Rows, Timestamp};
-use jovial_proto::control::{AheadInterval, HashedInterval};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
@@ -24,8 +23,8 @@ use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt, BufWriter};
 use crate::checksum::{Checksum, Contents};
 use crate::files::{sync_file, write_atomically};
 
-/// Version 1 has no `later_updates` and no `imports`. Version 2 has no `cluster_id`, `later_gaps`,
-/// `dropped_inputs`, `predecessor_interval` or `ahead_intervals`.
+/// Version 1 has no `later_updates` and no `imports`. Version 2 has no `cluster_id`, `later_gaps`
+/// or `dropped_inputs`. A reader ignores the `predecessor_interval` and `ahead_intervals` of 0.5.0.
 const FORMAT_VERSION: u32 = 4;
 const MANIFEST_NAME: &str = "manifest.json";
 
@@ -52,12 +51,6 @@ pub(crate) struct Manifest {
     pub tenants: BTreeMap<String, Quota>,
     pub collections: Vec<CollectionRecord>,
     pub views: Vec<ViewRecord>,
-    /// The catalog's intervals that end above `timestamp`, also for names without a collection.
-    #[serde(default)]
-    pub ahead_intervals: Vec<HashedInterval>,
-    /// The saved collections that a restore omits or renames, under their saved names.
-    #[serde(skip)]
-    pub omitted_collections: Vec<CollectionRecord>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,9 +80,6 @@ pub(crate) struct CollectionRecord {
     /// The number of rows that each import had added to the table.
     #[serde(default)]
     pub imports: BTreeMap<String, u64>,
-    /// The times that an earlier source of this name may have answered for in advance.
-    #[serde(default)]
-    pub predecessor_interval: Option<AheadInterval>,
     /// `name` is not the one that the collection had in the backup.
     #[serde(skip)]
     pub is_renamed: bool,

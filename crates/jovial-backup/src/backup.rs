@@ -64,8 +64,6 @@ pub async fn create_backup(
     let later_tenants = client.list_tenants().await?.into_iter().map(|it| it.entry);
     let later_tenants = later_tenants.filter(|it| tenant.is_none_or(|tenant| *it.name == *tenant));
     tenants.extend(later_tenants.map(|entry| (entry.name.to_string(), entry.quota)));
-    let mut ahead_intervals = client.list_ahead_intervals(tenant).await?;
-    ahead_intervals.retain(|it| it.interval.end > cut.timestamp);
     let mut imports = BTreeMap::new();
     for entry in std::mem::take(&mut cut.collections) {
         if !is_progress_table(&entry.0) {
@@ -103,16 +101,7 @@ pub async fn create_backup(
     collections.sort_by(|left, right| left.name.cmp(&right.name));
 
     let timestamp = cut.timestamp;
-    let manifest = Manifest {
-        timestamp,
-        wall_clock,
-        cluster_id,
-        tenants,
-        collections,
-        views,
-        ahead_intervals,
-        omitted_collections: Vec::new(),
-    };
+    let manifest = Manifest { timestamp, wall_clock, cluster_id, tenants, collections, views };
     let backup = Backup { directory: directory.to_owned(), manifest };
     backup.write_manifest().await?;
     Ok(backup)
@@ -227,7 +216,6 @@ async fn copy_collection(
         later_updates: Vec::new(),
         later_gaps: Vec::new(),
         imports: BTreeMap::new(),
-        predecessor_interval: collection.get_predecessor_interval(),
         is_renamed: false,
     };
     if let Some((timestamp, upper)) = bounds.filter(|(timestamp, upper)| timestamp.next() < *upper)

@@ -98,12 +98,7 @@ pub(crate) async fn scan_stored_rows(
     timestamp: Timestamp,
     can_read_gaps: bool,
 ) -> Result<Scan> {
-    let options = QueryOptions {
-        can_split_counts: true,
-        can_read_gaps,
-        history_version: Some(u64::MAX),
-        ..QueryOptions::default()
-    };
+    let options = QueryOptions { can_split_counts: true, can_read_gaps, ..QueryOptions::default() };
     client.scan_with(&[ReadTarget::all(collection)], ReadTime::At(timestamp), options).await
 }
 

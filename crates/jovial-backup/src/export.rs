@@ -120,12 +120,14 @@ async fn complete_export(
     let describe_resumption =
         || format!("cannot continue the export; delete {} to start over", progress_path.display());
     let cluster_id = lease.client().get_cluster_id();
-    let hold_at = async |time| lease.hold_timestamp(std::slice::from_ref(collection), time).await;
+    let hold_at = async |time, version| {
+        lease.hold_timestamp(&[collection.with_history_version(version)], time).await
+    };
     let resumed = read_progress(&progress_path).await.with_context(describe_resumption)?;
     let (mut progress, _hold) = if let Some(progress) = resumed {
         let resume = async {
             progress.check(cluster_id, collection, time, &partial_path).await?;
-            anyhow::Ok(hold_at(ReadTime::At(progress.timestamp)).await?.1)
+            anyhow::Ok(hold_at(ReadTime::At(progress.timestamp), progress.history_version).await?.1)
         };
         let hold = resume.await.with_context(describe_resumption)?;
         (progress, hold)
@@ -135,9 +137,9 @@ async fn complete_export(
             (None, ReadTime::Latest | ReadTime::Freshest) => {
                 Some(lease.client().describe_collection(collection).await?.history_version)
             }
-            _ => history_version,
+            _ => history_version.or(collection.history_version()),
         };
-        let (timestamp, hold) = hold_at(time).await?;
+        let (timestamp, hold) = hold_at(time, history_version).await?;
         let (byte_count, contents, next_key) = Default::default();
         let collection = collection.id();
         (

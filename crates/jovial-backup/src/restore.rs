@@ -15,14 +15,10 @@ use jovial_client::{
     Client, Collection, CollectionId, CollectionKind, CollectionSpec, Epoch, Error, ErrorKind,
     Leadership, Lease, LeaseId, Quota, Timestamp, validate_name,
 };
-use jovial_proto::control::{
-    AheadInterval, CatalogMutation, Floors, HashedInterval, MAX_CATALOG_BATCH, Predecessor,
-    RestoreStep,
-};
+use jovial_proto::control::{CatalogMutation, Floors, RestoreStep};
 use jovial_reconciler::{
     CollectionReference, ViewDefinition, define_views, list_views, repair_views,
 };
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::archive::{Backup, CONCURRENCY, CollectionRecord, Manifest, ViewRecord};
 use crate::backup::read_wall_clock;
@@ -33,10 +29,9 @@ use crate::import::{
     add_missing_legacy_rows, is_progress_table, mark_restored_legacy_keys, restore_import_progress,
 };
 use crate::load::{load_rows, mark_incomplete, retry_overloaded};
-use crate::replaced_cluster::ReplacedCluster;
 use crate::restore_progress::RestoreProgress;
 
-pub(crate) const ROLE: &str = "restore";
+const ROLE: &str = "restore";
 /// Stands for an input that was dropped before the backup. No collection has this id.
 const DROPPED_INPUT_ID: CollectionId = CollectionId(0);
 /// How far the old cluster's timeline may have run ahead of what the clocks suggest.
@@ -59,15 +54,12 @@ impl Backup {
     pub fn select_tenant(&mut self, tenant: &str, new_name: &str) -> Result<()> {
         validate_name("tenant", new_name)?;
         ensure!(!new_name.contains('/'), "a tenant name has no slash: name={new_name:?}");
-        let Manifest { tenants, collections, views, omitted_collections, .. } = &mut self.manifest;
+        let Manifest { tenants, collections, views, .. } = &mut self.manifest;
         let quota = tenants.remove(tenant).ok_or_else(|| {
             Error::new(ErrorKind::NotFound, format!("the backup has no tenant {tenant:?}"))
         })?;
         *tenants = [(new_name.to_owned(), quota)].into();
         let prefix = format!("{tenant}/");
-        let omitted =
-            collections.iter().filter(|it| new_name != tenant || !it.name.starts_with(&prefix));
-        omitted_collections.extend(omitted.cloned());
         let rename_if_selected = |name: &mut String| {
             let is_selected = name.starts_with(&prefix);
             if is_selected {
@@ -120,14 +112,7 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
     let mut progress = RestoreProgress::read(&leadership, backup).await?;
     let visible = index_by_name(client.list_collections(None).await?);
     let defined = list_views(client).await?.into_iter().map(|it| (it.output.name.clone(), it));
-    let replaced_cluster = progress.get_replaced_cluster()?;
-    let restore = Restore {
-        lease: &leadership,
-        backup,
-        visible,
-        defined: defined.collect(),
-        replaced_cluster,
-    };
+    let restore = Restore { lease: &leadership, backup, visible, defined: defined.collect() };
     let existing = Vec::from_iter(restore.iter_visible_pairs().map(|(_, it)| it.clone()));
     progress.read_history_versions(&existing).await?;
     restore.check_visible_collections(&progress).await?;
@@ -137,41 +122,8 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
     let missing = Vec::from_iter(records.filter(|record| {
         !restore.visible.contains_key(&record.name) && !deferred_views.contains_key(&*record.name)
     }));
-    let is_other_cluster = backup.manifest.cluster_id != Some(client.get_cluster_id());
-    let has_new_intervals = is_other_cluster
-        && has_ahead_intervals(&backup.manifest)
-        && !replaced_cluster.is_some_and(|it| it.matches_backup(backup));
-    if has_new_intervals {
-        // Fails before any change if a replica is down.
-        send_step(RestoreStep::AwaitReplicas).await?;
-    }
     client.raise_epoch_floor(Epoch(present.0)).await?;
     let result = async {
-        if is_other_cluster {
-            send_step(RestoreStep::RecordEarlierCluster(present)).await?;
-        }
-        let listed_at = client.get_timestamp().await?;
-        // An interval belongs to a name, whichever collection gets that name, now or later.
-        let Manifest { collections: selected, omitted_collections, ahead_intervals, .. } =
-            &backup.manifest;
-        let omitted = if is_other_cluster { &omitted_collections[..] } else { &[] };
-        let mut intervals = list_closed_intervals(omitted, timestamp);
-        intervals.extend(missing.iter().copied().chain(omitted).filter_map(|record| {
-            Some((record.name.clone(), find_ahead_interval(record, timestamp, listed_at)?))
-        }));
-        if let Some(replaced) = replaced_cluster {
-            intervals.extend(replaced.list_inherited_intervals(client, backup, &missing).await?);
-        }
-        for batch in intervals.chunks(MAX_CATALOG_BATCH) {
-            send_step(RestoreStep::RecordAheadIntervals(batch.to_vec())).await?;
-        }
-        // Only a collection that keeps its name can be the source that answered for an interval.
-        let unrenamed_tenants = list_tenants(selected.iter().filter(|it| !it.is_renamed));
-        let (own_intervals, other_intervals): (Vec<_>, Vec<_>) =
-            ahead_intervals.iter().cloned().partition(|it| unrenamed_tenants.contains(&*it.tenant));
-        for batch in other_intervals.chunks(MAX_CATALOG_BATCH) {
-            send_step(RestoreStep::RecordHashedIntervals(batch.to_vec())).await?;
-        }
         let destinations = restore.prepare_destinations(&missing).await?;
         let collections = Vec::from_iter(destinations.iter().map(|it| it.collection.clone()));
         progress.read_history_versions(&collections).await?;
@@ -200,24 +152,6 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
             progress.update(&restored, true).await?;
         }
         let quotas = restore.select_quotas().await?;
-        // These follow the creation, so they apply only to later collections of each name.
-        for batch in own_intervals.chunks(MAX_CATALOG_BATCH) {
-            send_step(RestoreStep::RecordHashedIntervals(batch.to_vec())).await?;
-        }
-        if is_other_cluster {
-            let closed_intervals = list_closed_intervals(selected, timestamp);
-            for batch in closed_intervals.chunks(MAX_CATALOG_BATCH) {
-                send_step(RestoreStep::RecordAheadIntervals(batch.to_vec())).await?;
-            }
-            if has_new_intervals {
-                intervals.extend(closed_intervals);
-                for batch in restore.list_successors(&intervals).await?.chunks(MAX_CATALOG_BATCH) {
-                    send_step(RestoreStep::MarkSuccessors(batch.to_vec())).await?;
-                }
-                // No partition could report these intervals to a recovering catalog.
-                send_step(RestoreStep::AwaitReplicas).await?;
-            }
-        }
         client.publish_restored_collections(epoch, &collections, quotas).await?;
         restore.restore_views(&collections, &deferred_views).await?;
         ensure!(
@@ -228,48 +162,6 @@ pub async fn restore_backup(lease: &Lease, backup: &Backup) -> Result<()> {
         Ok(progress.update(&restored, false).await?)
     };
     result.await.map_err(|error| mark_incomplete("restore", &error))
-}
-
-/// Returns the times that the name of `record` may have had other contents for in the cluster of the
-/// backup, which ran until `present` at most, and that no gap will cover.
-pub(crate) fn find_ahead_interval(
-    record: &CollectionRecord,
-    backup_timestamp: Timestamp,
-    present: Timestamp,
-) -> Option<AheadInterval> {
-    // A closed source had no later append, but it may have been replaced.
-    let end = match record.upper {
-        Timestamp::MAX => present,
-        upper => present + upper.duration_since(backup_timestamp),
-    };
-    let own =
-        record.snapshot_timestamp.map(|_| AheadInterval { start: backup_timestamp.next(), end });
-    let intervals = own.into_iter().chain(record.predecessor_interval);
-    intervals.reduce(AheadInterval::merge).filter(|_| !record.is_renamed)
-}
-
-/// Returns the name of each closed source, with the times that it may have answered for in advance
-/// in the cluster of the backup. No leader of this cluster has seen those reads.
-pub(crate) fn list_closed_intervals(
-    records: &[CollectionRecord],
-    backup_timestamp: Timestamp,
-) -> Vec<(String, AheadInterval)> {
-    let interval = AheadInterval { start: backup_timestamp.next(), end: Timestamp::MAX };
-    let closed = records.iter().filter(|it| it.upper == Timestamp::MAX && !it.is_renamed);
-    closed.map(|record| (record.name.clone(), interval)).collect()
-}
-
-fn has_ahead_intervals(manifest: &Manifest) -> bool {
-    let Manifest { collections, omitted_collections, ahead_intervals, timestamp, .. } = manifest;
-    let has_interval = |record: &CollectionRecord| {
-        record.upper == Timestamp::MAX
-            || find_ahead_interval(record, *timestamp, *timestamp).is_some()
-    };
-    !ahead_intervals.is_empty() || collections.iter().chain(omitted_collections).any(has_interval)
-}
-
-fn list_tenants<'a>(records: impl Iterator<Item = &'a CollectionRecord>) -> HashSet<&'a str> {
-    records.filter_map(|record| Some(record.name.split_once('/')?.0)).collect()
 }
 
 /// The hidden collection that receives `record`.
@@ -290,7 +182,6 @@ struct Restore<'a> {
     /// The collections and the views that the store had at the start, by name.
     visible: HashMap<String, Collection>,
     defined: HashMap<String, ViewDefinition>,
-    replaced_cluster: Option<ReplacedCluster>,
 }
 
 impl<'a> Restore<'a> {
@@ -334,29 +225,6 @@ impl<'a> Restore<'a> {
         };
         let pairs = self.iter_visible_pairs().filter(|(record, it)| !progress.contains(record, it));
         futures::stream::iter(pairs.map(Ok)).try_for_each_concurrent(CONCURRENCY, check_pair).await
-    }
-
-    /// Lists the visible collections that were created after the backup, and have a name of
-    /// `intervals` or of the backup's `ahead_intervals`.
-    async fn list_successors(
-        &self,
-        intervals: &[(String, AheadInterval)],
-    ) -> Result<Vec<CollectionId>> {
-        let names: HashSet<_> = intervals.iter().map(|(name, _)| name.as_str()).collect();
-        let Manifest { ahead_intervals, timestamp, .. } = &self.backup.manifest;
-        let hashes: HashSet<_> =
-            ahead_intervals.iter().map(|it| (&*it.tenant, it.name_hash)).collect();
-        // `self.visible` lacks those that were created just before the intervals were recorded.
-        let mut collections = self.client().list_collections(None).await?;
-        collections.retain(|collection| {
-            let name = collection.name();
-            let tenant = name.split_once('/').map_or(name, |(tenant, _)| tenant);
-            let name_hashes = [xxh3_64(name.as_bytes()), HashedInterval::EVERY_NAME];
-            names.contains(name) || name_hashes.iter().any(|hash| hashes.contains(&(tenant, *hash)))
-        });
-        let descriptions = self.client().describe_collections(&collections).await?;
-        let pairs = collections.iter().zip(descriptions);
-        Ok(pairs.filter(|(_, it)| it.created_at > *timestamp).map(|(it, _)| it.id()).collect())
     }
 
     /// Returns the views that cannot be defined, each with an input that neither the store nor the
@@ -438,36 +306,14 @@ impl<'a> Restore<'a> {
         Ok((prefix == actual).then_some(actual.row_count))
     }
 
-    /// Returns whether a collection other than the saved one may have had the name of `destination`.
-    async fn has_unrelated_predecessor(&self, destination: &Destination<'_>) -> Result<bool> {
-        let Destination { record, collection, .. } = destination;
-        let is_own_history = !record.is_renamed
-            && self.backup.manifest.cluster_id == Some(self.client().get_cluster_id());
-        if is_own_history {
-            return Ok(false);
-        }
-        if self.replaced_cluster.is_some_and(|it| it.cluster_id != self.backup.manifest.cluster_id)
-        {
-            return Ok(true);
-        }
-        // Unless it is recent, a predecessor of a record's own name is in the cluster of the backup.
-        let is_unused = |predecessor: Predecessor| {
-            predecessor == Predecessor::None || !(record.is_renamed || predecessor.is_recent())
-        };
-        let entries = self.client().get_catalog_entries(&[collection.id()]).await?;
-        Ok(!entries.iter().flatten().any(|entry| is_unused(entry.predecessor)))
+    /// Returns whether `record` was saved from this cluster, under the name that it gets.
+    fn is_own_history(&self, record: &CollectionRecord) -> bool {
+        !record.is_renamed
+            && self.backup.manifest.cluster_id == Some(self.client().get_cluster_id())
     }
 
     async fn restore_collection(&self, destination: &Destination<'_>) -> Result<()> {
-        let Destination { collection, present_row_count, .. } = destination;
-        let record = &mut destination.record.clone();
-        // The store itself refuses the earlier times of a table.
-        if record.kind == CollectionKind::Source
-            && self.has_unrelated_predecessor(destination).await?
-        {
-            let present = self.client().get_timestamp().await?;
-            record.later_gaps.push((Timestamp::TIMELINE_START, present));
-        }
+        let Destination { record, collection, present_row_count } = destination;
         load_rows(self.lease, self.backup, record, collection, *present_row_count).await?;
         let expected = record.compute_final_checksum();
         let actual = compute_contents(self.lease, record, collection).await?.checksum;
@@ -480,11 +326,12 @@ impl<'a> Restore<'a> {
         }
         // The next version is above every one that the lost history may have used.
         if record.metadata_version > 0 {
-            // The saved version may have identified other metadata of a predecessor.
-            let version = if self.has_unrelated_predecessor(destination).await? {
-                self.client().describe_collection(collection).await?.history_version + 1
-            } else {
+            // In this cluster or one that it replaces, the saved version may have identified other
+            // metadata of the name. No earlier version reaches the present timestamp.
+            let version = if self.is_own_history(record) {
                 record.metadata_version
+            } else {
+                self.client().get_timestamp().await?.0
             };
             retry_overloaded(async || {
                 self.lease.restore_metadata(collection, version, record.metadata.clone()).await

@@ -10,13 +10,9 @@ use jovial_client::{
 use jovial_reconciler::{SYSTEM_TENANT, ensure_table};
 
 use crate::archive::{Backup, CollectionRecord};
-use crate::replaced_cluster::ReplacedCluster;
-
-/// The key of the one row that is not about a collection. Its value is a [`ReplacedCluster`] in JSON.
-const REPLACED_CLUSTER_KEY: &[u8] = b"replaced_cluster";
 
 /// The rows of `system/restores`. A key is the id of a collection, and its value names the record
-/// that the collection has received, and its history version, which a forced recovery raises.
+/// that the collection has received, and its history version, which a forced recovery changes.
 pub(crate) struct RestoreProgress<'a> {
     /// The leadership of the restores, so no other writes the table.
     lease: &'a Lease,
@@ -27,18 +23,6 @@ pub(crate) struct RestoreProgress<'a> {
 
 fn get_table_spec() -> CollectionSpec {
     CollectionSpec::table(format!("{SYSTEM_TENANT}/restores"))
-}
-
-/// Adds `replaced` to `system/restores` of a new cluster.
-pub(crate) async fn write_replaced_cluster(
-    lease: &Lease,
-    replaced: ReplacedCluster,
-) -> anyhow::Result<()> {
-    let table = ensure_table(lease.client(), get_table_spec()).await?;
-    let mut transaction = lease.begin_transaction();
-    transaction.write(&table, REPLACED_CLUSTER_KEY, &serde_json::to_vec(&replaced)?, 1);
-    transaction.commit().await?;
-    Ok(())
 }
 
 impl<'a> RestoreProgress<'a> {
@@ -57,11 +41,6 @@ impl<'a> RestoreProgress<'a> {
             }
         };
         Ok(Self { lease, backup, rows, history_versions: HashMap::new() })
-    }
-
-    /// Returns what `init --from-backup` has recorded, or `None` after a plain `init`.
-    pub fn get_replaced_cluster(&self) -> serde_json::Result<Option<ReplacedCluster>> {
-        self.rows.get(REPLACED_CLUSTER_KEY).map(|value| serde_json::from_slice(value)).transpose()
     }
 
     /// Reads the history versions of `collections`, which the other methods need. Call it before

@@ -74,7 +74,8 @@ impl Client {
     pub async fn ensure_collections(&self, specs: &[CollectionSpec]) -> Result<Vec<Collection>> {
         let build =
             |collections| CatalogMutation::CreateCollections { collections, allow_existing: true };
-        self.create_in_batches(specs, build).await
+        let collections = self.create_in_batches(specs, build).await?;
+        Ok(collections.iter().map(|collection| collection.with_history_version(None)).collect())
     }
 
     /// Like [`Self::create_collections`], but no name lookup, listing or watch shows them until
@@ -148,6 +149,7 @@ impl Client {
                 "the catalog's response omits a collection",
             ));
         }
+        collections.iter().for_each(Collection::mark_observed);
         Ok(collections)
     }
 
@@ -367,7 +369,7 @@ impl Client {
         names: &[impl AsRef<str> + Sync],
     ) -> Result<Vec<Collection>> {
         let collections = self.resolve_collections(names).await?;
-        match self.describe_collections(&collections).await {
+        match self.fetch_existing_descriptions(&collections, Timestamp::MAX).await {
             Ok(descriptions) if !descriptions.iter().any(|entry| entry.is_dropped) => {
                 Ok(collections)
             }
@@ -382,20 +384,17 @@ impl Client {
     /// Resolves each of `names` to the dropped collection that had it at `timestamp` and is still held
     /// there, or else as [`Self::resolve_current_collections`] does. Returns `None` if none is dropped.
     ///
-    /// An offset does not tell the sources of one name apart, so it needs the `history_version`.
+    /// An offset does not tell the sources of one name apart, so it needs their `history_versions`.
     pub async fn resolve_dropped_collections(
         &self,
         names: &[impl AsRef<str> + Sync],
         timestamp: Timestamp,
-        history_version: Option<u64>,
+        history_versions: &[u64],
     ) -> Result<Option<Vec<Collection>>> {
-        // A version is a timestamp, and that of a successor is above the drop.
         let is_selected = |state: &CollectionDescription, dropped_at: Timestamp| {
             state.lowest_hold.is_some_and(|(_, held)| (held..=dropped_at).contains(&timestamp))
-                && match history_version {
-                    Some(version) => (state.history_version..=dropped_at.0).contains(&version),
-                    None => timestamp >= state.created_at.max(Timestamp::TIMELINE_START),
-                }
+                && (history_versions.contains(&state.history_version)
+                    || timestamp >= state.created_at.max(Timestamp::TIMELINE_START))
         };
         let names = || names.iter().map(AsRef::as_ref);
         let mut resolved =
@@ -616,9 +615,23 @@ impl Client {
         collections: &[Collection],
         metadata_at: Timestamp,
     ) -> Result<Vec<CollectionDescription>> {
-        let descriptions = self.fetch_descriptions(collections, metadata_at).await?;
+        collections.iter().for_each(Collection::mark_observed);
+        self.fetch_existing_descriptions(collections, metadata_at).await
+    }
+
+    /// Like [`Self::describe_with_metadata_at`], for descriptions that the caller does not get.
+    pub(crate) async fn fetch_existing_descriptions(
+        &self,
+        collections: &[Collection],
+        metadata_at: Timestamp,
+    ) -> Result<Vec<CollectionDescription>> {
+        if collections.is_empty() {
+            return Ok(Vec::new());
+        }
+        let descriptions = Box::pin(self.fetch_descriptions(collections, metadata_at)).await?;
         let descriptions = require_all(collections, descriptions)?;
         for (collection, description) in collections.iter().zip(&descriptions) {
+            collection.set_unversioned_since(description.unversioned_since);
             if description.is_dropped {
                 self.shared.names.evict(collection);
             }

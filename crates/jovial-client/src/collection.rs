@@ -8,32 +8,39 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use jovial_proto::Refusal;
-use jovial_proto::control::{AheadInterval, CollectionEntry, Predecessor};
+use jovial_proto::control::CollectionEntry;
 use jovial_types::limits::MAX_MUTATION_COLLECTIONS;
-use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, GroupId, Result};
+use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, GroupId, Result, Timestamp};
 use parking_lot::RwLock;
 use tokio::time::Instant;
 
 use crate::Client;
 use crate::backoff::Backoff;
+use crate::read::HandleHistory;
 use crate::transport::Failure;
 
 /// A resolved collection. It is cheap to clone, and compares and hashes by id.
 ///
 /// It follows the collection when that moves to another partition. It does not follow the name: a
 /// collection that is dropped and created again has another id.
+///
+/// A handle of a source also carries the [history version](Self::history_version) of the offsets and
+/// future times that it has returned. Clones share that, and each lookup of a name gives a new handle.
 #[derive(Clone)]
 pub struct Collection {
     /// Outside `identity`, so that a pass over many handles has no cache miss for each.
     id: CollectionId,
     identity: Arc<Identity>,
+    /// `None` for a table without a history version.
+    history: Option<Arc<HandleHistory>>,
 }
 
 struct Identity {
     name: Arc<str>,
     kind: CollectionKind,
     partition: AtomicU32,
-    predecessor_interval: OnceLock<AheadInterval>,
+    /// From the first description.
+    unversioned_since: OnceLock<Timestamp>,
 }
 
 impl Collection {
@@ -43,8 +50,9 @@ impl Collection {
         kind: CollectionKind,
         partition: GroupId,
     ) -> Self {
-        let (partition, predecessor_interval) = (partition.0.into(), OnceLock::new());
-        Self { id, identity: Arc::new(Identity { name, kind, partition, predecessor_interval }) }
+        let (partition, unversioned_since) = (partition.0.into(), OnceLock::new());
+        let identity = Arc::new(Identity { name, kind, partition, unversioned_since });
+        Self { id, identity, history: (kind == CollectionKind::Source).then(Arc::default) }
     }
 
     /// Returns the id, which is never reused.
@@ -72,10 +80,20 @@ impl Collection {
         self.identity.partition.store(partition.0, Ordering::Relaxed);
     }
 
-    /// Returns the times that an earlier source of this name may have answered for in advance. A read
-    /// at one of them needs the history version.
-    pub fn get_predecessor_interval(&self) -> Option<AheadInterval> {
-        self.identity.predecessor_interval.get().copied()
+    pub(crate) fn history(&self) -> Option<&HandleHistory> {
+        self.history.as_deref()
+    }
+
+    pub(crate) fn with_history(&self, history: Option<HandleHistory>) -> Self {
+        Self { id: self.id, identity: self.identity.clone(), history: history.map(Arc::new) }
+    }
+
+    pub(crate) fn get_unversioned_since(&self) -> Option<Timestamp> {
+        self.identity.unversioned_since.get().copied()
+    }
+
+    pub(crate) fn set_unversioned_since(&self, since: Timestamp) {
+        self.identity.unversioned_since.get_or_init(|| since);
     }
 
     pub(crate) fn build_dropped_error(&self) -> Error {
@@ -145,7 +163,7 @@ pub(crate) struct CacheVersion(u64);
 
 impl NameCache {
     pub fn get(&self, name: &str) -> Option<Collection> {
-        self.names.read().get(name).cloned()
+        self.names.read().get(name).map(|cached| cached.with_history_version(None))
     }
 
     pub fn get_version(&self) -> CacheVersion {
@@ -171,9 +189,6 @@ impl NameCache {
             _ => Collection::new(entry.id, entry.name.clone(), entry.kind, entry.partition),
         };
         collection.set_partition(entry.partition);
-        if let Predecessor::Ahead { interval, .. } = entry.predecessor {
-            collection.identity.predecessor_interval.get_or_init(|| interval);
-        }
         if is_newest && (entry.is_dropped || entry.is_hidden) {
             names.remove(&entry.name);
         } else if is_newest && version.0 == self.get_version().0 {
@@ -182,7 +197,7 @@ impl NameCache {
             // The entry may be outdated, but it shows that the cached predecessor is.
             names.remove(&entry.name);
         }
-        collection
+        collection.with_history_version(None)
     }
 
     pub fn evict(&self, collection: &Collection) {

@@ -43,7 +43,8 @@ const LOGGING_GRACE_PERIOD: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HoldMode {
     /// Fail with `Compacted`. The acquire also waits for a source that may still skip the timestamp,
-    /// so a hold that is granted is readable. A timestamp far in the future is `Invalid`, as in a read.
+    /// so a hold that is granted is readable. A timestamp far in the future is `Invalid`, as in a read,
+    /// and a source needs its history version where a read does.
     Exact,
     /// Hold the collection at its since, or at the end of the gap that has the timestamp.
     AtLeast,
@@ -100,15 +101,19 @@ impl Lease {
         sinces: &[(Collection, Timestamp)],
         mode: HoldMode,
     ) -> Result<ReadHold> {
+        let hold = self.create_hold();
+        hold.add(sinces, mode).await?;
+        Ok(hold)
+    }
+
+    fn create_hold(&self) -> ReadHold {
         let set = HoldSet {
             lease: self.clone_for_background(),
             id: self.allocate_handle_id(),
             state: Mutex::default(),
             has_unresolved_batch: tokio::sync::Mutex::default(),
         };
-        let hold = ReadHold(Arc::new(set), self.clone());
-        hold.add(sinces, mode).await?;
-        Ok(hold)
+        ReadHold(Arc::new(set), self.clone())
     }
 
     /// Picks one timestamp for `collections`, as a read at `time` would, and holds them all there.
@@ -120,6 +125,9 @@ impl Lease {
     ) -> Result<(Timestamp, ReadHold)> {
         let deadline = self.client().get_deadline();
         let mut timestamp = self.client().choose_timestamp(collections, time, deadline).await?;
+        if !matches!(time, ReadTime::At(_)) {
+            collections.iter().for_each(Collection::mark_observed);
+        }
         // It stops the sinces, so that only a new gap can refuse the next `Exact` acquire.
         let mut _lower_hold = None;
         loop {
@@ -128,7 +136,12 @@ impl Lease {
                     if error.kind == ErrorKind::Compacted
                         && !matches!(time, ReadTime::At(_))
                         && Instant::now() < deadline => {}
-                result => return Ok((timestamp, result?)),
+                result => {
+                    let hold = result?;
+                    let positions = Vec::from_iter(collections.iter().map(|it| (it, timestamp)));
+                    Box::pin(self.client().check_positions(&positions)).await?;
+                    return Ok((timestamp, hold));
+                }
             }
             let (readable_timestamp, hold) = self.hold_at_least(collections, timestamp).await?;
             (timestamp, _lower_hold) = (readable_timestamp, Some(hold));
@@ -162,7 +175,9 @@ impl Lease {
     ) -> Result<ReadHold> {
         let sinces: Vec<_> =
             collections.iter().map(|collection| (collection.clone(), timestamp)).collect();
-        self.acquire_holds(&sinces, mode).await
+        let hold = self.create_hold();
+        hold.acquire(&sinces, mode).await?;
+        Ok(hold)
     }
 }
 
@@ -226,11 +241,21 @@ impl ReadHold {
     /// it fails with `Invalid`. A lower hold lets a source's writer skip the timestamp, so `Exact`
     /// then waits for the source to pass it.
     pub async fn add(&self, sinces: &[(Collection, Timestamp)], mode: HoldMode) -> Result<()> {
-        let (set, deadline) = (&self.0, self.0.lease.client().get_deadline());
+        let positions =
+            Vec::from_iter(sinces.iter().map(|(collection, since)| (collection, *since)));
+        let client = self.0.lease.client();
         if mode == HoldMode::Exact {
-            let targets = sinces.iter().map(|(collection, since)| (collection, *since)).collect();
-            set.lease.client().check_each_reachable(targets).await?;
+            client.check_each_reachable(positions.clone()).await?;
+            Box::pin(client.check_positions(&positions)).await?;
+        } else {
+            // The store picks the position.
+            sinces.iter().for_each(|(collection, _)| collection.mark_observed());
         }
+        self.acquire(sinces, mode).await
+    }
+
+    async fn acquire(&self, sinces: &[(Collection, Timestamp)], mode: HoldMode) -> Result<()> {
+        let (set, deadline) = (&self.0, self.0.lease.client().get_deadline());
         let mut has_unresolved_batch = set.lock_batches(deadline).await?;
         let Addition { unheld: (collections, requested), held, unprotected } = loop {
             match set.plan_addition(sinces)? {

@@ -6,8 +6,8 @@ use std::time::Duration;
 use jovial_proto::admin::{AdminRequest, AdminResponse, NodeStatus};
 use jovial_proto::control::{
     AuthorityRequest, CatalogMutation, CatalogRequest, ClusterStatus, CollectionEntry,
-    ControlRequest, ControlResponse, Event, HashedInterval, LeaseDescription, MAX_LISTED_ENTRIES,
-    NodeEntry, Quota, TenantDescription, Topology,
+    ControlRequest, ControlResponse, Event, LeaseDescription, MAX_LISTED_ENTRIES, NodeEntry, Quota,
+    TenantDescription, Topology,
 };
 use jovial_proto::data::{DataRequest, DataResponse, HoldDescription};
 use jovial_proto::{Rejection, Request, Response};
@@ -16,7 +16,6 @@ use jovial_types::{
     CollectionId, Epoch, Error, ErrorKind, GroupId, LeaseId, NodeId, Result, Timestamp,
 };
 
-use crate::backoff::Backoff;
 use crate::collection::group_by_partition;
 use crate::retry::Effect;
 use crate::transport::{Call, extract_response};
@@ -165,7 +164,7 @@ impl Client {
 
     /// Like [`Self::resolve_collection`], but if `name` does not exist, returns the latest dropped
     /// collection of that name that is still held. With a `history_version`, only the dropped
-    /// collection that had the name at that version qualifies.
+    /// collection that has that version qualifies.
     pub async fn resolve_held_collection(
         &self,
         name: &str,
@@ -175,13 +174,10 @@ impl Client {
             Err(error) if error.kind == ErrorKind::NotFound => error,
             result => return result,
         };
-        let held =
-            self.find_dropped_collections([name].into(), Timestamp::MIN, |state, dropped_at| {
-                // The store accepts any higher version, including that of a successor.
-                let versions = state.history_version..=dropped_at.0;
-                state.lowest_hold.is_some()
-                    && history_version.is_none_or(|it| versions.contains(&it))
-            });
+        let held = self.find_dropped_collections([name].into(), Timestamp::MIN, |state, _| {
+            state.lowest_hold.is_some()
+                && history_version.is_none_or(|it| it == state.history_version)
+        });
         held.await?.remove(name).ok_or(not_found)
     }
 
@@ -248,36 +244,6 @@ impl Client {
                 return Ok(tenants);
             }
         }
-    }
-
-    /// Returns the times that the replaced sources of `tenant`, or of every tenant, may have answered
-    /// for in advance. It includes every source that was dropped before the call.
-    pub async fn list_ahead_intervals(&self, tenant: Option<&str>) -> Result<Vec<HashedInterval>> {
-        let fetch_page = async |after| {
-            let request =
-                CatalogRequest::ListAheadIntervals { tenant: tenant.map(Into::into), after };
-            let response = self.query_catalog(request, self.get_deadline()).await?;
-            extract_response!(response, ControlResponse::AheadIntervals { intervals, pending_sources } => {
-                (intervals, BTreeSet::from_iter(pending_sources))
-            })
-        };
-        let (deadline, backoff) = (self.get_deadline(), Backoff::default());
-        let (mut page, mut awaited_sources) = fetch_page(None).await?;
-        while let Some(source) = awaited_sources.first() {
-            let reason =
-                format!("the catalog has not recorded the drop of a source: collection={source}");
-            backoff.wait_within(deadline, &reason).await?;
-            let pending_sources;
-            (page, pending_sources) = fetch_page(None).await?;
-            awaited_sources.retain(|source| pending_sources.contains(source));
-        }
-        let mut intervals = Vec::new();
-        while let Some(last) = page.get(MAX_LISTED_ENTRIES - 1) {
-            let next_page = fetch_page(Some((last.tenant.clone(), last.name_hash))).await?.0;
-            intervals.extend(std::mem::replace(&mut page, next_page));
-        }
-        intervals.extend(page);
-        Ok(intervals)
     }
 
     /// Replaces the quota of `tenant`, which is created if it is missing.

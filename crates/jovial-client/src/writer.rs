@@ -87,6 +87,7 @@ impl Lease {
         let mut distinct = FxHashSet::default();
         for source in sources {
             self.client().check_kind(source, CollectionKind::Source).await?;
+            source.mark_observed();
             if !distinct.insert(source.id()) {
                 return Err(Error::invalid(format!("source {source} is listed twice")));
             }

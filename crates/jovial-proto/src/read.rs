@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 /// The size at which a page ends. A page has at least one row, so it can be larger.
 pub const PAGE_BYTES: usize = 256 << 10;
+/// How far ahead of the present a read of a source without its history version may be. It then waits
+/// for its time to pass, as a read of a table does.
+pub const MAX_UNVERSIONED_LEAD: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadRequest {
@@ -67,10 +70,10 @@ pub struct QueryOptions {
     pub can_read_gaps: bool,
     /// A read of updates also returns, with a diff of 0, each row whose diffs cancel at its timestamp.
     pub includes_cancelled_rows: bool,
-    /// Refuses the read if a target's history version is above this.
+    /// The history version that came with the read's timestamps from an earlier read or listen of the
+    /// same collections. The client turns it into the `history_version` of each target.
+    #[serde(skip)]
     pub history_version: Option<u64>,
-    /// The library chose `history_version`, so the caller cannot tell which history has answered.
-    pub is_history_version_implicit: bool,
     /// Lets a deposed leader serve `Freshest`, which saves a round trip. It is for a read that a
     /// precondition validates.
     pub may_be_stale: bool,
@@ -88,6 +91,9 @@ pub struct ReadTarget {
     pub range: KeyRange,
     /// `Some((index, count))` keeps only the keys whose CRC-32 is `index` modulo `count`.
     pub shard: Option<(u32, u32)>,
+    /// The read is refused unless the collection has this version. Without one, a source is read only
+    /// from its `unversioned_since` to the present.
+    pub history_version: Option<u64>,
 }
 
 /// The position of the last row that a page covered. The next page starts above it.

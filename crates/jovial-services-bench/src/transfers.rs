@@ -223,6 +223,7 @@ impl Caller {
                 key: Some(key.clone()),
                 range: None,
                 read_timestamp: page.timestamp,
+                history_version: None,
             });
             let retraction = api::Write { table, key, value, diff: Some(-1) };
             let value = balance.to_string().into();

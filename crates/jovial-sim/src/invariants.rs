@@ -40,6 +40,8 @@ pub struct Invariants {
     requested_reads: FxHashSet<(CollectionId, Timestamp)>,
     /// The collections on which a listen from an offset has requested a time of the timeline.
     listens_past_offsets: FxHashSet<CollectionId>,
+    /// The collections of which the freshest contents have been requested.
+    freshest_reads: FxHashSet<CollectionId>,
     /// The value and diff of each update that some replica has applied. The workload never repeats
     /// a pair in a collection, but a move applies it again.
     applied_updates: FxHashSet<(CollectionId, Vec<u8>, i64)>,
@@ -104,7 +106,7 @@ impl Invariants {
     pub fn record_request(&mut self, request: &DataRequest) {
         match request {
             DataRequest::Read(ReadRequest { time: ReadTime::At(timestamp), query, .. }) => {
-                // A listen stops before a gap. One that a recovery leaves in a source with offsets
+                // A listen stops before a gap. One that a replacement leaves in a source with offsets
                 // begins above its upper, so the listen waits for the last offset.
                 let last_offset = Timestamp::TIMELINE_START.previous();
                 let is_past_offsets = query.options.is_listen
@@ -112,22 +114,14 @@ impl Invariants {
                     && *timestamp > last_offset;
                 let collections = query.targets.iter().map(|it| it.collection);
                 self.requested_reads.extend(collections.clone().map(|it| (it, *timestamp)));
-                // So does the gap before a replaced source's history, which ends at its history version.
-                let gap_end = query.options.history_version.map(Timestamp);
-                if is_past_offsets && gap_end.is_some_and(|end| end > last_offset) {
-                    self.requested_reads.extend(collections.clone().map(|it| (it, last_offset)));
-                }
                 self.listens_past_offsets.extend(collections.filter(|_| is_past_offsets));
             }
             // If a replaced source has no readable time, the read waits for the end of the gap that
-            // precedes its history. That timestamp is the history version.
+            // precedes its history.
             DataRequest::Read(ReadRequest { time: ReadTime::Freshest, query, .. })
                 if query.updates_after.is_none() =>
             {
-                if let Some(gap_end) = query.options.history_version.map(Timestamp) {
-                    self.requested_reads
-                        .extend(query.targets.iter().map(|it| (it.collection, gap_end)));
-                }
+                self.freshest_reads.extend(query.targets.iter().map(|it| it.collection));
             }
             DataRequest::Commit { attempt, .. } | DataRequest::Mutate { attempt, .. }
                 if self.ended_leases.contains(&attempt.lease_token.lease) =>
@@ -144,13 +138,19 @@ impl Invariants {
         source: CollectionId,
         above: Timestamp,
         awaited: Timestamp,
+        gaps: &[(Timestamp, Timestamp)],
     ) {
-        let is_before_recovery_gap = awaited == Timestamp::TIMELINE_START.previous()
+        let is_before_gap = awaited == Timestamp::TIMELINE_START.previous()
             && self.listens_past_offsets.contains(&source)
-            && self.ledger.borrow().is_loss_accepted;
+            && (self.ledger.borrow().is_loss_accepted
+                || gaps.iter().any(|(start, _)| *start == Timestamp::TIMELINE_START));
+        let is_after_gap =
+            self.freshest_reads.contains(&source) && gaps.iter().any(|(_, end)| *end == awaited);
         assert!(
             awaited > above
-                && (is_before_recovery_gap || self.requested_reads.contains(&(source, awaited))),
+                && (is_before_gap
+                    || is_after_gap
+                    || self.requested_reads.contains(&(source, awaited))),
             "a writer was told of a read that does not wait: source={source}, above={above}, awaited={awaited}"
         );
         self.record_coverage("readers reported to writers");
@@ -243,35 +243,38 @@ mod tests {
 
     const SOURCE: CollectionId = CollectionId(1);
     const GAP_END: Timestamp = Timestamp(Timestamp::TIMELINE_START.0 + 100);
+    const GAPS: [(Timestamp, Timestamp); 1] = [(Timestamp::TIMELINE_START, GAP_END)];
 
     fn check_report_after_freshest_read(awaited: Timestamp) {
-        record_read_request(ReadTime::Freshest, None, Some(GAP_END.0)).check_reported_reader(
+        record_read_request(ReadTime::Freshest, None).check_reported_reader(
             SOURCE,
             Timestamp::TIMELINE_START,
             awaited,
+            &GAPS,
         );
     }
 
-    fn check_report_of_last_offset_after_listen(history_version: Option<u64>) {
-        record_read_request(ReadTime::At(GAP_END.next()), Some(Timestamp(0)), history_version)
-            .check_reported_reader(SOURCE, Timestamp(0), Timestamp::TIMELINE_START.previous());
+    fn check_report_of_last_offset_after_listen(gaps: &[(Timestamp, Timestamp)]) {
+        record_read_request(ReadTime::At(GAP_END.next()), Some(Timestamp(0)))
+            .check_reported_reader(
+                SOURCE,
+                Timestamp(0),
+                Timestamp::TIMELINE_START.previous(),
+                gaps,
+            );
     }
 
-    fn record_read_request(
-        time: ReadTime,
-        updates_after: Option<Timestamp>,
-        history_version: Option<u64>,
-    ) -> Invariants {
+    fn record_read_request(time: ReadTime, updates_after: Option<Timestamp>) -> Invariants {
         let is_listen = updates_after.is_some();
         let query = Query {
             targets: vec![ReadTarget {
                 collection: SOURCE,
                 range: KeyRange::new("a", "b"),
-                shard: None,
+                ..ReadTarget::default()
             }],
             updates_after,
             cursor: None,
-            options: QueryOptions { history_version, is_listen, ..QueryOptions::default() },
+            options: QueryOptions { is_listen, ..QueryOptions::default() },
         };
         let (partition, max_wait) = (GroupId(2), Duration::ZERO);
         let mut invariants = Invariants::default();
@@ -286,13 +289,13 @@ mod tests {
 
     #[test]
     fn accept_a_report_of_a_listen_before_the_gap_of_a_replaced_source() {
-        check_report_of_last_offset_after_listen(Some(GAP_END.0));
+        check_report_of_last_offset_after_listen(&GAPS);
     }
 
     #[test]
     #[should_panic(expected = "a writer was told of a read that does not wait")]
     fn reject_a_report_of_the_last_offset_without_a_gap() {
-        check_report_of_last_offset_after_listen(Some(0));
+        check_report_of_last_offset_after_listen(&[]);
     }
 
     #[test]

@@ -86,8 +86,8 @@ async fn restore_rows_sources_metadata_and_settings_into_another_cluster() {
     let closed_updates = vec![(upper, rows.clone()), (future, rows.clone())];
     let writer = lease.open_writer(&created[4]).await.unwrap();
     writer.compare_and_append(Timestamp::MIN, Timestamp::MAX, closed_updates).await.unwrap();
-    lease.set_metadata(&created[0], 0, "first").await.unwrap();
-    lease.set_metadata(&created[0], 1, "second").await.unwrap();
+    let first_version = lease.set_metadata(&created[0], 0, "first").await.unwrap();
+    let saved_version = lease.set_metadata(&created[0], first_version, "second").await.unwrap();
     old.commit_row("acme/orders", "1001", "paid");
     old.run(&["tenant", "set-quota", "acme", "--storage", "1GB"]);
     let summary = old.run(&["backup", &files.get_path("backup")]);
@@ -107,31 +107,28 @@ async fn restore_rows_sources_metadata_and_settings_into_another_cluster() {
     let restored = client.resolve_collections(&specs.map(|spec| spec.name)).await.unwrap();
     let descriptions = client.describe_collections(&restored).await.unwrap();
     let orders = &descriptions[0];
-    assert_eq!((orders.metadata_version, &orders.metadata[..]), (2, &b"second"[..]));
+    assert_eq!(orders.metadata, "second");
+    assert!(orders.metadata_version > saved_version);
     assert_eq!(orders.retention, Duration::from_secs(3600));
     let uppers: Vec<_> = descriptions[1..].iter().map(|description| description.upper).collect();
     assert_eq!(uppers, [upper, Timestamp(2), Timestamp::MIN, Timestamp::MAX]);
-    let history_version = descriptions.iter().map(|it| it.history_version).max();
-    let options = QueryOptions { history_version, ..QueryOptions::default() };
     for (source, upper) in restored[1..3].iter().zip(uppers) {
         let targets = [ReadTarget::all(source)];
-        let snapshot =
-            client.read_with(&targets, ReadTime::At(upper.previous()), options).await.unwrap();
+        let snapshot = client.read(&targets, ReadTime::At(upper.previous())).await.unwrap();
         assert!(snapshot.rows(0).eq(rows.iter()));
-        let partial = client.read_with(&targets, ReadTime::At(Timestamp::MIN), options).await;
+        let partial = client.read(&targets, ReadTime::At(Timestamp::MIN)).await;
         assert_eq!(partial.unwrap_err().kind, ErrorKind::Compacted);
     }
     for (time, count) in [(future.previous(), -2), (future, -4)] {
-        let snapshot = client
-            .read_with(&[ReadTarget::all(&restored[4])], ReadTime::At(time), options)
-            .await
-            .unwrap();
+        let snapshot =
+            client.read(&[ReadTarget::all(&restored[4])], ReadTime::At(time)).await.unwrap();
         assert!(snapshot.rows(0).eq(rows.iter().map(|row| Row { diff: count, ..row })));
     }
 
-    // The old cluster may have gone on to metadata version 3, generation 2 and a higher upper.
+    // The old cluster may have gone on to a higher metadata version, generation 2 and a higher upper.
     let backup_timestamp = Timestamp(backup_timestamp.parse().unwrap());
-    assert!(lease.set_metadata(&restored[0], 2, "third").await.unwrap() > backup_timestamp.0);
+    let next_version = lease.set_metadata(&restored[0], orders.metadata_version, "third").await;
+    assert!(next_version.unwrap() > backup_timestamp.0);
     let writer = lease.open_writer(&restored[1]).await.unwrap();
     assert!(writer.generation() > backup_timestamp.0);
     let present = client.get_timestamp().await.unwrap();
@@ -216,7 +213,8 @@ async fn back_up_the_metadata_that_belongs_to_the_rows() {
     let change_tables = async |index: u64| {
         let mut transaction = lease.begin_transaction();
         for table in &tables {
-            lease.set_metadata(table, index - 1, vec![0; index as usize]).await.unwrap();
+            let version = lease.client().describe_collection(table).await.unwrap().metadata_version;
+            lease.set_metadata(table, version, vec![0; index as usize]).await.unwrap();
             transaction.write(table, &index.to_be_bytes(), b"", 1);
         }
         transaction.commit().await.unwrap();
@@ -237,8 +235,9 @@ async fn back_up_while_metadata_changes_on_every_partition() {
     let specs: Vec<_> = (0..24).map(|index| CollectionSpec::table(format!("t{index}/t"))).collect();
     let tables = lease.client().create_collections(&specs).await.unwrap();
     let change_metadata = async |table| {
-        for version in 0.. {
-            lease.set_metadata(table, version, version.to_string()).await.unwrap();
+        let mut version = 0;
+        loop {
+            version = lease.set_metadata(table, version, version.to_string()).await.unwrap();
         }
     };
     let change =
@@ -349,11 +348,7 @@ async fn refuse_to_resume_from_an_offset_of_a_replaced_history() {
         let option = format!("--history-version={version}");
         let lines = cluster.run(&["listen", name, "--at", "5", "--until", "5", &option]);
         assert_eq!(lines.last().unwrap()["history_version"], version);
-        let unversioned = cluster.run_with_input(&["read", name, "--at", "9"], "");
-        match previous_version {
-            None => drop(unversioned.expect_success()),
-            Some(_) => drop(unversioned.expect_error("compacted")),
-        }
+        cluster.run_with_input(&["read", name, "--at", "9"], "").expect_error("compacted");
         assert_eq!(cluster.run(&["read", name, "--at", "9", &option])[0]["rows"][0]["count"], 2);
         let resume = ["listen", name, "--after", "5", "--until", "9", "--history-version"];
         assert_eq!(
@@ -385,22 +380,20 @@ async fn refuse_to_resume_from_a_replaced_history_ahead_of_the_timeline() {
         let source = client.resolve_current_collections(&[name]).await.unwrap().remove(0);
         let writer = lease.open_writer(&source).await.unwrap();
         writer.compare_and_append(Timestamp::MIN, upper.next(), Vec::new()).await.unwrap();
-        let targets = [ReadTarget::all(&source)];
         let resume = async |history_version| {
+            let targets = [ReadTarget::all(&client.resolve_collection(name).await?)];
             let options = ListenOptions { history_version, ..ListenOptions::default() };
             let start = ListenStart::resume_at(upper);
             let mut listen = lease.listen_with(&targets, start, options).await?;
             listen.next_batch().await.map(|batch| (batch.upper, listen.history_version()))
         };
+        let targets = [ReadTarget::all(&source)];
         let snapshot = lease.listen(&targets, ListenStart::resume_at(Timestamp::MIN)).await;
         let version = snapshot.unwrap().history_version();
-        assert!(version > previous_version, "{version:?} after {previous_version:?}");
+        assert_ne!(version, previous_version);
         assert_eq!(resume(version).await.unwrap(), (upper.next(), version));
-        if previous_version.is_none() {
-            assert_eq!(resume(None).await.unwrap(), (upper.next(), version));
-        } else {
-            assert_eq!(resume(None).await.unwrap_err().kind, ErrorKind::Compacted);
-            assert_eq!(resume(previous_version).await.unwrap_err().kind, ErrorKind::Compacted);
+        for stale_version in [None, previous_version] {
+            assert_eq!(resume(stale_version).await.unwrap_err().kind, ErrorKind::Compacted);
         }
         previous_version = version;
         cluster.run(&["collection", "drop", name]);
@@ -841,7 +834,7 @@ async fn refuse_the_past_times_of_a_source_that_is_restored_under_the_name_of_an
     }
     let time = timestamp.to_string();
     cluster.run_with_input(&["read", "acme/events", "--at", &time], "").expect_error("compacted");
-    assert_eq!(get_contents(&cluster.run(&["checksum", "unused/events", "--at", &time])).0, 1);
+    assert_version_required(&cluster, "unused/events", timestamp).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -865,8 +858,7 @@ async fn refuse_the_past_times_of_a_source_that_is_restored_from_another_cluster
         }
         Err(error) => assert_eq!(error.kind, ErrorKind::Compacted),
     }
-    let time = timestamp.to_string();
-    assert_eq!(get_contents(&cluster.run(&["checksum", "acme/unused", "--at", &time])).0, 1);
+    assert_version_required(&cluster, "acme/unused", timestamp).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -882,8 +874,7 @@ async fn keep_the_past_times_of_a_source_whose_interrupted_restore_is_repeated()
         lease.client().create_hidden_collections(&specs).await.unwrap();
     }
     cluster.run(&["restore", &files.get_path("backup")]);
-    let time = timestamp.to_string();
-    assert_eq!(get_contents(&cluster.run(&["checksum", "acme/events", "--at", &time])).0, 1);
+    assert_version_required(&cluster, "acme/events", timestamp).await;
 }
 
 /// Erases the only node of `cluster`, and initializes it from `backup`.
@@ -903,12 +894,12 @@ async fn read_a_lagging_source_after_init_from_backup_and_repeat_its_restore() {
     let lease = open_lease(old.addresses()).await;
     let timestamp = lease.client().get_timestamp().await.unwrap();
     create_source(&lease, "acme/events", timestamp, "key").await;
-    let (backup, time) = (files.get_path("backup"), timestamp.to_string());
+    let backup = files.get_path("backup");
     old.run(&["backup", &backup]);
     let new = replace_cluster(old, &backup);
     for _ in 0..2 {
         new.run(&["restore", &backup]);
-        assert_eq!(get_contents(&new.run(&["checksum", "acme/events", "--at", &time])).0, 1);
+        assert_version_required(&new, "acme/events", timestamp).await;
         let lines = new.run(&["read", "acme/events", "--freshest"]);
         assert_eq!(lines[0]["rows"][0]["key"], "key");
     }
@@ -980,8 +971,6 @@ async fn refuse_passed_time_that_source_answered_in_advance_before_its_restore()
     close_source(&lease, "acme/events", "new").await;
 
     assert_version_required(&cluster, "acme/closed", successor_time).await;
-    let present = lease.client().get_timestamp().await.unwrap();
-    assert_version_required(&cluster, "acme/events", present).await;
     // A timestamp that the command picks needs no version.
     assert_eq!(get_contents(&cluster.run(&["checksum", "acme/events"])).0, 1);
     let path = files.get_path("rows");
@@ -990,18 +979,12 @@ async fn refuse_passed_time_that_source_answered_in_advance_before_its_restore()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn refuse_passed_times_that_sources_of_earlier_cluster_answered_in_advance() {
-    const LEAD: Duration = Duration::from_secs(3600);
     let (old, new, files) = (TestCluster::start(1), TestCluster::start(1), Files::new());
     let lease = open_lease(old.addresses()).await;
     let client = lease.client();
-    read_ahead_and_drop(client, close_source(&lease, "acme/reloaded", "first").await).await;
-    close_source(&lease, "acme/reloaded", "second").await;
     let closed = close_source(&lease, "acme/closed", "first").await;
-    let future = client.get_timestamp().await.unwrap() + LEAD;
-    create_source(&lease, "acme/leading", future, "first").await;
     let summary = old.run(&["backup", &files.get_path("backup")]);
     let kept_time = Timestamp(summary[0]["timestamp"].as_u64().unwrap());
-    let lead = future.duration_since(kept_time);
     client.drop_collections(&[closed]).await.unwrap();
     close_source(&lease, "acme/closed", "second").await;
     let lost_time = client.get_timestamp().await.unwrap();
@@ -1009,66 +992,11 @@ async fn refuse_passed_times_that_sources_of_earlier_cluster_answered_in_advance
     while lease.client().get_timestamp().await.unwrap() <= lost_time {}
     new.run(&["restore", &files.get_path("backup")]);
 
-    assert_version_required(&new, "acme/closed", lost_time).await;
-    let present = lease.client().get_timestamp().await.unwrap();
-    assert_version_required(&new, "acme/reloaded", present).await;
-    for time in [kept_time, present] {
-        let lines = new.run(&["checksum", "acme/closed", "--at", &time.to_string()]);
-        assert_eq!(get_contents(&lines).0, 1);
+    for time in [kept_time, lost_time] {
+        assert_version_required(&new, "acme/closed", time).await;
     }
-    let leading = lease.client().resolve_collection("acme/leading").await.unwrap();
-    assert!(leading.get_predecessor_interval().unwrap().end > lost_time + lead);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn refuse_passed_time_that_restored_closed_source_answered_in_earlier_cluster() {
-    let (old, files) = (TestCluster::start(1), Files::new());
-    let (lease, backup) = (open_lease(old.addresses()).await, files.get_path("backup"));
-    let source = close_source(&lease, "acme/events", "old").await;
-    old.run(&["backup", &backup]);
-    read_ahead_and_drop(lease.client(), source).await;
-    let new = replace_cluster(old, &backup);
-    new.run(&["restore", &backup]);
-    let lease = open_lease(new.addresses()).await;
-    // The restored source has the answers of the original, so it needs no version.
-    let time = lease.client().get_timestamp().await.unwrap().to_string();
-    assert_eq!(get_contents(&new.run(&["checksum", "acme/events", "--at", &time])).0, 1);
-
-    new.run(&["collection", "drop", "acme/events"]);
-    close_source(&lease, "acme/events", "new").await;
-    let present = lease.client().get_timestamp().await.unwrap();
-    assert_version_required(&new, "acme/events", present).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn refuse_passed_time_that_source_answered_in_advance_before_its_drop_and_the_backup() {
-    let (mut cluster, files) = (TestCluster::start(1), Files::new());
-    let lease = open_lease(cluster.addresses()).await;
-    let client = lease.client();
-    read_ahead_and_drop(client, close_source(&lease, "acme/dropped", "old").await).await;
-    // The catalog keeps the entry of a held source, so no removal logs its interval.
-    let held = close_source(&lease, "acme/held", "old").await;
-    let sinces = [(held.clone(), Timestamp::MIN)];
-    let _hold = lease.acquire_holds(&sinces, HoldMode::AtLeast).await.unwrap();
-    read_ahead_and_drop(client, held).await;
-    cluster.run(&["collection", "create", "acme/table"]);
-    // The second backup has only what the first restore recorded.
-    for (name, arguments) in [("first", &[][..]), ("second", &["--tenant", "acme"])] {
-        let backup = files.get_path(name);
-        cluster.run(&[&["backup", &backup], arguments].concat());
-        cluster = replace_cluster(cluster, &backup);
-        cluster.run(&["restore", &backup]);
-    }
-
-    let lease = open_lease(cluster.addresses()).await;
-    for name in ["acme/dropped", "acme/held", "acme/unused"] {
-        close_source(&lease, name, "new").await;
-    }
-    let present = lease.client().get_timestamp().await.unwrap();
-    assert_version_required(&cluster, "acme/dropped", present).await;
-    assert_version_required(&cluster, "acme/held", present).await;
-    let lines = cluster.run(&["checksum", "acme/unused", "--at", &present.to_string()]);
-    assert_eq!(get_contents(&lines).0, 1);
+    let present = lease.client().get_timestamp().await.unwrap().to_string();
+    assert_eq!(get_contents(&new.run(&["checksum", "acme/closed", "--at", &present])).0, 1);
 }
 
 #[test]
@@ -1247,27 +1175,31 @@ fn assign_a_new_metadata_version_to_a_collection_that_is_restored_under_a_used_n
     origin.run(&["backup", &backup]);
     for (cluster, tenant) in [(&origin, "staging"), (&other, "acme")] {
         let names = ["table", "source"].map(|kind| format!("{tenant}/{kind}"));
+        let mut used_versions = Vec::new();
         for name in &names {
             cluster.run(&["collection", "create", name]);
             cluster.run(&["collection", "set-metadata", name, "dollars"]);
+            used_versions.push(get_metadata_version(cluster, name).to_string());
             cluster.run(&["collection", "drop", name]);
         }
         cluster.run(&["restore", &backup, "--tenant", "acme", "--as", tenant]);
-        for name in &names {
+        for (name, used) in names.iter().zip(&used_versions) {
             let version = get_metadata_version(cluster, name);
             assert_eq!(cluster.run(&["collection", "show", name])[0]["metadata"], "cents");
-            let stale = ["collection", "set-metadata", name, "tax", "--expected-version", "1"];
+            let stale = ["collection", "set-metadata", name, "tax", "--expected-version", used];
             cluster.run_with_input(&stale, "").expect_error("conflict");
             cluster.run(&["collection", "set-metadata", name, "tax"]);
             assert!(get_metadata_version(cluster, name) > version);
         }
     }
 
-    // The collection's own name and an unused one keep the saved version.
+    // Only the collection's own name keeps the saved version.
+    let saved_version = get_metadata_version(&origin, "acme/table");
     origin.run(&["collection", "drop", "acme/table"]);
     for tenant in ["acme", "unused"] {
         origin.run(&["restore", &backup, "--tenant", "acme", "--as", tenant]);
-        assert_eq!(get_metadata_version(&origin, &format!("{tenant}/table")), 1);
+        let version = get_metadata_version(&origin, &format!("{tenant}/table"));
+        assert_eq!(version == saved_version, tenant == "acme", "version={version}");
     }
 }
 
@@ -1363,35 +1295,6 @@ fn restore_one_table_beside_a_changed_one_as_the_error_advises() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn refuse_passed_times_that_sources_of_unrestored_tenants_answered_in_advance() {
-    let (old, files) = (TestCluster::start(1), Files::new());
-    let (lease, backup) = (open_lease(old.addresses()).await, files.get_path("backup"));
-    for tenant in ["staging", "omitted"] {
-        let dropped = close_source(&lease, &format!("{tenant}/dropped"), "old").await;
-        read_ahead_and_drop(lease.client(), dropped).await;
-        close_source(&lease, &format!("{tenant}/live"), "old").await;
-    }
-    for name in ["acme/dropped", "acme/live", "acme/unused"] {
-        close_source(&lease, name, "renamed").await;
-    }
-    old.run(&["backup", &backup]);
-    let new = replace_cluster(old, &backup);
-    new.run(&["restore", &backup, "--tenant", "acme", "--as", "staging"]);
-
-    let lease = open_lease(new.addresses()).await;
-    let created_names = ["omitted/dropped", "omitted/live", "acme/live"];
-    for name in created_names {
-        close_source(&lease, name, "new").await;
-    }
-    let present = lease.client().get_timestamp().await.unwrap();
-    for name in ["staging/dropped", "staging/live"].into_iter().chain(created_names) {
-        assert_version_required(&new, name, present).await;
-    }
-    let lines = new.run(&["checksum", "staging/unused", "--at", &present.to_string()]);
-    assert_eq!(get_contents(&lines).0, 1);
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn compute_a_view_of_a_closed_source_that_is_restored_after_another_tenant() {
     let (old, files) = (TestCluster::start(1), Files::new());
     let (lease, backup) = (open_lease(old.addresses()).await, files.get_path("backup"));
@@ -1478,16 +1381,6 @@ fn retract_the_import_progress_of_a_dropped_table_without_a_restore() {
     assert_eq!(count_rows(&cluster, "acme/_imports"), 1, "the progress of a dropped table remains");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn record_the_ahead_intervals_of_a_backup_before_the_first_restore() {
-    let (old, files) = (TestCluster::start(1), Files::new());
-    close_source(&open_lease(old.addresses()).await, "acme/events", "old").await;
-    old.run(&["backup", &files.get_path("backup")]);
-    let new = replace_cluster(old, &files.get_path("backup"));
-    let successor = close_source(&open_lease(new.addresses()).await, "acme/events", "new").await;
-    assert!(successor.get_predecessor_interval().is_some(), "the successor has no ahead interval");
-}
-
 #[test]
 fn assign_a_new_metadata_version_under_a_name_that_only_a_replaced_cluster_used() {
     let (old, third, files) = (TestCluster::start(1), TestCluster::start(1), Files::new());
@@ -1504,46 +1397,24 @@ fn assign_a_new_metadata_version_under_a_name_that_only_a_replaced_cluster_used(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn apply_the_intervals_of_a_replaced_cluster_to_the_backup_of_a_third() {
-    let (old, third, files) = (TestCluster::start(1), TestCluster::start(1), Files::new());
-    let names = ["acme/dropped", "acme/live"];
-    let lease = open_lease(old.addresses()).await;
-    read_ahead_and_drop(lease.client(), close_source(&lease, names[0], "old").await).await;
-    close_source(&lease, names[1], "old").await;
-    old.run(&["backup", &files.get_path("old")]);
-    let lease = open_lease(third.addresses()).await;
-    for name in names {
-        close_source(&lease, name, "third").await;
-    }
-    third.run(&["backup", &files.get_path("third")]);
-    let new = replace_cluster(old, &files.get_path("old"));
-    new.run(&["restore", &files.get_path("third")]);
-    let present = open_lease(new.addresses()).await.client().get_timestamp().await.unwrap();
-    for name in names {
-        assert_version_required(&new, name, present).await;
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn keep_a_closed_source_and_its_metadata_version_across_two_replacements() {
+async fn keep_a_closed_source_and_raise_its_metadata_version_across_two_replacements() {
     let (mut cluster, files) = (TestCluster::start(1), Files::new());
     close_source(&open_lease(cluster.addresses()).await, "acme/events", "key").await;
     cluster.run(&["collection", "set-metadata", "acme/events", "cents"]);
-    let expected_version = get_metadata_version(&cluster, "acme/events");
+    let mut previous_version = get_metadata_version(&cluster, "acme/events");
     for backup in ["first", "second"].map(|name| files.get_path(name)) {
         cluster.run(&["backup", &backup]);
         cluster = replace_cluster(cluster, &backup);
         cluster.run(&["restore", &backup]);
-        assert_eq!(get_metadata_version(&cluster, "acme/events"), expected_version);
+        let version = get_metadata_version(&cluster, "acme/events");
+        assert!(std::mem::replace(&mut previous_version, version) < version);
         let lease = open_lease(cluster.addresses()).await;
         let time = lease.client().get_timestamp().await.unwrap().to_string();
         assert_eq!(get_contents(&cluster.run(&["checksum", "acme/events", "--at", &time])).0, 1);
     }
 }
 
-/// An open bug: see `journal/bugs/restore-repeats-metadata-version.md`.
 #[test]
-#[should_panic(expected = "the replaced cluster used this metadata version")]
 fn repeat_no_metadata_version_of_a_cluster_that_a_plain_init_replaces() {
     let (old, third, files) = (TestCluster::start(1), TestCluster::start(1), Files::new());
     for (cluster, metadata) in [(&old, "dollars"), (&third, "cents")] {
@@ -1553,8 +1424,8 @@ fn repeat_no_metadata_version_of_a_cluster_that_a_plain_init_replaces() {
     third.run(&["backup", &files.get_path("backup")]);
     let new = TestCluster::start(1);
     new.run(&["restore", &files.get_path("backup")]);
-    let [version, used_version] = [&new, &old].map(|it| get_metadata_version(it, "acme/orders"));
-    assert_ne!(version, used_version, "the replaced cluster used this metadata version");
+    let versions = [&new, &old, &third].map(|it| get_metadata_version(it, "acme/orders"));
+    assert_eq!(std::collections::BTreeSet::from(versions).len(), 3, "versions={versions:?}");
 }
 
 #[test]
@@ -1662,23 +1533,7 @@ async fn back_up_closed_sources(cluster: &TestCluster, files: &Files) -> String 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn apply_the_intervals_of_a_backup_to_collections_that_precede_the_first_restore() {
-    let (new, files) = (TestCluster::start(1), Files::new());
-    let backup = back_up_closed_sources(&TestCluster::start(1), &files).await;
-    let (lease, names) = (open_lease(new.addresses()).await, ["acme/dropped", "acme/live"]);
-    for name in names {
-        close_source(&lease, name, "new").await;
-    }
-    new.run(&["restore", &backup, "--tenant", "acme", "--as", "copy"]);
-    let present = lease.client().get_timestamp().await.unwrap();
-    for name in names {
-        assert_version_required(&new, name, present).await;
-        assert_eq!(new.read_keys(name), ["new"]);
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn apply_no_interval_to_a_restored_source_or_to_one_that_is_older_than_the_backup() {
+async fn read_the_present_of_restored_and_older_sources_without_a_history_version() {
     let (new, files) = (TestCluster::start(1), Files::new());
     let lease = open_lease(new.addresses()).await;
     close_source(&lease, "acme/dropped", "new").await;
@@ -1688,52 +1543,6 @@ async fn apply_no_interval_to_a_restored_source_or_to_one_that_is_older_than_the
     let time = lease.client().get_timestamp().await.unwrap().to_string();
     for name in ["acme/dropped", "acme/live"] {
         assert_eq!(get_contents(&new.run(&["checksum", name, "--at", &time])).0, 1);
-    }
-}
-
-/// An open bug: see `journal/bugs/creation-after-plain-init-lacks-ahead-interval.md`.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the successor answered for a time of the replaced source")]
-async fn refuse_a_time_that_a_replaced_cluster_answered_in_advance_before_any_restore() {
-    let old = TestCluster::start(1);
-    let lease = open_lease(old.addresses()).await;
-    close_source(&lease, "acme/events", "old").await;
-    let time = (lease.client().get_timestamp().await.unwrap() + 100 * TIMEOUT).to_string();
-    let read = ["read", "acme/events", "--at", &time];
-    assert_eq!(old.run(&read)[0]["rows"][0]["key"], "old");
-    drop(old);
-    let new = TestCluster::start(1);
-    close_source(&open_lease(new.addresses()).await, "acme/events", "new").await;
-    let key = &new.run_with_input(&read, "").get_lines()[0]["rows"][0]["key"];
-    assert_ne!(key, "new", "the successor answered for a time of the replaced source");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn keep_the_intervals_of_a_finished_restore_across_a_forced_recovery() {
-    let (mut new, files) = (TestCluster::start(3), Files::new());
-    let backup = back_up_closed_sources(&TestCluster::start(1), &files).await;
-    let restore = ["restore", &backup, "--tenant", "acme", "--as", "copy"];
-    new.nodes[0].kill();
-    new.run(&["collection", "create", "other/table"]);
-    let refused = new.run_with_input(&[&restore[..], &["--timeout", "3s"]].concat(), "");
-    assert!(refused.get_lines()[0]["error"].is_string(), "the restore finished without node 0");
-    assert!(new.run(&["collection", "list", "--hidden"]).is_empty());
-    new.nodes[0].restart().unwrap();
-    new.run(&restore);
-
-    new.nodes.iter_mut().for_each(|node| node.kill());
-    for index in 1..3 {
-        std::fs::remove_dir_all(new.get_data_directory(index)).unwrap();
-    }
-    new.nodes.iter_mut().for_each(|node| node.restart().unwrap());
-    wait_until("the nodes to start", || {
-        (0..3).all(|index| new.get_node_status(index).is_ok_and(|it| it.node.is_some()))
-    });
-    new.run(&["recover", "quorum", "--accept-risk", "--trust-clocks"]);
-    let lease = open_lease(new.addresses()).await;
-    for name in ["acme/dropped", "acme/live"] {
-        let successor = lease.client().create_collections(&[CollectionSpec::table(name)]).await;
-        assert!(successor.unwrap()[0].get_predecessor_interval().is_some(), "name={name}");
     }
 }
 
@@ -1747,34 +1556,76 @@ async fn restore_closed_sources_without_one_node_after_init_from_backup() {
     assert_eq!(cluster.read_keys("acme/live"), ["old"]);
 }
 
-/// An open bug: see `journal/bugs/creation-after-plain-init-lacks-ahead-interval.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the earlier handle ignores the interval")]
-async fn refuse_a_time_of_a_restored_interval_through_an_earlier_handle() {
-    let (new, files) = (TestCluster::start(1), Files::new());
-    let backup = back_up_closed_sources(&TestCluster::start(1), &files).await;
-    let lease = open_lease(new.addresses()).await;
-    let targets = [ReadTarget::all(&close_source(&lease, "acme/dropped", "new").await)];
-    new.run(&["restore", &backup]);
-    let time = ReadTime::At(lease.client().get_timestamp().await.unwrap());
-    let result = lease.client().read(&targets, time).await;
-    assert!(result.is_err(), "the earlier handle ignores the interval");
+async fn refuse_future_time_of_earlier_history_after_each_replacement() {
+    const NAME: &str = "acme/events";
+    let (mut cluster, files) = (TestCluster::start(1), Files::new());
+    let (lease, backup) = (open_lease(cluster.addresses()).await, files.get_path("backup"));
+    close_source(&lease, NAME, "saved").await;
+    close_source(&lease, "staging/events", "renamed").await;
+    cluster.run(&["backup", &backup]);
+    let future = (lease.client().get_timestamp().await.unwrap() + 100 * TIMEOUT).to_string();
+    let (restore, mut earlier_options) = (["restore", &backup], Vec::<String>::new());
+    let rename = [&restore[..], &["--tenant", "staging", "--as", "acme"]].concat();
+    for (replacement, expected_key) in [
+        ("none", "saved"),
+        ("create", "new"),
+        ("restore", "saved"),
+        ("rename", "renamed"),
+        ("init", "new"),
+        ("init and restore", "saved"),
+        ("init from backup", "new"),
+        ("init from backup and restore", "saved"),
+    ] {
+        match replacement.trim_end_matches(" and restore") {
+            "none" => {}
+            "init" => cluster = TestCluster::start(1),
+            "init from backup" => cluster = replace_cluster(cluster, &backup),
+            _ => drop(cluster.run(&["collection", "drop", NAME])),
+        }
+        let lease = open_lease(cluster.addresses()).await;
+        match expected_key {
+            "new" => drop(close_source(&lease, NAME, "new").await),
+            "renamed" => drop(cluster.run(&rename)),
+            _ => drop(cluster.run(&restore)),
+        }
+        let read = ["read", NAME, "--at", &future];
+        cluster.run_with_input(&read, "").expect_error("compacted");
+        // An earlier version is refused at every time, so also once `future` has passed.
+        let present = lease.client().get_timestamp().await.unwrap().to_string();
+        for option in &earlier_options {
+            for time in [&present, &future] {
+                let read = ["read", NAME, "--at", time, option];
+                cluster.run_with_input(&read, "").expect_error("compacted");
+            }
+        }
+        let version = &cluster.run(&["read", NAME, "--freshest"])[0]["history_version"];
+        assert_eq!(*version, cluster.run(&["collection", "show", NAME])[0]["history_version"]);
+        let option = format!("--history-version={version}");
+        let lines = cluster.run(&[&read[..], &[&option]].concat());
+        assert_eq!(lines[0]["rows"][0]["key"], expected_key, "replacement={replacement}");
+        earlier_options.push(option);
+    }
 }
 
-/// An open bug: see `journal/bugs/creation-after-plain-init-lacks-ahead-interval.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the successor ignores the interval of the second backup")]
-async fn apply_the_intervals_of_a_second_backup_to_a_collection_that_follows_the_first_restore() {
-    let (old, new, files) = (TestCluster::start(1), TestCluster::start(1), Files::new());
-    old.run(&["collection", "create", "other/table"]);
-    old.run(&["backup", &files.get_path("first")]);
-    let backup = back_up_closed_sources(&old, &files).await;
-    new.run(&["restore", &files.get_path("first")]);
-    let lease = open_lease(new.addresses()).await;
-    close_source(&lease, "acme/live", "new").await;
-    new.run(&["restore", &backup, "--tenant", "acme", "--as", "copy"]);
-    let time = lease.client().get_timestamp().await.unwrap().to_string();
-    let lines = new.run_with_input(&["read", "acme/live", "--at", &time], "").get_lines();
-    let key = &lines[0]["rows"][0]["key"];
-    assert_ne!(key, "new", "the successor ignores the interval of the second backup");
+async fn answer_for_no_time_before_a_plain_init() {
+    let old = TestCluster::start(1);
+    let lease = open_lease(old.addresses()).await;
+    let timestamp = lease.client().get_timestamp().await.unwrap();
+    let (new, time) = (TestCluster::start(1), timestamp.to_string());
+    new.run(&["collection", "create", "acme/table", "--retention", "1h"]);
+    create_source(&open_lease(new.addresses()).await, "acme/events", timestamp, "key").await;
+    for name in ["acme/table", "acme/events"] {
+        for command in [&["read", name, "--at"][..], &["listen", name, "--after"]] {
+            new.run_with_input(&[command, &[&time]].concat(), "").expect_error("compacted");
+        }
+    }
+    let commit = json!({
+        "writes": [{"table": "acme/table", "key": "old", "value": "", "diff": -1}],
+        "preconditions": [{"table": "acme/table", "key": "old", "read_timestamp": timestamp}],
+    });
+    new.run_with_input(&["commit"], commit.to_string()).expect_error("conflict");
+    // A source's writer may load earlier times.
+    assert_version_required(&new, "acme/events", timestamp).await;
 }

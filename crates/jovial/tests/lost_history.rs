@@ -157,16 +157,20 @@ async fn refuse_listen_from_lost_offset() {
     writer.compare_and_append(Timestamp::MIN, Timestamp(5), Vec::new()).await.unwrap();
     kill_survivor(&mut fleet);
     writer.compare_and_append(Timestamp(5), Timestamp(10), Vec::new()).await.unwrap();
+    client.read(&[ReadTarget::all(&source)], ReadTime::At(Timestamp(9))).await.unwrap();
     recover_from_survivor(&mut fleet);
 
     let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "test")).await.unwrap();
     let writer = lease.open_writer(&source).await.unwrap();
     writer.compare_and_append(Timestamp(5), Timestamp(20), Vec::new()).await.unwrap();
     let (targets, start) = ([ReadTarget::all(&source)], ListenStart::resume_at(Timestamp(10)));
-    let mut listen = lease.listen(&targets, start).await.unwrap();
-    assert_eq!(listen.next_batch().await.unwrap_err().kind, ErrorKind::Compacted);
-    let read = client.read(&targets, ReadTime::At(Timestamp(9))).await;
-    assert_eq!(read.unwrap_err().kind, ErrorKind::Compacted);
+    for handle in [source.clone(), client.resolve_collection(source.name()).await.unwrap()] {
+        let targets = [ReadTarget::all(&handle)];
+        let listen = async { lease.listen(&targets, start).await?.next_batch().await };
+        assert_eq!(listen.await.unwrap_err().kind, ErrorKind::Compacted);
+        let read = client.read(&targets, ReadTime::At(Timestamp(9))).await;
+        assert_eq!(read.unwrap_err().kind, ErrorKind::Compacted);
+    }
     let history_version = Some(client.describe_collection(&source).await.unwrap().history_version);
     let options = ListenOptions { history_version, ..ListenOptions::default() };
     let mut listen = lease.listen_with(&targets, start, options).await.unwrap();
@@ -196,9 +200,8 @@ async fn refuse_times_that_lost_append_of_leading_source_answered_in_advance() {
     assert!(is_covered, "gaps={gaps:?}, kept_upper={kept_upper}, lost_upper={lost_upper}");
 }
 
-/// A known issue: the survivor has no record that the source was ahead.
+/// The survivor has no record that the source was ahead, but the handle has.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the answer has changed")]
 async fn refuse_passed_time_that_lost_append_answered_in_advance() {
     let mut fleet = start_fleet().await;
     let client = fleet.client.clone();

@@ -316,7 +316,6 @@ async fn hide_other_tenants_from_tenant() {
     };
     for request in [
         wrap_catalog(CatalogRequest::ListTenants { after: String::new() }),
-        wrap_catalog(CatalogRequest::ListAheadIntervals { tenant: None, after: None }),
         wrap_catalog(CatalogRequest::ListCollections { tenant: None, after: None, limit: 10 }),
         wrap_catalog(CatalogRequest::ListCollections {
             tenant: Some("acme/".into()),

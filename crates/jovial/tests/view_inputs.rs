@@ -208,26 +208,12 @@ async fn read_successor_of_closed_source_through_session_that_cached_its_name() 
         let mut pages = session.read(request).await.map_err(|it| it.to_string())?.into_inner();
         Ok::<_, String>(pages.message().await.unwrap().unwrap().rows.remove(0).value)
     };
-    let partition = fixture.table.partition();
-    let get_term = async || {
-        let statuses = fixture.fleet.client.get_node_statuses().await.unwrap().into_iter();
-        let replicas = statuses.flat_map(|(_, status)| status.unwrap().replicas);
-        replicas.filter(|it| it.group == partition).map(|it| it.term).max().unwrap()
-    };
-    let (first_term, mut holds) = (get_term().await, Vec::new());
+    let mut holds = Vec::new();
     for value in ["old", "new"] {
         let source = fixture.load_source("t/source", value, Timestamp::MAX).await.source().clone();
         holds.push(fixture.hold_collection(&source).await);
         let timestamp = fixture.get_timestamp().await;
-        match read_value(timestamp, None).await {
-            Ok(actual) => assert_eq!(actual, value),
-            // Only after a change of leader may the old source have answered in advance.
-            Err(error) => {
-                assert!(value == "new" && get_term().await > first_term, "{error}");
-                assert!(source.get_predecessor_interval().is_some(), "{error}");
-                assert!(error.contains("need the history version"), "{error}");
-            }
-        }
+        assert_eq!(read_value(timestamp, None).await.unwrap(), value);
         let description = fixture.fleet.client.describe_collection(&source).await.unwrap();
         assert_eq!(read_value(timestamp, Some(description.history_version)).await.unwrap(), value);
         fixture.drop_collection(&source).await;
@@ -249,7 +235,7 @@ async fn compute_views_that_read_or_are_successors_of_sources_that_answered_in_a
     let downstream = fixture.create_view("t/downstream", "union", &["t/view"]).await;
     assert_eq!(fixture.read_values(&downstream, ReadTime::Latest).await.unwrap(), ["new"]);
     let present = ReadTime::At(fixture.get_timestamp().await);
-    assert_eq!(fixture.read_values(&view, present).await.unwrap_err().kind, ErrorKind::Compacted);
+    assert_eq!(fixture.read_values(&view, present).await.unwrap(), ["new"]);
     fixture.fleet.cluster.services[worker].kill();
     fixture.fleet.spawn_worker("c1").unwrap();
     assert_eq!(fixture.read_values(&downstream, ReadTime::Latest).await.unwrap(), ["new"]);

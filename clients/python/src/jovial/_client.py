@@ -12,7 +12,7 @@ from typing import Literal, Self, TypeVar
 from jovial._connection import TRANSIENT_ERRORS, Connection, Response, Session
 from jovial._decoding import decode_rows, decode_updates
 from jovial._errors import CompactedError, ConflictError, InvalidError, JovialError
-from jovial._hold import HOLD_DELAY_SECS, DeferredHolds, Hold
+from jovial._hold import HOLD_DELAY_SECS, DeferredHolds, Hold, create_hold_request
 from jovial._listen_hold import ListenHold
 from jovial._snapshot_cache import SnapshotCache
 from jovial._transaction import Transaction
@@ -24,6 +24,8 @@ from jovial._types import (
     Data,
     Freshness,
     Kind,
+    Position,
+    ResumePoint,
     Row,
     Snapshot,
     Target,
@@ -31,6 +33,7 @@ from jovial._types import (
     View,
     encode_data,
     encode_target,
+    get_history_versions,
     require_arguments,
 )
 from jovial.v1 import session_pb2 as api
@@ -160,12 +163,13 @@ class Client:
     ) -> Snapshot:
         """Reads `targets` at one timestamp, into memory.
 
-        Raises `CompactedError` if a target's history version is above `history_version`. A source
-        that was created again, restored or recovered needs it at an offset or a future time.
+        A source needs its history version at an offset or a future time. The `timestamp` of a hold
+        or a snapshot has it. With a plain `int`, pass the `history_version` that came with it.
         """
         request = _create_read_request(targets, timestamp, freshness, history_version)
         pages = self._read_pages(request)
-        return Snapshot(pages[0].timestamp, list(decode_rows(pages)))
+        position = Position(pages[0].timestamp, pages[0].history_versions)
+        return Snapshot(position, list(decode_rows(pages)))
 
     def scan(
         self,
@@ -190,7 +194,8 @@ class Client:
             # The channel's buffers hide a slow caller's progress. A hold keeps its read open.
             first = next(pages)
             names = {target.collection for target in request.targets}
-            hold_request = api.AcquireHoldRequest(collections=names, timestamp=first.timestamp)
+            position = Position(first.timestamp, first.history_versions)
+            hold_request = create_hold_request(names, position)
             acquire_hold = functools.partial(
                 Hold, self._connection, hold_request, has_advanced, session
             )
@@ -208,14 +213,17 @@ class Client:
         """Yields the latest contents as the first batch, and then every later update once.
 
         With `from_timestamp`, such as an earlier batch's `upper`, yields only the updates at or
-        above it. Resumes through another session if one fails. Pass that batch's `history_version`
-        too, so that a source whose history was replaced raises `CompactedError`.
+        above it. Resumes through another session if one fails. With an `upper` that was stored as a
+        plain `int`, pass its batch's `history_version`, so that a replaced source is refused.
         """
+        if history_version is None and isinstance(from_timestamp, ResumePoint):
+            history_version = from_timestamp.history_version
         encoded_targets = [encode_target(target) for target in targets]
         request = api.ListenRequest(
             targets=encoded_targets,
             from_timestamp=from_timestamp,
             history_version=history_version,
+            history_versions=get_history_versions(from_timestamp),
             as_batches=True,
         )
         names = {target.collection for target in request.targets}
@@ -242,16 +250,17 @@ class Client:
                         request.from_timestamp = response.upper
                         if response.HasField("history_version"):
                             request.history_version = history_version = response.history_version
-                        yield Batch(updates, response.upper, history_version)
+                        upper = ResumePoint(response.upper)
+                        upper.history_version = history_version
+                        yield Batch(updates, upper, history_version)
                         updates = []
 
     def hold(
         self, *collections: str, timestamp: int | None = None, freshness: Freshness = "latest"
     ) -> Hold:
         """Picks one timestamp that is readable in all of `collections`, and holds it."""
-        request = api.AcquireHoldRequest(
-            collections=collections, timestamp=timestamp, freshness=f"FRESHNESS_{freshness.upper()}"
-        )
+        request = create_hold_request(collections, timestamp)
+        request.MergeFrom(api.AcquireHoldRequest(freshness=f"FRESHNESS_{freshness.upper()}"))
         return Hold(self._connection, request)
 
     def create_collections(
@@ -387,6 +396,7 @@ def _create_read_request(
         freshness=f"FRESHNESS_{freshness.upper()}",
         as_batches=True,
         history_version=history_version,
+        history_versions=get_history_versions(timestamp),
     )
 
 

@@ -4,12 +4,13 @@ import contextlib
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Self
 
 from jovial._connection import TRANSIENT_ERRORS, Connection, Session
 from jovial._errors import CompactedError, JovialError, NotFoundError
 from jovial._monitor import start_thread
+from jovial._types import Position, get_history_versions
 from jovial.v1 import session_pb2 as api
 
 Grant = tuple[Session, api.AcquireHoldResponse]
@@ -19,6 +20,12 @@ RENEWALS_PER_TIMEOUT = 4
 RETRY_DELAY_SECS = 0.5
 HOLD_DELAY_SECS = 0.25
 """A block gets its deferred hold after one to two times this, within the default retention."""
+
+
+def create_hold_request(names: Iterable[str], timestamp: int | None) -> api.AcquireHoldRequest:
+    return api.AcquireHoldRequest(
+        collections=names, timestamp=timestamp, history_versions=get_history_versions(timestamp)
+    )
 
 
 class Hold:
@@ -46,7 +53,7 @@ class Hold:
         self._names = list(request.collections)
         # A session of release 0.4.0 or earlier gives no ids.
         self._ids_by_name = dict(zip(self._names, self._grant[1].collection_ids, strict=False))
-        self.timestamp = self._grant[1].timestamp
+        self.timestamp: int = Position(self._grant[1].timestamp, self._grant[1].history_versions)
         self._interval = self._grant[1].timeout_ms / 1000 / RENEWALS_PER_TIMEOUT
         self._is_released = threading.Event()
         start_thread(_renew_until_released, weakref.ref(self), self._is_released, self._interval)
@@ -68,7 +75,7 @@ class Hold:
 
     def _acquire_again(self, names: list[str]) -> Grant | None:
         """Returns None if one of `names` was dropped or compacted."""
-        request = api.AcquireHoldRequest(collections=names, timestamp=self.timestamp)
+        request = create_hold_request(names, self.timestamp)
         if self._ids_by_name:
             request.collection_ids.extend(self._ids_by_name[name] for name in names)
         try:

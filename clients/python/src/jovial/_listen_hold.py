@@ -9,7 +9,8 @@ import time
 
 from jovial._connection import Connection
 from jovial._errors import CompactedError, JovialError
-from jovial._hold import Hold
+from jovial._hold import Hold, create_hold_request
+from jovial._types import Position
 from jovial.v1 import session_pb2 as api
 
 CHECK_INTERVAL_SECS = 2
@@ -51,18 +52,22 @@ class ListenHold:
         try:
             hold = self._acquire_hold(timestamp)
         except CompactedError:
-            # The session keeps each since at or below the last timestamp that it has sent.
-            hold = self._acquire_hold(max(map(self._get_since, self._names)))
+            # The session keeps each since at or below the last timestamp that it has sent. An
+            # offset needs a history version, and the listen itself checks its own.
+            states = {name: self._describe_collection(name) for name in self._names}
+            since = max(state.since for state in states.values())
+            versions = {name: state.history_version for name, state in states.items()}
+            hold = self._acquire_hold(Position(max(timestamp, since), versions))
         self.close()
         self._hold = hold
 
     def _acquire_hold(self, timestamp: int) -> Hold:
-        request = api.AcquireHoldRequest(collections=self._names, timestamp=timestamp)
+        request = create_hold_request(self._names, timestamp)
         return Hold(self._connection, request, self._is_advancing)
 
     def _is_advancing(self) -> bool:
         return time.monotonic() - self._advanced_at <= IDLE_TIMEOUT_SECS
 
-    def _get_since(self, name: str) -> int:
+    def _describe_collection(self, name: str) -> api.DescribeCollectionResponse:
         request = api.DescribeCollectionRequest(name=name)
-        return self._connection.query(request, api.DescribeCollectionResponse)[1].since
+        return self._connection.query(request, api.DescribeCollectionResponse)[1]

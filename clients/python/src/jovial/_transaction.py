@@ -11,7 +11,7 @@ import grpc
 
 from jovial._connection import Connection, Session, assume_no_effect
 from jovial._errors import IndeterminateError, InvalidError, JovialError
-from jovial._types import Data, Target, encode_target, require_arguments
+from jovial._types import Data, Target, encode_target, get_history_versions, require_arguments
 from jovial.v1 import session_pb2 as api
 
 PART_BYTES = 1 << 20
@@ -155,6 +155,7 @@ class Transaction:
             key=encoded.key if encoded.HasField("key") else None,
             range=encoded.range if encoded.HasField("range") else None,
             read_timestamp=read_timestamp,
+            history_version=get_history_versions(read_timestamp).get(encoded.collection),
         )
 
     def require_metadata_version(self, collection: str, version: int) -> None:

@@ -1,7 +1,10 @@
 """Arguments and results. Timestamps are in microseconds since the Unix epoch."""
 
+import functools
+import operator
+from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, Self
 
 from jovial._errors import InvalidError
 from jovial.v1 import session_pb2 as api
@@ -22,6 +25,30 @@ class CommitTimestamp(int):
     """
 
     is_inexact: bool = False
+
+
+class Position(int):
+    """A timestamp with the history versions that came with it, by the name of each source.
+
+    A read, a hold or a precondition at it sends those versions too. Arithmetic gives a plain `int`.
+    """
+
+    history_versions: Mapping[str, int]
+
+    def __new__(cls, timestamp: int, history_versions: Mapping[str, int] | None = None) -> Self:
+        position = super().__new__(cls, timestamp)
+        position.history_versions = dict(history_versions or {})
+        return position
+
+
+class ResumePoint(int):
+    """The `upper` of a batch. A listen from it sends the batch's `history_version` too."""
+
+    history_version: int | None = None
+
+
+def get_history_versions(timestamp: int | None) -> Mapping[str, int]:
+    return timestamp.history_versions if isinstance(timestamp, Position) else {}
 
 
 def require_arguments(**arguments: object) -> None:
@@ -89,6 +116,12 @@ class Snapshot:
 
     timestamp: int
     rows: list[Row]
+
+    @property
+    def history_version(self) -> int | None:
+        """Store it with `timestamp`. `None` if every target is a table, or if none was needed."""
+        versions = get_history_versions(self.timestamp).values()
+        return functools.reduce(operator.xor, versions) if versions else None
 
 
 @dataclass(frozen=True)

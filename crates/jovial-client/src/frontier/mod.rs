@@ -104,6 +104,7 @@ impl FrontierWatch {
 
     /// Also watches `collections`. Each call renews the subscriptions, so add in batches.
     pub fn add_collections(&self, collections: &[Collection]) {
+        collections.iter().for_each(Collection::mark_observed);
         let mut cache = self.shared.cache.lock();
         collections.iter().for_each(|collection| cache.add_collection(collection));
         self.shared.membership_changed.notify_one();

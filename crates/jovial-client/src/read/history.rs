@@ -1,139 +1,335 @@
-//! Keeps a caller's timestamp from selecting another history than the one it came from.
+//! Chooses the history versions that a request carries.
 //!
-//! A drop and a create, a restore or a forced recovery raise a collection's history version, and
-//! leave a gap up to the present. That gap does not cover the timestamps of a source that are *off
-//! the timeline*: offsets, and times ahead of the present. So there a caller must give the version.
-//! It must also do so at a time that has passed since, if the catalog knows that a source was ahead.
+//! A drop and a create, a restore, a forced recovery and a new cluster each start a new history of a
+//! name, which refuses the past times that it cannot vouch for. A source also has positions that are
+//! *off the timeline*: offsets, times before its cluster, and times ahead of the present. Its
+//! partition serves those only to a request with the source's history version.
+//!
+//! A handle supplies that version only if the position can have come from the handle's own history.
+//! One that was only resolved stands for a name, and its caller may have stored the position earlier.
 
-use jovial_proto::control::AheadInterval;
-use jovial_proto::data::CollectionDescription;
-use jovial_proto::read::ReadTime;
-use jovial_types::{Error, ErrorKind, Result, Timestamp};
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
+use jovial_proto::read::{MAX_UNVERSIONED_LEAD, ReadTime};
+use jovial_types::{CollectionKind, Error, ErrorKind, Result, Timestamp};
+
+use super::list_collections;
+use super::time::list_sources;
 use crate::{Client, Collection, ReadTarget};
 
-/// Versions are timestamps, so a later one of any collection is above the highest.
-fn find_highest_version(descriptions: &[CollectionDescription]) -> Option<u64> {
-    descriptions.iter().map(|description| description.history_version).max()
+/// What one handle of a collection and its clones know of its history.
+#[derive(Debug, Default)]
+pub(crate) struct HandleHistory {
+    /// A call has returned a position of the collection through this handle, or has created it.
+    is_observed: AtomicBool,
+    /// Set by the caller, or by the first position off the timeline. Every later request at a given
+    /// position carries it, since that position may have become a past time.
+    version: OnceLock<u64>,
 }
 
-/// Fails with `Compacted` if a dropped source with the name of one of `targets` may have answered for
-/// `timestamp` in advance. It is for a caller that gave no history version.
-pub(super) fn check_predecessors(targets: &[ReadTarget], timestamp: Timestamp) -> Result<()> {
-    for ReadTarget { collection, .. } in targets {
-        if let Some(AheadInterval { start, end }) = collection.get_predecessor_interval()
-            && (start..end).contains(&timestamp)
-        {
-            let message = format!(
-                "collection {collection} replaced a source that was closed or ahead of the present, so \
-                 the times that it could answer for need the history version: timestamp={timestamp}, \
-                 start={start}, end={end}"
-            );
-            return Err(Error::new(ErrorKind::Compacted, message));
+impl Collection {
+    /// Returns the history version that reads, listens, holds and preconditions at a given
+    /// timestamp carry through this handle.
+    pub fn history_version(&self) -> Option<u64> {
+        self.history()?.version.get().copied()
+    }
+
+    /// Returns a handle for positions that came with `history_version`, which is that of this one
+    /// collection. With `None`, the handle is like one that was just resolved.
+    #[must_use]
+    pub fn with_history_version(&self, history_version: Option<u64>) -> Self {
+        let has_history = self.kind() == CollectionKind::Source || history_version.is_some();
+        self.with_history(has_history.then(|| HandleHistory {
+            is_observed: AtomicBool::new(false),
+            version: history_version.map_or_else(OnceLock::new, OnceLock::from),
+        }))
+    }
+
+    /// Returns the one version that stands for those of `collections`: the exclusive or over the
+    /// distinct collections that have one. For a single collection, that is its own.
+    pub fn combine_history_versions<'a>(
+        collections: impl IntoIterator<Item = &'a Self>,
+    ) -> Option<u64> {
+        let versions =
+            collections.into_iter().filter_map(|it| Some((it.id(), it.history_version()?)));
+        BTreeMap::from_iter(versions).into_values().reduce(|left, right| left ^ right)
+    }
+
+    /// Records that the caller learns positions of the present history through this handle.
+    pub(crate) fn mark_observed(&self) {
+        if let Some(history) = self.history() {
+            history.is_observed.store(true, Ordering::Relaxed);
         }
     }
-    Ok(())
+
+    /// Has no effect on a handle that has a version.
+    pub(super) fn bind_history_version(&self, version: Option<u64>) {
+        if let Some((history, version)) = self.history().zip(version) {
+            history.version.get_or_init(|| version);
+        }
+    }
+
+    fn is_observed(&self) -> bool {
+        self.history().is_some_and(|history| history.is_observed.load(Ordering::Relaxed))
+    }
+
+    fn is_unversioned_source(&self) -> bool {
+        self.kind() == CollectionKind::Source && self.history_version().is_none()
+    }
 }
 
-/// A timestamp that another history of a source may have answered for, if it is off the timeline.
-pub(super) struct AmbiguousTime {
-    source: Collection,
-    history_version: u64,
-    timestamp: Timestamp,
-    is_derived: bool,
+/// Returns `targets` with the handles of `replacements` in the place of equal ones.
+fn replace_handles(targets: &[ReadTarget], replacements: &[Collection]) -> Vec<ReadTarget> {
+    let by_id = BTreeMap::from_iter(replacements.iter().map(|it| (it.id(), it)));
+    let replace = |target: &ReadTarget| {
+        let collection = by_id.get(&target.collection.id()).map_or(&target.collection, |it| it);
+        ReadTarget { collection: collection.clone(), ..target.clone() }
+    };
+    targets.iter().map(replace).collect()
+}
+
+fn build_replaced_error(collection: &Collection, history_version: u64) -> Error {
+    let message = format!(
+        "the history version is not that of {collection}, which may have been created again, \
+         restored or recovered, so resolve it again and start with a new snapshot: \
+         history_version={history_version}"
+    );
+    Error::new(ErrorKind::Compacted, message)
 }
 
 impl Client {
     /// Sends no request. The system clock may be ahead, so it proves nothing.
-    fn may_be_off_timeline(&self, timestamp: Timestamp) -> bool {
-        !self.shared.clock.has_sample()
-            || !(Timestamp::TIMELINE_START..=self.estimate_timestamp()).contains(&timestamp)
+    pub(super) fn may_be_off_timeline(&self, source: &Collection, timestamp: Timestamp) -> bool {
+        let has_passed = self.shared.clock.has_sample() && timestamp <= self.estimate_timestamp();
+        !has_passed || source.get_unversioned_since().is_none_or(|since| timestamp < since)
     }
 
-    async fn is_off_timeline(&self, timestamp: Timestamp) -> Result<bool> {
-        Ok(timestamp < Timestamp::TIMELINE_START
-            || (self.may_be_off_timeline(timestamp) && timestamp > self.get_timestamp().await?))
-    }
-
-    /// Fails with `Compacted` if `time` is off the timeline. Call it after the source's upper was
-    /// seen above `time`, so that a writer that follows the timeline causes no refusal.
-    pub(super) async fn check_ambiguous_time(&self, time: &AmbiguousTime) -> Result<()> {
-        let AmbiguousTime { source, history_version, timestamp, is_derived } = time;
-        if !self.is_off_timeline(*timestamp).await? {
-            return Ok(());
+    /// Returns the `positions` of sources whose handles lack a version, and that are before the
+    /// source's `unversioned_since` or more than `allowed_lead` ahead of the present.
+    async fn select_off_timeline<'a>(
+        &self,
+        mut positions: Vec<(&'a Collection, Timestamp)>,
+        allowed_lead: Duration,
+    ) -> Result<Vec<(&'a Collection, Timestamp)>> {
+        positions.retain(|(source, _)| source.is_unversioned_source());
+        let undescribed = positions.iter().filter(|(it, _)| it.get_unversioned_since().is_none());
+        let undescribed = Vec::from_iter(undescribed.map(|(source, _)| (*source).clone()));
+        if !undescribed.is_empty() {
+            self.fetch_existing_descriptions(&undescribed, Timestamp::MAX).await?;
         }
-        // Every view has a history version, even if it replaced nothing.
-        let reason = if *is_derived {
-            "is a view, which has no contents at an offset or ahead of the present, or was restored \
-             empty and needs its history version there"
-        } else {
-            "was created again, restored or recovered, so a read at an offset or ahead of the \
-             present needs its history version"
+        positions.retain(|(source, timestamp)| self.may_be_off_timeline(source, *timestamp));
+        let is_early = |(source, timestamp): &(&Collection, Timestamp)| {
+            Some(*timestamp) < source.get_unversioned_since()
         };
+        if !positions.iter().all(is_early) {
+            let limit = self.get_timestamp().await? + allowed_lead;
+            positions.retain(|position| is_early(position) || position.1 > limit);
+        }
+        Ok(positions)
+    }
+
+    /// Returns a new handle with the current history version for each of `collections`.
+    pub(super) async fn fetch_versioned_handles(
+        &self,
+        collections: &[Collection],
+    ) -> Result<Vec<Collection>> {
+        if collections.is_empty() {
+            return Ok(Vec::new());
+        }
+        let descriptions = self.fetch_existing_descriptions(collections, Timestamp::MAX).await?;
+        let pairs = collections.iter().zip(descriptions);
+        Ok(pairs.map(|(it, state)| it.with_history_version(Some(state.history_version))).collect())
+    }
+
+    /// Gives the current version to each observed handle whose position is off the timeline.
+    async fn bind_observed_handles(&self, positions: &[(&Collection, Timestamp)]) -> Result<()> {
+        let observed = positions.iter().filter(|(source, _)| source.is_observed()).copied();
+        let selected = self.select_off_timeline(observed.collect(), Duration::ZERO).await?;
+        let sources = Vec::from_iter(selected.into_iter().map(|(source, _)| source.clone()));
+        for (source, current) in sources.iter().zip(self.fetch_versioned_handles(&sources).await?) {
+            source.bind_history_version(current.history_version());
+        }
+        Ok(())
+    }
+
+    /// Records that a call has picked `timestamp` for `targets`, in the histories of `versioned`.
+    pub(super) async fn record_picked_position(
+        &self,
+        targets: &[ReadTarget],
+        versioned: &[ReadTarget],
+        timestamp: Timestamp,
+    ) -> Result<()> {
+        let positions = targets.iter().map(|target| (&target.collection, timestamp));
+        let versions =
+            versioned.iter().map(|it| (it.collection.id(), it.collection.history_version()));
+        let versions = BTreeMap::from_iter(versions);
+        for (source, _) in self.select_off_timeline(positions.collect(), Duration::ZERO).await? {
+            source.bind_history_version(versions[&source.id()]);
+        }
+        Ok(())
+    }
+
+    /// Fails with `Compacted` unless a read through each handle could be served at its position.
+    /// It is for the calls whose requests carry no version.
+    pub(crate) async fn check_positions(
+        &self,
+        positions: &[(&Collection, Timestamp)],
+    ) -> Result<()> {
+        self.check_history_versions(&Vec::from_iter(positions.iter().map(|(it, _)| *it))).await?;
+        self.bind_observed_handles(positions).await?;
+        let unobserved = positions.iter().filter(|(source, _)| !source.is_observed()).copied();
+        let selected = self.select_off_timeline(unobserved.collect(), MAX_UNVERSIONED_LEAD).await?;
+        let Some((source, timestamp)) = selected.first() else { return Ok(()) };
         let message = format!(
-            "source {source} {reason}: timestamp={timestamp}, history_version={history_version}"
+            "an offset, a time before the cluster's creation or a time ahead of the present needs \
+             the history version of source {source}: timestamp={timestamp}"
         );
         Err(Error::new(ErrorKind::Compacted, message))
     }
 
-    /// Returns the history version for the pages of a read whose caller gave none, if they need one,
-    /// and a time to pass to [`Self::check_ambiguous_time`] once the first pages have arrived.
-    /// Fails with `Compacted` if another history may have answered for `after` or `time`.
-    pub(super) async fn choose_read_version(
-        &self,
-        collections: &[Collection],
-        after: Option<Timestamp>,
-        time: ReadTime,
-    ) -> Result<(Option<u64>, Option<AmbiguousTime>)> {
-        let explicit = if let ReadTime::At(timestamp) = time { Some(timestamp) } else { None };
-        let mut timestamps = Vec::from_iter(after.into_iter().chain(explicit));
-        timestamps.retain(|timestamp| self.may_be_off_timeline(*timestamp));
-        if timestamps.is_empty() && time != ReadTime::Freshest {
-            return Ok((None, None));
-        }
-        let descriptions = self.describe_collections(collections).await?;
-        let mut awaited_time = None;
-        for timestamp in timestamps {
-            let states = collections.iter().zip(&descriptions);
-            let replaced = states.filter(|(_, state)| timestamp >= state.stable_upper);
-            let Some((source, state)) = replaced.max_by_key(|(_, state)| state.upper) else {
-                continue;
-            };
-            let (source, history_version) = (source.clone(), state.history_version);
-            let time =
-                AmbiguousTime { source, history_version, timestamp, is_derived: state.is_derived };
-            // A time above the upper is not answered yet, and the writer may follow the timeline.
-            // That never reaches the last timestamp, which no predecessor's interval covers.
-            if timestamp < state.upper.max(Timestamp::TIMELINE_START)
-                || timestamp == Timestamp::MAX.previous()
-            {
-                self.check_ambiguous_time(&time).await?;
-            } else {
-                awaited_time = Some(time);
+    /// Fails with `Conflict` if one of `tables` has another version than its partition. A later forced
+    /// recovery leaves a gap, which fails the precondition too.
+    pub(crate) async fn check_precondition_versions(&self, tables: &[&Collection]) -> Result<()> {
+        Box::pin(self.check_history_versions(tables)).await.map_err(|error| match error.kind {
+            ErrorKind::Compacted => {
+                Error::new(ErrorKind::Conflict, format!("precondition failed: {}", error.message))
             }
-        }
-        Ok((find_highest_version(&descriptions), awaited_time))
+            _ => error,
+        })
     }
 
-    /// Returns the history version of a listen whose caller gave none. If it resumes `after` a
-    /// timestamp that another history may have reached, that is 0, which the store refuses.
-    pub(super) async fn choose_listen_version(
-        &self,
-        collections: &[Collection],
-        after: Option<Timestamp>,
-    ) -> Result<Option<u64>> {
-        let descriptions = self.describe_collections(collections).await?;
-        if let Some(after) = after {
-            let is_off_timeline = self.is_off_timeline(after).await?;
-            // The replaced source may have been ahead, at a time that has passed since.
-            let is_ambiguous = |state: &CollectionDescription| {
-                state.stable_upper < Timestamp::MAX
-                    && (is_off_timeline || (after >= state.stable_upper && !state.is_derived))
-            };
-            if descriptions.iter().any(is_ambiguous) {
-                return Ok(Some(0));
+    /// Fails with `Compacted` if one of `collections` has another version than its partition.
+    async fn check_history_versions(&self, collections: &[&Collection]) -> Result<()> {
+        let versioned = collections.iter().filter(|it| it.history_version().is_some());
+        let versioned = Vec::from_iter(versioned.copied().cloned());
+        for (handle, current) in
+            versioned.iter().zip(self.fetch_versioned_handles(&versioned).await?)
+        {
+            if let Some(version) = handle.history_version()
+                && current.history_version() != Some(version)
+            {
+                return Err(build_replaced_error(handle, version));
             }
         }
-        Ok(find_highest_version(&descriptions))
+        Ok(())
+    }
+
+    /// Returns handles of `collections` for a position that came with the `combined` version, as that
+    /// of a read or a listen of them does. It covers the sources, or the tables if there is no source.
+    /// Fails with `Compacted` if it covers several collections, which now have another.
+    pub async fn apply_history_version(
+        &self,
+        collections: &[Collection],
+        combined: u64,
+    ) -> Result<Vec<Collection>> {
+        let has_source = collections.iter().any(|it| it.kind() == CollectionKind::Source);
+        let is_covered = |it: &Collection| !has_source || it.kind() == CollectionKind::Source;
+        let covered = Vec::from_iter(collections.iter().filter(|it| is_covered(it)).cloned());
+        let versioned = if covered.iter().all(|collection| *collection == covered[0]) {
+            covered.iter().map(|it| it.with_history_version(Some(combined))).collect()
+        } else {
+            self.fetch_versioned_handles(&covered).await?
+        };
+        if Collection::combine_history_versions(&versioned).is_some_and(|it| it != combined) {
+            let message = format!(
+                "the history version is not that of these collections together, so one may have been \
+                 created again, restored or recovered: history_version={combined}, first_collection={}",
+                covered[0]
+            );
+            return Err(Error::new(ErrorKind::Compacted, message));
+        }
+        let mut versioned = versioned.into_iter();
+        let select =
+            |it: &Collection| if is_covered(it) { versioned.next() } else { Some(it.clone()) };
+        Ok(collections.iter().filter_map(select).collect())
+    }
+
+    async fn distribute_history_version(
+        &self,
+        targets: &[ReadTarget],
+        combined: u64,
+    ) -> Result<Vec<ReadTarget>> {
+        let versioned = self.apply_history_version(&list_collections(targets), combined).await?;
+        Ok(replace_handles(targets, &versioned))
+    }
+
+    /// Returns `targets` with handles whose versions a read at `time` must carry.
+    pub(super) async fn choose_read_versions<'a>(
+        &self,
+        targets: &'a [ReadTarget],
+        after: Option<Timestamp>,
+        time: ReadTime,
+        combined: Option<u64>,
+    ) -> Result<Cow<'a, [ReadTarget]>> {
+        if let Some(combined) = combined {
+            return Ok(self.distribute_history_version(targets, combined).await?.into());
+        }
+        let explicit = if let ReadTime::At(timestamp) = time { Some(timestamp) } else { None };
+        let handles = || targets.iter().map(|target| &target.collection);
+        let timestamps = after.into_iter().chain(explicit);
+        let positions = Vec::from_iter(timestamps.flat_map(|at| handles().map(move |it| (it, at))));
+        match (time, after) {
+            // The version of a handle applies only to a position that the caller gives.
+            (ReadTime::Latest, None) => {
+                let unversioned = Vec::from_iter(handles().map(|it| it.with_history_version(None)));
+                Ok(replace_handles(targets, &unversioned).into())
+            }
+            (ReadTime::Freshest, None) => {
+                let current = self.fetch_versioned_handles(&list_sources(handles())).await?;
+                Ok(replace_handles(targets, &current).into())
+            }
+            (ReadTime::Freshest, Some(_)) => {
+                self.check_positions(&positions).await?;
+                Ok(self.add_current_versions(targets).await?.into())
+            }
+            (ReadTime::At(_) | ReadTime::Latest, _) => {
+                self.bind_observed_handles(&positions).await?;
+                Ok(targets.into())
+            }
+        }
+    }
+
+    async fn add_current_versions(&self, targets: &[ReadTarget]) -> Result<Vec<ReadTarget>> {
+        let handles = targets.iter().map(|target| &target.collection);
+        let sources = list_sources(handles.filter(|it| it.is_unversioned_source()));
+        Ok(replace_handles(targets, &self.fetch_versioned_handles(&sources).await?))
+    }
+
+    /// Returns `targets` with the versions that each request of a listen must carry. `time` is that
+    /// of its snapshot, or the timestamp after which it resumes.
+    pub(super) async fn choose_listen_versions(
+        &self,
+        targets: &[ReadTarget],
+        time: ReadTime,
+        is_resumed: bool,
+        combined: Option<u64>,
+    ) -> Result<Vec<ReadTarget>> {
+        let handles = || targets.iter().map(|target| &target.collection);
+        let ReadTime::At(timestamp) = time else {
+            let current = self.fetch_versioned_handles(&list_sources(handles())).await?;
+            return Ok(replace_handles(targets, &current));
+        };
+        if let Some(combined) = combined {
+            return self.distribute_history_version(targets, combined).await;
+        }
+        let sources = list_sources(handles().filter(|it| it.is_unversioned_source()));
+        let descriptions = self.fetch_existing_descriptions(&sources, Timestamp::MAX).await?;
+        let mut states = sources.iter().zip(&descriptions).filter(|_| is_resumed);
+        // The upper of an earlier history's listen may have been ahead. That of a view never is.
+        if let Some((source, _)) = states.find(|(_, it)| it.is_replacement && !it.is_derived) {
+            let message = format!(
+                "source {source} was created again, restored or recovered, so a listen needs the \
+                 history version that came with its upper: after={timestamp}"
+            );
+            return Err(Error::new(ErrorKind::Compacted, message));
+        }
+        self.check_positions(&Vec::from_iter(sources.iter().map(|it| (it, timestamp)))).await?;
+        let pairs = sources.iter().zip(descriptions);
+        let current = pairs.map(|(it, state)| it.with_history_version(Some(state.history_version)));
+        Ok(replace_handles(targets, &Vec::from_iter(current)))
     }
 }

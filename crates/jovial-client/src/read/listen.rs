@@ -8,7 +8,6 @@
 //! batch either raises the upper above everything delivered, or leaves the upper as it was.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -20,7 +19,6 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::history::AmbiguousTime;
 use super::pager::{Pager, request_page};
 use super::time::list_sources;
 use super::{ReadTarget, Scan, build_stopped_error, list_collections};
@@ -67,8 +65,8 @@ pub struct ListenOptions {
     /// `false`, the caller must hold them, or a slow listen fails with `Compacted`.
     pub is_held: bool,
     /// For a start at a given timestamp: the [`Listen::history_version`] under which that timestamp
-    /// was read. If a target's is higher, the listen fails with `Compacted`. With `None`, the default,
-    /// it also fails wherever an earlier history of a source may have had that timestamp.
+    /// was read. The listen fails with `Compacted` if the targets have another. With `None`, the default,
+    /// it also fails wherever the timestamp may come from another history of a source.
     pub history_version: Option<u64>,
     /// Whether a source that is closed or ahead of the timeline is followed only up to the present,
     /// so that the upper never passes its drop or a forced recovery. A listen with a table among its
@@ -115,6 +113,8 @@ pub struct Listen {
     error: Option<Error>,
     start_timestamp: Timestamp,
     history_version: Option<u64>,
+    /// The caller's handles of the sources whose uppers may leave the timeline, each with its version.
+    unbound_sources: Vec<(Collection, Option<u64>)>,
     /// The `upper` of the previous batch.
     upper: Timestamp,
     hold: Option<ReadHold>,
@@ -133,7 +133,6 @@ struct FetchPlan {
     targets: Vec<ReadTarget>,
     start: ListenStart,
     start_timestamp: Timestamp,
-    ambiguous_time: Option<Arc<AmbiguousTime>>,
     options: QueryOptions,
     progress_interval: Duration,
 }
@@ -150,8 +149,7 @@ impl FetchPlan {
         client: &Client,
         controls: watch::Receiver<Controls>,
     ) -> Result<Fetcher> {
-        let Self { targets, start, start_timestamp, ambiguous_time, options, progress_interval } =
-            self.clone();
+        let Self { targets, start, start_timestamp, options, progress_interval } = self.clone();
         let pagers = Pager::partition_targets(&targets, Some(start_timestamp), options)?;
         let (sender, batches) = mpsc::channel(1);
         let mut merger = Merger {
@@ -164,8 +162,7 @@ impl FetchPlan {
             sender,
         };
         let task = client.router().runtime().spawn(async move {
-            let Err(error) =
-                merger.deliver_all(&targets, start, start_timestamp, ambiguous_time, options).await;
+            let Err(error) = merger.deliver_all(&targets, start, start_timestamp, options).await;
             let _ = merger.sender.send(Err(error)).await;
         });
         Ok(Fetcher { batches, _task: AbortOnDropHandle::new(task) })
@@ -209,9 +206,6 @@ impl Lease {
             }
             ListenStart::From(timestamp) => ReadTime::At(timestamp.previous()),
         };
-        if let (ReadTime::At(timestamp), None) = (time, options.history_version) {
-            super::history::check_predecessors(targets, timestamp)?;
-        }
         let mut start_timestamp =
             client.choose_timestamp(&collections, time, client.get_deadline()).await?;
         let mut hold = None;
@@ -224,33 +218,25 @@ impl Lease {
             };
             hold = Some(held);
         }
-        let sources = list_sources(&collections);
-        let has_predecessor = collections.iter().any(|it| it.get_predecessor_interval().is_some());
-        let mut ambiguous_time = None;
-        let history_version = match (options.history_version, start) {
-            (Some(version), ListenStart::After(_) | ListenStart::From(_)) => Some(version),
-            (Some(version), ListenStart::Snapshot(ReadTime::At(_))) => Some(version),
-            _ if sources.is_empty() && !has_predecessor => None,
-            (_, ListenStart::Snapshot(ReadTime::At(_))) => {
-                let version;
-                (version, ambiguous_time) =
-                    client.choose_read_version(&collections, None, time).await?;
-                match version {
-                    None => client.choose_listen_version(&collections, None).await?,
-                    version => version,
-                }
-            }
-            (_, ListenStart::Snapshot(_)) => {
-                client.choose_listen_version(&collections, None).await?
-            }
-            _ => client.choose_listen_version(&collections, Some(start_timestamp)).await?,
-        };
-        let query_options = QueryOptions {
-            history_version,
-            is_listen: true,
-            stops_at_present: options.stops_at_present || sources.len() < collections.len(),
-            ..QueryOptions::default()
-        };
+        let is_resumed = !matches!(start, ListenStart::Snapshot(_));
+        let targets = Box::pin(client.choose_listen_versions(
+            targets,
+            time,
+            is_resumed,
+            options.history_version,
+        ))
+        .await?;
+        collections.iter().for_each(Collection::mark_observed);
+        let versioned = list_collections(&targets);
+        let history_version = Collection::combine_history_versions(&list_sources(&versioned))
+            .or(options.history_version);
+        let has_table = collections.iter().any(|it| it.kind() == CollectionKind::Table);
+        let stops_at_present = options.stops_at_present || has_table;
+        let versions =
+            collections.into_iter().zip(versioned.iter().map(Collection::history_version));
+        let unbound_sources = versions.filter(|_| !stops_at_present).collect();
+        let query_options =
+            QueryOptions { is_listen: true, stops_at_present, ..QueryOptions::default() };
         let progress_interval =
             options.progress_interval.clamp(Duration::from_millis(1), MAX_PROGRESS_INTERVAL);
         let controls = watch::Sender::new(Controls {
@@ -258,10 +244,9 @@ impl Lease {
             required_timestamp: Timestamp::MIN,
         });
         let plan = FetchPlan {
-            targets: targets.to_vec(),
+            targets,
             start,
             start_timestamp,
-            ambiguous_time: ambiguous_time.map(Arc::new),
             options: query_options,
             progress_interval,
         };
@@ -270,6 +255,7 @@ impl Lease {
             error: None,
             start_timestamp,
             history_version,
+            unbound_sources,
             upper: start_timestamp,
             hold,
             hold_delay: Duration::ZERO,
@@ -307,7 +293,7 @@ impl Listen {
     }
 
     /// Returns the [`ListenOptions::history_version`] with which to resume from any upper of this
-    /// listen, or `None` if no target is or replaced a source, and none was given.
+    /// listen, or `None` if no target is a source, and none was given.
     pub fn history_version(&self) -> Option<u64> {
         self.history_version
     }
@@ -387,6 +373,13 @@ impl Listen {
         self.lease.get_lease_token()?;
         let batch = batch.ok_or_else(build_stopped_error)??;
         self.upper = batch.upper;
+        let (client, last) = (self.lease.client(), batch.upper.previous());
+        let is_off_timeline = |(source, _): &mut (Collection, _)| {
+            batch.upper > Timestamp::MIN && client.may_be_off_timeline(source, last)
+        };
+        for (source, version) in self.unbound_sources.extract_if(.., is_off_timeline) {
+            source.bind_history_version(version);
+        }
         Ok(batch)
     }
 }
@@ -485,7 +478,6 @@ impl Merger {
         targets: &[ReadTarget],
         start: ListenStart,
         start_timestamp: Timestamp,
-        ambiguous_time: Option<Arc<AmbiguousTime>>,
         options: QueryOptions,
     ) -> Result<std::convert::Infallible> {
         match start {
@@ -498,9 +490,6 @@ impl Merger {
                     scan = self.start_snapshot(targets, start_timestamp, options) => scan?,
                     error = wait_for_offsets(&client, &sources), if may_wait_in_vain => return Err(error),
                 };
-                if let Some(time) = &ambiguous_time {
-                    crate::backoff::retry_transient(|| client.check_ambiguous_time(time)).await?;
-                }
                 deliver_snapshot(scan, &self.sender).await?;
             }
             ListenStart::After(Timestamp::MIN) => {

@@ -15,6 +15,7 @@ use tokio::sync::{SetOnce, mpsc};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+pub(crate) use self::history::HandleHistory;
 pub use self::listen::{Listen, ListenBatch, ListenOptions, ListenStart};
 use self::pager::Pager;
 use crate::backoff::retry_transient;
@@ -84,6 +85,7 @@ impl ReadTarget {
 #[derive(Clone, Debug)]
 pub struct Snapshot {
     timestamp: Timestamp,
+    history_version: Option<u64>,
     rows_by_target: Vec<Vec<Rows>>,
 }
 
@@ -91,6 +93,11 @@ impl Snapshot {
     /// Returns the timestamp of the read.
     pub fn timestamp(&self) -> Timestamp {
         self.timestamp
+    }
+
+    /// See [`Scan::history_version`].
+    pub fn history_version(&self) -> Option<u64> {
+        self.history_version
     }
 
     /// Returns the rows of a target, in order of key and value. `diff` is the row's count, which
@@ -104,6 +111,8 @@ impl Snapshot {
 #[derive(Debug)]
 pub struct Scan {
     timestamp: Timestamp,
+    /// The targets' sources with their history versions, if all of those are known.
+    versioned_collections: Vec<Collection>,
     chunks: VecDeque<ReadChunk>,
     /// The task that fetches the later pages, one ahead of the consumer. An empty page ends them.
     later_pages: Option<(mpsc::Receiver<Result<Page>>, AbortOnDropHandle<()>)>,
@@ -115,6 +124,18 @@ impl Scan {
     /// Returns the timestamp of the read.
     pub fn timestamp(&self) -> Timestamp {
         self.timestamp
+    }
+
+    /// Returns the version to store with [`Self::timestamp`], for the options of a later read or listen
+    /// of the same collections. It is `None` if no target is a source, or if the caller gave a
+    /// timestamp that needed none.
+    pub fn history_version(&self) -> Option<u64> {
+        Collection::combine_history_versions(&self.versioned_collections)
+    }
+
+    /// Returns the collections that [`Self::history_version`] covers, each with its own version.
+    pub fn versioned_collections(&self) -> &[Collection] {
+        &self.versioned_collections
     }
 
     /// Returns more rows, or `None` when the read is complete. The chunks of one target are in
@@ -138,7 +159,11 @@ impl Scan {
         while let Some(chunk) = self.next_chunk().await? {
             rows_by_target[chunk.target_index as usize].push(chunk.rows);
         }
-        Ok(Snapshot { timestamp: self.timestamp, rows_by_target })
+        Ok(Snapshot {
+            timestamp: self.timestamp,
+            history_version: self.history_version(),
+            rows_by_target,
+        })
     }
 }
 
@@ -239,7 +264,12 @@ impl Client {
         timestamp: Timestamp,
         deadline: Instant,
     ) -> Result<()> {
-        let targets = [ReadTarget::range(collection, KeyRange::new("", ""))];
+        let mut collection = collection.with_history_version(None);
+        // The wait returns no contents, so it may use any history.
+        if self.may_be_off_timeline(&collection, timestamp) {
+            collection = self.fetch_versioned_handles(&[collection]).await?.remove(0);
+        }
+        let targets = [ReadTarget::range(&collection, KeyRange::new("", ""))];
         let pager = Pager::partition_targets(&targets, None, QueryOptions::default())?.remove(0);
         pager.advance(self, timestamp, deadline).await.map(drop)
     }
@@ -249,25 +279,52 @@ impl Client {
         targets: &[ReadTarget],
         after: Option<Timestamp>,
         time: ReadTime,
-        mut options: QueryOptions,
+        options: QueryOptions,
         is_held: bool,
         deadline: Instant,
     ) -> Result<Scan> {
-        if options.history_version.is_none() {
-            let explicit = if let ReadTime::At(timestamp) = time { Some(timestamp) } else { None };
-            after
-                .into_iter()
-                .chain(explicit)
-                .try_for_each(|it| history::check_predecessors(targets, it))?;
+        let handles = || targets.iter().map(|target| &target.collection);
+        if options.history_version.is_none() && handles().all(|it| it.history().is_none()) {
+            return self.start_pagers(targets, after, time, options, is_held, deadline).await;
         }
+        let versioned =
+            Box::pin(self.choose_read_versions(targets, after, time, options.history_version))
+                .await?;
+        // A dropped source's upper may be above the latest time.
+        let latest_sources = time::list_sources(handles().filter(|_| time == ReadTime::Latest));
+        let (mut scan, descriptions) = tokio::try_join!(
+            Box::pin(self.start_pagers(&versioned, after, time, options, is_held, deadline)),
+            self.describe_live_collections(&latest_sources)
+        )?;
+        scan.versioned_collections = if time == ReadTime::Latest {
+            let pairs = latest_sources.iter().zip(descriptions);
+            pairs.map(|(it, state)| it.with_history_version(Some(state.history_version))).collect()
+        } else {
+            time::list_sources(versioned.iter().map(|target| &target.collection))
+        };
+        // A part of the versions would be refused as those of other collections.
+        if scan.versioned_collections.iter().any(|it| it.history_version().is_none()) {
+            scan.versioned_collections.clear();
+        }
+        if !matches!(time, ReadTime::At(_)) {
+            handles().for_each(Collection::mark_observed);
+        }
+        if time == ReadTime::Freshest {
+            Box::pin(self.record_picked_position(targets, &versioned, scan.timestamp)).await?;
+        }
+        Ok(scan)
+    }
+
+    async fn start_pagers(
+        &self,
+        targets: &[ReadTarget],
+        after: Option<Timestamp>,
+        time: ReadTime,
+        options: QueryOptions,
+        is_held: bool,
+        deadline: Instant,
+    ) -> Result<Scan> {
         let has_source = targets.iter().any(|it| it.collection.kind() == CollectionKind::Source);
-        let mut ambiguous_time = None;
-        if has_source && options.history_version.is_none() {
-            let collections = list_collections(targets);
-            options.is_history_version_implicit = true;
-            (options.history_version, ambiguous_time) =
-                Box::pin(self.choose_read_version(&collections, after, time)).await?;
-        }
         // While one target lags, compaction could pass the timestamp in the others. It could also
         // pass it in a source that catches up between two polls.
         let (mut early_hold, chosen_timestamp) = (None, SetOnce::new());
@@ -310,10 +367,7 @@ impl Client {
             };
             (receiver, AbortOnDropHandle::new(self.router().runtime().spawn(task)))
         });
-        if let Some(time) = &ambiguous_time {
-            Box::pin(self.check_ambiguous_time(time)).await?;
-        }
-        Ok(Scan { timestamp, chunks, later_pages, error: None })
+        Ok(Scan { timestamp, versioned_collections: Vec::new(), chunks, later_pages, error: None })
     }
 
     /// Holds `targets` at `start`, the lowest time that a read needs. A hold at their sinces would
@@ -373,41 +427,34 @@ impl Client {
         // One partition picks the timestamp itself, which saves a round trip. Not so the latest
         // time of a source: each resend would pick a later one, which a lagging source never reaches.
         // Nor the freshest updates, which the leader would serve as a listen's poll, with no floor.
-        let latest_sources =
-            if time == ReadTime::Latest { time::list_sources(collections()) } else { Vec::new() };
+        let is_latest_of_source = time == ReadTime::Latest
+            && collections().any(|collection| collection.kind() == CollectionKind::Source);
         if let [pager] = &mut unstarted[..]
-            && latest_sources.is_empty()
+            && !is_latest_of_source
             && (time != ReadTime::Freshest || after.is_none())
             && let Some((timestamp, page)) = pager.fetch_page(self, time, deadline).await?
         {
             (time, chunks) = (ReadTime::At(timestamp), page.into());
             unfinished.append(&mut unstarted);
         }
-        let fetch_first_pages = async {
-            let timestamp = match time {
-                ReadTime::At(timestamp) => timestamp,
-                ReadTime::Latest => self.get_timestamp_within(deadline).await?,
-                ReadTime::Freshest => {
-                    self.choose_freshest_read_timestamp(&list_collections(targets)).await?
-                }
-            };
-            let after = after.unwrap_or_default();
-            if time == ReadTime::Latest && after > timestamp {
-                return Err(Error::invalid(format!(
-                    "the updates start above the latest time: after={after}, latest={timestamp}"
-                )));
+        let timestamp = match time {
+            ReadTime::At(timestamp) => timestamp,
+            ReadTime::Latest => self.get_timestamp_within(deadline).await?,
+            ReadTime::Freshest => {
+                self.choose_freshest_read_timestamp(&list_collections(targets)).await?
             }
-            let timestamp = timestamp.max(after);
-            let _ = chosen_timestamp.set(timestamp);
-            let first_pages: Vec<_> = unstarted
-                .into_iter()
-                .map(|pager| pager.advance(self, timestamp, deadline))
-                .collect();
-            Ok((timestamp, futures::future::try_join_all(first_pages).await?))
         };
-        // A dropped source's upper may be above the latest time.
-        let ((timestamp, first_pages), _) =
-            tokio::try_join!(fetch_first_pages, self.describe_live_collections(&latest_sources))?;
+        let after = after.unwrap_or_default();
+        if time == ReadTime::Latest && after > timestamp {
+            return Err(Error::invalid(format!(
+                "the updates start above the latest time: after={after}, latest={timestamp}"
+            )));
+        }
+        let timestamp = timestamp.max(after);
+        let _ = chosen_timestamp.set(timestamp);
+        let first_pages: Vec<_> =
+            unstarted.into_iter().map(|pager| pager.advance(self, timestamp, deadline)).collect();
+        let first_pages = futures::future::try_join_all(first_pages).await?;
         for (page, pagers) in first_pages {
             chunks.extend(page);
             unfinished.extend(pagers);

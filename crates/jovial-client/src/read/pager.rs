@@ -92,6 +92,7 @@ impl Pager {
             collection: target.collection.id(),
             range: target.range.clone(),
             shard: target.shard,
+            history_version: target.collection.history_version(),
         };
         let time =
             self.continuation.as_ref().map_or(time, |(timestamp, _)| ReadTime::At(*timestamp));

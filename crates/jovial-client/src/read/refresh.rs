@@ -90,7 +90,7 @@ impl Client {
         let rows_by_target = std::iter::zip(previous.rows_by_target, updates.rows_by_target)
             .map(|(contents, updates)| apply_updates(contents, &updates))
             .collect::<Result<_>>()?;
-        Ok(Snapshot { timestamp: updates.timestamp, rows_by_target })
+        Ok(Snapshot { rows_by_target, ..updates })
     }
 }
 

@@ -69,7 +69,12 @@ mod tests {
     #[test]
     fn refuse_page_of_unknown_target() {
         let range = KeyRange::new("a", "b");
-        let targets = vec![ReadTarget { collection: CollectionId(1), range, shard: None }];
+        let targets = vec![ReadTarget {
+            collection: CollectionId(1),
+            range,
+            shard: None,
+            history_version: None,
+        }];
         let request = Request::Data(DataRequest::Read(ReadRequest {
             partition: GroupId(2),
             time: ReadTime::Latest,

@@ -161,15 +161,7 @@ impl CatalogState {
             || is_used
             || (has_unrecorded_own && creation == Creation::Restored);
         let is_unrecorded = self.restores.earlier_cluster_end.is_some() || has_unrecorded;
-        // `init --from-backup` records the interval of a saved collection under its name and a NUL.
-        // A restore may load that same collection, so it copies the interval to the name if needed.
-        let successor_interval = self
-            .ahead_intervals
-            .get_interval(&format!("{name}\0"))
-            .filter(|_| creation != Creation::Restored);
-        let intervals =
-            self.ahead_intervals.get_interval(name).into_iter().chain(successor_interval);
-        if let Some(interval) = intervals.reduce(|left, right| left.merge(right))
+        if let Some(interval) = self.ahead_intervals.get_creation_interval(name, creation)
             && (is_recent || is_unrecorded)
         {
             Predecessor::Ahead { is_recent, interval }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use jovial_proto::control::{
     CatalogMutation, CatalogRequest, CollectionEntry, CollectionPage, ControlResponse,
-    IdempotencyToken, MAX_CATALOG_BATCH, MAX_COLLECTIONS, MAX_LISTED_ENTRIES, RestoreStep,
-    TenantDescription, split_collection_name, validate_name,
+    MAX_CATALOG_BATCH, MAX_COLLECTIONS, MAX_LISTED_ENTRIES, RestoreStep, TenantDescription,
+    split_collection_name, validate_name,
 };
 use jovial_types::limits::MAX_NAME_BYTES;
 use jovial_types::{CollectionId, Error, GroupId, NodeId, Result, TenantId};
@@ -71,8 +71,6 @@ pub(crate) struct CatalogLeader {
     reports: CollectionReports,
     balancer: Balancer,
     maintain_at: Monotonic,
-    /// The token of the latest `AwaitReplicas`, and the log's last index when it first arrived.
-    awaited_entry: Option<(IdempotencyToken, u64)>,
 }
 
 impl CatalogLeader {
@@ -92,7 +90,6 @@ impl CatalogLeader {
             reports: CollectionReports::default(),
             balancer: Balancer::new(now.monotonic),
             maintain_at: now.monotonic,
-            awaited_entry: None,
         }
     }
 
@@ -139,7 +136,7 @@ impl CatalogLeader {
                 let reason = format!(
                     "the recovered catalog issues no id until nodes {:?} have a copy: start them, \
                      with an empty disk if their own is lost",
-                    list_lagging_replicas(context, None)
+                    list_lagging_replicas(context)
                 );
                 context.reject_as_not_ready(caller, &reason);
             }
@@ -149,11 +146,6 @@ impl CatalogLeader {
                 context.reject_as_not_ready(caller, "the catalog's queue is full");
             }
             CatalogRequest::Mutate { token, mutation } => {
-                if let CatalogMutation::Restore { step: RestoreStep::AwaitReplicas, .. } = mutation
-                    && let Some(reason) = self.find_replication_obstacle(context, token)
-                {
-                    return context.reject_as_not_ready(caller, &reason);
-                }
                 let weight = 1 + count_collections(&mutation) / COLLECTIONS_PER_WEIGHT;
                 self.shares.acquire(&principal, weight);
                 let dropped = match &mutation {
@@ -175,25 +167,6 @@ impl CatalogLeader {
                 self.queries.add_unconfirmed(context, (caller, principal), request, Duration::ZERO)
             }
         }
-    }
-
-    /// Returns why the `AwaitReplicas` of `token` must wait, if it must.
-    fn find_replication_obstacle(
-        &mut self,
-        context: &Context,
-        token: IdempotencyToken,
-    ) -> Option<String> {
-        let status = context.host.get_status(GroupId::CATALOG);
-        self.awaited_entry = (self.awaited_entry.filter(|(awaited, _)| *awaited == token))
-            .or(status.map(|it| (token, it.last_entry.index)));
-        let nodes = list_lagging_replicas(context, self.awaited_entry.map(|(_, index)| index));
-        (!nodes.is_empty()).then(|| {
-            format!(
-                "every replica of the catalog must record the times that the backup's sources \
-                 answered for in advance, and nodes {nodes:?} have not: start them, with an empty \
-                 disk if their own is lost"
-            )
-        })
     }
 
     /// Returns why `request` must wait for the partitions, if it must.
@@ -347,11 +320,6 @@ impl CatalogLeader {
     }
 
     fn propose(&mut self, context: &mut Context, proposer: Option<Proposer>, action: Action) {
-        if matches!(action, Action::Mutate { .. } | Action::Maintain(_))
-            && let Some(record) = self.reports.take_ahead_intervals()
-        {
-            self.propose(context, None, record);
-        }
         context.propose(GroupId::CATALOG, &Command { timestamp: context.now.wall, action });
         self.proposed.push_back(proposer);
     }
@@ -388,7 +356,7 @@ impl CatalogLeader {
         let now = context.now.monotonic;
         self.health.record_group(now, context.node, context.create_group_report(GroupId::CATALOG));
         // No recovery is proposed and unapplied here: `poll` has waited for this leader's entries.
-        if state.has_unconfirmed_recovery && list_lagging_replicas(context, None).is_empty() {
+        if state.has_unconfirmed_recovery && list_lagging_replicas(context).is_empty() {
             self.propose(context, None, Action::ConfirmRecovery);
         }
         self.leader_hints = self.health.list_leader_hints(state.view.topology());
@@ -404,9 +372,7 @@ impl CatalogLeader {
         if maintenance != Maintenance::default() {
             self.propose(context, None, Action::Maintain(maintenance));
         }
-        // A backup waits for the intervals, also those of sources that holds keep from removal.
-        let actions = actions.into_iter().chain(self.reports.take_ahead_intervals());
-        actions.for_each(|action| self.propose(context, None, action));
+        actions.into_iter().for_each(|action| self.propose(context, None, action));
         let damaged = self.health.list_damaged_partitions(&state.damaged_partitions);
         if damaged != state.damaged_partitions {
             self.propose(context, None, Action::SetDamagedPartitions(damaged));
@@ -443,18 +409,11 @@ impl CatalogLeader {
     }
 }
 
-/// Lists the nodes that should have a replica of the catalog, and may lack the entry at `index`, or
-/// without one any committed entry.
-fn list_lagging_replicas(context: &Context, index: Option<u64>) -> Vec<u32> {
-    let status = context.host.get_status(GroupId::CATALOG);
-    let (members, applied_index) =
-        status.map_or((Vec::new(), 0), |it| (it.members, it.applied_index));
-    let max_lag = index.map_or(Some(0), |index| applied_index.checked_sub(index));
-    let is_current = |node| {
-        members
-            .iter()
-            .any(|it| it.node == node && it.is_voter && Some(it.lag_entry_count) <= max_lag)
-    };
+/// Lists the nodes that should have a replica of the catalog, and may lack a committed entry.
+fn list_lagging_replicas(context: &Context) -> Vec<u32> {
+    let members = context.host.get_status(GroupId::CATALOG).map_or(Vec::new(), |it| it.members);
+    let is_current =
+        |node| members.iter().any(|it| it.node == node && it.is_voter && it.lag_entry_count == 0);
     let target = context.get_target_voters(GroupId::CATALOG).iter();
     target.filter(|node| !is_current(**node)).map(|node| node.0).collect()
 }
@@ -546,15 +505,6 @@ fn answer_query(
                     .map(|_| stored_bytes.get(&entry.id).copied().unwrap_or(0)),
             });
             ControlResponse::Tenants(tenants.collect())
-        }
-        CatalogRequest::ListAheadIntervals { tenant, after } => {
-            let intervals = state.ahead_intervals.iter_intervals(tenant.as_deref(), after.as_ref());
-            let pending_sources = match after {
-                None => reports.list_pending_sources(state, tenant.as_deref()),
-                Some(_) => Vec::new(),
-            };
-            let intervals = intervals.take(MAX_LISTED_ENTRIES).collect();
-            ControlResponse::AheadIntervals { intervals, pending_sources }
         }
         CatalogRequest::ListEvents { after, limit } => {
             ControlResponse::Events(state.events.list_events(*after, *limit))
@@ -652,18 +602,9 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
                 check_count(collections.len().max(quotas.len()))?;
                 quotas.iter().try_for_each(|(tenant, _)| validate_tenant(tenant))
             }
-            CatalogMutation::Restore {
-                step: RestoreStep::RecordAheadIntervals(intervals), ..
-            } => {
-                check_count(intervals.len())?;
-                intervals.iter().try_for_each(|(name, _)| check_name(name))
-            }
-            CatalogMutation::Restore {
-                step: RestoreStep::RecordHashedIntervals(intervals),
-                ..
-            } => {
-                check_count(intervals.len())?;
-                intervals.iter().try_for_each(|it| validate_tenant(&it.tenant))
+            CatalogMutation::Restore { step: RestoreStep::Begin, .. } => Ok(()),
+            CatalogMutation::Restore { .. } => {
+                Err(Error::invalid("only release 0.5.0 has this step of a restore"))
             }
             CatalogMutation::SetQuota { tenant, .. }
             | CatalogMutation::UpdateQuota { tenant, .. } => validate_tenant(tenant),
@@ -673,9 +614,7 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
             CatalogMutation::RegisterNode(node) => {
                 validate_name("node", &node.address).and(validate_name("zone", &node.zone))
             }
-            CatalogMutation::DrainNode { .. }
-            | CatalogMutation::RemoveNode { .. }
-            | CatalogMutation::Restore { .. } => Ok(()),
+            CatalogMutation::DrainNode { .. } | CatalogMutation::RemoveNode { .. } => Ok(()),
         },
         CatalogRequest::ResolveNames(names) => {
             check_count(names.len())?;
@@ -688,7 +627,6 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
         CatalogRequest::ResolveIds(collections) => check_count(collections.len()),
         CatalogRequest::ListCollections { after: Some(after), .. }
         | CatalogRequest::ListHiddenCollections { after: Some(after) }
-        | CatalogRequest::ListAheadIntervals { after: Some((after, _)), .. }
         | CatalogRequest::ListTenants { after }
             if after.len() > 2 * MAX_NAME_BYTES + 1 =>
         {
@@ -698,7 +636,6 @@ fn validate_request(request: &CatalogRequest) -> Result<()> {
             )))
         }
         CatalogRequest::ListCollections { tenant, .. }
-        | CatalogRequest::ListAheadIntervals { tenant, .. }
         | CatalogRequest::WatchCollections { tenant, .. } => {
             tenant.as_deref().map_or(Ok(()), validate_tenant)
         }

@@ -5,7 +5,6 @@
 //! desired state and runs the balancer, whose decisions are log entries of its own term: a deposed
 //! leader's plans are never applied. Nothing here is on the commit path.
 
-mod ahead_intervals;
 mod balancer;
 mod cells;
 mod collections;
@@ -24,9 +23,9 @@ mod state;
 mod tests;
 mod tombstones;
 mod v1;
+mod v3;
 mod view;
 
-pub(crate) use ahead_intervals::get_tenant;
 pub use health::DEFAULT_REBUILD_DELAY;
 pub(crate) use leader::CatalogLeader;
 pub use placement::create_initial_topology;

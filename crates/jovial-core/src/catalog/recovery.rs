@@ -13,14 +13,13 @@ use std::sync::Arc;
 use jovial_proto::control::{
     CollectionEntry, EventKind, HashedInterval, Predecessor, split_collection_name,
 };
-use jovial_types::{CollectionId, CollectionKind, GroupId};
+use jovial_types::{CollectionId, GroupId};
 use serde::{Deserialize, Serialize};
 
 use super::CatalogState;
-use super::ahead_intervals::{get_tenant, hash_interval};
 use super::collections::format_names;
 use super::state::Change;
-use crate::control::{AheadRecordKind, CollectionCopy, CollectionReport, CopyState, StoredVersion};
+use crate::control::{CollectionCopy, CollectionReport, CopyState, StoredVersion};
 
 /// The tenant of a collection whose name neither the catalog nor its partition knows.
 const FALLBACK_TENANT: &str = "lost+found";
@@ -35,6 +34,7 @@ pub(super) struct Reconciliation {
     /// The highest id that a partition has deleted.
     #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub last_deleted: CollectionId,
+    /// Empty, except in stored version 3.
     #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub ahead_intervals: Vec<HashedInterval>,
 }
@@ -59,44 +59,6 @@ impl From<&CollectionEntry> for CollectionCopy {
 fn get_recency(copy: &CollectionCopy) -> impl Ord + use<> {
     // Stored version 1 has no `move_count`, and serves one copy at most.
     (copy.name.is_empty() && copy.state == CopyState::Served, copy.move_count, copy.state)
-}
-
-/// Lists the reported intervals that `state` may lack. `latest` has each collection's most recent copy.
-///
-/// A reported interval extends to the source's upper. If the catalog has removed the source, it has
-/// recorded the times that were answered for, which may be fewer, so it ignores the report.
-fn select_ahead_intervals(
-    state: &CatalogState,
-    reports: &BTreeMap<GroupId, CollectionReport>,
-    latest: &BTreeMap<CollectionId, (GroupId, CollectionCopy)>,
-) -> Vec<HashedInterval> {
-    let newest_ids = BTreeMap::from_iter(latest.values().map(|(_, copy)| (&copy.name, copy.id)));
-    let mut missing_sources = BTreeMap::<_, Vec<_>>::new();
-    for entry in state.view.iter_collections() {
-        if entry.kind == CollectionKind::Source && !latest.contains_key(&entry.id) {
-            missing_sources.entry(get_tenant(&entry.name)).or_default().push(entry);
-        }
-    }
-    let mut intervals = Vec::new();
-    for record in reports.values().flat_map(|report| &report.ahead_records) {
-        let hashed = hash_interval(&record.name, record.interval);
-        let is_unknown = record.id > state.last_known_collection;
-        let is_removed = !is_unknown && state.view.get_collection(record.id).is_none();
-        match record.kind {
-            AheadRecordKind::Merged if is_unknown => {
-                intervals.push(HashedInterval { name_hash: HashedInterval::EVERY_NAME, ..hashed })
-            }
-            AheadRecordKind::Merged => {
-                let sources = missing_sources.get(hashed.tenant.as_str()).into_iter().flatten();
-                let covered = sources.filter(|entry| entry.id <= record.id);
-                intervals.extend(covered.map(|entry| hash_interval(&entry.name, record.interval)));
-            }
-            _ if is_removed => {}
-            AheadRecordKind::Recovered if newest_ids.get(&record.name) == Some(&record.id) => {}
-            AheadRecordKind::Dropped | AheadRecordKind::Recovered => intervals.push(hashed),
-        }
-    }
-    intervals
 }
 
 impl Reconciliation {
@@ -152,7 +114,6 @@ impl Reconciliation {
         };
         let last_deleted = deleted.last().copied().unwrap_or_default();
         let lost_until = reports.values().filter_map(|report| report.lost_until).max();
-        let ahead_intervals = select_ahead_intervals(state, reports, &latest);
         let adopted = latest.into_values().filter(differs).flat_map(|(partition, mut copy)| {
             let kept = exported.remove(&copy.id).filter(|(_, kept)| {
                 copy.state == CopyState::Served && kept.move_count < copy.move_count
@@ -170,7 +131,7 @@ impl Reconciliation {
             adopted: adopted.collect(),
             missing,
             last_deleted,
-            ahead_intervals,
+            ahead_intervals: Vec::new(),
         }
     }
 }

@@ -1,9 +1,9 @@
-//! A recovered catalog takes the ahead intervals that it has lost from a partition.
+//! A recovered catalog does not take a name for unused whose collection it may have lost.
 
 use std::time::Duration;
 
 use jovial_proto::LeaseToken;
-use jovial_proto::control::{AheadInterval, CatalogMutation, NewCollection, Predecessor};
+use jovial_proto::control::{CatalogMutation, NewCollection, Predecessor};
 use jovial_proto::data::{Append, Attempt, Mutation};
 use jovial_types::{CollectionId, CollectionKind, GroupId, LeaseId, Timestamp};
 
@@ -12,7 +12,6 @@ use super::state::{Action, Maintenance};
 use super::tests::TestCatalog;
 use crate::control::CollectionReport;
 use crate::partition::{Command, Entry, Partition, Placement, PlacementRole};
-use crate::replica::FORCED_TERM_INCREMENT;
 
 const NAME: &str = "t/source";
 const SOURCE: CollectionId = CollectionId(1);
@@ -97,7 +96,6 @@ fn recover_predecessor(
     let report = CollectionReport {
         copies: Some(partition.list_copies()),
         deleted: partition.list_deleted(),
-        ahead_records: partition.list_ahead_records(),
         ..Default::default()
     };
     let version = catalog.state.view.recovery_version().unwrap();
@@ -110,12 +108,8 @@ fn recover_predecessor(
     adopted.unwrap_or_else(|| catalog.create(&[NAME]).unwrap()[0].predecessor)
 }
 
-fn is_closed_source(predecessor: Predecessor) -> bool {
-    matches!(predecessor, Predecessor::Ahead { interval, .. } if interval.end == Timestamp::MAX)
-}
-
 #[test]
-fn recover_interval_of_dropped_source() {
+fn treat_name_of_dropped_source_as_used_after_recovery() {
     for flags in 0..16 {
         let [has_source, is_deleted, has_successor, is_vouched] =
             [1, 2, 4, 8].map(|bit| flags & bit != 0);
@@ -123,48 +117,18 @@ fn recover_interval_of_dropped_source() {
         apply_placement(&mut partition, SUCCESSOR, has_successor.then(build_placement));
         let recovery = if is_vouched { Action::RecoverAfterVouch } else { Action::Recover };
         let predecessor = recover_predecessor(create_catalog(has_source), recovery, &partition);
-        assert!(is_closed_source(predecessor), "flags={flags}, predecessor={predecessor:?}");
+        assert_ne!(predecessor, Predecessor::None, "flags={flags}");
     }
 }
 
 #[test]
-fn ignore_interval_of_source_that_the_catalog_has_removed() {
+fn keep_name_of_removed_source_recent_across_recovery() {
     let mut catalog = create_catalog(true);
     catalog.mutate(CatalogMutation::DropCollections(vec![SOURCE])).unwrap();
     let removal = Maintenance { removed_collections: vec![SOURCE], ..Default::default() };
     catalog.apply(Action::Maintain(removal)).unwrap();
     let partition = create_partition_with_dropped_source(true);
     assert_eq!(recover_predecessor(catalog, Action::Recover, &partition), Predecessor::Recent);
-}
-
-#[test]
-fn recover_interval_of_served_source_only_if_it_is_superseded() {
-    for has_successor in [false, true] {
-        let mut partition = create_partition_with_closed_source();
-        apply_command(&mut partition, Command::BeginTerm { term: FORCED_TERM_INCREMENT });
-        apply_placement(&mut partition, SUCCESSOR, has_successor.then(build_placement));
-        let predecessor = recover_predecessor(create_catalog(false), Action::Recover, &partition);
-        assert_eq!(is_closed_source(predecessor), has_successor);
-    }
-}
-
-#[test]
-fn recover_evicted_interval() {
-    const CREATION_COUNT: u32 = 5000;
-    let mut partition = create_partition_with_dropped_source(true);
-    let interval = AheadInterval { start: Timestamp(1), end: Timestamp(2) };
-    let predecessor = Predecessor::Ahead { is_recent: true, interval };
-    for id in (2..2 + CREATION_COUNT).map(CollectionId) {
-        let placement =
-            Placement { name: format!("t/{id}").into(), predecessor, ..build_placement() };
-        apply_placement(&mut partition, id, Some(placement));
-        apply_placement(&mut partition, id, None);
-    }
-    assert!((2..CREATION_COUNT as usize).contains(&partition.list_ahead_records().len()));
-    for has_source in [false, true] {
-        let catalog = create_catalog(has_source);
-        assert!(is_closed_source(recover_predecessor(catalog, Action::Recover, &partition)));
-    }
 }
 
 #[test]

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::time::Duration;
 
-use jovial_proto::control::{AheadInterval, CollectionEntry};
-use jovial_types::{CollectionId, CollectionKind, GroupId};
+use jovial_proto::control::CollectionEntry;
+use jovial_types::{CollectionId, GroupId};
 
 use super::health::ClusterHealth;
 use super::recovery::Reconciliation;
@@ -25,10 +25,6 @@ pub(super) struct CollectionReports {
     /// Each partition's latest `CollectionReport::dropped`.
     dropped: BTreeMap<GroupId, Vec<CollectionId>>,
     removed: BTreeSet<CollectionId>,
-    /// The `CollectionReport::ahead_intervals` that are not logged yet.
-    ahead_intervals: BTreeMap<CollectionId, AheadInterval>,
-    /// The `ahead_intervals` that are proposed, and may not be applied yet.
-    proposed_intervals: BTreeMap<CollectionId, AheadInterval>,
     /// Each with the partition that has lost it.
     lost: BTreeSet<(CollectionId, GroupId)>,
     replicated: BTreeSet<(CollectionId, u32)>,
@@ -63,10 +59,6 @@ impl CollectionReports {
             return;
         }
         self.dropped.insert(group, report.dropped);
-        self.ahead_intervals.extend(report.ahead_intervals.into_iter().filter(|(id, interval)| {
-            view.get_collection(*id)
-                .is_some_and(|it| !state.ahead_intervals.covers_interval(&it.name, *interval))
-        }));
         for entry in report.removed.iter().filter_map(|id| view.get_collection(*id)) {
             // A partition that a collection has left cannot speak for it.
             if entry.is_dropped && (entry.partition == group || entry.moving_to == Some(group)) {
@@ -89,30 +81,6 @@ impl CollectionReports {
             find_destination(*id, *move_id)
                 .is_some_and(|it| it == group || !state.version_1_moves.contains(id))
         }));
-    }
-
-    /// Returns the action that must precede a creation, or the removal of a dropped collection.
-    pub fn take_ahead_intervals(&mut self) -> Option<Action> {
-        self.proposed_intervals.extend(&self.ahead_intervals);
-        (!self.ahead_intervals.is_empty())
-            .then(|| Action::RecordAheadIntervals(take(&mut self.ahead_intervals)))
-    }
-
-    /// Lists the dropped sources of `tenant`, or of every tenant, whose intervals `state` may lack.
-    pub fn list_pending_sources(
-        &self,
-        state: &CatalogState,
-        tenant: Option<&str>,
-    ) -> Vec<CollectionId> {
-        let is_pending = |entry: &&CollectionEntry| {
-            let reported = [&self.ahead_intervals, &self.proposed_intervals].into_iter();
-            let mut intervals = reported.filter_map(|it| it.get(&entry.id));
-            !self.is_drop_applied(entry)
-                || intervals.any(|it| !state.ahead_intervals.covers_interval(&entry.name, *it))
-        };
-        let dropped = state.view.iter_tenant_dropped(tenant);
-        let sources = dropped.filter(|it| it.kind == CollectionKind::Source && !it.is_hidden);
-        sources.filter(is_pending).map(|entry| entry.id).collect()
     }
 
     /// Returns whether a frozen collection waits for the catalog.
@@ -163,7 +131,6 @@ impl CollectionReports {
         maintenance: &mut Maintenance,
     ) -> Vec<Action> {
         let view = &state.view;
-        self.proposed_intervals.retain(|id, _| view.get_collection(*id).is_some());
         if self.is_recovering(view) {
             let recovery_reports = take(&mut self.recovery_reports);
             *self = Self { seen_version: self.seen_version, recovery_reports, ..Self::default() };

@@ -1,9 +1,8 @@
-//! The catalog's part of a restore: its fence, the names that it reserves, and the history that it
-//! replaces.
+//! The catalog's part of a restore: its fence, and the names that it reserves.
 
 use std::collections::BTreeSet;
 
-use jovial_proto::control::{EventKind, Predecessor, Quota, RestoreStep};
+use jovial_proto::control::{EventKind, Quota, RestoreStep};
 use jovial_types::{CollectionId, Epoch, Error, ErrorKind, Result, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +17,7 @@ pub(super) struct Restores {
     epoch: Epoch,
     /// Has every hidden collection that a restore created.
     collections: BTreeSet<CollectionId>,
-    /// A cluster that a restored backup came from may have used any name until then.
+    /// From stored version 3: the cluster of a restored backup may have used any name until then.
     pub earlier_cluster_end: Option<Timestamp>,
 }
 
@@ -88,27 +87,6 @@ impl CatalogState {
                 Ok(change)
             }
         }
-    }
-
-    fn plan_successors(&self, collections: &[CollectionId]) -> Change {
-        let mark_successor = |id: &CollectionId| {
-            let mut entry = self.view.get_collection(*id).filter(|it| !it.is_dropped)?.clone();
-            let mut interval = self.ahead_intervals.get_interval(&entry.name)?;
-            if let Predecessor::Ahead { interval: earlier, .. } = entry.predecessor {
-                interval = Some(interval.merge(earlier)).filter(|merged| *merged != earlier)?;
-            }
-            entry.predecessor =
-                Predecessor::Ahead { is_recent: entry.predecessor.is_recent(), interval };
-            Some(entry)
-        };
-        let ids = collections
-            .iter()
-            .filter(|id| Some(**id) > self.last_legacy_collection)
-            .filter(|id| self.first_restored_collection.is_none_or(|it| **id < it));
-        let mut change = Change::default();
-        change.delta.collections =
-            BTreeSet::from_iter(ids).into_iter().filter_map(mark_successor).collect();
-        change
     }
 
     fn add_quotas(&self, quotas: &[(String, Quota)], change: &mut Change) {

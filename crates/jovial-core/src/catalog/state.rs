@@ -12,11 +12,11 @@ use jovial_proto::control::{
 use jovial_types::{CollectionId, Error, ErrorKind, GroupId, NodeId, Result, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::ahead_intervals::AheadIntervals;
 use super::collections::Creation;
 use super::recovery::Reconciliation;
 use super::restores::Restores;
 use super::tombstones::Tombstones;
+use super::v3::AheadIntervals;
 use super::{CatalogDelta, CatalogView, create_initial_topology, v1};
 use crate::control::{
     EventLog, RECOVERY_SKIP, Stored, StoredVersion, is_forced_term, skip_counter,
@@ -66,7 +66,7 @@ pub(super) enum Action {
     ReleaseFormerOwners(Vec<(CollectionId, u32)>),
     /// With the id of each finished move whose import a forced recovery has lost.
     ReturnToFormerOwners(Vec<(CollectionId, u32)>),
-    /// For the dropped sources that were closed or ahead of the present.
+    /// Only in stored version 3.
     RecordAheadIntervals(BTreeMap<CollectionId, AheadInterval>),
     /// Replaces the set of partitions that have no intact replica.
     SetDamagedPartitions(BTreeSet<GroupId>),
@@ -123,6 +123,7 @@ pub(crate) struct CatalogState {
     pub(super) last_known_collection: CollectionId,
     #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub(super) restores: Restores,
+    /// Empty from the first entry of version 4 on.
     #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub(super) ahead_intervals: AheadIntervals,
     /// They serve no reads, so they get no new collections.
@@ -198,6 +199,9 @@ impl CatalogState {
     ) -> Result<ControlResponse> {
         if version >= StoredVersion::V3 {
             self.last_legacy_collection.get_or_insert(self.last_collection);
+        }
+        if version >= StoredVersion::V4 {
+            self.ahead_intervals = AheadIntervals::default();
         }
         let Command { timestamp, action } = command;
         match action {

@@ -682,7 +682,7 @@ fn replay_stored_version_3() {
     crate::control::replay_golden_steps(file, CatalogState::apply_command);
 }
 
-/// Returns whether a restore marks a collection from before an upgrade, and one from after it.
+/// Returns whether a restore of release 0.5.0 marks a collection of 0.4.0, and one of its own.
 fn mark_successors_across_upgrade() -> [bool; 2] {
     let mut state = CatalogState::default();
     let nodes = vec![NodeAddress { address: "node:0".into(), zone: String::new() }];
@@ -695,28 +695,29 @@ fn mark_successors_across_upgrade() -> [bool; 2] {
         state.apply_command(StoredVersion::V2, command).unwrap();
     }
     let legacy = state.last_collection;
-    let mut catalog = TestCatalog { state, last_token: 1 };
-    let ids = [legacy, catalog.create(&["t/new"]).unwrap()[0].id];
-    catalog.state = CatalogState::decode(&catalog.state.encode()).1;
+    let mut token = 1;
+    let mut replay = |mutation| {
+        token += 1;
+        let action = Action::Mutate { token, principal: "operator".into(), mutation };
+        state
+            .apply_command(StoredVersion::V3, Command { timestamp: Timestamp(1), action })
+            .unwrap();
+        state = CatalogState::decode(&state.encode()).1;
+    };
+    replay(create_mutation(&["t/new"], false));
+    let ids = [legacy, CollectionId(legacy.0 + 1)];
     let interval = AheadInterval { start: Timestamp(1), end: Timestamp::MAX };
     let intervals = ["t/legacy", "t/new"].map(|name| (name.to_owned(), interval)).into();
     for step in
         [RestoreStep::RecordAheadIntervals(intervals), RestoreStep::MarkSuccessors(ids.into())]
     {
-        catalog.mutate(CatalogMutation::Restore { epoch: <_>::default(), step }).unwrap();
+        replay(CatalogMutation::Restore { epoch: <_>::default(), step });
     }
-    let predecessors = ids.map(|id| catalog.state.view.get_collection(id).unwrap().predecessor);
+    let predecessors = ids.map(|id| state.view.get_collection(id).unwrap().predecessor);
     predecessors.map(|it| matches!(it, Predecessor::Ahead { .. }))
 }
 
 #[test]
 fn mark_no_collection_of_an_earlier_release_as_a_successor() {
     assert_eq!(mark_successors_across_upgrade(), [false, true]);
-}
-
-/// The catalog cannot distinguish such a successor from a restored copy, which must stay unmarked.
-#[test]
-#[should_panic(expected = "the successor has no ahead interval")]
-fn mark_a_successor_that_an_earlier_release_created() {
-    assert!(mark_successors_across_upgrade()[0], "the successor has no ahead interval");
 }

@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use jovial_proto::control::{
-    AheadInterval, Bootstrap, ClusterSecret, GroupPlacement, TimelineJump, Topology,
-};
+use jovial_proto::control::{Bootstrap, ClusterSecret, GroupPlacement, TimelineJump, Topology};
 use jovial_proto::{Rejection, Response};
 use jovial_types::{CollectionId, CollectionKind, GroupId, NodeId, TenantId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -123,8 +121,6 @@ pub struct CollectionReport {
     pub dropped: Vec<CollectionId>,
     /// The collections that the catalog lists and the partition has deleted or lost.
     pub removed: Vec<CollectionId>,
-    /// For the dropped or removed sources that are still ahead of the present.
-    pub ahead_intervals: Vec<(CollectionId, AheadInterval)>,
     /// The moves that the catalog may finish, each with its id.
     pub imported: Vec<(CollectionId, u32)>,
     /// The finished moves whose import is on every voter, each with its id.
@@ -135,31 +131,10 @@ pub struct CollectionReport {
     pub copies: Option<Vec<CollectionCopy>>,
     /// With `copies`: the dropped collections that it remembers having deleted.
     pub deleted: Vec<CollectionId>,
-    /// With `copies`: the intervals that the catalog may have lost.
-    pub ahead_records: Vec<AheadRecord>,
     /// With `copies`: when each exported one was frozen.
     pub freeze_times: BTreeMap<CollectionId, Timestamp>,
     /// The end of the history that the partition's latest forced recovery may have lost.
     pub lost_until: Option<Timestamp>,
-}
-
-/// A partition's record of the times that a name may have answered for in advance.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AheadRecord {
-    /// The source, or a successor that was created with `interval`.
-    pub id: CollectionId,
-    pub name: Arc<str>,
-    pub interval: AheadInterval,
-    pub kind: AheadRecordKind,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum AheadRecordKind {
-    Dropped,
-    /// The source is served, but a forced recovery of the partition may have lost its drop.
-    Recovered,
-    /// Covers the evicted records of the tenant of `name`, of which `id` is the highest.
-    Merged,
 }
 
 /// A partition's complete copy of a collection. The catalog's log stores it.

@@ -22,8 +22,8 @@ pub(crate) use event_log::EventLog;
 pub(crate) use fair_share::FairShare;
 pub use link::{CatalogChanges, ControlLink, LinkConfig, REPORT_INTERVAL};
 pub use message::{
-    AheadRecord, AheadRecordKind, AuthorityReport, CollectionCopy, CollectionReport,
-    ControlMessage, ControlOutput, CopyState, GroupReport, NodeReport, NodeUsage, PartitionReport,
+    AuthorityReport, CollectionCopy, CollectionReport, ControlMessage, ControlOutput, CopyState,
+    GroupReport, NodeReport, NodeUsage, PartitionReport,
 };
 pub use plane::{ControlPlane, ControlStats, force_quorum};
 pub(crate) use queries::Queries;

@@ -107,6 +107,7 @@ fn create_context<'a>(
 ) -> Context<'a> {
     let timeline = link.timeline();
     Context {
+        cluster_id: link.topology().cluster_id,
         now: now.monotonic,
         current_timestamp: timeline.current_timestamp(now),
         published: timeline.published(),

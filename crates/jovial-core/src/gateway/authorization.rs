@@ -316,7 +316,6 @@ fn authorize_catalog(
         // See `redact_response`.
         CatalogRequest::ResolveIds(_) => Ok(()),
         CatalogRequest::ListCollections { tenant, .. }
-        | CatalogRequest::ListAheadIntervals { tenant, .. }
         | CatalogRequest::WatchCollections { tenant, .. } => {
             let is_own = matches!(role, Role::Tenant { tenant: own } if tenant.as_ref() == Some(own) && own != SYSTEM_TENANT);
             require(can_read_all(role) || is_own, principal, || {

@@ -30,6 +30,8 @@ impl TenantIndex {
         self.is_recovering = delta.recovery_version.is_some();
         if delta.is_snapshot() {
             self.collections.clear();
+            // A recovered catalog may issue ids below the highest that its lost entries had.
+            self.highest_collection = None;
         }
         for entry in &delta.tenants {
             self.has_quotas |= entry.quota != Default::default();
@@ -81,5 +83,15 @@ mod tests {
         let removed_collections = vec![CollectionId(2)];
         index.apply_delta(&CatalogDelta { version: 5, removed_collections, ..Default::default() });
         assert_eq!([1, 2, 3].map(|id| index.is_removed(CollectionId(id))), [true, true, false]);
+    }
+
+    #[test]
+    fn lower_highest_id_to_that_of_later_snapshot() {
+        let mut index = TenantIndex::default();
+        for (version, highest_id) in [(5, 9), (50, 2)] {
+            let removed_collections = vec![CollectionId(highest_id)];
+            index.apply_delta(&CatalogDelta { version, removed_collections, ..Default::default() });
+        }
+        assert_eq!([2, 3].map(|id| index.is_removed(CollectionId(id))), [true, false]);
     }
 }

@@ -4,11 +4,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use jovial_types::{
-    CollectionId, CollectionKind, Error, ErrorKind, GroupId, LeaseId, Result, Timestamp,
+    CollectionId, CollectionKind, Error, ErrorKind, GroupId, LeaseId, Result, Retired, Timestamp,
 };
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::metadata_history::MetadataVersion;
+
+/// History versions are exact in JSON.
+const MAX_HISTORY_VERSION: u64 = (1 << 53) - 1;
 
 /// The replicated state of one collection, apart from its data and its holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +38,7 @@ pub struct Collection {
     /// While set, `since` stays where it is, so that the destination can copy the history.
     pub export: Option<Export>,
     /// The next metadata version and generation are above this, which a predecessor may have used.
-    /// It is also the history version.
+    /// Raising it starts a new history.
     pub version_floor: u64,
     /// When the collection got its name. `MAX` while a restore loads it, and `MIN` in version 1.
     pub created_at: Timestamp,
@@ -49,9 +53,8 @@ pub struct Collection {
     /// From the catalog, which needs both after a forced recovery. Version 1 has no name.
     pub name: Arc<str>,
     pub move_count: u32,
-    /// Below this, every history version of a source has the same updates. See `get_stable_upper`.
     #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
-    pub stable_upper: Timestamp,
+    pub stable_upper: Retired<Timestamp>,
     /// The source is a view, whose upper never passes the present: its latest append was marked as
     /// derived, or it was created hidden and has had none.
     #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
@@ -66,6 +69,12 @@ pub struct Collection {
     /// it has a write that may have been refused, until it is accepted.
     #[serde(deserialize_with = "jovial_types::deserialize_since_version_3")]
     pub outdated_at: Option<Timestamp>,
+    /// Below this, another history of a source's name may have answered without a history version.
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_4")]
+    pub unversioned_since: Timestamp,
+    /// Only an earlier cluster can have had another history of the name.
+    #[serde(deserialize_with = "jovial_types::deserialize_since_version_4")]
+    pub is_first_history: bool,
 }
 
 /// A move of a collection to `destination`.
@@ -101,11 +110,13 @@ impl Collection {
             unconfirmed_append: Default::default(),
             name: Arc::default(),
             move_count: 0,
-            stable_upper: Timestamp::MIN,
+            stable_upper: Retired::default(),
             is_derived: false,
             shared_commits: BTreeMap::new(),
             last_legacy_write: None,
             outdated_at: None,
+            unversioned_since: Timestamp::MIN,
+            is_first_history: false,
         }
     }
 
@@ -126,9 +137,15 @@ impl Collection {
         MetadataVersion { version, metadata: self.metadata.clone(), changed_at }
     }
 
-    /// Returns the metadata version or the generation that follows `current`.
+    /// Returns the metadata version that follows `current`.
     pub fn get_next_version(&self, current: u64) -> u64 {
         current.max(self.version_floor) + 1
+    }
+
+    /// No write handle of another cluster can append here, so a first history counts from 1.
+    pub fn get_next_generation(&self) -> u64 {
+        let generation = self.generation();
+        if self.is_first_history { generation + 1 } else { self.get_next_version(generation) }
     }
 
     /// Returns an upper that the source had when the partition's closed timestamp was `confirmed`.
@@ -150,23 +167,26 @@ impl Collection {
         self.gaps.iter().fold(timestamp, skip_gap)
     }
 
-    /// Returns the first timestamp that an earlier history version may have had other updates for.
-    pub fn get_stable_upper(&self) -> Timestamp {
-        let is_replaced = self.kind == CollectionKind::Source && self.version_floor > 0;
-        if is_replaced && !self.is_hidden() { self.stable_upper } else { Timestamp::MAX }
+    /// Returns the identifier of the history. No cluster repeats an `id`, and no collection a floor.
+    pub fn get_history_version(&self, cluster_id: u64, id: CollectionId) -> u64 {
+        let bytes = (u128::from(self.version_floor) << 32 | u128::from(id.0)).to_le_bytes();
+        xxh3_64_with_seed(&bytes, cluster_id) % MAX_HISTORY_VERSION + 1
     }
 
-    /// Returns `compacted` if the history has been replaced since the reader learned `known_version`.
-    /// Gaps cannot show that: the replaced history may have had offsets, or been ahead of the timeline.
-    pub fn check_history_version(&self, id: CollectionId, known_version: u64) -> Result<()> {
-        let current_version = self.version_floor;
-        if known_version >= current_version {
-            return Ok(());
-        }
-        let message = format!(
-            "collection {id} was created again, restored or recovered after the reader's history version, so the reader must start with a new snapshot: history_version={known_version}, current_history_version={current_version}"
-        );
-        Err(Error::new(ErrorKind::Compacted, message))
+    /// Returns the lowest time at which a source is read without its history version.
+    pub fn get_unversioned_since(&self) -> Timestamp {
+        self.unversioned_since.max(Timestamp::TIMELINE_START)
+    }
+
+    /// Returns whether this cluster knows that the name had, or may have had, another history.
+    pub fn is_replacement(&self) -> bool {
+        self.version_floor > 0 && !self.is_first_history
+    }
+
+    /// Returns whether `timestamp` is above the drop of a source that was ahead of its drop.
+    pub fn is_ahead_of_drop(&self, timestamp: Timestamp) -> bool {
+        let end = self.gaps.iter().map(|(_, end)| *end).fold(self.source_upper, Ord::max);
+        !self.is_hidden() && self.dropped_at.is_some_and(|it| it < timestamp && it.next() < end)
     }
 
     /// Returns the latest write that release 0.4.0 or earlier logged. Those releases recorded neither

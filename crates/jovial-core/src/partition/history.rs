@@ -2,6 +2,10 @@
 //!
 //! Callers name collections, and keep timestamps, metadata versions and generations across a drop
 //! and a create, a restore or a forced recovery. None of these may match something else afterwards.
+//!
+//! Each of those events starts a new history, with another [`Collection::get_history_version`]. Only
+//! the times up to the event are marked here, since any later or off-timeline answer of the earlier
+//! history came with that one's version.
 
 use std::collections::BTreeSet;
 
@@ -39,21 +43,31 @@ impl Partition {
                 CollectionKind::Source if placement.is_hidden => {}
                 CollectionKind::Source => state.add_gap(Timestamp::TIMELINE_START, start),
             }
+        } else if let Some(start) = self.unrecorded_until
+            && start >= Timestamp::TIMELINE_START
+            && self.rules >= Rules::Version4
+        {
+            // Any cluster may replace another. A gap would end the listens of a new source.
+            (state.version_floor, state.is_first_history) = (start.0, true);
+            match state.kind {
+                CollectionKind::Table => state.since = state.since.max(start),
+                CollectionKind::Source => state.unversioned_since = start,
+            }
         }
         state
     }
 
     /// Keeps unreadable the times at which a hidden table was only partly loaded, and those that a
-    /// source had reached after its backup. A `predecessor` may have had other updates at any offset.
-    pub(super) fn publish_collection(&mut self, id: CollectionId, predecessor: Predecessor) {
+    /// source had reached after its backup. Another history may have answered for any earlier time.
+    pub(super) fn publish_collection(&mut self, id: CollectionId) {
         if !self.collections[&id].is_hidden() {
             return;
         }
         let (stamp, has_undecided) = (self.take_stamp(), self.find_lowest_undecided(id).is_some());
         let state = self.collections.get_mut(&id).expect("the collection exists");
         state.created_at = stamp;
-        if self.rules >= Rules::Version3 && predecessor == Predecessor::None {
-            state.stable_upper = state.source_upper;
+        if self.rules >= Rules::Version4 {
+            state.unversioned_since = stamp;
         }
         match state.kind {
             CollectionKind::Table => {
@@ -62,6 +76,17 @@ impl Partition {
             CollectionKind::Source => {
                 state.add_gap(state.source_upper.max(Timestamp::TIMELINE_START), stamp)
             }
+        }
+    }
+
+    /// In a new cluster, the first term can begin before any timestamp is published. Its stamp is
+    /// then below the times of every earlier cluster, so the first on the timeline replaces it.
+    pub(super) fn record_cluster_start(&mut self) {
+        if self.closed >= Timestamp::TIMELINE_START
+            && let Some(until) = &mut self.unrecorded_until
+            && *until < Timestamp::TIMELINE_START
+        {
+            *until = self.closed.next();
         }
     }
 
@@ -148,8 +173,10 @@ impl Collection {
         table_upper: Timestamp,
         end: Timestamp,
     ) {
-        if rules >= Rules::Version3 {
-            self.stable_upper = self.get_stable_upper().min(self.get_confirmed_upper(confirmed));
+        self.is_first_history = false;
+        // The lost entries may have replaced a source that was ahead, and no gap covers those times.
+        if rules >= Rules::Version4 && self.get_confirmed_upper(confirmed) > confirmed.next() {
+            self.unversioned_since = end;
         }
         self.version_floor = self.version_floor.max(end.0);
         // Another leader may have given this version to other metadata.

@@ -11,8 +11,6 @@ use jovial_proto::data::{GapProtection, HoldDescription, HoldPage};
 use jovial_types::{CollectionId, LeaseId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::Partition;
-
 /// The number of holds after which a page of a listing ends. It has whole sets.
 const PAGE_HOLD_COUNT: usize = 32_768;
 
@@ -124,21 +122,6 @@ impl MergeCursor {
             self.0 += 1;
             index
         })
-    }
-}
-
-impl Partition {
-    pub fn list_held_times(&self, collection: CollectionId) -> Vec<Timestamp> {
-        self.holds.describe_sets(collection).iter().map(|set| set.sinces[0].1).collect()
-    }
-
-    /// Lists the times that the holds on `collection` have after a change of leader.
-    pub fn list_logged_held_times(&self, collection: CollectionId) -> Vec<Timestamp> {
-        self.holds.iter_logged_times(collection).collect()
-    }
-
-    pub fn has_hold_at(&self, collection: CollectionId, timestamp: Timestamp) -> bool {
-        self.list_held_times(collection).contains(&timestamp)
     }
 }
 

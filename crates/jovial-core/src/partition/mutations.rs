@@ -72,9 +72,8 @@ impl Partition {
         let (frozen, collections, rules) = (&self.frozen, &self.collections, self.rules);
         let can_raise = |collection, since| {
             // A held time is readable, and one after the drop belongs to the successor.
-            let interval = collections.get(&collection).and_then(|it| it.get_ahead_interval());
-            let is_past_drop =
-                rules >= Rules::Version3 && interval.is_some_and(|it| since >= it.start);
+            let is_past_drop = rules >= Rules::Version3
+                && collections.get(&collection).is_some_and(|it| it.is_ahead_of_drop(since));
             !is_past_drop && !frozen.contains(&collection)
         };
         let mut absent = self.holds.downgrade_holds(id, sinces, durability, can_raise);
@@ -207,7 +206,7 @@ impl Partition {
         let sequence = if self.rules >= Rules::Version2 { sequence } else { 0 };
         let open_writer = |(source, _): &(CollectionId, _)| {
             let state = self.get_checked_mut(*source);
-            state.writer = Some((state.get_next_version(state.generation()), lease));
+            state.writer = Some((state.get_next_generation(), lease));
             state.writer_sequence = sequence;
             (state.generation(), state.source_upper)
         };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jovial_proto::control::Predecessor;
-use jovial_types::{CollectionId, CollectionKind, GroupId, Timestamp};
+use jovial_types::{CollectionId, CollectionKind, GroupId};
 use serde::{Deserialize, Serialize};
 
 use super::{Collection, Effect, Export, Import, Partition, Rules};
@@ -89,10 +89,8 @@ impl Partition {
         }
         self.catalog_version = version;
         self.record_applied_catalog(effects);
-        // In a new cluster, the first term can begin before any timestamp is published. Its stamp is
-        // then below the times of every earlier cluster.
-        if self.rules >= Rules::Version3 && self.closed >= Timestamp::TIMELINE_START {
-            self.unrecorded_until.take_if(|until| *until < Timestamp::TIMELINE_START);
+        if self.rules >= Rules::Version3 {
+            self.record_cluster_start();
         }
         if self.rules >= Rules::Version2 {
             self.unrecorded_until.get_or_insert(self.closed.next());
@@ -105,9 +103,6 @@ impl Partition {
             }
         }
         self.remove_collections(&removed, effects);
-        for collection in &removed {
-            self.deleted_ahead_intervals.remove(collection);
-        }
         // A dropped table is readable at `dropped_at`, so the next latest read must be above that.
         if self.rules >= Rules::Version2
             && placements.iter().flat_map(|(_, placement)| placement).any(|it| it.is_dropped)
@@ -168,10 +163,6 @@ impl Partition {
             effects.push(Effect::PlacementChanged(collection));
             let state = self.create_collection(placement);
             self.collections.insert(collection, state);
-            // The interval may come from a backup, in which case no partition has had the source.
-            if let Predecessor::Ahead { interval, .. } = placement.predecessor {
-                self.ahead_records.record_interval(collection, placement.name.clone(), interval);
-            }
         }
         self.mark_outdated_copy(collection, placement.arrival);
         let exported_move = self.collections[&collection].export.map(|export| export.move_id);
@@ -182,7 +173,7 @@ impl Partition {
             self.mark_undone_move(collection);
         }
         if !placement.is_hidden {
-            self.publish_collection(collection, placement.predecessor);
+            self.publish_collection(collection);
         }
         if self.rules >= Rules::Version2 && self.collections[&collection].export != export {
             self.end_move(collection, effects);
@@ -241,10 +232,6 @@ impl Partition {
                 state.as_ref().filter(|it| it.is_dropped() && self.rules >= Rules::Version3)
             {
                 self.deleted_collections.record_deletion(*id, state);
-                if let Some(interval) = state.get_ahead_interval() {
-                    self.deleted_ahead_intervals.insert(*id, interval);
-                    self.ahead_records.record_interval(*id, state.name.clone(), interval);
-                }
             }
             state.is_some() | self.imports.remove(id).is_some()
         };
@@ -267,6 +254,8 @@ impl Partition {
 
 #[cfg(test)]
 mod tests {
+    use jovial_types::Timestamp;
+
     use super::*;
     use crate::partition::{Command, Entry};
 

@@ -54,9 +54,6 @@ pub enum CatalogRequest {
     ListHiddenCollections { after: Option<String> },
     /// Returns `Events`: the latest `limit` with a sequence number above `after`, oldest first.
     ListEvents { after: u64, limit: u32 },
-    /// Returns `AheadIntervals`: up to [`super::MAX_LISTED_ENTRIES`] of `tenant` (or of any), in
-    /// order of tenant and name hash, above `after`.
-    ListAheadIntervals { tenant: Option<String>, after: Option<(String, u64)> },
     /// Returns `Collections`: for each name and id, the latest dropped collection that had the name,
     /// has a lower id, and is not removed yet.
     ResolveDroppedNames(Vec<(String, CollectionId)>),
@@ -106,22 +103,19 @@ pub enum CatalogMutation {
 pub enum RestoreStep {
     /// Returns `Done`. Only fences the earlier restores.
     Begin,
-    /// Returns `Done`. Declares that another cluster may have used any name until this timestamp.
+    /// Only in the log of release 0.5.0: another cluster may have used any name until then.
     RecordEarlierCluster(Timestamp),
     /// Like `CreateHiddenCollections`, but only another restore can replace these.
     Create(Vec<NewCollection>),
     /// Like `PublishCollections`. Also gives each tenant of `quotas` its quota, unless it has one.
-    Publish { collections: Vec<CollectionId>, quotas: Vec<(String, Quota)> },
-    /// Returns `Done`. Declares an interval for which each name may have had another answer.
+    Publish {
+        collections: Vec<CollectionId>,
+        quotas: Vec<(String, Quota)>,
+    },
+    /// This and the following steps are only in the log of release 0.5.0.
     RecordAheadIntervals(Vec<(String, AheadInterval)>),
-    /// Like `RecordAheadIntervals`, for what `ListAheadIntervals` returned.
     RecordHashedIntervals(Vec<HashedInterval>),
-    /// Returns `Done` once every replica of the catalog has the earlier steps, so that no forced
-    /// recovery loses them.
     AwaitReplicas,
-    /// Returns `Done`. Gives the recorded interval of its name to each of these collections that is
-    /// older than every published copy from another cluster, and so is no such copy itself. Skips
-    /// those from release 0.4.0 or earlier, which did not record its copies.
     MarkSuccessors(Vec<CollectionId>),
 }
 
@@ -191,7 +185,7 @@ pub enum Predecessor {
     Unrecorded,
     /// At any time before the collection's creation.
     Recent,
-    /// Like `Recent` if `is_recent`, and else like `Unrecorded`. Also at the times in `interval`.
+    /// From release 0.5.0. A partition treats it as `Recent`.
     Ahead { is_recent: bool, interval: AheadInterval },
 }
 
@@ -202,8 +196,7 @@ impl Predecessor {
     }
 }
 
-/// The times `start..end` that a source may have answered for before it was replaced, because it was
-/// closed or ahead of the present.
+/// In the data of release 0.5.0, the times `start..end` that a replaced source may have answered for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AheadInterval {
     pub start: Timestamp,
@@ -218,7 +211,7 @@ impl AheadInterval {
     }
 }
 
-/// The [`AheadInterval`] of a name, as the catalog stores it.
+/// The [`AheadInterval`] of a name, as the catalog of release 0.5.0 stored it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HashedInterval {
     pub tenant: String,

@@ -79,9 +79,4 @@ pub enum ControlResponse {
         topology: Topology,
     },
     ClusterStatus(ClusterStatus),
-    AheadIntervals {
-        intervals: Vec<HashedInterval>,
-        /// On the first page, the dropped sources whose intervals the catalog may not have yet.
-        pending_sources: Vec<jovial_types::CollectionId>,
-    },
 }

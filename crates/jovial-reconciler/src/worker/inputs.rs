@@ -57,9 +57,7 @@ impl ViewInputs {
         };
         let targets: Vec<_> = collections.iter().map(ReadTarget::all).collect();
         let start = ListenStart::Snapshot(ReadTime::At(snapshot_timestamp));
-        let descriptions = lease.client().describe_collections(collections).await?;
         let options = ListenOptions {
-            history_version: descriptions.iter().map(|it| it.history_version).max(),
             progress_interval: PROGRESS_INTERVAL,
             is_held: false,
             // An upper ahead of the present could not be taken back after a drop or a recovery.

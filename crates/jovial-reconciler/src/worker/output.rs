@@ -226,11 +226,7 @@ impl ViewOutput {
 
     async fn scan_contents(&self) -> Result<Scan> {
         // The upper may be inside the gap that a publication or a forced recovery left.
-        let options = QueryOptions {
-            can_read_gaps: true,
-            history_version: Some(u64::MAX),
-            ..QueryOptions::default()
-        };
+        let options = QueryOptions { can_read_gaps: true, ..QueryOptions::default() };
         let (targets, time) =
             ([ReadTarget::all(self.writer.source())], ReadTime::At(self.upper.previous()));
         self.lease.client().scan_with(&targets, time, options).await

@@ -257,7 +257,9 @@ impl<'a> PendingCommit<'a> {
         let version_count = self.metadata_version_count;
         check_limit("metadata_version_count", version_count, MAX_TRANSACTION_COLLECTIONS)?;
         let mut key_bytes = 0;
-        for api::Precondition { table, key, range, read_timestamp } in &part.preconditions {
+        for api::Precondition { table, key, range, read_timestamp, history_version } in
+            &part.preconditions
+        {
             if *read_timestamp == 0 {
                 let message = format!("a precondition has no read_timestamp: table={table:?}");
                 return Err(Error::invalid(message));
@@ -270,8 +272,8 @@ impl<'a> PendingCommit<'a> {
                 ));
             }
             key_bytes += count_key_bytes(&range);
-            let (table, read_timestamp) = (&self.collections[table], Timestamp(*read_timestamp));
-            self.transaction.require_unchanged(table, range, read_timestamp);
+            let table = self.collections[table].with_history_version(*history_version);
+            self.transaction.require_unchanged(&table, range, Timestamp(*read_timestamp));
         }
         for api::MetadataVersion { collection, version } in &part.metadata_versions {
             self.transaction.require_metadata_version(&self.collections[collection], *version);

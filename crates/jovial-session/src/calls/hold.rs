@@ -5,6 +5,7 @@ use std::sync::Arc;
 use jovial_api as api;
 use jovial_client::{Collection, Error, ErrorKind, LeaseState, ReadHold, Result};
 
+use super::history::{apply_history_versions, list_history_versions};
 use super::{check_entry_count, to_read_time};
 use crate::access::Caller;
 use crate::limits::{CALLER_TIMEOUT, MAX_TARGETS, TARGET_OVERHEAD_BYTES};
@@ -24,6 +25,7 @@ impl Session {
         let permit = self.read_state.take_units(caller, byte_count)?;
         let collections = self.resolve_current_collections(caller, &request.collections).await?;
         check_collection_ids(&collections, &request.collection_ids)?;
+        let collections = apply_history_versions(collections, &request.history_versions);
         let lease = self.get_lease().await?;
         let (timestamp, hold) =
             lease.hold_timestamp(&collections, time).await.map_err(translate_fenced)?;
@@ -35,6 +37,7 @@ impl Session {
             timestamp: timestamp.0,
             timeout_ms: CALLER_TIMEOUT.as_millis() as u32,
             collection_ids: collections.iter().map(|collection| collection.id().0).collect(),
+            history_versions: list_history_versions(&collections),
         })
     }
 
@@ -72,7 +75,9 @@ impl Session {
             // A hold at 0 protects the first time that becomes readable.
             let mut gaps = entry.gaps.iter();
             let is_in_gap = gaps.any(|(start, end)| (start..end).contains(&&timestamp));
-            if timestamp.0 > 0 && (timestamp < entry.since || is_in_gap) {
+            if timestamp.0 > 0 && (timestamp < entry.since || is_in_gap)
+                || collection.history_version().is_some_and(|it| it != entry.history_version)
+            {
                 let message =
                     format!("{collection} has lost the held timestamp: timestamp={timestamp}");
                 return Err(Error::new(ErrorKind::Compacted, message));

@@ -2,6 +2,7 @@
 
 mod catalog;
 mod commit;
+mod history;
 mod hold;
 mod listen;
 mod page;

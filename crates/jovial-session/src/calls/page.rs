@@ -6,6 +6,7 @@ use bytes::Bytes;
 use jovial_api as api;
 use jovial_client::{ReadChunk, ReadTarget, Rows};
 
+use super::history::HistoryVersions;
 use crate::limits::PAGE_BYTES;
 
 /// An upper bound on the tags, lengths and integers of one encoded row or batch.
@@ -24,11 +25,12 @@ impl Page {
         timestamp: u64,
         reservation: u64,
         updates_after: Option<u64>,
+        history_versions: HistoryVersions,
     ) -> api::ReadResponse {
         let (batches, rows) = self.split(|api::Update { collection, key, value, diff, .. }| {
             api::Row { collection, key, value, count: diff }
         });
-        api::ReadResponse { timestamp, rows, reservation, batches, updates_after }
+        api::ReadResponse { timestamp, rows, reservation, batches, updates_after, history_versions }
     }
 
     pub fn into_listen_response(

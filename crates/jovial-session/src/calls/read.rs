@@ -10,6 +10,7 @@ use jovial_client::{
     ReadChunk, ReadTarget, ReadTime, Reservation, Result, Timestamp,
 };
 
+use super::history::{apply_history_versions, list_history_versions};
 use super::listen::ListenForwarder;
 use super::page::{Page, PageBuilder};
 use super::{
@@ -45,9 +46,10 @@ impl Session {
         let time = to_read_time(request.timestamp, request.freshness)?;
         let names = list_names(&request.targets)?;
         caller.authorize_collections(&names)?;
+        let versions = request.history_versions.values().copied().chain(request.history_version);
+        let versions = Vec::from_iter(versions);
         let mut result = retry_stale_names(|| async {
-            let collections =
-                self.resolve_read_names(&names, time, request.history_version).await?;
+            let collections = self.resolve_read_names(&names, time, !versions.is_empty()).await?;
             self.start_read(caller, &request, collections, time).await
         })
         .await;
@@ -59,10 +61,9 @@ impl Session {
         {
             let _permit =
                 self.read_state.take_units(caller, names.len() * TARGET_OVERHEAD_BYTES)?;
-            let version = request.history_version;
             if (kind == ErrorKind::NotFound || !self.check_created_by(&names, timestamp).await)
                 && let Some(collections) =
-                    Box::pin(self.client.resolve_dropped_collections(&names, timestamp, version))
+                    Box::pin(self.client.resolve_dropped_collections(&names, timestamp, &versions))
                         .await?
             {
                 result = Box::pin(self.start_read(caller, &request, collections, time)).await;
@@ -75,15 +76,13 @@ impl Session {
         &self,
         names: &[&String],
         time: ReadTime,
-        history_version: Option<u64>,
+        has_history_version: bool,
     ) -> Result<Vec<Collection>> {
         let collections = self.client.resolve_collections(names).await?;
-        // The store refuses a dropped source only at a time between its drop and the present.
-        let timeline = Timestamp::TIMELINE_START..=self.client.estimate_timestamp();
-        if let ReadTime::At(timestamp) = time
-            && (history_version.is_some() || !timeline.contains(&timestamp))
-            && collections.iter().any(|collection| collection.kind() == CollectionKind::Source)
-        {
+        // A cached predecessor would accept its own version, and refuse that of its successor.
+        let is_offset = matches!(time, ReadTime::At(it) if it < Timestamp::TIMELINE_START);
+        let has_source = collections.iter().any(|it| it.kind() == CollectionKind::Source);
+        if has_history_version || (is_offset && has_source) {
             return self.client.resolve_current_collections(names).await;
         }
         Ok(collections)
@@ -105,6 +104,7 @@ impl Session {
         collections: Vec<Collection>,
         time: ReadTime,
     ) -> Result<ResponseStream<api::ReadResponse>> {
+        let collections = apply_history_versions(collections, &request.history_versions);
         let targets = to_read_targets(&request.targets, collections)?;
         let permit = self.take_target_memory(caller, &targets)?;
         let page_bytes = count_page_bytes(&targets);
@@ -124,6 +124,7 @@ impl Session {
         let reservation =
             reservation.map_or(Ok(0), |handle| self.reservations.insert_handle(caller, handle))?;
         let timestamp = scan.timestamp();
+        let history_versions = list_history_versions(scan.versioned_collections());
 
         let mut builder = PageBuilder::new(targets, request.as_batches);
 
@@ -137,18 +138,20 @@ impl Session {
             }
             yield (builder.take_page(), None);
         });
-        let to_response =
-            move |page: Page| page.into_read_response(timestamp.0, reservation, updates_after);
+        let to_response = move |page: Page, history_versions| {
+            page.into_read_response(timestamp.0, reservation, updates_after, history_versions)
+        };
         let first: Result<_> = pages.next().await.expect("a read has at least one page");
         let (page, excess_bytes) = first?;
         if page.byte_count > SMALL_RESPONSE_BYTES {
             self.connection_backlog.check_capacity(caller)?;
         }
-        let first = futures::stream::iter([Ok(to_response(page))]);
+        let first = futures::stream::iter([Ok(to_response(page, history_versions))]);
         let Some(excess_bytes) = excess_bytes else { return Ok(first.boxed()) };
         let page_permit =
             self.scan_pages.take_units(caller, SCAN_PAGE_COUNT * page_bytes + excess_bytes)?;
-        let mut responses = first.chain(pages.map_ok(move |(page, _)| to_response(page)));
+        let mut responses =
+            first.chain(pages.map_ok(move |(page, _)| to_response(page, Default::default())));
         Ok(self.spawn_stream(caller, self.streams.take_units(caller, 1)?, async move |sender| {
             let _permit = page_permit;
             while let Some(response) = responses.try_next().await? {
@@ -192,10 +195,9 @@ impl Session {
             Some(timestamp) => ListenStart::resume_at(timestamp),
         };
         let names = list_names(&request.targets)?;
-        let targets = to_read_targets(
-            &request.targets,
-            self.resolve_current_collections(caller, &names).await?,
-        )?;
+        let collections = self.resolve_current_collections(caller, &names).await?;
+        let collections = apply_history_versions(collections, &request.history_versions);
+        let targets = to_read_targets(&request.targets, collections)?;
         let permit = self.take_target_memory(caller, &targets)?;
         let stream_count = count_partitions(&targets).div_ceil(PARTITIONS_PER_STREAM);
         let stream_permit = self

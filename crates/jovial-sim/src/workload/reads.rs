@@ -164,7 +164,7 @@ impl Process {
             let contents = Vec::from_iter((0..collections.len()).map(decode));
             self.build_read_reply(
                 snapshot.timestamp(),
-                history_version.unwrap_or_default(),
+                history_version.or(snapshot.history_version()).unwrap_or_default(),
                 history::KeyRange::ALL,
                 ids.clone().zip(&contents),
             )

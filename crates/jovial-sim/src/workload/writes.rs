@@ -6,14 +6,13 @@ use std::time::Duration;
 use futures::FutureExt;
 use jovial_check::history::{self, Call, Event, Failure, Reply};
 use jovial_client::{
-    AppendError, Collection, CollectionId, CollectionKind, ErrorKind, KeyRange, Lease,
-    QueryOptions, ReadTarget, ReadTime, Result, RowsBuilder, Timestamp, Transaction, WriteHandle,
+    AppendError, Collection, CollectionId, CollectionKind, KeyRange, Lease, ReadTarget, ReadTime,
+    Result, RowsBuilder, Timestamp, Transaction, WriteHandle,
 };
 
-use super::DROPPABLE_NAMES;
 use super::process::{Process, classify_error};
 use super::reads::Contents;
-use crate::scenario::{Profile, SourceMode};
+use crate::scenario::SourceMode;
 
 /// Few keys, so that conditional transactions conflict.
 const KEY_COUNT: u64 = 6;
@@ -231,38 +230,14 @@ impl<'a> Writer<'a> {
     async fn append_for_reader(&self, handle: &WriteHandle, timestamp: Timestamp) -> Result<()> {
         let (process, source, above) = (self.process, handle.source(), handle.upper().previous());
         let (sources, time) = (std::slice::from_ref(source), ReadTime::At(timestamp));
-        // A recovered source refuses an offset without its history version.
-        let is_recovery = process.simulation.scenario.profile == Profile::Recovery;
-        let version = match is_recovery && timestamp < Timestamp::TIMELINE_START {
-            true => Some(process.describe_collection(source).await?.history_version),
-            false => None,
-        };
-        // A re-created source needs it at an offset, and where its predecessor may have answered.
-        let may_need_version = DROPPABLE_NAMES.contains(&source.name())
-            && (timestamp < Timestamp::TIMELINE_START
-                || source
-                    .get_predecessor_interval()
-                    .is_some_and(|it| (it.start..it.end).contains(&timestamp)));
-        let read_with = async |history_version| {
-            let options = QueryOptions { history_version, ..QueryOptions::default() };
-            process.client.read_with(&[ReadTarget::all(source)], time, options).await
-        };
-        let read = process.record_read(sources, time, version, async {
-            match read_with(version).await {
-                Err(error) if error.kind == ErrorKind::Compacted && may_need_version => {
-                    read_with(Some(process.describe_collection(source).await?.history_version))
-                        .await
-                }
-                result => result,
-            }
-        });
+        let read = process.read_snapshot(sources, time);
         let append = async {
             let wait = process.client.wait_for_reader(source, above);
             let mut upper = timestamp.next();
             if let Ok(awaited) = tokio::time::timeout(MAX_READER_WAIT, wait).await {
-                let awaited = awaited?;
+                let (awaited, gaps) = (awaited?, process.describe_collection(source).await?.gaps);
                 let invariants = &mut process.simulation.world().environment.invariants;
-                invariants.check_reported_reader(source.id(), above, awaited);
+                invariants.check_reported_reader(source.id(), above, awaited, &gaps);
                 upper = upper.max(awaited.next());
             }
             self.append(handle, upper).await

@@ -90,7 +90,12 @@ fn use_engine(mut node: TestEngine) {
     let read_all = |node: &TestEngine| {
         let range = KeyRange::new(&b"d"[..], &b"g"[..]);
         let mut query = query_table(CollectionId(2));
-        query.targets.push(ReadTarget { collection: TABLE, range, shard: None });
+        query.targets.push(ReadTarget {
+            collection: TABLE,
+            range,
+            shard: None,
+            history_version: None,
+        });
         for query in [query_table(TABLE), query] {
             let updates = Query { updates_after: Some(Timestamp(7)), ..query.clone() };
             for timestamp in [12, u64::MAX - 1] {

@@ -149,7 +149,12 @@ fn seek_to_each_key_within_large_timestamps() {
     (1..=2).for_each(|timestamp| node.write_keys(0..100_000, timestamp, 1));
     node.write_checkpoint(1);
     let ranges = [90_000_u32, 5, 40_000].map(|key| KeyRange::single(key.to_be_bytes().to_vec()));
-    let targets = ranges.map(|range| ReadTarget { collection: TABLE, range, shard: None });
+    let targets = ranges.map(|range| ReadTarget {
+        collection: TABLE,
+        range,
+        shard: None,
+        history_version: None,
+    });
     let (row_count, read_bytes) = measure_update_read(&node, targets.into());
     assert_eq!(row_count, 6);
     assert!(read_bytes < 1 << 20, "read_bytes={read_bytes}");

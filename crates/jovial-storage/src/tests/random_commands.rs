@@ -127,7 +127,12 @@ impl Simulation {
             };
             let shards = [(0, 2), (1, 2), (2, 3)];
             let shard = shards.get(self.random.random_range(0..9)).copied();
-            query.targets.push(ReadTarget { collection: self.generate_collection(), range, shard });
+            query.targets.push(ReadTarget {
+                collection: self.generate_collection(),
+                range,
+                shard,
+                history_version: None,
+            });
         }
         let sinces = query.targets.iter().map(|target| self.model.get_since(target.collection).0);
         let readable_times = sinces.max().unwrap()..=MAX_TIMESTAMP;

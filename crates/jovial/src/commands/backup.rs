@@ -7,13 +7,14 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use jovial_backup::{
     Backup, BackupSummary, compute_collection_checksum, compute_file_checksum, create_backup,
-    export_collection, import_file, record_replaced_cluster, restore_backup,
+    export_collection, import_file, restore_backup,
 };
 use jovial_client::{Client, Lease, ReadTime, Timestamp};
 use serde_json::json;
 
 use super::client::{
-    build_lease_options, parse_timestamp, resolve_collections_at, run_with_client,
+    apply_history_version, build_lease_options, parse_timestamp, resolve_collections_at,
+    run_with_client,
 };
 use crate::options::GlobalOptions;
 use crate::output::{Output, escape_control_characters};
@@ -161,13 +162,6 @@ async fn open_restore_lease(client: &Client) -> Result<Lease> {
     Ok(client.open_lease(lease_options).await?)
 }
 
-/// The last step of `init --from-backup`, once the new cluster serves.
-pub(super) fn finish_init_from_backup(backup: &Backup, options: &GlobalOptions) -> Result<()> {
-    run_with_client(options, async |client| {
-        record_replaced_cluster(&open_restore_lease(client).await?, backup).await
-    })
-}
-
 impl RestoreArguments {
     fn run(self, options: &GlobalOptions) -> Result<()> {
         let backup = block_on(async {
@@ -217,22 +211,15 @@ impl ExportArguments {
 
 impl ChecksumArguments {
     async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let collections =
-            resolve_collections_at(client, &self.names, self.time.at, self.time.history_version)
-                .await?;
+        let TimeArgument { at, history_version } = self.time;
+        let collections = resolve_collections_at(client, &self.names, at, history_version).await?;
+        let collections = apply_history_version(client, collections, history_version).await?;
         let lease = client.open_lease(build_lease_options("checksum")).await?;
-        let mut history_version = self.time.history_version;
-        // A timestamp that the command picks belongs to the present history.
-        if self.time.at.is_none() && history_version.is_none() {
-            let descriptions = client.describe_collections(&collections).await?;
-            history_version = descriptions.iter().map(|it| it.history_version).max();
-        }
         let (timestamp, _hold) =
             lease.hold_timestamp(&collections, self.time.get_read_time()).await?;
         for collection in &collections {
             let time = ReadTime::At(timestamp);
-            let (_, contents) =
-                compute_collection_checksum(client, collection, time, history_version).await?;
+            let (_, contents) = compute_collection_checksum(client, collection, time, None).await?;
             let record = json!({
                 "name": collection.name(),
                 "timestamp": timestamp,

@@ -86,11 +86,17 @@ async fn watch_creates_and_drops_of_one_tenant() {
 async fn compare_and_set_metadata() {
     let Fixture { client, lease, .. } = &Fixture::start().await;
     let table = &client.create_collections(&[CollectionSpec::table("a/table")]).await.unwrap()[0];
-    assert_eq!(lease.set_metadata(table, 0, "schema 1").await.unwrap(), 1);
+    let version = lease.set_metadata(table, 0, "schema 1").await.unwrap();
     assert_error_kind(lease.set_metadata(table, 0, "schema 2").await, ErrorKind::Conflict);
-    assert_error_kind(lease.set_metadata(table, 1, vec![0; 1 << 20]).await, ErrorKind::Invalid);
+    assert_error_kind(
+        lease.set_metadata(table, version, vec![0; 1 << 20]).await,
+        ErrorKind::Invalid,
+    );
     let description = client.describe_collection(table).await.unwrap();
-    assert_eq!((description.metadata_version, &description.metadata[..]), (1, &b"schema 1"[..]));
+    assert_eq!(
+        (description.metadata_version, &description.metadata[..]),
+        (version, &b"schema 1"[..])
+    );
 
     let stale_plan = lease.read_then_write(&[], |_, transaction| {
         transaction.write(table, b"key", b"value", 1);

@@ -77,7 +77,8 @@ async fn read_dropped_source_only_with_its_own_history_version() {
         append.compare_and_append(Timestamp::MIN, Timestamp(6)).await.unwrap();
         versions.push(client.describe_collection(&sources[0]).await.unwrap().history_version);
         if key != "unheld" {
-            let holder = cluster.spawn(&["hold", "acquire", "a/s", "--at", "5"]);
+            let option = format!("--history-version={}", versions[versions.len() - 1]);
+            let holder = cluster.spawn(&["hold", "acquire", "a/s", "--at", "5", &option]);
             holder.read_line();
             holders.push(holder);
         }

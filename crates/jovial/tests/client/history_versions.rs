@@ -24,6 +24,11 @@ async fn drop_source(fixture: &Fixture, writer: WriteHandle) {
     fixture.client.drop_collections(slice::from_ref(writer.source())).await.unwrap();
 }
 
+/// Returns a handle that has no history version, as after a restart.
+async fn resolve_name(fixture: &Fixture) -> Collection {
+    fixture.client.resolve_current_collections(&[NAME]).await.unwrap().remove(0)
+}
+
 async fn receive_first_batch(
     fixture: &Fixture,
     collection: &Collection,
@@ -44,8 +49,12 @@ async fn refuse_offset_or_future_time_of_replaced_source_without_its_version() {
         let time = ReadTime::At(upper.previous());
         let writer = load_source(&fixture, "old", upper).await;
         assert_eq!(fixture.read_keys(writer.source(), time).await.unwrap(), ["old"]);
+        let old_version = writer.source().history_version().unwrap();
+        let first = fixture.read_keys(&resolve_name(&fixture).await, time).await;
+        assert_error_kind(first, ErrorKind::Compacted);
         drop_source(&fixture, writer).await;
-        let source = load_source(&fixture, "new", upper).await.source().clone();
+        load_source(&fixture, "new", upper).await;
+        let source = resolve_name(&fixture).await;
 
         assert_error_kind(fixture.read_keys(&source, time).await, ErrorKind::Compacted);
         let listen =
@@ -55,18 +64,32 @@ async fn refuse_offset_or_future_time_of_replaced_source_without_its_version() {
             let options = QueryOptions { history_version: Some(version), ..<_>::default() };
             fixture.client.read_with(&[ReadTarget::all(&source)], time, options).await
         };
-        assert_error_kind(read_version(0).await, ErrorKind::Compacted);
+        let sinces = [(source.clone(), upper.previous())];
+        let hold = fixture.lease.acquire_holds(&sinces, HoldMode::Exact).await;
+        assert_error_kind(hold, ErrorKind::Compacted);
+        for version in [0, old_version, u64::MAX] {
+            assert_error_kind(read_version(version).await, ErrorKind::Compacted);
+            let sources = [source.with_history_version(Some(version))];
+            let hold = fixture.lease.hold_timestamp(&sources, time).await;
+            assert_error_kind(hold, ErrorKind::Compacted);
+        }
         let version = fixture.client.describe_collection(&source).await.unwrap().history_version;
         assert_eq!(read_version(version).await.unwrap().rows(0).next().unwrap().key, b"new");
 
         // A timestamp that the client picks belongs to the present history.
-        assert_eq!(fixture.read_keys(&source, ReadTime::Freshest).await.unwrap(), ["new"]);
-        let hold = fixture.lease.hold_timestamp(slice::from_ref(&source), ReadTime::Freshest);
+        let (reader, holder) = (resolve_name(&fixture).await, resolve_name(&fixture).await);
+        let snapshot = fixture.client.read(&[ReadTarget::all(&reader)], ReadTime::Freshest).await;
+        assert_eq!(snapshot.unwrap().history_version(), Some(version));
+        let hold = fixture.lease.hold_timestamp(slice::from_ref(&holder), ReadTime::Freshest);
         let (timestamp, _hold) = hold.await.unwrap();
-        // The hold may be another caller's, so it does not tell which history a read means.
         assert_eq!(ReadTime::At(timestamp), time);
-        assert_error_kind(fixture.read_keys(&source, time).await, ErrorKind::Compacted);
-        assert_eq!(read_version(version).await.unwrap().rows(0).next().unwrap().key, b"new");
+        for handle in [reader, holder] {
+            assert_eq!(handle.history_version(), Some(version));
+            assert_eq!(fixture.read_keys(&handle, time).await.unwrap(), ["new"]);
+        }
+        // The hold is another caller's, so it does not tell which history this read means.
+        let other = fixture.read_keys(&resolve_name(&fixture).await, time).await;
+        assert_error_kind(other, ErrorKind::Compacted);
     }
 }
 
@@ -145,94 +168,25 @@ async fn refuse_passed_time_that_replaced_source_answered_in_advance() {
     let fixture = Fixture::start().await;
     let get_timestamp = async || fixture.client.get_timestamp().await.unwrap();
     let mut lead = Duration::from_secs(1);
-    let (successor, time) = loop {
+    let (successor, time, version) = loop {
         let upper = get_timestamp().await + lead;
         let time = upper.previous();
         let writer = load_source(&fixture, "old", upper).await;
         let first = fixture.read_keys(writer.source(), ReadTime::Freshest).await;
+        let version = writer.source().history_version();
         drop_source(&fixture, writer).await;
         let writer = load_source(&fixture, "new", upper).await;
         if get_timestamp().await < time {
             assert_eq!(first.unwrap(), ["old"]);
-            break (writer.source().clone(), time);
+            break (writer.source().clone(), time, version);
         }
         drop_source(&fixture, writer).await;
         lead *= 2;
     };
     wait_until("the time to pass", async || get_timestamp().await > time).await;
-    let second = fixture.read_keys(&successor, ReadTime::At(time)).await;
+    let second =
+        fixture.read_keys(&successor.with_history_version(version), ReadTime::At(time)).await;
     assert!(second.is_err(), "the answer has changed: {second:?}");
-}
-
-#[tokio::test]
-async fn require_history_version_of_table_that_replaced_deleted_closed_source() {
-    let fixture = Fixture::start().await;
-    let writer = load_source(&fixture, "old", Timestamp::MAX).await;
-    let ids = [writer.source().id()];
-    let future = fixture.client.get_timestamp().await.unwrap() + 100 * TIMEOUT;
-    assert_eq!(fixture.read_keys(writer.source(), ReadTime::At(future)).await.unwrap(), [""; 0]);
-    drop_source(&fixture, writer).await;
-    wait_until("the deletion", async || fixture.client.resolve_collection_ids(&ids).await.is_err())
-        .await;
-    let table = fixture.create(CollectionSpec::table(NAME).with_retention(10 * TIMEOUT)).await;
-    let (targets, start) = ([ReadTarget::all(&table)], ListenStart::Snapshot(ReadTime::Latest));
-    let listen = fixture.lease.listen(&targets, start).await.unwrap();
-    let timestamp = listen.start_timestamp();
-    assert_error_kind(
-        fixture.read_keys(&table, ReadTime::At(timestamp)).await,
-        ErrorKind::Compacted,
-    );
-    let resume = async |version| {
-        receive_first_batch(&fixture, &table, ListenStart::After(timestamp), version).await
-    };
-    assert_error_kind(resume(None).await, ErrorKind::Compacted);
-    resume(listen.history_version()).await.unwrap();
-
-    // A precondition that is older than the leader's record makes the client read the updates.
-    let written_at = commit_key(&fixture.lease, &[&table], "other").await.unwrap();
-    let get_age = async || fixture.client.get_timestamp().await.unwrap().duration_since(written_at);
-    wait_until("the record to end", async || get_age().await > Duration::from_secs(4)).await;
-    commit_key(&fixture.lease, &[&table], "other").await.unwrap();
-    let mut transaction = fixture.lease.begin_transaction();
-    transaction.require_unchanged(&table, KeyRange::single(b"key".to_vec()), timestamp);
-    transaction.write(&table, b"key", b"value", 1);
-    transaction.commit().await.unwrap();
-}
-
-#[tokio::test]
-async fn require_history_version_unless_one_leader_saw_that_closed_source_was_not_read_ahead() {
-    for usage in ["latest", "listen", "hold", "restart"] {
-        // One node keeps its leaderships.
-        let cluster = TestCluster::start(1);
-        let client = Client::connect(build_config(&cluster)).await.unwrap();
-        let lease = client.open_lease(LeaseOptions::new(OwnerKind::Client, "test")).await.unwrap();
-        let mut fixture = Fixture { client, lease, cluster };
-        let source = load_source(&fixture, "old", Timestamp::MAX).await.source().clone();
-        for time in [ReadTime::Latest, ReadTime::Freshest] {
-            fixture.read_keys(&source, time).await.unwrap();
-        }
-        let present = fixture.client.get_timestamp().await.unwrap();
-        let mut _hold = None;
-        match usage {
-            "listen" => {
-                let start = ListenStart::After(present);
-                receive_first_batch(&fixture, &source, start, None).await.unwrap();
-            }
-            "hold" => {
-                let sinces = [(source.clone(), present + 100 * TIMEOUT)];
-                _hold = Some(fixture.lease.acquire_holds(&sinces, HoldMode::Exact).await.unwrap());
-            }
-            "restart" => fixture.cluster.nodes[0].restart().unwrap(),
-            _ => {}
-        }
-        fixture.client.drop_collections(&[source]).await.unwrap();
-        let table = fixture.create_table(NAME).await;
-        let timestamp = fixture.client.get_timestamp().await.unwrap();
-        let result = fixture.read_keys(&table, ReadTime::At(timestamp)).await;
-        let expected = (usage != "latest").then_some(ErrorKind::Compacted);
-        let error = result.err();
-        assert_eq!(error.as_ref().map(|it| it.kind), expected, "usage={usage}, error={error:?}");
-    }
 }
 
 #[tokio::test]
@@ -267,14 +221,14 @@ async fn end_listen_that_waits_for_the_latest_time_of_source_with_offsets() {
 async fn refuse_time_after_the_drop_of_held_source_without_its_version() {
     let fixture = Fixture::start().await;
     let writer = load_source(&fixture, "old", Timestamp::MAX).await;
-    let source = writer.source().clone();
-    let version = fixture.client.describe_collection(&source).await.unwrap().history_version;
+    let source = resolve_name(&fixture).await;
+    let version =
+        fixture.client.describe_collection(writer.source()).await.unwrap().history_version;
     let sinces = [(source.clone(), fixture.client.get_timestamp().await.unwrap())];
     let hold = fixture.lease.acquire_holds(&sinces, HoldMode::Exact).await.unwrap();
     drop_source(&fixture, writer).await;
     load_source(&fixture, "new", Timestamp::MAX).await;
 
-    // For a time ahead of the present, the library chooses a version.
     let present = fixture.client.get_timestamp().await.unwrap();
     let future = ReadTime::At(present + TIMEOUT);
     assert_error_kind(fixture.read_keys(&source, future).await, ErrorKind::NotFound);
@@ -313,7 +267,7 @@ async fn refuse_offset_of_replaced_source_that_is_marked_derived() {
     drop_source(&fixture, load_source(&fixture, "old", Timestamp(10)).await).await;
     let writer = load_source(&fixture, "new", Timestamp(10)).await.mark_derived();
     writer.compare_and_append(Timestamp(10), Timestamp(11), Vec::new()).await.unwrap();
-    let result = fixture.read_keys(writer.source(), ReadTime::At(Timestamp(9))).await;
+    let result = fixture.read_keys(&resolve_name(&fixture).await, ReadTime::At(Timestamp(9))).await;
     assert_error_kind(result, ErrorKind::Compacted);
 }
 
@@ -322,9 +276,10 @@ async fn read_just_ahead_of_replaced_source_that_follows_the_timeline() {
     let fixture = Fixture::start().await;
     drop_source(&fixture, load_source(&fixture, "old", Timestamp(10)).await).await;
     let writer = load_source(&fixture, "new", Timestamp(10)).await;
+    let source = resolve_name(&fixture).await;
     let timestamp = fixture.client.get_timestamp().await.unwrap() + Duration::from_secs(2);
     // The read learns that its time is ahead, and continues only after the writer has passed it.
-    let mut read = Box::pin(fixture.read_keys(writer.source(), ReadTime::At(timestamp)));
+    let mut read = Box::pin(fixture.read_keys(&source, ReadTime::At(timestamp)));
     assert!(futures::poll!(&mut read).is_pending());
     let has_passed = async || fixture.client.get_timestamp().await.unwrap() > timestamp;
     wait_until("the read's time to pass", has_passed).await;
@@ -337,9 +292,11 @@ async fn refuse_last_timestamp_of_replaced_source_before_it_is_closed() {
     let fixture = Fixture::start().await;
     drop_source(&fixture, load_source(&fixture, "old", Timestamp::MAX).await).await;
     let writer = load_source(&fixture, "new", Timestamp(10)).await;
-    // A read that passed this check would be answered if the writer closed the source just then.
-    let result = fixture.read_keys(writer.source(), ReadTime::At(Timestamp::MAX.previous())).await;
-    assert_error_kind(result, ErrorKind::Compacted);
+    let (source, time) = (resolve_name(&fixture).await, ReadTime::At(Timestamp::MAX.previous()));
+    assert_error_kind(fixture.read_keys(&source, time).await, ErrorKind::Invalid);
+    // A read that passed that check gets the partition's answer if the writer has closed the source.
+    writer.compare_and_append(Timestamp(10), Timestamp::MAX, Vec::new()).await.unwrap();
+    assert_error_kind(fixture.read_keys(&source, time).await, ErrorKind::Compacted);
 }
 
 #[tokio::test]
@@ -351,7 +308,7 @@ async fn refuse_waiting_read_that_replaced_source_answers_ahead_of_the_present()
     let writer = load_source(&fixture, "new", Timestamp(10)).await;
     let present = fixture.client.get_timestamp().await.unwrap();
     let (client, lease) = (fixture.client.with_timeout(LEAD), fixture.lease.with_timeout(LEAD));
-    let targets = [ReadTarget::all(writer.source())];
+    let targets = [ReadTarget::all(&resolve_name(&fixture).await)];
     let timestamp = present + LEAD / 2;
     let time = ReadTime::At(timestamp);
     let listen =
@@ -367,4 +324,67 @@ async fn refuse_waiting_read_that_replaced_source_answers_ahead_of_the_present()
         within_timeout(async { tokio::join!(read, updates, listen, pass_timestamp) }).await;
     let kinds = [read.err(), updates.err(), listen.err()].map(|error| Some(error?.kind));
     assert_eq!(kinds, [Some(ErrorKind::Compacted); 3]);
+}
+
+#[tokio::test]
+async fn answer_ahead_of_the_present_only_with_a_history_version() {
+    let fixture = Fixture::start().await;
+    let writer = load_source(&fixture, "key", Timestamp::MAX).await;
+    let get_timestamp = async || fixture.client.get_timestamp().await.unwrap();
+    let far = get_timestamp().await + 100 * TIMEOUT;
+    fixture.read_keys(writer.source(), ReadTime::At(far)).await.unwrap();
+    let near = get_timestamp().await + Duration::from_secs(1);
+    fixture.read_keys(&resolve_name(&fixture).await, ReadTime::At(near)).await.unwrap();
+    assert!(get_timestamp().await >= near, "a read without a version did not wait for its time");
+}
+
+#[tokio::test]
+async fn refuse_history_version_of_source_in_table_that_replaced_it() {
+    let fixture = Fixture::start().await;
+    let writer = load_source(&fixture, "old", Timestamp::MAX).await;
+    let targets = [ReadTarget::all(writer.source())];
+    let version =
+        fixture.client.read(&targets, ReadTime::Freshest).await.unwrap().history_version();
+    drop_source(&fixture, writer).await;
+    let table = fixture.create(CollectionSpec::table(NAME).with_retention(10 * TIMEOUT)).await;
+    let timestamp = fixture.client.get_timestamp().await.unwrap();
+    let own_version = fixture.client.describe_collection(&table).await.unwrap().history_version;
+    for (version, is_valid) in [(version, false), (Some(own_version), true), (None, true)] {
+        let handle = table.with_history_version(version);
+        let read = fixture.read_keys(&handle, ReadTime::At(timestamp)).await;
+        let resumed =
+            receive_first_batch(&fixture, &table, ListenStart::After(timestamp), version).await;
+        let mut transaction = fixture.lease.begin_transaction();
+        transaction.require_unchanged(&handle, KeyRange::single(b"old".to_vec()), timestamp);
+        transaction.write(&table, b"other", b"value", 1);
+        let errors = [read.err(), resumed.err(), transaction.commit().await.err()];
+        let refusals = [ErrorKind::Compacted, ErrorKind::Compacted, ErrorKind::Conflict];
+        let expected = refusals.map(|kind| (!is_valid).then_some(kind));
+        assert_eq!(errors.map(|error| Some(error?.kind)), expected, "version={version:?}");
+    }
+}
+
+#[tokio::test]
+async fn resume_listen_on_several_sources_until_one_is_replaced() {
+    let fixture = Fixture::start().await;
+    let writer = load_source(&fixture, "old", Timestamp(10)).await;
+    let other =
+        fixture.create(CollectionSpec::source("b/other").with_retention(10 * TIMEOUT)).await;
+    let other_writer = fixture.lease.open_writer(&other).await.unwrap();
+    other_writer.compare_and_append(Timestamp::MIN, Timestamp(10), Vec::new()).await.unwrap();
+    let start_listen = async |names: &[&str], start, history_version| {
+        let sources = fixture.client.resolve_current_collections(names).await?;
+        let targets = Vec::from_iter(sources.iter().map(ReadTarget::all));
+        let options = ListenOptions { history_version, ..ListenOptions::default() };
+        let mut listen = fixture.lease.listen_with(&targets, start, options).await?;
+        within_timeout(listen.next_batch()).await.map(|_| listen.history_version())
+    };
+    let snapshot = ListenStart::Snapshot(ReadTime::Freshest);
+    let version = start_listen(&[NAME, "b/other"], snapshot, None).await.unwrap();
+    let (names, start) = (["b/other", NAME, "b/other"], ListenStart::resume_at(Timestamp(5)));
+    assert_eq!(start_listen(&names, start, version).await.unwrap(), version);
+    assert_error_kind(start_listen(&[NAME], start, version).await, ErrorKind::Compacted);
+    drop_source(&fixture, writer).await;
+    load_source(&fixture, "new", Timestamp(10)).await;
+    assert_error_kind(start_listen(&names, start, version).await, ErrorKind::Compacted);
 }

@@ -430,13 +430,16 @@ async fn refuse_waiting_read_after_the_drop_of_its_closed_source() {
         writer.compare_and_append(Timestamp::MIN, Timestamp::MAX, Vec::new()).await.unwrap();
     };
     close_source(&sources[0]).await;
-    let future = ReadTime::At(fixture.client.get_timestamp().await.unwrap() + TIMEOUT);
+    let lead = jovial_proto::read::MAX_UNVERSIONED_LEAD;
+    let future = ReadTime::At(fixture.client.get_timestamp().await.unwrap() + lead);
     let drop_source = async {
         wait_until("the read's hold", async || fixture.count_holds().await > 0).await;
         fixture.client.drop_collections(&sources[..1]).await.unwrap();
         close_source(&sources[1]).await;
     };
-    let targets = Vec::from_iter(sources.iter().map(ReadTarget::all));
+    // These handles have no history version, and the first must not answer ahead without one.
+    let resolved = fixture.client.resolve_collections(&specs.map(|it| it.name)).await.unwrap();
+    let targets = Vec::from_iter(resolved.iter().map(ReadTarget::all));
     let (result, ()) = tokio::join!(fixture.client.read(&targets, future), drop_source);
     assert_error_kind(result, ErrorKind::NotFound);
 }

@@ -74,16 +74,18 @@ class Target(_message.Message):
     def __init__(self, collection: _Optional[str] = ..., key: _Optional[bytes] = ..., range: _Optional[_Union[KeyRange, _Mapping]] = ..., shard: _Optional[_Union[Shard, _Mapping]] = ...) -> None: ...
 
 class Precondition(_message.Message):
-    __slots__ = ("table", "key", "range", "read_timestamp")
+    __slots__ = ("table", "key", "range", "read_timestamp", "history_version")
     TABLE_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     RANGE_FIELD_NUMBER: _ClassVar[int]
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_VERSION_FIELD_NUMBER: _ClassVar[int]
     table: str
     key: bytes
     range: KeyRange
     read_timestamp: int
-    def __init__(self, table: _Optional[str] = ..., key: _Optional[bytes] = ..., range: _Optional[_Union[KeyRange, _Mapping]] = ..., read_timestamp: _Optional[int] = ...) -> None: ...
+    history_version: int
+    def __init__(self, table: _Optional[str] = ..., key: _Optional[bytes] = ..., range: _Optional[_Union[KeyRange, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., history_version: _Optional[int] = ...) -> None: ...
 
 class MetadataVersion(_message.Message):
     __slots__ = ("collection", "version")
@@ -152,7 +154,14 @@ class GetOutcomeResponse(_message.Message):
     def __init__(self, is_committed: _Optional[bool] = ..., timestamp: _Optional[int] = ..., attempt_id: _Optional[str] = ..., is_timestamp_inexact: _Optional[bool] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("targets", "timestamp", "freshness", "reserve", "as_batches", "history_version", "updates_after")
+    __slots__ = ("targets", "timestamp", "freshness", "reserve", "as_batches", "history_version", "updates_after", "history_versions")
+    class HistoryVersionsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
     TARGETS_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     FRESHNESS_FIELD_NUMBER: _ClassVar[int]
@@ -160,6 +169,7 @@ class ReadRequest(_message.Message):
     AS_BATCHES_FIELD_NUMBER: _ClassVar[int]
     HISTORY_VERSION_FIELD_NUMBER: _ClassVar[int]
     UPDATES_AFTER_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_VERSIONS_FIELD_NUMBER: _ClassVar[int]
     targets: _containers.RepeatedCompositeFieldContainer[Target]
     timestamp: int
     freshness: Freshness
@@ -167,7 +177,8 @@ class ReadRequest(_message.Message):
     as_batches: bool
     history_version: int
     updates_after: int
-    def __init__(self, targets: _Optional[_Iterable[_Union[Target, _Mapping]]] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., reserve: _Optional[bool] = ..., as_batches: _Optional[bool] = ..., history_version: _Optional[int] = ..., updates_after: _Optional[int] = ...) -> None: ...
+    history_versions: _containers.ScalarMap[str, int]
+    def __init__(self, targets: _Optional[_Iterable[_Union[Target, _Mapping]]] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., reserve: _Optional[bool] = ..., as_batches: _Optional[bool] = ..., history_version: _Optional[int] = ..., updates_after: _Optional[int] = ..., history_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class Row(_message.Message):
     __slots__ = ("collection", "key", "value", "count")
@@ -198,18 +209,27 @@ class RowBatch(_message.Message):
     def __init__(self, collection: _Optional[str] = ..., timestamp: _Optional[int] = ..., keys: _Optional[_Iterable[bytes]] = ..., values: _Optional[_Iterable[bytes]] = ..., diffs: _Optional[_Iterable[int]] = ..., target_index: _Optional[int] = ...) -> None: ...
 
 class ReadResponse(_message.Message):
-    __slots__ = ("timestamp", "rows", "reservation", "batches", "updates_after")
+    __slots__ = ("timestamp", "rows", "reservation", "batches", "updates_after", "history_versions")
+    class HistoryVersionsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     RESERVATION_FIELD_NUMBER: _ClassVar[int]
     BATCHES_FIELD_NUMBER: _ClassVar[int]
     UPDATES_AFTER_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_VERSIONS_FIELD_NUMBER: _ClassVar[int]
     timestamp: int
     rows: _containers.RepeatedCompositeFieldContainer[Row]
     reservation: int
     batches: _containers.RepeatedCompositeFieldContainer[RowBatch]
     updates_after: int
-    def __init__(self, timestamp: _Optional[int] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., reservation: _Optional[int] = ..., batches: _Optional[_Iterable[_Union[RowBatch, _Mapping]]] = ..., updates_after: _Optional[int] = ...) -> None: ...
+    history_versions: _containers.ScalarMap[str, int]
+    def __init__(self, timestamp: _Optional[int] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., reservation: _Optional[int] = ..., batches: _Optional[_Iterable[_Union[RowBatch, _Mapping]]] = ..., updates_after: _Optional[int] = ..., history_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class ExtendReservationRequest(_message.Message):
     __slots__ = ("reservation", "duration_ms")
@@ -234,16 +254,25 @@ class ReleaseReservationResponse(_message.Message):
     def __init__(self) -> None: ...
 
 class ListenRequest(_message.Message):
-    __slots__ = ("targets", "from_timestamp", "as_batches", "history_version")
+    __slots__ = ("targets", "from_timestamp", "as_batches", "history_version", "history_versions")
+    class HistoryVersionsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
     TARGETS_FIELD_NUMBER: _ClassVar[int]
     FROM_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     AS_BATCHES_FIELD_NUMBER: _ClassVar[int]
     HISTORY_VERSION_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_VERSIONS_FIELD_NUMBER: _ClassVar[int]
     targets: _containers.RepeatedCompositeFieldContainer[Target]
     from_timestamp: int
     as_batches: bool
     history_version: int
-    def __init__(self, targets: _Optional[_Iterable[_Union[Target, _Mapping]]] = ..., from_timestamp: _Optional[int] = ..., as_batches: _Optional[bool] = ..., history_version: _Optional[int] = ...) -> None: ...
+    history_versions: _containers.ScalarMap[str, int]
+    def __init__(self, targets: _Optional[_Iterable[_Union[Target, _Mapping]]] = ..., from_timestamp: _Optional[int] = ..., as_batches: _Optional[bool] = ..., history_version: _Optional[int] = ..., history_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class Update(_message.Message):
     __slots__ = ("collection", "key", "value", "timestamp", "diff")
@@ -272,28 +301,46 @@ class ListenResponse(_message.Message):
     def __init__(self, updates: _Optional[_Iterable[_Union[Update, _Mapping]]] = ..., upper: _Optional[int] = ..., batches: _Optional[_Iterable[_Union[RowBatch, _Mapping]]] = ..., history_version: _Optional[int] = ...) -> None: ...
 
 class AcquireHoldRequest(_message.Message):
-    __slots__ = ("collections", "timestamp", "freshness", "collection_ids")
+    __slots__ = ("collections", "timestamp", "freshness", "collection_ids", "history_versions")
+    class HistoryVersionsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
     COLLECTIONS_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     FRESHNESS_FIELD_NUMBER: _ClassVar[int]
     COLLECTION_IDS_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_VERSIONS_FIELD_NUMBER: _ClassVar[int]
     collections: _containers.RepeatedScalarFieldContainer[str]
     timestamp: int
     freshness: Freshness
     collection_ids: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, collections: _Optional[_Iterable[str]] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., collection_ids: _Optional[_Iterable[int]] = ...) -> None: ...
+    history_versions: _containers.ScalarMap[str, int]
+    def __init__(self, collections: _Optional[_Iterable[str]] = ..., timestamp: _Optional[int] = ..., freshness: _Optional[_Union[Freshness, str]] = ..., collection_ids: _Optional[_Iterable[int]] = ..., history_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class AcquireHoldResponse(_message.Message):
-    __slots__ = ("hold", "timestamp", "timeout_ms", "collection_ids")
+    __slots__ = ("hold", "timestamp", "timeout_ms", "collection_ids", "history_versions")
+    class HistoryVersionsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
     HOLD_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     COLLECTION_IDS_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_VERSIONS_FIELD_NUMBER: _ClassVar[int]
     hold: int
     timestamp: int
     timeout_ms: int
     collection_ids: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, hold: _Optional[int] = ..., timestamp: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., collection_ids: _Optional[_Iterable[int]] = ...) -> None: ...
+    history_versions: _containers.ScalarMap[str, int]
+    def __init__(self, hold: _Optional[int] = ..., timestamp: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., collection_ids: _Optional[_Iterable[int]] = ..., history_versions: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class RenewHoldRequest(_message.Message):
     __slots__ = ("hold",)

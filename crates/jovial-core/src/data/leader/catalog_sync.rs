@@ -105,8 +105,6 @@ impl CatalogSync {
         if self.version.is_none() {
             self.assigned =
                 partition.collections().keys().chain(partition.imports().keys()).copied().collect();
-            self.assigned
-                .extend(partition.iter_ahead_intervals().map(|(collection, _)| collection));
         }
         if self.version.is_none() || changes.is_some_and(|changes| changes.is_everything) {
             let mut collections = self.assigned.clone();
@@ -172,11 +170,9 @@ impl CatalogSync {
             removed: removed.map(|(collection, _)| *collection).collect(),
             imported: moves.filter(|(it, move_id)| partition.has_imported(*it, *move_id)).collect(),
             replicated: Vec::new(),
-            ahead_intervals: Vec::new(),
             failed_moves: partition.failed_moves().clone(),
             copies: fenced_version.map(|_| partition.list_copies()),
             deleted: fenced_version.map_or(Vec::new(), |_| partition.list_deleted()),
-            ahead_records: fenced_version.map_or(Vec::new(), |_| partition.list_ahead_records()),
             freeze_times: fenced_version.map_or(BTreeMap::new(), |_| partition.list_freeze_times()),
             lost_until: partition.get_lost_until(),
         }

@@ -73,7 +73,7 @@ impl WaitingDescriptions {
             }
             while query.undecided.pop_if(|(id, _)| !partition.undecided().contains_key(id)).is_some() {}
             let Some((id, table)) = query.undecided.last() else {
-                let response = DataResponse::Descriptions(partition.describe_collections(&query.collections, query.metadata_at));
+                let response = DataResponse::Descriptions(partition.describe_collections(context.cluster_id, &query.collections, query.metadata_at));
                 let reply = Outgoing::Reply(query.caller, Ok(response));
                 context.outbox.send_when_published(context.now, partition.closed(), reply);
                 return false;

@@ -43,6 +43,7 @@ const REPORTED_COLLECTION_COUNT: usize = 64;
 
 /// The node's state during one step.
 pub struct Context<'a> {
+    pub cluster_id: u64,
     pub now: Monotonic,
     /// The stamp for new entries, which is above every floor that has been read.
     pub current_timestamp: Timestamp,
@@ -81,7 +82,7 @@ impl Leader {
             id,
             term,
             proposals: Proposals::new(partition.closed(), term),
-            reads: Reads::new(partition),
+            reads: Reads::default(),
             catalog_sync: CatalogSync::default(),
             imports: Imports::default(),
             export_backlogs: ExportBacklogs::default(),
@@ -138,7 +139,6 @@ impl Leader {
                 self.count_operation(collection);
             }
             Effect::PlacementChanged(collection) => {
-                self.reads.ahead.handle_placement(partition, collection);
                 self.reads.wake_readers(collection);
             }
             Effect::Removed(collection) => {
@@ -243,8 +243,6 @@ impl Leader {
         if partition.is_suspended(self.term) {
             (collections.removed, collections.copies) = (Vec::new(), None);
         }
-        collections.ahead_intervals =
-            self.reads.ahead.list_intervals(partition, self.catalog_sync.published);
         PartitionReport { collections, ..self.last_report.clone() }
     }
 

@@ -237,7 +237,7 @@ fn refuse_reads_of_collection_whose_drop_was_lost() {
         metadata_at: Timestamp::MAX,
     });
     let Ok(DataRequest::Describe { collections, .. }) = request else { panic!("{request:?}") };
-    let descriptions = fixture.partition.describe_collections(&collections, Timestamp::MAX);
+    let descriptions = fixture.partition.describe_collections(1, &collections, Timestamp::MAX);
     assert!(matches!(&descriptions[..], [None, None, Some(own)] if own.lowest_hold.is_some()));
 }
 

@@ -1,10 +1,12 @@
-//! Reads sources by name, and repeats the reads after the name has passed to a new source. Without a
-//! history version, a read of a name at a timestamp must never contradict an earlier answer.
+//! Reads sources by name, and repeats the reads after the name has passed to a new source. A read of
+//! a name, with the history version that came with its timestamp, must never contradict that answer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use jovial_client::{CollectionId, CollectionKind, ReadTarget, ReadTime, Result, Timestamp};
+use jovial_client::{
+    CollectionId, CollectionKind, QueryOptions, ReadTarget, ReadTime, Result, Timestamp,
+};
 
 use crate::workload::process::Process;
 use crate::workload::reads::Contents;
@@ -12,17 +14,17 @@ use crate::workload::reads::Contents;
 const READ_INTERVAL: Duration = Duration::from_millis(60);
 const READ_TIMEOUT: Duration = Duration::from_millis(150);
 
-/// The first answer for each name and timestamp, with the source that gave it.
-type Answers = BTreeMap<(&'static str, Timestamp), (CollectionId, Contents)>;
+/// The first answer for each name, timestamp and history version, with the source that gave it.
+type Answers = BTreeMap<(&'static str, Timestamp, Option<u64>), (CollectionId, Contents)>;
 
 async fn read_or_repeat(process: &Process, answers: &mut Answers) -> Result<()> {
     let (client, simulation) = (process.client.with_timeout(READ_TIMEOUT), &process.simulation);
     let repeated = simulation.choose(&Vec::from_iter(answers.keys().copied()));
-    let (name, time) = match repeated.filter(|_| simulation.draw_bool(0.6)) {
-        Some((name, timestamp)) => (name, ReadTime::At(timestamp)),
+    let (name, time, history_version) = match repeated.filter(|_| simulation.draw_bool(0.6)) {
+        Some((name, timestamp, version)) => (name, ReadTime::At(timestamp), version),
         None => {
             let names = process.list_names(Some(CollectionKind::Source));
-            (simulation.choose(&names).expect("the fleet has sources"), ReadTime::Freshest)
+            (simulation.choose(&names).expect("the fleet has sources"), ReadTime::Freshest, None)
         }
     };
     let source = client.resolve_collection(name).await?;
@@ -32,13 +34,15 @@ async fn read_or_repeat(process: &Process, answers: &mut Answers) -> Result<()> 
         }
         time => time,
     };
-    let snapshot = client.read(&[ReadTarget::all(&source)], time).await?;
+    // A new handle stands for the name, so it adds no version.
+    let targets = [ReadTarget::all(&source.with_history_version(None))];
+    let options = QueryOptions { history_version, ..QueryOptions::default() };
+    let snapshot = client.read_with(&targets, time, options).await?;
     let (timestamp, contents) = (snapshot.timestamp(), Contents::from_rows(snapshot.rows(0)));
-    let (first_id, first) =
-        answers.entry((name, timestamp)).or_insert_with(|| (source.id(), contents.clone()));
-    // A `Freshest` read asks for the current source, at whichever timestamp that has reached.
+    let key = (name, timestamp, snapshot.history_version());
+    let (first_id, first) = answers.entry(key).or_insert_with(|| (source.id(), contents.clone()));
     assert!(
-        *first == contents || time == ReadTime::Freshest && *first_id != source.id(),
+        *first == contents,
         "a source's name gave two answers: name={name}, timestamp={timestamp}, first_collection={first_id}, first={first:?}, second_collection={}, second={contents:?}",
         source.id()
     );

@@ -117,6 +117,7 @@ struct Details<'a> {
     metadata_version: u64,
     #[serde(with = "jovial_api::json::text")]
     metadata: Bytes,
+    history_version: u64,
 }
 
 impl Command {
@@ -235,6 +236,7 @@ async fn show_collections(client: &Client, names: &[String], output: Output) -> 
             retention,
             metadata_version,
             metadata,
+            history_version: description.history_version,
         });
     }
     let header = [
@@ -244,6 +246,7 @@ async fn show_collections(client: &Client, names: &[String], output: Output) -> 
         "SINCE",
         "UPPER",
         "RETENTION",
+        "HISTORY VERSION",
         "METADATA VERSION",
         "METADATA",
     ];
@@ -255,6 +258,7 @@ async fn show_collections(client: &Client, names: &[String], output: Output) -> 
             details.since.to_string(),
             details.upper.to_string(),
             format_duration(details.retention),
+            details.history_version.to_string(),
             details.metadata_version.to_string(),
             super::format_text(&details.metadata),
         ]

@@ -244,6 +244,7 @@ fn add_piece<'a>(
     }
     for (condition, table) in piece.preconditions.iter().zip(tables) {
         let range = condition.key.clone().map_or_else(KeyRange::all, KeyRange::single);
-        transaction.require_unchanged(table, range, condition.read_timestamp);
+        let table = table.with_history_version(condition.history_version);
+        transaction.require_unchanged(&table, range, condition.read_timestamp);
     }
 }

@@ -2,7 +2,7 @@
 
 use clap::Subcommand;
 use jovial_client::diagnosis::{HoldReport, format_duration};
-use jovial_client::{Client, CollectionKind, Error, ErrorKind, ReadTime, Timestamp};
+use jovial_client::{Client, Collection, CollectionKind, Error, ErrorKind, ReadTime, Timestamp};
 use serde_json::json;
 
 use super::{LeaseArguments, parse_timestamp};
@@ -18,6 +18,9 @@ pub enum Command {
         /// Hold at this timestamp [default: the latest that is readable]
         #[arg(long, value_name = "TIMESTAMP", value_parser = parse_timestamp)]
         at: Option<Timestamp>,
+        /// The history version of that timestamp, as in `jovial read`
+        #[arg(long, value_name = "VERSION", requires = "at")]
+        history_version: Option<u64>,
         #[command(flatten)]
         lease: LeaseArguments,
     },
@@ -32,8 +35,8 @@ pub enum Command {
 impl Command {
     pub async fn run(self, client: &Client, output: Output) -> anyhow::Result<()> {
         match self {
-            Self::Acquire { names, at, lease } => {
-                keep_hold(client, &names, at, &lease, output).await
+            Self::Acquire { names, at, history_version, lease } => {
+                keep_hold(client, &names, at, history_version, &lease, output).await
             }
             Self::List { names } => {
                 let holds = client.report_holds(&client.resolve_collections(&names).await?).await?;
@@ -60,21 +63,31 @@ async fn keep_hold(
     client: &Client,
     names: &[String],
     at: Option<Timestamp>,
+    history_version: Option<u64>,
     lease: &LeaseArguments,
     output: Output,
 ) -> anyhow::Result<()> {
     let stop = catch_stop_signals()?;
     let collections = client.resolve_collections(names).await?;
+    let collections = super::apply_history_version(client, collections, history_version).await?;
     let has_sources =
         collections.iter().any(|collection| collection.kind() == CollectionKind::Source);
     let time =
         at.map_or(if has_sources { ReadTime::Freshest } else { ReadTime::Latest }, ReadTime::At);
     let lease = lease.open_lease(client, "hold").await?;
     let (since, hold) = lease.hold_timestamp(&collections, time).await?;
-    let record = json!({"since": since, "lease": lease.id()});
+    let mut record = json!({"since": since, "lease": lease.id()});
+    let history_version = Collection::combine_history_versions(&collections);
+    if let Some(version) = history_version {
+        record["history_version"] = version.into();
+    }
+    let suffix = super::read::format_history_version(history_version);
     output.print(
         &record,
-        format_args!("holding at {since} under lease {}; press Ctrl-C to release", lease.id()),
+        format_args!(
+            "holding at {since}{suffix} under lease {}; press Ctrl-C to release",
+            lease.id()
+        ),
     )?;
     tokio::select! {
         () = stop => Ok(hold.release().await?),

@@ -47,6 +47,9 @@ pub struct Precondition {
     #[serde(default, with = "optional_text")]
     pub key: Option<Bytes>,
     pub read_timestamp: Timestamp,
+    /// The one that came with `read_timestamp` for this name, if any did.
+    #[serde(default)]
+    pub history_version: Option<u64>,
 }
 
 /// A part of one transaction.

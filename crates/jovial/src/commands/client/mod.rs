@@ -197,9 +197,11 @@ pub async fn resolve_collections_at(
     let resolve_live = async {
         let collections = client.resolve_collections(names).await.ok()?;
         let descriptions = client.describe_collections(&collections).await.ok()?;
+        let collections =
+            Vec::from_iter(collections.iter().map(|it| it.with_history_version(None)));
         let is_selected = descriptions.iter().all(|state| {
             if timestamp < Timestamp::TIMELINE_START {
-                history_version.is_none_or(|version| version >= state.history_version)
+                history_version.is_none_or(|version| version == state.history_version)
             } else {
                 state.created_at <= timestamp
             }
@@ -209,12 +211,24 @@ pub async fn resolve_collections_at(
     // The lookups are concurrent, since the partition that either one needs may be unavailable.
     tokio::select! {
         Some(collections) = resolve_live => Ok(collections),
-        dropped = client.resolve_dropped_collections(names, timestamp, history_version) => {
+        dropped = client.resolve_dropped_collections(names, timestamp, history_version.as_slice()) => {
             match dropped? {
                 Some(collections) => Ok(collections),
                 None => client.resolve_collections(names).await,
             }
         }
+    }
+}
+
+/// Returns `collections` with the versions that `--history-version` stands for.
+pub(super) async fn apply_history_version(
+    client: &Client,
+    collections: Vec<Collection>,
+    history_version: Option<u64>,
+) -> jovial_client::Result<Vec<Collection>> {
+    match history_version {
+        Some(version) => client.apply_history_version(&collections, version).await,
+        None => Ok(collections),
     }
 }
 

@@ -80,8 +80,8 @@ struct TimeArguments {
     /// Read at the latest timestamp that needs no wait for a source or a view
     #[arg(long, conflicts_with = "at")]
     freshest: bool,
-    /// The history version under which the given timestamp was read. An offset or a future time of a
-    /// source that was created again, restored or recovered needs it
+    /// The history version that came with the given timestamp. A source needs it at an offset, before
+    /// the cluster's creation, and ahead of the present
     #[arg(long, value_name = "VERSION", requires = "timestamp")]
     history_version: Option<u64>,
 }
@@ -154,7 +154,11 @@ impl ReadArguments {
         let mut stdout = io::BufWriter::with_capacity(64 << 10, io::stdout());
         let mut batch = collect_batch(&mut scan).await?;
         if output.is_json() {
-            write!(stdout, r#"{{"timestamp":{},"rows":["#, scan.timestamp())?;
+            write!(stdout, r#"{{"timestamp":{},"#, scan.timestamp())?;
+            if let Some(version) = scan.history_version() {
+                write!(stdout, r#""history_version":{version},"#)?;
+            }
+            write!(stdout, r#""rows":["#)?;
         }
         let mut row_count = 0;
         while !batch.is_empty() {
@@ -181,13 +185,19 @@ impl ReadArguments {
         } else {
             writeln!(
                 stdout,
-                "{row_count} {} at {}",
+                "{row_count} {} at {}{}",
                 if row_count == 1 { "row" } else { "rows" },
-                scan.timestamp()
+                scan.timestamp(),
+                format_history_version(scan.history_version())
             )?;
         }
         Ok(stdout.flush()?)
     }
+}
+
+/// Returns the text that follows a timestamp.
+pub(super) fn format_history_version(history_version: Option<u64>) -> String {
+    history_version.map_or_else(String::new, |version| format!(" of history version {version}"))
 }
 
 /// Returns no chunks at the end of `scan`.

@@ -14,7 +14,6 @@ use serde_json::json;
 use tokio::time::Instant;
 
 use super::create_admin_client;
-use crate::commands::backup::finish_init_from_backup;
 use crate::options::GlobalOptions;
 use crate::runtime;
 
@@ -55,15 +54,6 @@ pub fn initialize_nodes(arguments: &InitArgs, options: &GlobalOptions) -> Result
         })?;
         Ok(cluster_id)
     })?;
-    if let Some(backup) = &backup {
-        finish_init_from_backup(backup, options).map_err(|error| {
-            let message = format!(
-                "cluster {cluster_id} was created but may not have recorded the backup, so erase \
-                 its nodes and repeat init: {error:#}"
-            );
-            Error::new(ErrorKind::Indeterminate, message)
-        })?;
-    }
     let text = format!("Created cluster {cluster_id} on {}.", addresses.join(", "));
     Ok(options.output().print(&json!({"cluster_id": cluster_id, "nodes": addresses}), text)?)
 }

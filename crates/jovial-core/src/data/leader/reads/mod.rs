@@ -1,10 +1,9 @@
 //! Decides when, and at which timestamp, each read is served.
 //!
 //! A read is served at `t` only if `since <= t < upper` for every target, and, if any target is a
-//! table or the read stops at the present, `t` is published. Both hold on a deposed leader too, so serving needs no quorum.
+//! table, lacks a history version or stops at the present, `t` is published. Both hold on a deposed leader too, so serving needs no quorum.
 //! `revealed_closed` is the leader's closed timestamp, which is published and may be ahead of the log.
 
-mod ahead;
 mod writers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,10 +11,11 @@ use std::time::Duration;
 
 use jovial_proto::Rejection;
 use jovial_proto::data::DataResponse;
-use jovial_proto::read::{Query, ReadPage, ReadRequest, ReadTime, find_readable_timestamp};
+use jovial_proto::read::{
+    MAX_UNVERSIONED_LEAD, Query, ReadPage, ReadRequest, ReadTime, find_readable_timestamp,
+};
 use jovial_types::{CollectionId, CollectionKind, Error, ErrorKind, GroupId, Timestamp};
 
-use self::ahead::AheadReads;
 use self::writers::{WaitingWriter, WaitingWriters};
 use super::Context;
 use crate::data::outbox::Outgoing;
@@ -58,7 +58,8 @@ struct Window<'a> {
     targets: Vec<(CollectionId, &'a Collection)>,
     since: Timestamp,
     source_upper: Timestamp,
-    /// The lowest upper of a table, capped by what is published.
+    /// The lowest upper of a table, capped by what is published. That also caps a source without a
+    /// history version.
     revealed_upper: Timestamp,
     last_write: Timestamp,
     /// The first target that is dropped.
@@ -70,6 +71,7 @@ impl<'a> Window<'a> {
         partition: &'a Partition,
         query: &Query,
         revealed_closed: Timestamp,
+        published: Timestamp,
     ) -> Result<Self, Rejection> {
         let (mut since, mut last_write) = (Timestamp::MIN, Timestamp::MIN);
         let (mut source_upper, mut revealed_upper) = (Timestamp::MAX, Timestamp::MAX);
@@ -81,6 +83,9 @@ impl<'a> Window<'a> {
                     let last = state.dropped_at.filter(|_| query.options.is_listen);
                     let end = last.map_or(Timestamp::MAX, Timestamp::next);
                     source_upper = source_upper.min(state.source_upper).min(end);
+                    if target.history_version.is_none() {
+                        revealed_upper = revealed_upper.min(published.next());
+                    }
                 }
                 CollectionKind::Table => {
                     let closed = partition.closed().max(revealed_closed);
@@ -126,45 +131,70 @@ impl<'a> Window<'a> {
     }
 
     /// Refuses a time that a dropped target will never reach, or at which its name may stand for a
-    /// successor. A source that was ahead keeps its times after the drop for a reader that gives a
-    /// history version or holds `timestamp`.
-    fn check_reachable(
-        &self,
-        partition: &Partition,
-        query: &Query,
-        timestamp: Timestamp,
-    ) -> Result<(), Rejection> {
-        let is_past_end = |(id, state): &&(CollectionId, &Collection)| match state.dropped_at {
-            None => false,
-            Some(dropped_at) if state.kind == CollectionKind::Table => timestamp > dropped_at,
-            Some(_) if timestamp >= state.source_upper => true,
-            Some(dropped_at) => {
-                timestamp > dropped_at
-                    && (query.options.history_version.is_none()
-                        || query.options.is_history_version_implicit)
-                    && !partition.has_hold_at(*id, timestamp)
+    /// successor. A source that was ahead keeps its times after the drop for its history version.
+    fn check_reachable(&self, query: &Query, timestamp: Timestamp) -> Result<(), Rejection> {
+        for ((id, state), target) in self.targets.iter().zip(&query.targets) {
+            let Some(dropped_at) = state.dropped_at else { continue };
+            let is_source = state.kind == CollectionKind::Source;
+            if (is_source && timestamp >= state.source_upper)
+                || (timestamp > dropped_at && !(is_source && target.history_version.is_some()))
+            {
+                return Err(build_dropped_rejection(*id));
             }
-        };
-        let dropped = self.targets.iter().find(is_past_end);
-        dropped.map_or(Ok(()), |(id, _)| Err(build_dropped_rejection(*id)))
+        }
+        Ok(())
     }
 
-    fn check_history(&self, query: &Query, last: Timestamp) -> Result<(), Rejection> {
+    fn check_history(
+        &self,
+        context: &Context<'_>,
+        query: &Query,
+        last: Timestamp,
+    ) -> Result<(), Error> {
         let first = query.updates_after.unwrap_or(last);
-        let known_version = query.options.history_version.unwrap_or(u64::MAX);
-        self.targets
-            .iter()
-            .try_for_each(|(id, state)| {
-                if !(query.options.can_read_gaps && state.since <= first) {
-                    state.check_history(*id, first, last)?;
-                }
-                if query.options.includes_cancelled_rows {
-                    state.check_cancelled_rows(*id, first)?;
-                }
-                state.check_history_version(*id, known_version)
-            })
-            .map_err(Rejection::Failed)
+        for ((id, state), target) in self.targets.iter().zip(&query.targets) {
+            check_history_version(context, *id, state, target.history_version, (first, last))?;
+            if !(query.options.can_read_gaps && state.since <= first) {
+                state.check_history(*id, first, last)?;
+            }
+            if query.options.includes_cancelled_rows {
+                state.check_cancelled_rows(*id, first)?;
+            }
+        }
+        Ok(())
     }
+}
+
+/// Returns `compacted` unless `version` is that of the collection, or is absent where the timeline
+/// vouches for the times `first..=last`: no other history of the name has answered or will answer there.
+fn check_history_version(
+    context: &Context<'_>,
+    id: CollectionId,
+    state: &Collection,
+    version: Option<u64>,
+    (first, last): (Timestamp, Timestamp),
+) -> Result<(), Error> {
+    // A read of a time that the source has not reached waits, since its writer may follow the timeline.
+    let is_ahead =
+        last > context.current_timestamp + MAX_UNVERSIONED_LEAD && last < state.source_upper;
+    let message = match version {
+        Some(version) if version == state.get_history_version(context.cluster_id, id) => {
+            return Ok(());
+        }
+        Some(version) => format!(
+            "the history version is not that of collection {id}, which may have been created again, restored or recovered, so resolve it again and start with a new snapshot: history_version={version}"
+        ),
+        None if state.kind == CollectionKind::Table => return Ok(()),
+        None if first >= state.get_unversioned_since() && !is_ahead => return Ok(()),
+        None if state.is_derived => format!(
+            "collection {id} is a view, which has no contents at an offset or before its creation, or was restored and needs its history version there: timestamp={first}"
+        ),
+        None => format!(
+            "an offset, a time before the cluster's creation or a time ahead of the present needs the history version of collection {id}: timestamp={}",
+            if is_ahead { last } else { first }
+        ),
+    };
+    Err(Error::new(ErrorKind::Compacted, message))
 }
 
 fn build_dropped_rejection(id: CollectionId) -> Rejection {
@@ -179,7 +209,7 @@ impl WaitingRead {
         revealed_closed: Timestamp,
         is_expired: bool,
     ) -> Result<Step, Rejection> {
-        let window = Window::new(partition, &self.query, revealed_closed)?;
+        let window = Window::new(partition, &self.query, revealed_closed, context.published)?;
         let after = self.query.updates_after;
         let freshest = window.source_upper.min(window.revealed_upper).previous();
         let timestamp = match (self.time, after) {
@@ -202,8 +232,8 @@ impl WaitingRead {
         if let Some(id) = window.dropped.filter(|_| is_final) {
             return Err(build_dropped_rejection(id));
         }
-        window.check_reachable(partition, &self.query, timestamp)?;
-        window.check_history(&self.query, timestamp)?;
+        window.check_reachable(&self.query, timestamp)?;
+        window.check_history(context, &self.query, timestamp).map_err(Rejection::Failed)?;
         for (id, _) in &window.targets {
             partition.check_atomicity(*id, timestamp).map_err(Rejection::Failed)?;
         }
@@ -267,14 +297,9 @@ pub struct Reads {
     /// Writers that are checked on the next poll.
     new_writers: Vec<WaitingWriter>,
     writers: WaitingWriters,
-    pub ahead: AheadReads,
 }
 
 impl Reads {
-    pub fn new(partition: &Partition) -> Self {
-        Self { ahead: AheadReads::new(partition), ..Self::default() }
-    }
-
     /// The read's `max_wait` counts from `start_at`.
     pub fn add_read(
         &mut self,
@@ -382,11 +407,6 @@ impl Reads {
                 && timestamp <= context.current_timestamp
             {
                 required_closed = required_closed.max(timestamp);
-            }
-            if let Ok(Step::Serve(timestamp) | Step::ReportProgress(timestamp)) = step
-                && timestamp > context.published
-            {
-                self.ahead.record_answer(partition, &read.query, timestamp);
             }
             match step {
                 Ok(Step::Serve(timestamp)) => context.outputs.push(Output::Read {
