@@ -286,8 +286,8 @@ async fn report_no_replacement_when_a_new_view_is_read_at_zero() {
             fixture.start_cluster().await;
             fixture.read_count(&fixture.view, ReadTime::Latest).await.unwrap();
         }
-        let error =
-            fixture.read_count(&fixture.view, ReadTime::At(Timestamp::MIN)).await.unwrap_err();
+        let view = fixture.fleet.client.resolve_collection(fixture.view.name()).await.unwrap();
+        let error = fixture.read_count(&view, ReadTime::At(Timestamp::MIN)).await.unwrap_err();
         assert_eq!(error.kind, ErrorKind::Compacted);
         assert!(error.message.contains("is a view"), "is_computed={is_computed}, error={error}");
     }
