@@ -88,6 +88,14 @@ impl AuthorityLane {
     }
 }
 
+/// See [`LeaseOptions::watchdog`](super::LeaseOptions::watchdog).
+#[derive(Clone, Copy)]
+pub(super) struct Watchdog {
+    pub timeout: Duration,
+    /// Whether a campaign or a handover shows that the owner is running.
+    pub is_reset_by_waits: bool,
+}
+
 /// Renews one process lease and its children.
 pub(super) struct Heartbeat {
     lane: AuthorityLane,
@@ -96,7 +104,7 @@ pub(super) struct Heartbeat {
     record: Arc<LeaseRecord>,
     children: Mutex<Vec<Arc<LeaseRecord>>>,
     duration: Duration,
-    watchdog: Option<Duration>,
+    watchdog: Option<Watchdog>,
     watchdog_reset_at: Mutex<Instant>,
     /// Set once the owner has dropped the lease.
     is_abandoned: AtomicBool,
@@ -118,7 +126,7 @@ impl Heartbeat {
         grant: &LeaseGrant,
         sent_at: Instant,
         duration: Duration,
-        watchdog: Option<Duration>,
+        watchdog: Option<Watchdog>,
         principal_change: CancellationToken,
     ) -> Arc<Self> {
         client.shared.clock.record_sample(grant.present, sent_at);
@@ -173,7 +181,9 @@ impl Heartbeat {
     /// Runs `wait`, and resets the watchdog for as long as it is polled and the lease leads no role.
     /// Another task than the main loop may poll it, and must not keep a hung leader in its role.
     pub async fn reset_watchdog_during<T>(&self, wait: impl Future<Output = T>) -> T {
-        let Some(timeout) = self.watchdog else { return wait.await };
+        let Some(Watchdog { timeout, is_reset_by_waits: true }) = self.watchdog else {
+            return wait.await;
+        };
         let mut wait = std::pin::pin!(wait);
         let reset_unless_leading = || {
             if self.leaderships.lock().values().all(|child| child.get_status().end.is_some()) {
@@ -250,7 +260,7 @@ impl Heartbeat {
             let sent_at = Instant::now();
             let is_hung = self
                 .watchdog
-                .is_some_and(|timeout| self.watchdog_reset_at.lock().elapsed() > timeout);
+                .is_some_and(|watchdog| self.watchdog_reset_at.lock().elapsed() > watchdog.timeout);
             suspended_at = is_hung.then(|| suspended_at.unwrap_or(sent_at));
             let result = match suspended_at {
                 _ if self.is_abandoned.load(Ordering::Relaxed) => self
